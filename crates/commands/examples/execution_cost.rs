@@ -1,11 +1,11 @@
-//! What the reference workload's commands cost to execute, storage aside:
+//! What the reference workload's commands cost to execute, each write with a fresh token:
 //! `cargo run --release -p onetrip-commands --example execution_cost`
 
 use std::collections::HashMap;
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_commands::{Cells, Command, Executor, Moment, Outcome, Version};
+use onetrip_commands::{Cells, Command, Executor, Moment, Once, Op, Outcome, Version};
 
 const RUNS: usize = 200_000;
 const PURCHASE: &str =
@@ -30,7 +30,10 @@ impl Cells for Map {
 fn main() {
     let (mut executor, mut cells) = (Executor::default(), Map::default());
     let mut run = |words: &[&str], now_ms, cells: &Map| {
-        let command = Command::parse(words, Moment { now_ms, seed: 1 }).expect("a valid command");
+        let op = Op::parse(words.iter().map(|word| word.to_string().into()).collect()).unwrap();
+        let once = op.writes().then(|| Once::with_life("0123456789abcdef".into(), 600_000));
+        let once = once.filter(|_| now_ms > 0);
+        let command = Command::single(&op, once.as_ref(), Moment { now_ms, seed: 1 }).unwrap();
         let started = Instant::now();
         let outcome = executor.execute(&command, Version::default(), now_ms, cells);
         let Outcome::Done { effects, .. } = outcome else {

@@ -10,6 +10,9 @@ use crate::keyspace::layout::TAGS;
 /// The name of one stored value. Names that start with a zero byte belong to the protocol.
 pub type Cell = Vec<u8>;
 
+/// The same, with no allocation for a name of the usual length.
+pub type InlineCell = SmallVec<[u8; 64]>;
+
 /// Blind writes, applied in order. `None` deletes.
 pub type Effects = Vec<(Cell, Option<Bytes>)>;
 
@@ -71,10 +74,13 @@ pub fn tag_cell(tag: &[u8]) -> Cell {
 }
 
 /// The same name as [`tag_cell`], with no allocation for a tag of the usual length.
-pub fn inline_tag_cell(tag: &[u8]) -> SmallVec<[u8; 64]> {
-    let mut cell = SmallVec::from_slice(&crate::keyspace::layout::before_tag(tag));
-    cell.extend_from_slice(tag);
-    cell
+pub fn inline_tag_cell(tag: &[u8]) -> InlineCell {
+    crate::wire::inline_concat(&[&crate::keyspace::layout::before_tag(tag), tag])
+}
+
+/// The [`tag_cell`] with which the name of a key's cell begins.
+pub fn tag_cell_of(cell: &[u8]) -> &[u8] {
+    &cell[..tag_of_cell(cell).map_or(0, |tag| 3 + tag.len())]
 }
 
 /// The tag that a cell belongs to, if it belongs to one. Each tag's cells are next to each other.

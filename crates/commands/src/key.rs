@@ -43,16 +43,7 @@ impl Key {
 
     #[inline]
     pub(crate) fn from_parts(parts: &[&[u8]]) -> Key {
-        let length = parts.iter().map(|part| part.len()).sum();
-        if length > INLINE_BYTES {
-            return Key(SmallVec::from_vec(parts.concat()));
-        }
-        let (mut bytes, mut at) = ([0; INLINE_BYTES], 0);
-        for part in parts {
-            bytes[at..at + part.len()].copy_from_slice(part);
-            at += part.len();
-        }
-        Key(SmallVec::from_buf_and_len(bytes, length))
+        Key(crate::wire::inline_concat(parts))
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Key {

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use crate::lua::Allowance;
 use crate::program::kind;
 use crate::wire::Reader;
-use crate::{Cells, Command, Key};
+use crate::{Cells, Command, Key, scratch};
 
 /// Why a late send was refused.
 pub const REFUSAL: &str = "this send was held up for so long that its ONCE token may be gone";
@@ -53,7 +53,7 @@ pub fn life_end_ms(due_ms: u64, kept_ms: u64) -> u64 {
 
 /// The value of the [`DROPPED_CELL`].
 pub fn dropped_value(life_end_ms: u64) -> Option<Bytes> {
-    (life_end_ms > 0).then(|| Bytes::copy_from_slice(&life_end_ms.to_be_bytes()))
+    (life_end_ms > 0).then(|| scratch::copy(&life_end_ms.to_be_bytes()))
 }
 
 /// Whether a send with this stamp must be refused. The caller must then do so.

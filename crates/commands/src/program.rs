@@ -1,7 +1,5 @@
 //! The format of [`crate::Command::program`]: a [`kind`], then what that kind needs.
 
-use std::cell::Cell;
-
 use smallvec::SmallVec;
 
 use crate::op::{Form, Op};
@@ -153,24 +151,29 @@ impl<'a> Program<'a> {
             if is_block && token_life_ms.is_some() { Some(reader.number()?) } else { None };
         // A word of one byte takes many in memory, so their number is checked before each list is
         // built.
-        let words = Cell::new(0);
-        let count = |reader: &Reader, each: u64| {
-            words.set(Reader(reader.0).number()?.checked_mul(each)?.checked_add(words.get())?);
-            (words.get() <= limits::REQUEST_WORDS as u64).then_some(())
+        let mut words = 0;
+        let mut count = |reader: &mut Reader, each: u64| {
+            let count = reader.number()?;
+            words = count.checked_mul(each)?.checked_add(words)?;
+            (words <= limits::REQUEST_WORDS as u64).then_some(count)
         };
-        count(reader, 2)?;
-        let watches = reader.list(|reader| Some((reader.bytes()?, reader.bytes()?)))?;
-        count(reader, CALL_WORDS as u64)?;
-        let text = reader.0;
-        let calls: SmallVec<_> = reader.list(|reader| match reader.byte()? {
-            CONSTANT => Some(Call::Constant(reader.bytes()?)),
-            verb => {
-                let spec = COMMANDS.get(usize::from(verb))?;
-                count(reader, 1)?;
-                let args: Args = reader.list(Reader::bytes)?;
-                spec.accepts(args.len()).then_some(Call::Run(spec, args))
-            }
-        })?;
+        let mut watches = Vec::new();
+        for _ in 0..count(reader, 2)? {
+            watches.push((reader.bytes()?, reader.bytes()?));
+        }
+        let (text, mut calls) = (reader.0, SmallVec::new());
+        for _ in 0..count(reader, CALL_WORDS as u64)? {
+            calls.push(match reader.byte()? {
+                CONSTANT => Call::Constant(reader.bytes()?),
+                verb => {
+                    let (spec, mut args) = (COMMANDS.get(usize::from(verb))?, Args::new());
+                    for _ in 0..count(reader, 1).filter(|&count| spec.accepts(count as usize))? {
+                        args.push(reader.bytes()?);
+                    }
+                    Call::Run(spec, args)
+                }
+            });
+        }
         let whole = reader.0.is_empty() && (is_block || calls.len() == 1);
         whole.then_some(Program {
             is_block,

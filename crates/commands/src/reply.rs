@@ -49,12 +49,17 @@ impl Reply {
     }
 
     pub fn encode(&self) -> Bytes {
-        if *self == Reply::OK {
-            return Bytes::from_static(&[0]);
-        }
-        let mut out = Vec::with_capacity(self.size());
-        self.write(&mut out);
-        out.into()
+        Bytes::from_static(match self {
+            Reply::Status(line) if line == "OK" => &[0],
+            Reply::Int(0) => &[5, 0],
+            Reply::Int(1) => &[5, 2],
+            Reply::Nil => &[6],
+            _ => {
+                let mut out = Vec::with_capacity(self.size());
+                self.write(&mut out);
+                return out.into();
+            }
+        })
     }
 
     /// Bytes that are no reply decode to an error reply. Bulk strings share `encoded`'s memory.
@@ -150,7 +155,8 @@ impl Reply {
     }
 }
 
-/// [`Reader::list`] would give a list of one item the memory of four.
+/// A count, then that many items. Collecting them would
+/// give a list of one item the memory of four.
 fn list<T>(reader: &mut Reader, item: impl Fn(&mut Reader) -> Option<T>) -> Option<Vec<T>> {
     let count = reader.number()?;
     let mut items = Vec::with_capacity(count.min(4) as usize);

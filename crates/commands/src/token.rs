@@ -6,6 +6,8 @@
 //! of the effects and put them in *packs*: cells that hold hundreds of records, each a [`TokenId`]
 //! and the token's header.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
@@ -16,7 +18,7 @@ use crate::keyspace::timer::Timer;
 use crate::keyspace::{Header, Slot, Value, layout};
 use crate::program::Program;
 use crate::wire::{Put, Reader};
-use crate::{Cell, Key, Reply};
+use crate::{Cell, Key, Reply, scratch};
 
 pub const REUSED: &str =
     "ERR this ONCE token was used with a different command; nothing was changed";
@@ -33,7 +35,18 @@ pub const PACK_CELLS: (&[u8], &[u8]) = (&[layout::TOKEN_PACKS], &[layout::TOKEN_
 pub struct TokenId([u8; 14]);
 
 impl TokenId {
+    /// A leader asks for one id several times in a row, so the last is remembered.
     pub fn of(key: &Key) -> TokenId {
+        thread_local! {
+            static LAST: RefCell<Option<(Key, TokenId)>> = const { RefCell::new(None) };
+        }
+        LAST.with_borrow_mut(|last| match last {
+            Some((known, id)) if known == key => *id,
+            _ => last.insert((key.clone(), TokenId::compute(key))).1,
+        })
+    }
+
+    fn compute(key: &Key) -> TokenId {
         let mut id = [0; 14];
         id[..2].copy_from_slice(&slot_of_tag(key.tag()).to_be_bytes());
         id[2..].copy_from_slice(&SipHasher13::new().hash(key.as_bytes()).as_bytes()[..12]);
@@ -203,7 +216,7 @@ pub(crate) fn earlier_reply(
 }
 
 pub(crate) fn keep_reply(token: &mut Slot, fingerprint: &[u8], reply: &[u8], timer: Timer) {
-    token.header.value = Value::String([fingerprint, reply].concat().into());
+    token.header.value = Value::String(scratch::concat(fingerprint, reply));
     (token.header.timer, token.header.expire_at_ms) = (Some(timer), None);
     token.changed = true;
 }

@@ -2,24 +2,59 @@
 //!
 //! These are written by hand so that reading them borrows instead of copying.
 
-pub trait Put {
-    fn put_number(&mut self, number: u64);
-    fn put_bytes(&mut self, bytes: &[u8]);
-}
+use smallvec::SmallVec;
 
-impl Put for Vec<u8> {
+pub trait Put {
+    fn put_byte(&mut self, byte: u8);
+    fn put_unprefixed(&mut self, bytes: &[u8]);
+
     fn put_number(&mut self, mut number: u64) {
         while number >= 0x80 {
-            self.push(number as u8 | 0x80);
+            self.put_byte(number as u8 | 0x80);
             number >>= 7;
         }
-        self.push(number as u8);
+        self.put_byte(number as u8);
     }
 
     fn put_bytes(&mut self, bytes: &[u8]) {
         self.put_number(bytes.len() as u64);
+        self.put_unprefixed(bytes);
+    }
+}
+
+impl Put for Vec<u8> {
+    fn put_byte(&mut self, byte: u8) {
+        self.push(byte);
+    }
+
+    fn put_unprefixed(&mut self, bytes: &[u8]) {
         self.extend_from_slice(bytes);
     }
+}
+
+impl<const N: usize> Put for SmallVec<[u8; N]> {
+    fn put_byte(&mut self, byte: u8) {
+        self.push(byte);
+    }
+
+    fn put_unprefixed(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
+}
+
+/// Joins the parts, several times as fast as extending a `SmallVec` by each.
+#[inline]
+pub fn inline_concat<const N: usize>(parts: &[&[u8]]) -> SmallVec<[u8; N]> {
+    let length = parts.iter().map(|part| part.len()).sum();
+    if length > N {
+        return SmallVec::from_vec(parts.concat());
+    }
+    let (mut bytes, mut at) = ([0; N], 0);
+    for part in parts {
+        bytes[at..at + part.len()].copy_from_slice(part);
+        at += part.len();
+    }
+    SmallVec::from_buf_and_len(bytes, length)
 }
 
 /// The bytes not yet read. Every method gives `None` if they are malformed.
@@ -53,13 +88,5 @@ impl<'a> Reader<'a> {
     pub fn bytes(&mut self) -> Option<&'a [u8]> {
         let length = self.number()?;
         self.take(length.try_into().ok()?)
-    }
-
-    /// A count, then that many items.
-    pub fn list<T, C: FromIterator<T>>(
-        &mut self,
-        mut item: impl FnMut(&mut Self) -> Option<T>,
-    ) -> Option<C> {
-        (0..self.number()?).map(|_| item(self)).collect()
     }
 }

@@ -8,7 +8,7 @@ use super::header::Census;
 use super::layout::Reading;
 use super::{Slot, Value, layout, wrong_type};
 use crate::meter::{Meter, cost};
-use crate::{Reply, limits};
+use crate::{Reply, limits, scratch};
 
 /// Values by field name. `None` says that there is no such field.
 pub type Fields = BTreeMap<Bytes, Option<Bytes>>;
@@ -167,7 +167,7 @@ impl Slot<'_> {
         let census = self.census()?.unwrap_or(Census::Sampled { additions: 0 });
         self.touch();
         self.header.value = Value::Hash(census);
-        self.edit(Bytes::copy_from_slice(field), Some(value), meter)?;
+        self.edit(scratch::copy(field), Some(value), meter)?;
         if !is_new {
             return Ok(());
         }
@@ -229,7 +229,7 @@ impl Slot<'_> {
             let removed_bytes = self.name_bytes(field);
             meter.charge_write(removed_bytes)?;
             self.touch();
-            self.edit(Bytes::copy_from_slice(field), None, meter)?;
+            self.edit(scratch::copy(field), None, meter)?;
             if let Value::Hash(Census::Exact { fields, name_bytes }) = &mut self.header.value {
                 *fields = fields.saturating_sub(1);
                 *name_bytes = name_bytes.saturating_sub(removed_bytes);

@@ -1,13 +1,14 @@
 //! The one cell that every command reads for each of its keys.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::collection::{Kind, Summary};
 use super::list::Ids;
 use super::timer::Timer;
-use crate::Key;
 use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
+use crate::{Key, scratch};
 
 /// A key with no cell has the default header. A key that does not exist still has a cell while it
 /// is watched or locked, or has garbage.
@@ -127,10 +128,12 @@ impl Header {
 
     /// `None` if the key needs no cell.
     pub fn encode(&self) -> Option<Bytes> {
-        if *self == (Header { span_ms: self.span_ms, ..Header::default() }) {
+        if self.value == Value::Absent
+            && *self == (Header { span_ms: self.span_ms, ..Header::default() })
+        {
             return None;
         }
-        let mut out = Vec::with_capacity(self.value.string_bytes() + 16);
+        let (mut out, mut string) = (SmallVec::<[u8; 64]>::new(), &[][..]);
         out.push(0);
         if let Some(at_ms) = self.expire_at_ms {
             out[0] |= EXPIRES;
@@ -160,7 +163,7 @@ impl Header {
             Value::Absent => {}
             Value::String(bytes) => {
                 out[0] |= 1;
-                out.extend_from_slice(bytes);
+                string = bytes;
             }
             Value::LongString { length } => {
                 out[0] |= 2;
@@ -191,7 +194,7 @@ impl Header {
         if self.generation > 0 || out[0] == GENERATION {
             let mut prefix = vec![GENERATION];
             prefix.put_number(self.generation);
-            out.splice(..0, prefix);
+            out.insert_from_slice(0, &prefix);
         }
         let span_ms = self.expire_at_ms.map_or(0, |_| self.span_ms);
         if span_ms > 0 || out[0] == SPAN {
@@ -200,7 +203,7 @@ impl Header {
             out.put_number(span_ms);
             out.rotate_left(rest);
         }
-        Some(out.into())
+        Some(scratch::concat(&out, string))
     }
 
     pub fn decode(cell: &Bytes) -> Option<Header> {

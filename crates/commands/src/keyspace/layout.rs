@@ -1,6 +1,9 @@
 //! The names of cells.
 
-use crate::wire::{Put, Reader};
+use smallvec::SmallVec;
+
+use crate::cells::InlineCell;
+use crate::wire::{Put, Reader, inline_concat};
 use crate::{Cell, Key};
 
 pub const TAGS: u8 = 0x10;
@@ -33,12 +36,27 @@ pub fn before_tag(tag: &[u8]) -> [u8; 3] {
 
 /// The tag, then the key's bytes before and after it. No header's name starts with another's.
 pub fn header_cell(key: &Key) -> Cell {
+    inline_header_cell(key).to_vec()
+}
+
+/// The same name as [`header_cell`].
+pub fn inline_header_cell(key: &Key) -> InlineCell {
     let (bytes, tag) = (key.as_bytes(), key.tag_range());
-    let mut cell = Vec::with_capacity(bytes.len() + 7);
-    push_tag(&mut cell, &bytes[tag.clone()]);
-    cell.put_bytes(&bytes[..tag.start]);
-    cell.put_bytes(&bytes[tag.end..]);
-    cell
+    let (before, after, tag) = (&bytes[..tag.start], &bytes[tag.end..], &bytes[tag]);
+    let length = |part: &[u8]| {
+        let mut length = SmallVec::<[u8; 8]>::new();
+        length.put_number(part.len() as u64);
+        length
+    };
+    match (before.len() as u8, after.len() as u8) {
+        // Such lengths take one byte each, which the compiler can then count on.
+        (first, last) if bytes.len() < 0x80 => {
+            inline_concat(&[&before_tag(tag), tag, &[first], before, &[last], after])
+        }
+        _ => {
+            inline_concat(&[&before_tag(tag), tag, &length(before), before, &length(after), after])
+        }
+    }
 }
 
 /// The generation is written as its length and then its digits, so that earlier ones sort first.

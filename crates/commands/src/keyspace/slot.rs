@@ -5,10 +5,11 @@ use bytes::Bytes;
 use super::hash::Fields;
 use super::string::STRING_FIELD;
 use super::{Header, Value, garbage, layout, list};
+use crate::cells::InlineCell;
 use crate::changes::Note;
 use crate::meter::{Meter, cost};
 use crate::transaction::Calls;
-use crate::{Cell, Cells, Effects, Key, Reply, token};
+use crate::{Cells, Effects, Key, Reply, token};
 
 #[derive(Clone)]
 pub struct Slot<'a> {
@@ -26,7 +27,7 @@ pub struct Slot<'a> {
     /// If its cells stand in for another shard's: the least that TIME may answer on it there, or
     /// `None` if that has not travelled. Otherwise zero.
     pub told_elsewhere_ms: Option<u64>,
-    pub(super) cell: Cell,
+    pub(super) cell: InlineCell,
     /// The header as it was read.
     pub(super) stored: Header,
     pub(super) cells: &'a dyn Cells,
@@ -45,8 +46,9 @@ impl Value {
 }
 
 impl<'a> Slot<'a> {
+    #[inline]
     pub fn load(key: &'a Key, cells: &'a dyn Cells) -> Slot<'a> {
-        let cell = layout::header_cell(key);
+        let cell = layout::inline_header_cell(key);
         let stored = Header::of_cell(cells.get(&cell).as_ref());
         Slot {
             key,
@@ -139,13 +141,19 @@ impl<'a> Slot<'a> {
     }
 
     /// Turns the changes into effects.
-    pub fn flush(self, effects: &mut Effects) {
-        let note = self.note();
-        self.flush_with(note, effects);
+    pub fn flush(mut self, effects: &mut Effects) {
+        self.flush_in_place(effects);
+    }
+
+    /// The same without moving the slot, which is large. It must not be used afterwards.
+    pub fn flush_in_place(&mut self, effects: &mut Effects) {
+        if self.changed || !self.edits.is_empty() || self.header != self.stored {
+            self.flush_with(self.note(), effects);
+        }
     }
 
     /// As [`Slot::flush`], for a key that was removed because its time was over.
-    pub(super) fn flush_expired(self, effects: &mut Effects) {
+    pub(super) fn flush_expired(mut self, effects: &mut Effects) {
         let note = self.note().map(|_| Note::Expired);
         self.flush_with(note, effects);
     }
@@ -155,7 +163,7 @@ impl<'a> Slot<'a> {
         self.key.user_name().and_then(|_| Note::describing(&self.stored, &self.header, &self.edits))
     }
 
-    fn flush_with(self, note: Option<Note>, effects: &mut Effects) {
+    fn flush_with(&mut self, note: Option<Note>, effects: &mut Effects) {
         effects.extend(note.map(Note::effect));
         // A long string can change without its header, but the feed gives it out with its time to
         // live.
@@ -163,10 +171,11 @@ impl<'a> Slot<'a> {
         effects.extend(note.map(|_| Note::End.effect()));
     }
 
-    fn push_cells(self, needs_header: bool, effects: &mut Effects) {
+    fn push_cells(&mut self, needs_header: bool, effects: &mut Effects) {
         let trimmed = list::trimmed(&self.stored, &self.header, &self.edits);
-        for (field, value) in self.edits {
-            effects.push((layout::field_cell(&self.cell, self.header.generation, &field), value));
+        for (field, value) in &mut self.edits {
+            let cell = layout::field_cell(&self.cell, self.header.generation, field);
+            effects.push((cell, value.take()));
         }
         if self.header == self.stored && !needs_header {
             return;
@@ -195,6 +204,6 @@ impl<'a> Slot<'a> {
         if starts_timer {
             effects.extend(self.header.timer.map(|timer| timer.effect(self.key)));
         }
-        effects.push((self.cell, self.header.encode()));
+        effects.push((self.cell.to_vec(), self.header.encode()));
     }
 }

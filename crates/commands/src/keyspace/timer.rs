@@ -11,7 +11,7 @@
 use bytes::Bytes;
 
 use super::{Header, layout};
-use crate::{Cell, Effects, Key};
+use crate::{Cell, Effects, Key, scratch};
 
 /// A header's request to be removed after a while.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,7 +24,7 @@ pub struct Timer {
 impl Timer {
     /// Its cell in the index, as if the shard's age were zero. [`start_timers`] moves it.
     pub fn effect(self, key: &Key) -> (Cell, Option<Bytes>) {
-        let id = Bytes::copy_from_slice(&self.id.to_be_bytes());
+        let id = scratch::copy(&self.id.to_be_bytes());
         (layout::index_cell(layout::TIMER_INDEX, self.life_ms, key.as_bytes()), Some(id))
     }
 }

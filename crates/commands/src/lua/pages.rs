@@ -40,12 +40,15 @@ impl Pages {
         (0..self.count).map(move |page| page * page_bytes..(page + 1) * page_bytes)
     }
 
+    /// Each run of writable pages.
     pub fn writable(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let writable = self.writable.load(Relaxed);
-        self.all()
-            .enumerate()
-            .filter(move |(page, _)| writable >> page & 1 == 1)
-            .map(|(_, bytes)| bytes)
+        let (mut rest, page_bytes) = (self.writable.load(Relaxed), self.page_bytes);
+        std::iter::from_fn(move || {
+            let first = (rest != 0).then(|| rest.trailing_zeros() as usize)?;
+            let end = first + (rest >> first).trailing_ones() as usize;
+            rest = rest >> end << end;
+            Some(first * page_bytes..end * page_bytes)
+        })
     }
 
     pub fn protect_all(&self) {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{Answer, Call, count, sum};
 use crate::keyspace::layout::Reading;
 use crate::table::Verb;
-use crate::{Reply, limits, text};
+use crate::{Reply, limits, scratch, text};
 
 impl Call<'_, '_> {
     fn field(&self, field: &[u8]) -> Result<Option<Bytes>, Reply> {
@@ -13,7 +13,7 @@ impl Call<'_, '_> {
     }
 
     fn set_field(&mut self, field: &[u8], value: &[u8], is_new: bool) -> Result<(), Reply> {
-        self.slot.set_field(field, Bytes::copy_from_slice(value), is_new, self.now_ms, self.meter)
+        self.slot.set_field(field, scratch::copy(value), is_new, self.now_ms, self.meter)
     }
 
     /// The names, the values, or both in turn. They share one allocation, since allocating is most

@@ -27,7 +27,7 @@ use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
 use crate::published::{Publication, Published};
 use crate::table::{Spec, Verb};
-use crate::{Key, Moment, Reply, limits, text};
+use crate::{Key, Moment, Reply, limits, scratch, text};
 
 /// An error that is not a halt (see [`Meter`]) has changed nothing.
 pub type Answer = Result<Reply, Reply>;
@@ -373,7 +373,7 @@ fn sum(value: i64, increment: i64) -> Result<(i64, bytes::Bytes), Reply> {
     let sum = value
         .checked_add(increment)
         .ok_or_else(|| Reply::error("ERR increment or decrement would overflow"))?;
-    Ok((sum, bytes::Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes())))
+    Ok((sum, scratch::copy(itoa::Buffer::new().format(sum).as_bytes())))
 }
 
 /// Reads a number that must be at least `least`. Any other text gets the same error.

@@ -1,11 +1,9 @@
 //! Strings and counters.
 
-use bytes::Bytes;
-
 use super::{Answer, Call, Clock, Scope, count, sum};
 use crate::meter::cost;
 use crate::table::{Spec, Verb};
-use crate::{Reply, text};
+use crate::{Reply, scratch, text};
 
 /// The options of SET and GETEX.
 #[derive(Default)]
@@ -59,7 +57,7 @@ fn store(mut call: Call, value: &[u8], options: Options) -> Answer {
     if options.must_exist.is_some_and(|must_exist| must_exist != call.slot.exists()) {
         return Ok(previous.unwrap_or(Reply::Nil));
     }
-    call.slot.set_string(Bytes::copy_from_slice(value), call.meter)?;
+    call.slot.set_string(scratch::copy(value), call.meter)?;
     match deadline {
         Some(deadline) => call.expire_at(deadline)?,
         None if options.contrary => {}
@@ -155,7 +153,7 @@ pub fn mset(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
     let meter = scope.meter;
     for [name, value] in pairs {
         let slot = scope.slot(name)?;
-        slot.set_string(Bytes::copy_from_slice(value), meter)?;
+        slot.set_string(scratch::copy(value), meter)?;
         slot.set_expiry(None, meter)?;
     }
     if only_new { count(1) } else { Ok(Reply::OK) }

@@ -14,11 +14,12 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use foldhash::quality::FixedState;
 use onetrip_commands::token::TokenId;
 use smallvec::SmallVec;
+
+use crate::prefetch::prefetch;
 
 /// The least number of tokens that a table has room for.
 const MIN_TOKENS: usize = 256;
@@ -99,10 +100,15 @@ impl Index {
         self.batch = batch;
     }
 
+    /// Starts to fetch what [`Index::packs_of`] will read.
+    pub fn prefetch(&self, id: TokenId) {
+        let hash = self.hash(id);
+        self.tables.iter().for_each(|table| table.prefetch(hash));
+    }
+
     /// The packs that may have the token, in no order.
     pub fn packs_of(&self, id: TokenId) -> impl Iterator<Item = u64> {
         let hash = self.hash(id);
-        self.tables.iter().for_each(|table| table.prefetch(hash));
         let mut packs = Found::new();
         packs.extend(self.batch.iter().filter(|(other, _)| *other == hash).map(|&(_, pack)| pack));
         self.tables.iter().for_each(|table| table.find(hash, &mut packs));
@@ -146,11 +152,10 @@ impl Table {
         ((u64::from(hash.position) * (self.slots.len() - SPARE_SLOTS) as u64) >> 32) as usize
     }
 
-    /// Reads the two cache lines that nearly every search stays within. Nothing depends on them, so
-    /// the processor need not wait.
+    /// Starts to fetch the two cache lines that nearly every search stays within.
     fn prefetch(&self, hash: Hash) {
         let start = self.start(hash);
-        black_box(self.slots[start][1] | self.slots[start + 64 / size_of::<Slot>()][1]);
+        prefetch(&self.slots[start..=start + 64 / size_of::<Slot>()]);
     }
 
     /// False if it is full, or the pack is too far from its first.

@@ -131,9 +131,9 @@ impl Ids {
     }
 
     /// The flag, the first id, and then the sizes of runs and holes in turn.
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    pub fn encode(&self, out: &mut impl Put) {
         let first = self.bounds().start;
-        out.push(self.has_garbage.into());
+        out.put_byte(self.has_garbage.into());
         out.put_number((first << 1 ^ first >> 63) as u64);
         let mut previous = first;
         for edge in self.runs.iter().flat_map(|run| [run.start, run.end]).skip(1) {

@@ -18,7 +18,7 @@ pub use self::ids::{Ids, field_of, id_of};
 use self::ids::{Shift, advance, size};
 use super::{Fields, Header, Slot, Value, layout, wrong_type};
 use crate::meter::{Meter, cost};
-use crate::{Reply, limits};
+use crate::{Reply, limits, scratch};
 
 /// Up to this many elements that leave at once are deleted by name, and more are left to the sweep.
 const DELETED_AT_ONCE: usize = 128;
@@ -256,7 +256,7 @@ impl<'s, 'a> List<'s, 'a> {
     fn write(&mut self, id: i64, element: &[u8]) -> Result<(), Reply> {
         self.meter.check("the element's size in bytes", element.len(), limits::VALUE_BYTES)?;
         self.meter.charge(cost::CELL_VISITED)?;
-        self.slot.put_cell(field_of(id), Some(Bytes::copy_from_slice(element)), self.meter)
+        self.slot.put_cell(field_of(id), Some(scratch::copy(element)), self.meter)
     }
 
     /// Brings the header up to date. The key goes with its last element.

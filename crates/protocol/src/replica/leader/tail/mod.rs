@@ -19,6 +19,7 @@ mod overlay;
 #[cfg(test)]
 mod overlay_tests;
 pub mod replies;
+mod slots;
 #[cfg(test)]
 mod tests;
 pub mod tokens;
@@ -28,7 +29,8 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Effects, start_timers};
+use onetrip_commands::{Command, Effects, Key, inline_header_cell, start_timers, tag_cell_of};
+use smallvec::SmallVec;
 
 use self::age::Age;
 use self::cache::Cache;
@@ -51,6 +53,8 @@ const WRITE_OVERHEAD: usize = 160;
 const LOG_AGE_EVERY_MS: u64 = 1_000;
 /// The date's lead over the age is logged again once it has grown by this much.
 const LOG_LEAD_EVERY_MS: u64 = 60_000;
+/// The processor can wait for only so many places at once.
+const PREFETCHED_KEYS: usize = 4;
 
 /// What the leader has logged beyond the store.
 pub struct Tail {
@@ -151,6 +155,23 @@ impl Tail {
         cached.or_else(|| self.cells.get(self.open.effects(), cell))
     }
 
+    /// Starts to fetch what a write on `keys` will look up, so that those waits for memory overlap.
+    pub fn prefetch(&self, core: &Core, keys: &[Key]) {
+        let (cache, mut hashes) =
+            (self.cache.borrow(), SmallVec::<[_; 2 * PREFETCHED_KEYS]>::new());
+        let keys = &keys[..keys.len().min(PREFETCHED_KEYS)];
+        for key in keys.iter().filter(|key| !key.is_token()) {
+            let cell = inline_header_cell(key);
+            if hashes.is_empty() {
+                hashes.push(cache.prefetch_slot(tag_cell_of(&cell)));
+            }
+            hashes.push(cache.prefetch_slot(&cell));
+            self.cells.prefetch(&cell);
+        }
+        tokens::prefetch(core, keys);
+        hashes.iter().for_each(|&hash| cache.prefetch_record(hash));
+    }
+
     /// Empties the cache. It takes a key with no header to have no fields, which need not be so in
     /// the middle of a restore.
     pub fn clear_cache(&mut self) {
@@ -187,11 +208,12 @@ impl Tail {
 
     /// Adds changes of cells to the open entry. Reads see them at once.
     pub fn log_effects(&mut self, effects: Effects) {
+        effects.iter().take(PREFETCHED_KEYS).for_each(|(cell, _)| self.cells.prefetch(cell));
+        let cache = self.cache.get_mut();
+        effects.iter().for_each(|(cell, value)| cache.note_write(cell, value.as_deref()));
         let offset = self.open.effects().len();
         self.open.push_effects(&effects);
         self.cells.add(self.open.effects(), offset);
-        let cache = self.cache.get_mut();
-        effects.iter().for_each(|(cell, value)| cache.note_write(cell, value.as_deref()));
     }
 
     /// Does what a command's effects ask of the leader before they are logged: it packs their ONCE

@@ -158,7 +158,7 @@ impl Overlay<'_> {
 
     /// Notes a read that the key's directory would answer, and makes one after a few of those.
     fn want_directory(&self, header: &[u8]) {
-        if !self.cache.borrow_mut().directory(header).is_some_and(|mut it| it.note_wanted()) {
+        if !self.cache.borrow_mut().wants_directory(header) {
             return;
         }
         let (mut names, mut bytes) = (Vec::new(), 0);
@@ -173,7 +173,7 @@ impl Overlay<'_> {
             false => &directory::COLD,
             true => &Directory::of(names.iter().map(|name| &name[..])).0,
         };
-        self.cache.borrow_mut().set_directory(header, directory);
+        self.cache.borrow_mut().note_walk(header, directory, bytes);
     }
 
     /// Whether the range is in one of the sweeps' indexes, and has no cell.

@@ -103,6 +103,11 @@ fn token_keys(keys: &[Key]) -> impl Iterator<Item = (&Key, TokenId)> {
     keys.iter().filter(|key| key.is_token()).map(|key| (key, TokenId::of(key)))
 }
 
+/// Starts to fetch the index's slots for the tokens among `keys`.
+pub(super) fn prefetch(core: &Core, keys: &[Key]) {
+    token_keys(keys).for_each(|(_, id)| core.tokens.index.prefetch(id));
+}
+
 /// The cells that finding these keys' tokens may read. A fresh token has none, as a rule.
 pub fn cells_to_warm(core: &Core, tail: &Tail, keys: &[Key]) -> Vec<Cell> {
     let mut cells = Vec::new();

@@ -12,12 +12,11 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use onetrip_commands::{Cell, TagsInRange, tag_of_cell, tags_in_range};
 
+use super::slots::{Position, Slots};
 use crate::entry;
 use crate::ids::Index;
-use crate::replica::spread;
 
 /// A scan of one tag sorts one in this many of the cells that wait.
 const TAG_GROUPS: usize = 64;
@@ -32,15 +31,15 @@ type Effect<'a> = (&'a [u8], Option<&'a [u8]>);
 /// entry's list of effects so far.
 pub struct Unstored {
     effects: EffectLists,
-    /// Each cell's newest effect, with the hash of its name.
-    newest: HashTable<(u32, Location)>,
+    /// Each cell's newest effect, by the hash of its name.
+    newest: Slots<Location>,
     hasher: RandomState,
     /// Scans bring it up to date, and they only read.
     order: RefCell<Order>,
 }
 
 /// Where an effect is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Location {
     /// The number of its list. Numbers wrap round.
     list: u32,
@@ -89,7 +88,7 @@ impl Unstored {
             Order { sorted: BTreeMap::new(), waiting: std::array::from_fn(|_| VecDeque::new()) };
         Unstored {
             effects: EffectLists::default(),
-            newest: HashTable::new(),
+            newest: Slots::default(),
             hasher: RandomState::default(),
             order: RefCell::new(order),
         }
@@ -105,8 +104,10 @@ impl Unstored {
             };
             let (cell, _) = entry::take_effect(&mut rest);
             let hash = self.hasher.hash_one(cell) as u32;
-            let is_same = |&(other, at): &_| other == hash && self.effects.read(open, at).0 == cell;
-            self.newest.entry(spread(hash), is_same, |&(hash, _)| spread(hash)).insert((hash, at));
+            match self.find(open, hash, cell) {
+                Some((position, _)) => self.newest.replace(position, at),
+                None => self.newest.insert(hash, at),
+            }
             match tag_of_cell(cell).map(|tag| self.group(tag)) {
                 Some(group) => {
                     let Order { sorted, waiting } = self.order.get_mut();
@@ -136,8 +137,7 @@ impl Unstored {
         }
         // Room is kept for as many cells as there were just now, since as many will probably
         // follow.
-        self.newest.shrink_to(2 * self.newest.len(), |&(hash, _)| spread(hash));
-        self.newest.retain(|&mut (_, at)| effects.holds(at));
+        self.newest.rebuild(self.newest.len() * 5 / 4, |at| effects.holds(at));
         order.sorted.retain(|_, &mut at| effects.holds(at));
         for waiting in &mut order.waiting {
             waiting.shrink_to(2 * waiting.len());
@@ -147,13 +147,20 @@ impl Unstored {
 
     /// `None` if the store has the cell's newest value, and `Some(None)` if the cell was deleted.
     pub fn get(&self, open: &[u8], cell: &[u8]) -> Option<Option<Bytes>> {
-        let hash = self.hasher.hash_one(cell) as u32;
-        let is_same = |&(other, at): &_| other == hash && self.effects.read(open, at).0 == cell;
-        let &(_, at) = self.newest.find(spread(hash), is_same)?;
+        let (_, at) = self.find(open, self.hasher.hash_one(cell) as u32, cell)?;
         Some(self.effects.read(open, at).1.map(|value| match self.effects.closed_list(at) {
             Some(list) => list.slice_ref(value),
             None => Bytes::copy_from_slice(value),
         }))
+    }
+
+    /// Starts to fetch the slot that an effect on `cell` will take.
+    pub fn prefetch(&self, cell: &[u8]) {
+        self.newest.prefetch(self.hasher.hash_one(cell) as u32);
+    }
+
+    fn find(&self, open: &[u8], hash: u32, cell: &[u8]) -> Option<(Position, Location)> {
+        self.newest.find(hash, |at| self.effects.read(open, at).0 == cell)
     }
 
     /// Does a slice of the sorting that a scan of all tags would do. False if there was none left.

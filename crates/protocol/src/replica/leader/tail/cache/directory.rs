@@ -101,9 +101,7 @@ impl<B: AsRef<[u8]>> Directory<B> {
 impl<B: AsRef<[u8]> + AsMut<[u8]>> Directory<B> {
     /// Counts a read that the names would have answered. Says whether it is time to fetch them.
     pub fn note_wanted(&mut self) -> bool {
-        if self.is_known() {
-            return false;
-        }
+        assert!(!self.is_known());
         let left = self.count();
         self.set_count(left.saturating_sub(1));
         left == 0

@@ -23,16 +23,15 @@ mod tests;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hashbrown::HashTable;
 use onetrip_commands::split_cell;
 
 use self::directory::Directory;
 pub use self::gaps::Gaps;
 use self::records::{HEADER_BYTES, Location, Records};
-use crate::replica::spread;
+use super::slots::Slots;
 
 /// A cell's slot in the index, with its part of the spare ones.
-const SLOT_BYTES: usize = 20;
+const SLOT_BYTES: usize = 24;
 /// Larger values would push out many small ones, and their reads are dominated by copying anyway.
 const MAX_VALUE_BYTES: usize = 4 << 10;
 /// A hash table stops its thread while it grows, so the index is made of this many small ones.
@@ -47,6 +46,9 @@ const REMEMBERED_READS: u8 = 4;
 const MAX_SWEPT: usize = 128;
 /// A cache that is above its bound looks at this many records from one tick to the next, at least.
 const MIN_SWEPT_A_TICK: usize = 16 * MAX_SWEPT;
+/// A read of the store takes about as long as a walk over this many bytes. Each read that lacks a
+/// directory earns half of that for making them, so a new leader is not swamped by the walks.
+const READ_AS_BYTES: usize = 16 << 10;
 
 /// A table of cells that is bounded in bytes.
 pub struct Cache {
@@ -54,18 +56,20 @@ pub struct Cache {
     /// No header is empty, so a header's record with an empty value says that there is none.
     records: Records,
     /// Invariant: it has one slot for each record that is not dead, with the hash of its name.
-    index: Vec<HashTable<(u32, Location)>>,
+    index: Vec<Slots<Location>>,
     cells: usize,
     hasher: FixedState,
     max_bytes: usize,
     /// Holds a record on its way to the back of the queue.
     moving: Vec<u8>,
     swept_since_tick: usize,
+    /// What walks have read to make directories, less what has been earned since.
+    walked_bytes: usize,
 }
 
 /// Which table of the index has a cell, and its hash there.
 #[derive(Clone, Copy)]
-struct Hash {
+pub struct Hash {
     table: usize,
     within: u32,
 }
@@ -76,12 +80,13 @@ impl Cache {
         Cache {
             gaps: Gaps::default(),
             records: Records::default(),
-            index: vec![HashTable::new(); TABLES],
+            index: vec![Slots::default(); TABLES],
             cells: 0,
             hasher: FixedState::with_seed(seed),
             max_bytes,
             moving: Vec::new(),
             swept_since_tick: 0,
+            walked_bytes: 0,
         }
     }
 
@@ -108,6 +113,20 @@ impl Cache {
         self.swept_since_tick = 0;
     }
 
+    /// Starts to fetch the cell's slot in the index.
+    pub fn prefetch_slot(&self, cell: &[u8]) -> Hash {
+        let hash = self.hash(cell);
+        self.index[hash.table].prefetch(hash.within);
+        hash
+    }
+
+    /// Waits for that slot, and starts to fetch the record.
+    pub fn prefetch_record(&self, hash: Hash) {
+        if let Some((_, at)) = self.index[hash.table].find(hash.within, |_| true) {
+            self.records.prefetch(at);
+        }
+    }
+
     /// The cell's value, if that is known. `Some(None)` if the cell is known not to exist.
     pub fn get(&mut self, cell: &[u8]) -> Option<Option<&[u8]>> {
         let Some(at) = self.find(self.hash(cell), cell) else {
@@ -127,8 +146,23 @@ impl Cache {
         Some(Directory(self.records.get(at).directory))
     }
 
-    /// Replaces that directory.
-    pub fn set_directory(&mut self, header: &[u8], directory: &[u8]) {
+    /// Notes a read that the key's directory would answer, and says whether to make one now.
+    pub fn wants_directory(&mut self, header: &[u8]) -> bool {
+        let Some(mut unknown) = self.directory(header).filter(|it| !it.is_known()) else {
+            return false;
+        };
+        let is_due = unknown.note_wanted();
+        self.walked_bytes = self.walked_bytes.saturating_sub(READ_AS_BYTES / 2);
+        is_due && self.walked_bytes < 4 * READ_AS_BYTES
+    }
+
+    /// Takes the directory that was made by a walk over so many bytes.
+    pub fn note_walk(&mut self, header: &[u8], directory: &[u8], bytes: usize) {
+        self.walked_bytes += READ_AS_BYTES + bytes;
+        self.set_directory(header, directory);
+    }
+
+    fn set_directory(&mut self, header: &[u8], directory: &[u8]) {
         let hash = self.hash(header);
         if let Some(at) = self.find(hash, header) {
             self.replace(hash, at, header, None, Some(directory));
@@ -281,24 +315,20 @@ impl Cache {
     }
 
     fn find(&mut self, hash: Hash, cell: &[u8]) -> Option<Location> {
-        let is_same = |&(other, at): &_| other == hash.within && self.records.get(at).cell == cell;
-        self.index[hash.table].find(spread(hash.within), is_same).map(|&(_, at)| at)
+        let is_same = |at| self.records.get(at).cell == cell;
+        self.index[hash.table].find(hash.within, is_same).map(|(_, at)| at)
     }
 
     fn insert(&mut self, hash: Hash, at: Location) {
-        let table = &mut self.index[hash.table];
-        table.insert_unique(spread(hash.within), (hash.within, at), |&(hash, _)| spread(hash));
+        self.index[hash.table].insert(hash.within, at);
         self.cells += 1;
     }
 
     fn unindex(&mut self, hash: Hash, at: Location) {
         let table = &mut self.index[hash.table];
-        let slot = table.find_entry(spread(hash.within), |&(_, other)| other == at);
-        slot.ok().expect("a live record is in the index").remove();
+        let slot = table.find(hash.within, |other| other == at);
+        table.remove(slot.expect("a live record is in the index").0);
         self.cells -= 1;
-        if table.len() < table.capacity() / 4 {
-            table.shrink_to(2 * table.len(), |&(hash, _)| spread(hash));
-        }
     }
 }
 

@@ -6,6 +6,8 @@
 
 use std::collections::VecDeque;
 
+use crate::prefetch::prefetch;
+
 /// A record begins with its credit, and the lengths of its cell's name, value and directory.
 pub const HEADER_BYTES: usize = 7;
 /// In place of the credit of a record that was replaced or deleted.
@@ -66,6 +68,13 @@ impl Records {
     /// The oldest record, if there is any.
     pub fn front(&self) -> Option<Location> {
         (!self.segments.is_empty()).then_some(self.front)
+    }
+
+    /// Starts to fetch the record's name, and its value if that is short.
+    pub fn prefetch(&self, at: Location) {
+        let segment = &self.segments[at.segment.wrapping_sub(self.front.segment) as usize];
+        let rest = &segment[at.offset as usize..];
+        prefetch(&rest[..rest.len().min(128)]);
     }
 
     pub fn get(&mut self, at: Location) -> Record<'_> {
