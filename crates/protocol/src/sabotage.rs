@@ -183,6 +183,8 @@ breaks! {
     LateRefusalIsFinal,
     /// A forwarded read is not logged when a command is pipelined behind it.
     ForwardedReadNotLogged,
+    /// A leader runs the plain copy of a forwarded read after its logged copy.
+    PlainReadRunsLate,
     /// A gateway forwards a command although its own session has an earlier one of that connection.
     ForwardOvertakesLocal,
     /// A leader takes orphans while it recovers, and so may close a session that it must replay.

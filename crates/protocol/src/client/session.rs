@@ -59,6 +59,12 @@ impl Session {
         self.id
     }
 
+    /// The session, if a write would now be made in it too.
+    pub fn if_in_use(&self, now: Now, settings: &ClientSettings) -> Option<SessionId> {
+        let is_recent = |last_us| now.mono_us <= last_us + settings.rotate_idle_us;
+        self.last_write_us.is_some_and(is_recent).then_some(self.id)
+    }
+
     /// The shard has refused `session` for good. True if that is the current one.
     pub fn end(&mut self, session: SessionId, horizon_ms: Option<u64>) -> bool {
         self.horizon_ms = self.horizon_ms.max(horizon_ms);

@@ -28,7 +28,7 @@ pub struct Forward {
     pub id: ForwardId,
     /// The gateway's connection that sent it.
     pub stream: u64,
-    /// Makes further copies of it safe. A read that follows nothing needs none.
+    /// Makes further copies of it safe. A read that follows nothing may have none.
     pub origin: Option<Origin>,
     /// What to run.
     pub command: Command,

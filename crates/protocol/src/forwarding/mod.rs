@@ -166,6 +166,7 @@ impl<T> Forwarder<T> {
             stream,
             command,
             session: None,
+            named_session: self.session.if_in_use(now, &self.settings).filter(|_| !is_write),
             is_local,
             sent_as: 0,
             began_us: now.mono_us,
@@ -208,12 +209,9 @@ impl<T> Forwarder<T> {
         });
         let (completed_below, _) = self.table.iter().next().expect("this one is pending");
         let id = ForwardId { number, is_logged: entry.session.is_some() };
-        let origin = (id.is_logged || !follows.is_empty()).then_some(Origin {
-            session,
-            seq: number,
-            completed_below,
-            follows,
-        });
+        let has_origin = id.is_logged || entry.named_session.is_some() || !follows.is_empty();
+        let origin =
+            has_origin.then_some(Origin { session, seq: number, completed_below, follows });
         let sent_us = self.settings.sent_us(entry.deadline_us);
         let deadline_us = self.owners_clock.corrected_us(sent_us, entry.deadline_us);
         let deadline = match self.owners_clock.reached_by(deadline_us) {
@@ -248,6 +246,7 @@ impl<T> Forwarder<T> {
         while let Some(number) = unvisited.pop() {
             let entry = self.table.get_mut(number).expect("it is pending");
             self.with_owner -= usize::from(!std::mem::replace(&mut entry.is_local, true));
+            entry.named_session = None;
             self.unsent.insert(number);
             let is_with_owner =
                 |earlier: &Seq| self.table.get(*earlier).is_some_and(|it| !it.is_local);
@@ -329,12 +328,19 @@ impl<T> Forwarder<T> {
         ending: Ending,
         out: &mut Outbox<T>,
     ) {
-        // Once a read is logged, its first copy may have seen what was pipelined behind it.
-        let Some(entry) =
-            self.table.get(id.number).filter(|entry| entry.session.is_some() == id.is_logged)
-        else {
+        let Some(entry) = self.table.get_mut(id.number) else { return };
+        if entry.session.is_some() != id.is_logged {
+            // The logged copy left up to a round trip later, and all the connection's replies would
+            // wait for it. The entry stays until it ends, for later commands to follow.
+            if let Ending::Done { reply, path } = ending
+                && entry.session.is_some()
+                && entry.session == entry.named_session
+                && let Some(token) = entry.token.take()
+            {
+                out.done.push((token, Completion { reply, path }.into_result()));
+            }
             return;
-        };
+        }
         let is_newest_copy = entry.is_local == is_local;
         let result = match ending {
             Ending::Done { reply, path } => Completion { reply, path }.into_result(),

@@ -18,6 +18,9 @@ pub struct Entry<T> {
     pub command: Command,
     /// The session that it is logged under. None for a read that needs no logging.
     pub session: Option<SessionId>,
+    /// The session that a read's only plain copy has named. The leader runs that copy only ahead of
+    /// one that is logged under this session, and so ahead of whatever follows the read.
+    pub named_session: Option<SessionId>,
     /// Its newest copy is in the gateway's own session, and not the owner's.
     pub is_local: bool,
     /// How many copies of any request the gateway had sent with this one's newest.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use onetrip_commands::{Command, Effects, log_end};
 
 use super::{ExecutionMode, Pipeline, commit_rule};
-use crate::message::{Class, ClientBody, Position, Read, WriteResult};
+use crate::message::{Class, ClientBody, Origin, Position, Read, WriteResult};
 use crate::replica::leader::parked::Blocker;
 use crate::replica::leader::tail::cutoff;
 use crate::sabotage::{Break, broken};
@@ -31,9 +31,14 @@ impl Pipeline<'_, '_> {
         }
         self.check_follows(read.session, &read.follows)?;
         let mut told_time = Vec::new();
+        // Once a forwarded read's logged copy has run, so may what was pipelined behind it.
+        let is_in_turn = |origin: &Origin| {
+            self.shard.is_in_order(origin)
+                && (self.shard.tail.state().is_new(origin.id()) || broken(Break::PlainReadRunsLate))
+        };
         let result = if log_end::is_command(&read.command) {
             WriteResult::Reply(self.tell_log_end()?)
-        } else if read.origin.as_ref().is_none_or(|origin| self.shard.is_in_order(origin)) {
+        } else if read.origin.as_ref().is_none_or(is_in_turn) {
             let output = self.execute(&read.command, None, mode)?;
             told_time = output.told_time;
             WriteResult::Reply(output.reply)
