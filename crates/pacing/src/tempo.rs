@@ -46,7 +46,7 @@ impl Tempo {
             return;
         }
         // Gathering lowers both shares, so they and the round settle by themselves on any machine.
-        let part = load.running.min(USUAL_PART) + load.waiting;
+        let part = (load.running / 2.0).min(USUAL_PART) + load.waiting;
         self.round = batch_interval.mul_f32(part.clamp(ROUNDS_UNTIL, 1.0));
         let excess = activity.link_writes as f32 / load.elapsed.as_secs_f32() / LINK_WRITES_PER_S;
         let interval = self.link_interval.max(LEAST_LINK_INTERVAL).mul_f32(excess.min(2.0));
@@ -75,7 +75,7 @@ mod tests {
         assert_eq!(settle(tempo, (2.0, 0.0), busy), [10, 0]);
         assert_eq!(settle(tempo, (2.0, 0.9), busy), [30, 0]);
         assert_eq!(settle(tempo, (2.0, 0.0), Activity { link_writes: 2000, ..busy }), [10, 30]);
-        assert_eq!(settle(tempo, (0.1, 0.0), busy), [3, 0]);
+        assert_eq!(settle(tempo, (0.14, 0.0), busy), [2, 0]);
         assert_eq!(settle(tempo, (0.1, 0.0), Activity { useful_rounds: 2, ..busy }), [0, 0]);
     }
 }
