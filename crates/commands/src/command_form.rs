@@ -128,6 +128,11 @@ impl<'a> CommandRef<'a> {
         Some(())
     }
 
+    /// The source of the first script in the `encoded` command, if it is a user's and has any.
+    pub fn find_script(encoded: &[u8]) -> Option<&[u8]> {
+        crate::program::first_script(Reader(encoded.get(1..)?).bytes()?)
+    }
+
     /// As [`Command::clock_ms`].
     pub fn clock_ms(&self) -> u64 {
         crate::command::clock_ms(self.program)

@@ -189,6 +189,17 @@ impl<'a> Program<'a> {
     }
 }
 
+/// The source of a user's program's first script. A program without one is not decoded.
+pub fn first_script(bytes: &[u8]) -> Option<&[u8]> {
+    let reader = &mut Reader(bytes);
+    let (_kind, _now_ms, _seed) = (reader.byte()?, reader.number()?, reader.number()?);
+    reader.byte().filter(|flags| flags & MAY_BUILD_KEYS != 0)?;
+    Program::decode(bytes)?.calls.iter().find_map(|call| match call {
+        Call::Run(spec, args) if spec.is_script() => args.first().copied(),
+        _ => None,
+    })
+}
+
 pub fn malformed() -> crate::Reply {
     crate::Reply::error("ERR malformed request; is the client of the same version as the server?")
 }

@@ -38,7 +38,7 @@ stats! {
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers QuorumChanging
     BeforeBarrier ColdRequests MissedRecords
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired
-    StoresCompared
+    ScriptsHeld ScriptsMissed StoresCompared
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +82,9 @@ impl Coverage {
 
     pub fn count_answer(&mut self, answer: &ClientBody) {
         let reply = match answer {
+            ClientBody::Script { is_held, .. } => {
+                return self.add(if *is_held { Stat::ScriptsHeld } else { Stat::ScriptsMissed }, 1);
+            }
             ClientBody::Executed { result, position, .. } => {
                 self.add(Stat::CopiesNotRun, (*result == WriteResult::NotRun).into());
                 let refusals = [late::REFUSAL, onetrip_protocol::deadline::REFUSAL];

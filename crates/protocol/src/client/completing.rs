@@ -100,7 +100,7 @@ impl<T> ShardClient<T> {
                 self.progress.by_leader = self.progress.by_leader.max(index);
                 self.complete_ordered(out);
             }
-            ClientBody::Committed { .. } => {}
+            ClientBody::Committed { .. } | ClientBody::Script { .. } => {}
             // With nothing pending, it is about the client's other session, or it is stale.
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),

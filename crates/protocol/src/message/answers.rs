@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{View, ViewVersion};
+use super::{ScriptHash, View, ViewVersion};
 use crate::ids::{Index, OwnWrite, Regions, ReplicaId, Seq, Term};
 
 /// From a replica to a client.
@@ -85,6 +85,13 @@ pub enum ClientBody {
     Full,
     /// From the leader: the last age of the shard that is committed, in milliseconds.
     Age(u64),
+    /// From any replica's worker: whether writes may come with this hash in place of the source.
+    Script {
+        /// Which script.
+        script: ScriptHash,
+        /// If not, a write that came without the source has been dropped.
+        is_held: bool,
+    },
 }
 
 /// What the leader made of a request.

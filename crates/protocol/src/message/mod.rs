@@ -21,6 +21,8 @@
 mod answers;
 mod peers;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use onetrip_commands::{Command, CommandRef, Key};
 use serde::{Deserialize, Serialize};
@@ -100,7 +102,7 @@ impl<'a> RequestView<'a> {
     #[inline]
     pub fn parse(encoded: &'a [u8]) -> Option<RequestView<'a>> {
         let ((id, completed_below, follows, region, origin), mut rest) =
-            codec::decode_prefix(encoded).ok()?;
+            codec::decode_prefix::<Head>(encoded).ok()?;
         let (command, deadline) = Default::default();
         let mut view = Request { id, completed_below, follows, region, origin, command, deadline };
         CommandRef::read(&mut view.command, &mut rest)?;
@@ -110,7 +112,18 @@ impl<'a> RequestView<'a> {
         }
         Some(view)
     }
+
+    /// Where the `encoded` request has the source of its first script, if it has any.
+    pub fn find_script(encoded: &[u8]) -> Option<Range<usize>> {
+        let (_, command) = codec::decode_prefix::<Head>(encoded).ok()?;
+        let source = CommandRef::find_script(command)?;
+        let start = source.as_ptr().addr() - encoded.as_ptr().addr();
+        Some(start..start + source.len())
+    }
 }
+
+/// The fields of a [`Request`] before its command.
+type Head = (RequestId, Seq, SmallVec<[Seq; 2]>, Region, Option<Origin>);
 
 impl From<RequestView<'_>> for Request {
     fn from(request: RequestView) -> Request {
@@ -238,7 +251,29 @@ pub enum ToReplica<B = Bytes> {
         /// The view that the client has.
         view: ViewVersion,
     },
+    /// Asks the replica's worker to hold a script's source for a while.
+    Script {
+        /// The source.
+        source: B,
+    },
+    /// A `Write` without the source of its script, which the receiver has said that it holds.
+    AbridgedWrite {
+        /// The encoded [`Request`], up to that source.
+        before: B,
+        /// Names the source.
+        script: ScriptHash,
+        /// The rest of the request.
+        after: B,
+        /// As in a `Write`.
+        record: bool,
+        /// As in a `Write`.
+        execute: Option<Execute>,
+    },
 }
+
+/// The first eight bytes of a script's SHA-1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ScriptHash(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Whose a request is, which decides what room the leader has for it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

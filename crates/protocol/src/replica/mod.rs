@@ -310,6 +310,8 @@ impl Replica {
             ToReplica::Probe { ticket } => {
                 core.tell_client(cx, from, ClientBody::Probed { ticket, term: core.term() });
             }
+            // The worker takes these, and passes on whole writes.
+            ToReplica::Script { .. } | ToReplica::AbridgedWrite { .. } => {}
             ToReplica::AskView => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_ask_view(core, cx, from);

@@ -11,12 +11,14 @@
 //! - `replicas` steps and flushes the replicas, and `reply_pause` holds their answers for a backup.
 //! - `sessions` carries out the [dispatcher's](crate::dispatcher) orders.
 //! - `local` carries messages between the two, which therefore are never encoded.
+//! - `scripts` leaves scripts' sources out of the writes that go to other nodes.
 //! - `io` is the contract with the host, which is the server or the simulator.
 
 mod io;
 mod local;
 mod replicas;
 mod reply_pause;
+mod scripts;
 mod sessions;
 
 use std::collections::BTreeSet;
@@ -24,6 +26,7 @@ use std::collections::BTreeSet;
 pub use self::io::{Host, News, Order, Route};
 use self::local::Local;
 use self::replicas::Hosted;
+use self::scripts::{HeldScripts, SentScripts};
 use self::sessions::Client;
 use crate::calendar::ClusterTime;
 use crate::ids::{ClientId, NodeId, ShardId};
@@ -46,6 +49,8 @@ pub struct Worker<T> {
     /// The sessions that have work left for the end of the round.
     unfinished: Vec<ShardId>,
     local: Local,
+    sent_scripts: SentScripts,
+    held_scripts: HeldScripts,
     /// Both are empty between steps, so all shards share them and they stay in the cache.
     replica_out: replica::Outbox,
     client_out: client::Outbox<Token<T>>,
@@ -64,6 +69,8 @@ impl<T> Worker<T> {
             due: BTreeSet::new(),
             unfinished: Vec::new(),
             local: Local::default(),
+            sent_scripts: SentScripts::default(),
+            held_scripts: HeldScripts::default(),
             replica_out: replica::Outbox::default(),
             client_out: client::Outbox::default(),
         }
@@ -78,6 +85,8 @@ impl<T> Worker<T> {
     /// Runs all timers. Call it every [`TICK_US`](crate::settings::TICK_US), after the round's
     /// input, so that a worker that was held up hears its leaders before it doubts them.
     pub fn tick(&mut self, host: &mut impl Host<T>) {
+        self.sent_scripts.tick(self.time.now.mono_us);
+        self.held_scripts.tick(self.time.now.mono_us);
         for shard in self.replicas.shards() {
             self.step(host, shard, |replica, cx| replica.tick(cx));
         }

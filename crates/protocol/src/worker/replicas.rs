@@ -4,7 +4,7 @@ use super::reply_pause::ReplyPause;
 use super::{Host, Worker};
 use crate::entry::Marker;
 use crate::ids::{ClientId, ShardId, Term};
-use crate::message::{ClientBody, PeerMessage, ToClient, ToReplica};
+use crate::message::{ClientBody, PeerMessage, ToClient};
 use crate::replica::{Context, Replica, Surroundings, Task};
 use crate::settings::LiveSettings;
 
@@ -81,17 +81,6 @@ impl<T> Worker<T> {
     /// The same call on every replica.
     pub fn step_all(&mut self, host: &mut impl Host<T>, call: impl Fn(&mut Replica, &mut Context)) {
         self.replicas.shards().for_each(|shard| _ = self.step(host, shard, &call));
-    }
-
-    /// Takes a client's message to the shard's replica.
-    pub fn handle_request(
-        &mut self,
-        host: &mut impl Host<T>,
-        shard: ShardId,
-        from: ClientId,
-        message: ToReplica<impl AsRef<[u8]>>,
-    ) {
-        self.step(host, shard, |replica, cx| replica.handle_client(cx, from, message));
     }
 
     /// Takes another replica's message. It may be for one that this node has lost with a disk.

@@ -52,9 +52,12 @@ impl<T> Worker<T> {
                     sessions.set_gateways(gateways);
                 })
             }
-            Order::Reconnect(node) => self.step_sessions(host, shard, |sessions, now, out| {
-                sessions.handle_reconnect(now, node, out)
-            }),
+            Order::Reconnect(node) => {
+                self.sent_scripts.forget_replica((node, shard));
+                self.step_sessions(host, shard, |sessions, now, out| {
+                    sessions.handle_reconnect(now, node, out)
+                })
+            }
             Order::Follow(live) => {
                 self.step_sessions(host, shard, |sessions, _, _| sessions.follow(&live))
             }
@@ -63,6 +66,13 @@ impl<T> Worker<T> {
 
     /// Takes a message from one of the shard's replicas to this node's client.
     pub fn handle_answer(&mut self, host: &mut impl Host<T>, shard: ShardId, message: ToClient) {
+        if let ClientBody::Script { script, is_held } = message.body {
+            let node = message.from.node();
+            if self.sent_scripts.hear((node, shard), script, is_held) {
+                self.handle_order(host, shard, Order::Reconnect(node));
+            }
+            return;
+        }
         let is_age = matches!(message.body, ClientBody::Age(_));
         self.step_sessions(host, shard, |sessions, now, out| sessions.handle(now, message, out));
         if is_age && let Some(client) = self.clients.get_mut(shard) {
@@ -128,7 +138,9 @@ impl<T> Worker<T> {
             match message {
                 ToReplica::Probe { ticket } => add_probe(&mut client.probes, node, ticket),
                 _ if own == Some(node) => self.local.send_request(shard, message, now.mono_us),
-                _ => host.send_request(node, shard, message),
+                _ => self.sent_scripts.abridge((node, shard), message, now.mono_us, |message| {
+                    host.send_request(node, shard, message)
+                }),
             }
         }
         out.to_owners.drain(..).for_each(|(node, it)| host.send_to_owner(node, shard, it));

@@ -91,8 +91,8 @@ kinds! {
     NodeHeartbeat Append Appended Heartbeat Vote Voted PreVoteCatchUp Call Welcome Resume
     ListRecords RecordIds FetchRecords Records Orphans Forwarded JoinRequest Snapshot
     LockNews Release Peek Peeked PeekCheck PeekChecked
-    Connect Execute Record Read Probe AskView AskAge
-    Executed ReadValue Recorded Matched Committed Probed View Full Age
+    Connect Execute Record Read Probe AskView AskAge Script
+    Executed ReadValue Recorded Matched Committed Probed View Full Age ScriptHeld
     Forward Ended Check Working
     PreVoted RealVote RealVoted LacksRecord
 }
@@ -176,6 +176,9 @@ impl Message {
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
                 ToReplica::AskAge => Kind::AskAge,
+                ToReplica::Script { .. } => Kind::Script,
+                ToReplica::AbridgedWrite { execute: Some(_), .. } => Kind::Execute,
+                ToReplica::AbridgedWrite { .. } => Kind::Record,
             },
             Message::Forwarding(_, _, message) => match message {
                 Forwarding::ToOwner(ToOwner::Forward(..)) => Kind::Forward,
@@ -193,6 +196,7 @@ impl Message {
                 ClientBody::View(_) => Kind::View,
                 ClientBody::Full => Kind::Full,
                 ClientBody::Age(_) => Kind::Age,
+                ClientBody::Script { .. } => Kind::ScriptHeld,
             },
         }
     }

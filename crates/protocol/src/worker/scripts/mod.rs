@@ -1,0 +1,65 @@
+//! Sends a write's script between nodes as a hash.
+//!
+//! A request carries its script's source, so that a witness's record can always be replayed. That
+//! source is often most of the request, and the same in millions of them. So a client offers the
+//! source to a replica's worker, and once that has said that it holds it, sends writes *abridged*.
+//! The worker puts the source back before its replica sees the write, so nothing that is recorded,
+//! run or passed on ever lacks it.
+//!
+//! A worker that lacks a source, as after a restart, drops the write and says so. The client then
+//! sends its unanswered requests again, whole.
+
+mod held;
+mod sent;
+#[cfg(test)]
+mod tests;
+
+use onetrip_commands::sha1_hex;
+
+pub use self::held::HeldScripts;
+pub use self::sent::SentScripts;
+use super::{Host, Worker};
+use crate::ids::{ClientId, ShardId};
+use crate::message::{ClientBody, ScriptHash, ToClient, ToReplica};
+
+/// A client relies on a worker's word for at most this long, and then offers the source again.
+const RELIED_ON_US: u64 = 60_000_000;
+
+fn hash(source: &[u8]) -> ScriptHash {
+    ScriptHash(u64::from_str_radix(&sha1_hex(source)[..16], 16).expect("they are hex digits"))
+}
+
+impl<T> Worker<T> {
+    /// Takes a client's message to the shard's replica.
+    pub fn handle_request(
+        &mut self,
+        host: &mut impl Host<T>,
+        shard: ShardId,
+        from: ClientId,
+        message: ToReplica<impl AsRef<[u8]>>,
+    ) {
+        let body = match message {
+            ToReplica::Script { source } => {
+                let kept = self.held_scripts.keep(source.as_ref(), self.time.now.mono_us);
+                let Some(script) = kept else { return };
+                ClientBody::Script { script, is_held: true }
+            }
+            ToReplica::AbridgedWrite { before, script, after, record, execute } => {
+                if let Some(source) = self.held_scripts.get(script) {
+                    let request = [before.as_ref(), source, after.as_ref()].concat();
+                    let write = ToReplica::Write { request: &request[..], record, execute };
+                    self.step(host, shard, |replica, cx| replica.handle_client(cx, from, write));
+                    return;
+                }
+                ClientBody::Script { script, is_held: false }
+            }
+            _ => {
+                self.step(host, shard, |replica, cx| replica.handle_client(cx, from, message));
+                return;
+            }
+        };
+        if let Some(replica) = self.replica(shard) {
+            host.send_answer(from, shard, ToClient { from: replica.id(), body });
+        }
+    }
+}
