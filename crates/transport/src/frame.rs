@@ -153,9 +153,26 @@ impl Frame {
         self.addressed().map(|item| (item.shard, item.message))
     }
 
-    /// As [`Frame::slices`], but only those for `to`.
-    pub fn slices_for(&self, to: Addressee) -> impl Iterator<Item = (ShardId, &[u8])> {
-        self.addressed().filter(move |item| item.to == to).map(|item| (item.shard, item.message))
+    /// Cuts the frame into runs of items that have the same `receiver`, and gives each run with
+    /// that receiver and its number of items. Items that have none are left out. A sender queues a
+    /// whole batch at a time, so runs are usually as long as its batches.
+    pub fn cut<R: Copy + PartialEq>(
+        &self,
+        receiver: impl Fn(&Item) -> Option<R>,
+        mut take: impl FnMut(R, Frame, usize),
+    ) {
+        let (mut rest, mut start, mut items, mut current) = (&self.0[..], 0, 0, None);
+        loop {
+            let split = split_item(rest);
+            let next = split.as_ref().and_then(|(item, _)| receiver(item));
+            if next != current {
+                let end = self.0.len() - rest.len();
+                current.inspect(|&it| take(it, Frame(self.0.slice(start..end)), items));
+                (start, items, current) = (end, 0, next);
+            }
+            let Some((_, after)) = split else { return };
+            (rest, items) = (after, items + 1);
+        }
     }
 
     /// Every item in order, whoever it is for.
@@ -206,6 +223,7 @@ pub struct Item<'a> {
     pub message: &'a [u8],
 }
 
+#[inline]
 fn split_item(mut bytes: &[u8]) -> Option<(Item<'_>, &[u8])> {
     let (address, length) = (take_varint(&mut bytes)?, take_varint(&mut bytes)?);
     let to =
@@ -244,6 +262,21 @@ pub(crate) fn take_payload(input: &mut BytesMut, limit: usize) -> Result<Option<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_is_cut_wherever_the_receiver_changes() {
+        let mut batch = Batch::default();
+        [0, 10, 11, 20, 0, 21, 12].iter().for_each(|&shard| batch.push(shard, &"message"));
+        let mut runs = Vec::new();
+        Frame::from(batch).cut(
+            |item| Some(item.shard / 10).filter(|&tens| tens > 0),
+            |to, run, items| runs.push((to, Vec::from_iter(run.slices().map(|it| it.0)), items)),
+        );
+        assert_eq!(
+            runs,
+            [(1, vec![10, 11], 2), (2, vec![20], 1), (2, vec![21], 1), (1, vec![12], 1)]
+        );
+    }
 
     #[test]
     fn items_read_back_at_each_size_of_header() {

@@ -14,7 +14,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use foldhash::HashMap;
 use onetrip_pacing::Wait;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
@@ -59,8 +58,6 @@ pub(crate) struct Frames {
     starts: Vec<usize>,
     /// When the first was begun.
     begun: Option<Instant>,
-    /// Where the last item of each series is. See [`Link::send_latest`].
-    latest: HashMap<(ShardId, u8), Range<usize>>,
 }
 
 impl Frames {
@@ -77,19 +74,6 @@ impl Frames {
             .map(|(&start, end)| start..end)
     }
 
-    /// Moves the last item, which begins at `start`, over the previous one of its series, if that
-    /// is of the same length.
-    fn supersede(&mut self, series: (ShardId, u8), start: usize) {
-        let item = start..self.bytes.len();
-        match self.latest.get(&series) {
-            Some(earlier) if earlier.len() == item.len() => {
-                self.bytes.copy_within(item, earlier.start);
-                self.bytes.truncate(start);
-            }
-            _ => _ = self.latest.insert(series, item),
-        }
-    }
-
     pub fn write_headers(&mut self) {
         for range in Frames::ranges(&self.starts, self.bytes.len()) {
             frame::write_header(&mut self.bytes[range]);
@@ -104,7 +88,6 @@ impl Frames {
     pub fn clear(&mut self) {
         self.begun = None;
         self.starts.clear();
-        self.latest.clear();
         self.bytes.clear();
         self.bytes.shrink_to(KEPT_BUFFER_BYTES);
     }
@@ -125,7 +108,7 @@ impl Link {
     pub fn send(&self, batch: &Batch) -> bool {
         batch
             .pieces(FRAME_TARGET_BYTES)
-            .all(|piece| self.append(0, None, |buffer| buffer.extend_from_slice(piece)))
+            .all(|piece| self.append(0, |buffer| buffer.extend_from_slice(piece)))
     }
 
     /// As `send`, but short messages have room of their own. A region's callers share a link, and
@@ -134,38 +117,20 @@ impl Link {
         batch.pieces(FRAME_TARGET_BYTES).fold(true, |all_sent, piece| {
             let spare_bytes =
                 if piece.len() < FRAME_TARGET_BYTES { self.0.bound_bytes / 2 } else { 0 };
-            self.append(spare_bytes, None, |buffer| buffer.extend_from_slice(piece)) && all_sent
+            self.append(spare_bytes, |buffer| buffer.extend_from_slice(piece)) && all_sent
         })
     }
 
     /// Encodes one message straight into the queue. A short one has room of its own, as in
     /// `send_answers`.
     pub fn send_one<T: Serialize>(&self, to: Addressee, shard: ShardId, message: &T) -> bool {
-        self.send_latest(to, shard, None, message)
-    }
-
-    /// As [`Link::send_one`]. If the message is of a `series`, it may take the place of the shard's
-    /// previous one of that series, unless that has left already. So a busy link carries about one
-    /// for each write to its socket, and none is delayed.
-    pub fn send_latest<T: Serialize>(
-        &self,
-        to: Addressee,
-        shard: ShardId,
-        series: Option<u8>,
-        message: &T,
-    ) -> bool {
-        self.append(self.0.bound_bytes / 2, series.map(|series| (shard, series)), |buffer| {
+        self.append(self.0.bound_bytes / 2, |buffer| {
             frame::push_item(buffer, to, shard, |buffer| codec::encode_into(message, buffer))
         })
     }
 
     /// Only what turns out to be short may use the `spare_bytes` beyond the bound.
-    fn append(
-        &self,
-        spare_bytes: usize,
-        series: Option<(ShardId, u8)>,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) -> bool {
+    fn append(&self, spare_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let mut queue = self.0.queue.lock();
         let queued = queue.frames.bytes.len();
         if queue.closed || queued >= self.0.bound_bytes + spare_bytes {
@@ -179,9 +144,6 @@ impl Link {
         if queued >= self.0.bound_bytes && queue.frames.bytes.len() - start >= FRAME_TARGET_BYTES {
             queue.frames.bytes.truncate(start);
             return false;
-        }
-        if let Some(series) = series {
-            queue.frames.supersede(series, start);
         }
         let writer = queue.turns.take_waker();
         drop(queue);
@@ -281,26 +243,6 @@ mod tests {
 
     use super::*;
     use crate::{Frame, IoPool};
-
-    #[test]
-    fn a_message_takes_the_place_of_a_waiting_one_of_its_shard_and_series_alone() {
-        let link = Link::new(4 << 20);
-        let carried = |messages: &[(ShardId, Option<u8>, u64)]| {
-            for (shard, series, number) in messages {
-                assert!(link.send_latest(Addressee::Node, *shard, *series, number));
-            }
-            let frames = &mut link.0.queue.lock().frames;
-            let frame = Frame::parse(frames.payloads().next().unwrap().to_vec().into()).unwrap();
-            frames.clear();
-            frame.slices().map(|(_, bytes)| codec::decode(bytes).unwrap()).collect::<Vec<u64>>()
-        };
-        let (a, b) = (Some(0), Some(1));
-        let mixed = [(0, a, 1), (0, None, 2), (0, b, 3), (1, a, 4), (0, a, 5), (0, None, 6)];
-        assert_eq!(carried(&mixed), [5, 2, 3, 4, 6]);
-        // The earlier ones have left, and 128 takes a byte more than 127.
-        let growing = [(1, None, 7), (0, a, 126), (0, a, 127), (0, a, 128), (0, a, 129)];
-        assert_eq!(carried(&growing), [7, 127, 129]);
-    }
 
     /// Says whether its task has been woken.
     #[derive(Default)]

@@ -34,7 +34,6 @@ pub use self::answers::{
 pub use self::peers::{
     Ballot, Lane, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage,
 };
-use crate::client::Role;
 use crate::codec;
 use crate::deadline::Deadline;
 use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
@@ -316,13 +315,6 @@ impl ToReplica {
     /// Whether it is a witness's copy of a write. Dropping one costs only the fast path.
     pub fn is_only_for_witness(&self) -> bool {
         matches!(self, ToReplica::Write { execute: None, .. })
-    }
-
-    /// The series that it belongs to, if any. Among one client's messages to one replica, each of a
-    /// series makes the earlier ones needless, so a host may drop those that it has yet to send.
-    pub fn series(&self) -> Option<u8> {
-        let ToReplica::Probe { ticket } = *self else { return None };
-        Some(Role::of_ticket(ticket) as u8)
     }
 }
 

@@ -44,17 +44,17 @@ pub enum Source {
 
 impl Source {
     /// A frame between two nodes has items of two sources.
-    pub fn sends(self, to: Addressee) -> bool {
+    fn sends(self, to: Addressee) -> bool {
         matches!(self, Source::Answers(_)) != (to == Addressee::Node)
     }
 }
 
-/// A frame with at least one message for this worker. Other workers may hold it too.
+/// Part of a frame. All its messages are for this worker, and from this source.
 pub struct Arrival {
     pub source: Source,
     pub frame: Frame,
     pub at: Instant,
-    /// This worker's share.
+    /// What it is charged.
     bytes: usize,
 }
 
@@ -221,21 +221,22 @@ pub fn give(
     locked.into_iter().for_each(|(worker, waiting)| inboxes[worker].wake(waiting));
 }
 
-/// Gives `frame` to each worker that has a message in it.
+/// Gives each worker the parts of `frame` that are for it.
 pub fn deliver(
     inboxes: &[Arc<Inbox>],
     worker_of: impl Fn(ShardId) -> usize,
     source: Source,
     frame: &Frame,
 ) {
-    let mut shares = [0; MAX_WORKERS];
-    for item in frame.addressed().filter(|it| source.sends(it.to) && it.shard != NODE_CHANNEL) {
-        shares[worker_of(item.shard)] += item.message.len() + OVERHEAD_BYTES;
-    }
-    let at = Instant::now();
-    for (inbox, bytes) in inboxes.iter().zip(shares).filter(|&(_, bytes)| bytes > 0) {
-        inbox.push(Arrival { source, frame: frame.clone(), at, bytes });
-    }
+    let mut arrived = None;
+    frame.cut(
+        |item| (source.sends(item.to) && item.shard != NODE_CHANNEL).then(|| worker_of(item.shard)),
+        |worker, frame, items| {
+            let bytes = frame.size_bytes() + items * OVERHEAD_BYTES;
+            let at = *arrived.get_or_insert_with(Instant::now);
+            inboxes[worker].push(Arrival { source, frame, at, bytes });
+        },
+    );
 }
 
 #[cfg(test)]

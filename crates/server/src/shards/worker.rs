@@ -185,8 +185,8 @@ impl Worker {
 /// Every message from another node comes in here.
 fn handle_arrival(machine: &mut Machine, round: &mut Round, is_own: &[bool], arrival: &Arrival) {
     for Item { to, shard, message } in arrival.frame.addressed() {
-        // A frame may hold messages for other workers too, or for a shard that does not exist.
-        if is_own.get(usize::from(shard)) != Some(&true) || !arrival.source.sends(to) {
+        // The shard may not exist.
+        if is_own.get(usize::from(shard)) != Some(&true) {
             continue;
         }
         let handled = match arrival.source {
