@@ -201,6 +201,11 @@ impl Frame {
         kept.into()
     }
 
+    /// Starts to fetch its first items, which another thread may have received.
+    pub fn prefetch(&self) {
+        onetrip_protocol::prefetch::prefetch(&self.0);
+    }
+
     /// The length of its payload.
     pub fn size_bytes(&self) -> usize {
         self.0.len()

@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use serde::Serialize;
 
 use crate::codec;
+use crate::prefetch::prefetch;
 
 const SHARED_BUFFER_BYTES: usize = 16 << 10;
 /// A longer request gets a buffer of its own.
@@ -38,7 +39,9 @@ impl Encoder {
             self.spare = BytesMut::with_capacity(SHARED_BUFFER_BYTES);
         }
         self.spare.extend_from_slice(&self.scratch);
-        self.spare.split().freeze()
+        let encoded = self.spare.split().freeze();
+        prefetch(self.spare.spare_capacity_mut());
+        encoded
     }
 }
 

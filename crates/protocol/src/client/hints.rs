@@ -10,6 +10,7 @@ use foldhash::quality::FixedState;
 use onetrip_commands::Key;
 
 use crate::message::Advice;
+use crate::prefetch::prefetch;
 
 /// Which witnesses a write should be sent to. They are in order of rising caution.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +54,11 @@ impl Hints {
     fn locate(&self, tag: &[u8]) -> (usize, u64) {
         let hash = FixedState::default().hash_one(tag);
         ((hash >> 16) as usize % self.slots.len(), hash)
+    }
+
+    pub fn prefetch(&self, tag: &[u8]) {
+        let (at, _) = self.locate(tag);
+        prefetch(&self.slots[at..=at]);
     }
 
     /// The most cautious hint among the keys' tags.

@@ -28,6 +28,7 @@ mod newest;
 mod outcome;
 mod owning;
 mod pending;
+mod prefetching;
 mod probing;
 mod readers;
 mod requests;

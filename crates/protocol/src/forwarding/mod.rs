@@ -34,6 +34,7 @@ use crate::deadline::is_ahead;
 use crate::ids::{ClientId, NodeId, Now, Seq, ShardId};
 use crate::line::Line;
 use crate::message::Origin;
+use crate::prefetch::prefetch;
 use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
@@ -127,6 +128,12 @@ impl<T> Forwarder<T> {
         self.table.has(line)
     }
 
+    /// The request with this number is about to end.
+    pub(crate) fn prefetch(&self, number: Seq) {
+        prefetch(std::slice::from_ref(self));
+        self.table.get(number).inspect(|&entry| prefetch(std::slice::from_ref(entry)));
+    }
+
     /// The caller must give these to its own session, and their endings to
     /// [`Forwarder::handle_local`].
     pub fn take_local(&mut self) -> Vec<LocalCopy> {
@@ -150,7 +157,8 @@ impl<T> Forwarder<T> {
         let number = self.next_number;
         self.next_number += 1;
         let mut is_local = stays_local || !self.has_owner();
-        for earlier in self.table.predecessors(stream, &command, number) {
+        let lines: SmallVec<_> = Line::all(stream, &command.keys).collect();
+        for earlier in self.table.predecessors(&lines, number) {
             let entry = self.table.get(earlier).expect("a predecessor is pending");
             // By another route it could reach the leader first, and be turned away.
             is_local |= entry.is_local;
@@ -165,6 +173,7 @@ impl<T> Forwarder<T> {
             token: Some(token),
             stream,
             command,
+            lines,
             session: None,
             named_session: self.session.if_in_use(now, &self.settings).filter(|_| !is_write),
             is_local,
@@ -237,7 +246,7 @@ impl<T> Forwarder<T> {
 
     fn predecessors(&self, number: Seq) -> SmallVec<[Seq; 2]> {
         let entry = self.table.get(number).expect("it is pending");
-        self.table.predecessors(entry.stream, &entry.command, number)
+        self.table.predecessors(&entry.lines, number)
     }
 
     /// Gives up on the request's newest copy, and on those with the owner that it must follow.

@@ -16,6 +16,7 @@ pub struct Entry<T> {
     pub token: Option<T>,
     pub stream: u64,
     pub command: Command,
+    pub lines: SmallVec<[Line; 2]>,
     /// The session that it is logged under. None for a read that needs no logging.
     pub session: Option<SessionId>,
     /// The session that a read's only plain copy has named. The leader runs that copy only ahead of
@@ -58,7 +59,7 @@ impl<T> Default for Table<T> {
 impl<T> Table<T> {
     /// `number` must be one more than the last.
     pub fn insert(&mut self, number: Seq, entry: Entry<T>) {
-        for line in Line::all(entry.stream, &entry.command.keys) {
+        for &line in &entry.lines {
             self.by_line.insert(line, number);
         }
         self.bytes += entry.bytes();
@@ -68,7 +69,7 @@ impl<T> Table<T> {
 
     pub fn remove(&mut self, number: Seq) -> Option<Box<Entry<T>>> {
         let entry = self.entries.remove(number)?;
-        for line in Line::all(entry.stream, &entry.command.keys) {
+        for &line in &entry.lines {
             self.by_line.remove(line, number);
         }
         self.bytes -= entry.bytes();
@@ -80,7 +81,7 @@ impl<T> Table<T> {
         self.entries.get(number)
     }
 
-    /// The entry's stream and command must not be changed.
+    /// The entry's stream, command and lines must not be changed.
     pub fn get_mut(&mut self, number: Seq) -> Option<&mut Entry<T>> {
         self.entries.get_mut(number)
     }
@@ -108,11 +109,10 @@ impl<T> Table<T> {
         self.by_line.before(line, Seq::MAX).is_some()
     }
 
-    /// The entries that a command of `stream` with this number comes right behind, in order.
-    pub fn predecessors(&self, stream: u64, command: &Command, number: Seq) -> SmallVec<[Seq; 2]> {
-        let lines = Line::all(stream, &command.keys);
+    /// The entries that a command with these lines and this number comes right behind, in order.
+    pub fn predecessors(&self, lines: &[Line], number: Seq) -> SmallVec<[Seq; 2]> {
         let mut found: SmallVec<_> =
-            lines.filter_map(|it| self.by_line.before(it, number)).collect();
+            lines.iter().filter_map(|&it| self.by_line.before(it, number)).collect();
         found.sort_unstable();
         found.dedup();
         found

@@ -11,10 +11,11 @@ use onetrip_commands::Command;
 use super::{Purpose, Ticket};
 use crate::client::{Failure, HeardAge, Outbox, Role, ShardClient};
 use crate::deadline::NEVER_US;
-use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway};
+use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway, ToOwner};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::line::Line;
 use crate::message::{ClientBody, ToClient};
+use crate::prefetch::prefetch;
 use crate::sabotage::{Break, broken};
 use crate::settings::{ClientSettings, LiveSettings};
 
@@ -215,6 +216,27 @@ impl<T> Sessions<T> {
         }
         if !out.to_gateways.is_empty() {
             self.run_local_copies(now, out);
+        }
+    }
+
+    pub(crate) fn prefetch_for_command(&self, command: &Command) {
+        match self.forwarder.has_owner() {
+            true => prefetch(std::slice::from_ref(&self.forwarder)),
+            false => self.plain.prefetch_for_command(command),
+        }
+    }
+
+    pub(crate) fn prefetch_for_answer(&self, answer: &ToClient) {
+        self.plain.prefetch_for_answer(&answer.body);
+    }
+
+    pub(crate) fn prefetch_for_forwarding(&self, message: &Forwarding) {
+        match message {
+            Forwarding::ToOwner(ToOwner::Forward(_, forward)) => {
+                self.plain.prefetch_for_command(&forward.command)
+            }
+            Forwarding::ToGateway(ToGateway::Ended(id, ..)) => self.forwarder.prefetch(id.number),
+            _ => {}
         }
     }
 

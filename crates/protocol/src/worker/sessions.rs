@@ -5,6 +5,7 @@ use crate::client::{Outbox, Role};
 use crate::forwarding::Forwarding;
 use crate::ids::{NodeId, Now, ShardId};
 use crate::message::{ClientBody, ToClient, ToReplica};
+use crate::prefetch::prefetch;
 use crate::transaction::{LineCheck, Sessions, Token};
 
 /// The node as a client of one shard.
@@ -91,6 +92,31 @@ impl<T> Worker<T> {
         self.step_sessions(host, shard, |sessions, now, out| {
             sessions.handle_forwarding(now, from, message, out)
         });
+    }
+
+    /// Starts to fetch from memory what these orders will need.
+    pub fn prefetch_for_orders(&self, orders: &[(ShardId, Order<T>)]) {
+        let commands = orders.iter().filter_map(|(shard, order)| match order {
+            Order::Submit { command: (command, _), .. } => {
+                Some((self.clients.get(*shard)?, command))
+            }
+            _ => None,
+        });
+        for (_, command) in commands.clone() {
+            prefetch(&command.keys);
+            prefetch(&command.program);
+        }
+        commands.for_each(|(client, command)| client.sessions.prefetch_for_command(command));
+    }
+
+    /// Starts to fetch what [`Worker::handle_answer`] will need.
+    pub fn prefetch_for_answer(&self, shard: ShardId, message: &ToClient) {
+        self.clients.get(shard).inspect(|it| it.sessions.prefetch_for_answer(message));
+    }
+
+    /// Starts to fetch what [`Worker::handle_forwarding`] will need.
+    pub fn prefetch_for_forwarding(&self, shard: ShardId, message: &Forwarding) {
+        self.clients.get(shard).inspect(|it| it.sessions.prefetch_for_forwarding(message));
     }
 
     /// The sum of [`Sessions::pending`].

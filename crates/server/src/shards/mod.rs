@@ -46,6 +46,7 @@ mod status;
 mod tests;
 mod threads;
 mod throttle;
+mod to_sessions;
 mod transfers;
 mod turns;
 mod warm;

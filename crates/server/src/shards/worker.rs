@@ -18,7 +18,7 @@ use onetrip_protocol::message::{PeerMessage, ToReplica};
 use onetrip_protocol::replica::Surroundings;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_storage::Progress;
-use onetrip_transport::{Addressee, Item};
+use onetrip_transport::Item;
 
 use super::cache_budget;
 use super::event::{ClusterInfo, Done, Event, FeedQuery, RecentEntries, StagedSnapshot};
@@ -28,6 +28,7 @@ use super::inbox::{Arrival, RoundInput, Source};
 use super::outgoing::Outgoing;
 use super::round::Round;
 use super::status::Report;
+use super::to_sessions::ToSessions;
 use super::worker_time::WorkerTime;
 
 type Machine = onetrip_protocol::worker::Worker<Waiter>;
@@ -45,6 +46,7 @@ pub struct Worker {
     /// By shard. Other workers' shards stay empty.
     replicas: Vec<Option<Box<HostedReplica>>>,
     round: RoundInput,
+    to_sessions: ToSessions,
     outgoing: Outgoing,
     outcomes: Outcomes,
     cluster: Arc<ClusterInfo>,
@@ -68,6 +70,7 @@ impl Worker {
             is_own: (0..host.settings.shards).map(|it| host.worker_of(it) == number).collect(),
             replicas: (0..host.settings.shards).map(|_| None).collect(),
             round: RoundInput::default(),
+            to_sessions: ToSessions::default(),
             outgoing: Outgoing::new(host.endpoint.clone()),
             cluster: Arc::default(),
             outcomes: Outcomes::default(),
@@ -117,6 +120,16 @@ impl Worker {
         let round = &mut Round { host, executor, replicas, outgoing, outcomes };
         let now_us = time.now.mono_us;
         machine.begin_round(time);
+        input.arrivals.iter().for_each(|arrival| arrival.frame.prefetch());
+        machine.prefetch_for_orders(&input.orders);
+        for Arrival { source, frame, .. } in &input.arrivals {
+            if let Source::Answers(node) = *source
+                && let malformed @ 1.. = self.to_sessions.decode(node, frame)
+            {
+                round.host.malformed.fetch_add(malformed, Ordering::Relaxed);
+            }
+        }
+        self.to_sessions.prefetch(machine);
         let synced = input.events.iter().filter(|event| matches!(event, Event::Synced(_))).count();
         for event in input.events.drain(..) {
             handle_event(machine, round, &mut self.cluster, event);
@@ -126,6 +139,7 @@ impl Worker {
         for (shard, order) in input.orders.drain(..) {
             machine.handle_order(round, shard, order);
         }
+        self.to_sessions.hand_over(machine, round);
         for arrival in input.arrivals.drain(..) {
             if let Source::Client(_) = arrival.source {
                 let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
@@ -182,9 +196,9 @@ impl Worker {
     }
 }
 
-/// Every message from another node comes in here.
+/// Every message from another node to a replica comes in here.
 fn handle_arrival(machine: &mut Machine, round: &mut Round, is_own: &[bool], arrival: &Arrival) {
-    for Item { to, shard, message } in arrival.frame.addressed() {
+    for Item { shard, message, .. } in arrival.frame.addressed() {
         // The shard may not exist.
         if is_own.get(usize::from(shard)) != Some(&true) {
             continue;
@@ -193,12 +207,7 @@ fn handle_arrival(machine: &mut Machine, round: &mut Round, is_own: &[bool], arr
             Source::Client(client) => codec::decode::<ToReplica<&[u8]>>(message)
                 .ok()
                 .map(|message| machine.handle_request(round, shard, client, message)),
-            Source::Answers(_) if to == Addressee::Client => {
-                codec::decode(message).ok().map(|it| machine.handle_answer(round, shard, it))
-            }
-            Source::Answers(node) => codec::decode(message)
-                .ok()
-                .map(|message| machine.handle_forwarding(round, shard, node, message)),
+            Source::Answers(_) => return,
             Source::Peer(node, _) => codec::decode::<PeerMessage>(message)
                 .ok()
                 .filter(|message| message.from.node() == node)
