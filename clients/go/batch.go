@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const firstPause = 50 * time.Millisecond
+
 // A conversation is what a connection remembers from one batch to the next.
 type conversation struct {
 	isWatching, hasLostWatch bool
@@ -25,11 +27,14 @@ type batch struct {
 	began, lastReply     time.Time
 	wasWatching, wasSent bool
 	problem              error
+	pause                time.Duration
+	// The age at which a blocking pop was last known to be waiting.
+	waited time.Duration
 }
 
 func newBatch(c *conversation, commands []frame) *batch {
 	b := &batch{conversation: c, held: len(c.openBlock), token: rand.Text()[:20], began: time.Now()}
-	b.wasWatching, b.lastReply = c.isWatching, b.began
+	b.wasWatching, b.lastReply, b.pause = c.isWatching, b.began, firstPause
 	for _, command := range commands {
 		switch name := command.name(); {
 		case len(c.openBlock) > 0 && (name == "EXEC" || name == "DISCARD"):
@@ -60,6 +65,9 @@ func (b *batch) header() frame {
 	if b.wasSent {
 		words = append(words, "AGAIN", time.Since(b.began).Milliseconds(), b.answered())
 	}
+	if b.waited > 0 {
+		words = append(words, "WAITED", b.waited.Milliseconds())
+	}
 	if b.wasWatching && (b.wasSent || b.hasLostWatch) {
 		words = append(words, "LOSTWATCH")
 	}
@@ -70,6 +78,9 @@ func (b *batch) header() frame {
 func (b *batch) noteReply(place int, reply frame) {
 	if reply.invitesRepeat() {
 		b.problem = reply
+		if reply.Error() == "UNKNOWN still waiting" {
+			b.lastReply, b.waited, b.pause = time.Now(), time.Since(b.began), firstPause
+		}
 	} else if b.replies[place] == nil {
 		b.replies[place], b.lastReply = reply, time.Now()
 	}

@@ -7,11 +7,15 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
 var greetings = []string{"HELLO", "AUTH", "SELECT", "CLIENT", "READONLY"}
+
+var subscribes = regexp.MustCompile(`(?i)^\*\d+\r\n\$\d+\r\n[ps]?(un)?subscribe\r\n`)
 
 // A conn is what go-redis takes for its socket. It outlives the real sockets, and sends what was
 // written to it as a batch when the library reads.
@@ -32,6 +36,8 @@ type conn struct {
 	isSetUp  bool
 
 	written, replies bytes.Buffer
+	// Once this is set, the library uses the one socket as it is, from two goroutines.
+	isSubscriber atomic.Bool
 }
 
 func newConn(repeatFor time.Duration, dial func(context.Context) (net.Conn, error)) *conn {
@@ -40,9 +46,24 @@ func newConn(repeatFor time.Duration, dial func(context.Context) (net.Conn, erro
 	return c
 }
 
-func (c *conn) Write(data []byte) (int, error) { return c.written.Write(data) }
+func (c *conn) Write(data []byte) (int, error) {
+	if !c.isSubscriber.Load() {
+		if c.written.Len() > 0 || !subscribes.Match(data) {
+			return c.written.Write(data)
+		}
+		if err := c.connect(c.life); err != nil {
+			return 0, err
+		}
+		c.socket.SetDeadline(time.Time{})
+		c.isSubscriber.Store(true)
+	}
+	return c.socket.Write(data)
+}
 
 func (c *conn) Read(into []byte) (int, error) {
+	if c.isSubscriber.Load() {
+		return c.reader.Read(into)
+	}
 	if c.replies.Len() == 0 {
 		if c.written.Len() == 0 {
 			return 0, os.ErrDeadlineExceeded
@@ -65,7 +86,7 @@ func (c *conn) Read(into []byte) (int, error) {
 
 // run fails only if nothing was sent. Otherwise each command gets a reply.
 func (c *conn) run(b *batch) error {
-	for pause := 50 * time.Millisecond; b.answered() < len(b.commands); pause = min(2*pause, time.Second) {
+	for ; b.answered() < len(b.commands); b.pause = min(2*b.pause, time.Second) {
 		err := c.exchange(b)
 		if err != nil {
 			b.problem = err
@@ -74,10 +95,10 @@ func (c *conn) run(b *batch) error {
 		refusal, isReply := err.(frame)
 		isHopeless := isReply && !refusal.invitesRepeat() || c.life.Err() != nil
 		end := earlier(b.lastReply.Add(c.repeatFor), c.deadline)
-		if b.answered() == len(b.commands) || isHopeless || time.Until(end) < pause {
+		if b.answered() == len(b.commands) || isHopeless || time.Until(end) < b.pause {
 			break
 		}
-		time.Sleep(pause/2 + rand.N(pause/2))
+		time.Sleep(b.pause/2 + rand.N(b.pause/2))
 	}
 	if !b.wasSent && b.answered() < len(b.commands) {
 		return b.problem
@@ -175,9 +196,16 @@ func earlier(limit, deadline time.Time) time.Time {
 	return limit
 }
 
-func (c *conn) Close() error                       { c.end(); return nil }
-func (c *conn) SetDeadline(at time.Time) error     { c.deadline = at; return nil }
-func (c *conn) SetReadDeadline(at time.Time) error { c.deadline = at; return nil }
-func (c *conn) SetWriteDeadline(time.Time) error   { return nil }
-func (c *conn) LocalAddr() net.Addr                { return &net.TCPAddr{} }
-func (c *conn) RemoteAddr() net.Addr               { return &net.TCPAddr{} }
+func (c *conn) SetReadDeadline(at time.Time) error {
+	if c.isSubscriber.Load() {
+		return c.socket.SetReadDeadline(at)
+	}
+	c.deadline = at
+	return nil
+}
+
+func (c *conn) Close() error                     { c.end(); return nil }
+func (c *conn) SetDeadline(at time.Time) error   { return c.SetReadDeadline(at) }
+func (c *conn) SetWriteDeadline(time.Time) error { return nil }
+func (c *conn) LocalAddr() net.Addr              { return &net.TCPAddr{} }
+func (c *conn) RemoteAddr() net.Addr             { return &net.TCPAddr{} }

@@ -12,6 +12,7 @@ const { Lanes, unitOf, unwrapped } = require("./lanes");
 /** A node answers by itself after 10 s, unless its machine has gone. */
 const SILENCE_MS = 15_000;
 const INVITES_REPEAT = /^(TRYAGAIN |UNKNOWN |ERR max number of clients)/;
+const STILL_WAITING = "UNKNOWN still waiting";
 const REFUSES_LOGIN = /^(WRONGPASS|NOAUTH)/;
 
 class Redis extends PlainRedis {
@@ -20,6 +21,8 @@ class Redis extends PlainRedis {
   #isFlushDue = false;
   /** @type {Command[]} A block must be in one batch, so its commands wait here for their EXEC. */
   #openBlock = [];
+  /** @type {Command[]} */
+  #untilReady = [];
   #isWatching = false;
   #hasLostWatch = false;
   /** @type {Error | undefined} */
@@ -39,6 +42,9 @@ class Redis extends PlainRedis {
     });
     this.on("error", (error) => (this.#connectionError = error));
     this.on("ready", () => (this.#connectionError = undefined));
+    for (const event of ["ready", "end"]) {
+      this.on(event, () => this.#untilReady.splice(0).forEach((command) => this.#sendPlainly(command)));
+    }
     this.on("close", () => (this.#hasLostWatch = true));
   }
 
@@ -64,6 +70,8 @@ class Redis extends PlainRedis {
     }
     if (name === "quit") {
       this.#quit(command);
+    } else if (name.endsWith("subscribe") || (name === "ping" && this.condition?.subscriber)) {
+      this.#sendPlainly(command);
     } else if (name === "multi" || this.#openBlock.length > 0) {
       this.#openBlock.push(command);
       if (name === "exec" || name === "discard") this.#enqueue(this.#openBlock.splice(0));
@@ -87,6 +95,16 @@ class Redis extends PlainRedis {
     if (this.status === "ready") return super.sendCommand(command);
     this.disconnect();
     command.resolve(Buffer.from("OK"));
+  }
+
+  /**
+   * No batch may have a subscriber's commands.
+   * @param {Command} command
+   */
+  #sendPlainly(command) {
+    if (this.status === "wait") this.connect().catch(() => {});
+    if (this.status === "ready" || this.status === "end") super.sendCommand(command);
+    else this.#untilReady.push(command);
   }
 
   /** @param {Command[]} commands */
@@ -115,7 +133,7 @@ class Redis extends PlainRedis {
     const open = new Set(commands);
     /** @type {Error | undefined} */
     let problem;
-    let [sends, lastReply] = [0, began];
+    let [sends, lastReply, waitedMs] = [0, began, 0];
 
     for (let pauseMs = 5; ; pauseMs = Math.min(2 * pauseMs, 1000)) {
       if (this.status === "wait") this.connect().catch(() => {});
@@ -124,6 +142,7 @@ class Redis extends PlainRedis {
         if (sends++ > 0) {
           const answered = commands.findIndex((command) => open.has(command));
           header.push("AGAIN", Math.round(performance.now() - began), answered);
+          if (waitedMs > 0) header.push("WAITED", waitedMs);
           // Its EXEC ends any WATCH that has begun since its first send.
           this.#hasLostWatch = true;
         }
@@ -141,6 +160,9 @@ class Redis extends PlainRedis {
         units = this.#release(units, open);
         if (open.size === 0) return;
         if (open.size < wereOpen) lastReply = performance.now();
+        if (outcomes.some((outcome) => outcome.status === "rejected" && outcome.reason.message === STILL_WAITING)) {
+          [lastReply, waitedMs, pauseMs] = [performance.now(), Math.floor(performance.now() - began), 5];
+        }
       } else {
         problem = this.#connectionError ?? new Error("Connection is closed.");
         if (this.status === "end" || REFUSES_LOGIN.test(problem.message)) break;

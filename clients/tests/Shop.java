@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import onetrip.Onetrip;
 import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.JedisPubSub;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.exceptions.JedisDataException;
@@ -77,6 +78,27 @@ public final class Shop {
         }
     }
 
+    private static void waitForJob(URI url) {
+        try (var store = repeatingFor(url, 8)) {
+            var worker = new Thread(() -> store.publish("javanews", store.blpop(0, "jobs").get(1)));
+            worker.setDaemon(true);
+            store.subscribe(new JedisPubSub() {
+                @Override
+                public void onSubscribe(String channel, int count) {
+                    System.out.println("subscribed");
+                    worker.start();
+                }
+
+                @Override
+                public void onMessage(String channel, String message) {
+                    System.out.println(message);
+                    unsubscribe();
+                }
+            }, "javanews");
+            expect(store.incr("javaheard"), 1L);
+        }
+    }
+
     private static void giveUp(URI url) {
         try (var store = repeatingFor(url, 4)) {
             store.incr("lost");
@@ -88,6 +110,10 @@ public final class Shop {
     public static void main(String[] args) throws Exception {
         if (args[1].equals("give-up")) {
             giveUp(URI.create(args[0]));
+            return;
+        }
+        if (args[1].equals("wait")) {
+            waitForJob(URI.create(args[0]));
             return;
         }
         if (args[1].equals("long")) {

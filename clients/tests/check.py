@@ -4,6 +4,7 @@ A shop's players each send single commands, pipelines, blocks and scripts, and t
 key under WATCH. They check every reply, and have no retry of their own. They print a line after each
 round, and stop when their input ends. In the mode `give-up`, a shop prints one command's error.
 In the mode `long`, it sends 200 increments that take a round trip each, and prints the last reply.
+In the mode `wait`, it waits for a job, publishes that to itself, and prints the message.
 """
 
 import asyncio
@@ -189,6 +190,36 @@ class Packages(unittest.TestCase):
         for name, shop in shops.items():
             with self.subTest(name):
                 self.assertEqual(shop.communicate(timeout=300)[0], "200\n")
+
+    def test_a_worker_and_a_subscriber_wait_for_longer_than_any_timeout(self):
+        url = Cutter(self.node, share=0).url
+        shops = {
+            name: subprocess.Popen([*command, url, "wait"], stdout=subprocess.PIPE, text=True)
+            for name, command in SHOPS.items()
+        }
+        for shop in shops.values():
+            self.addCleanup(shop.kill)
+            self.assertEqual(shop.stdout.readline(), "subscribed\n")
+        time.sleep(22)
+        self.python().rpush("jobs", *["job"] * len(shops))
+        for name, shop in shops.items():
+            with self.subTest(name):
+                self.assertEqual(shop.communicate(timeout=120)[0], "job\n")
+
+    def test_a_pop_that_is_repeated_still_times_out(self):
+        self.assertIsNone(self.python(repeat_for_s=8).blpop(["empty"], 12))
+
+    def test_redis_py_subscribes_with_asyncio_and_then_uses_the_connection_again(self):
+        async def listen():
+            async with self.python(onetrip.asyncio) as store:
+                async with store.pubsub() as news:
+                    await news.subscribe("async")
+                    await news.get_message(timeout=None)
+                    await store.publish("async", "hello")
+                    heard = await news.get_message(timeout=None)
+                return heard["data"], await store.incr("async")
+
+        self.assertEqual(asyncio.run(listen()), (b"hello", 1))
 
     def python(self, module=onetrip, **options):
         return module.Redis(host=self.node[0], port=self.node[1], password=PASSWORD, **options)

@@ -49,6 +49,16 @@ if (mode === "give-up") {
   store.repeatForMs = 4000;
   while (store.status !== "ready") await new Promise((resolve) => setTimeout(resolve, 5));
   await store.incr("lost").catch((error) => console.log(error.message));
+} else if (mode === "wait") {
+  store.repeatForMs = 8000;
+  const news = store.duplicate();
+  const heard = new Promise((resolve) => news.on("message", (_, message) => resolve(message)));
+  await news.subscribe("jsnews");
+  console.log("subscribed");
+  await store.publish("jsnews", (await store.blpop("jobs", 0))[1]);
+  console.log(await heard);
+  await news.ping();
+  await news.quit();
 } else if (mode === "long") {
   store.repeatForMs = 8000;
   const pipeline = store.pipeline();

@@ -60,6 +60,14 @@ if MODE == "give-up":
         onetrip.from_url(URL, repeat_for_s=4).incr("lost")
     except onetrip.UnknownOutcome as error:
         print(error)
+elif MODE == "wait":
+    store = onetrip.from_url(URL, repeat_for_s=8, decode_responses=True)
+    news = store.pubsub()
+    news.subscribe("pynews")
+    messages = news.listen()
+    print(next(messages)["type"] + "d", flush=True)
+    threading.Thread(target=lambda: store.publish("pynews", store.blpop(["jobs"])[1])).start()
+    print(next(messages)["data"])
 elif MODE == "long":
     pipeline = onetrip.from_url(URL, repeat_for_s=8).pipeline(transaction=False)
     for _ in range(200):

@@ -15,6 +15,9 @@ __all__ = ["Redis", "UnknownOutcome", "from_url"]
 class _Repeating(Repeating):
     def connect(self) -> None:
         """An outage is left for the next batch to wait out."""
+        if self._is_direct:
+            super().connect()
+            return
         try:
             self._connect_once()
         except (redis.ConnectionError, redis.TimeoutError) as error:
@@ -26,7 +29,7 @@ class _Repeating(Repeating):
         super().disconnect(*args, **options)
 
     def can_read(self, timeout: float = 0) -> bool:
-        return bool(self._conversation.replies)
+        return bool(super().can_read(timeout) if self._is_direct else self._conversation.replies)
 
     def send_command(self, *args: Any, **options: Any) -> None:
         self.send_packed_command([args])

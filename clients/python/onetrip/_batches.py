@@ -53,6 +53,9 @@ class Batch:
         self.last_reply_s = self.began_s
         self.was_watching = conversation.is_watching
         self.was_sent = False
+        # The age at which a blocking pop was last known to be waiting.
+        self.waited_ms = 0
+        self.pause_s = 0.0
         self.problem: RedisError | None = None
         self.is_hopeless = False
 
@@ -77,19 +80,20 @@ class Batch:
 
     def pauses_s(self) -> Iterator[float]:
         """How long to wait before each try. It ends when no more are needed or allowed."""
-        pause_s = 0.0
         while self._answered() < len(self.replies) and not self.is_hopeless:
             end_s = self.last_reply_s + self.conversation.repeat_for_s
-            if pause_s and time.monotonic() + pause_s > end_s:
+            if self.pause_s and time.monotonic() + self.pause_s > end_s:
                 return
-            yield pause_s * random.uniform(0.5, 1)
-            pause_s = min(max(2 * pause_s, 0.05), 1.0)
+            yield self.pause_s * random.uniform(0.5, 1)
+            self.pause_s = min(max(2 * self.pause_s, 0.05), 1.0)
 
     def header(self) -> Command:
         """Begins a send."""
         words: list[Any] = ["BATCH", self.token, len(self.commands)]
         if self.was_sent:
-            words += ["AGAIN", int((time.monotonic() - self.began_s) * 1000), self._answered()]
+            words += ["AGAIN", self._age_ms(), self._answered()]
+        if self.waited_ms:
+            words += ["WAITED", self.waited_ms]
         if self.was_watching and (self.was_sent or self.conversation.has_lost_watch):
             words.append("LOSTWATCH")
         self.was_sent = True
@@ -99,6 +103,9 @@ class Batch:
         """The header has place 0."""
         if _invites_repeat(reply):
             self.problem = self.problem if self.is_hopeless else reply
+            if str(reply) == "UNKNOWN still waiting":
+                self.last_reply_s, self.pause_s = time.monotonic(), 0.0
+                self.waited_ms = self._age_ms()
         elif place == 0:
             if isinstance(reply, ResponseError):
                 self.problem, self.is_hopeless = reply, True
@@ -122,6 +129,9 @@ class Batch:
         replies = [unknown if reply is _UNANSWERED else reply for reply in self.replies]
         replies += [b"QUEUED" if at else b"OK" for at in range(len(conversation.open_block))]
         conversation.replies.extend(replies[self.held :])
+
+    def _age_ms(self) -> int:
+        return int((time.monotonic() - self.began_s) * 1000)
 
     def _answered(self) -> int:
         unanswered = (at for at, reply in enumerate(self.replies) if reply is _UNANSWERED)

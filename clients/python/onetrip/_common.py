@@ -18,12 +18,22 @@ class Repeating(Base):  # type: ignore[misc]
 
     def __init__(self, *args: Any, repeat_for_s: float = REPEAT_FOR_S, **options: Any) -> None:
         options["socket_timeout"] = max(options.get("socket_timeout") or 0, SILENCE_S)
-        # While this is set, commands go straight to the socket.
+        # While this is set, commands go straight to the socket. A subscriber's always do.
         self._is_direct = False
         super().__init__(*args, **options)
         self._conversation = Conversation(self._host_error(), repeat_for_s)
         # Each of the library's own repeats would be a new batch, with a time limit of its own.
-        self.retry: Any = type(self.retry)(NoBackoff(), 0)
+        self._retries = self.retry, type(self.retry)(NoBackoff(), 0)
+        self.retry: Any = self._retries[1]
+
+    def register_connect_callback(self, callback: Any) -> None:
+        """A subscriber does this as it takes the connection."""
+        super().register_connect_callback(callback)
+        self._is_direct, self.retry = True, self._retries[0]
+
+    def deregister_connect_callback(self, callback: Any) -> None:
+        super().deregister_connect_callback(callback)
+        self._is_direct, self.retry = False, self._retries[1]
 
     def pack_commands(self, commands: Iterable[Command]) -> Any:
         """Leaves them as they are, since a batch needs their names. It encodes them itself."""

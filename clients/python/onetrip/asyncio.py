@@ -14,6 +14,9 @@ __all__ = ["Redis", "UnknownOutcome", "from_url"]
 class _Repeating(Repeating):
     async def connect(self) -> None:
         """An outage is left for the next batch to wait out."""
+        if self._is_direct:
+            await super().connect()
+            return
         try:
             await self._connect_once()
         except (redis.ConnectionError, redis.TimeoutError) as error:

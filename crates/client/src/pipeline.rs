@@ -92,6 +92,11 @@ impl Pipeline {
         is_block: bool,
     ) -> Result<Submission, Error> {
         let ops = parse(commands)?;
+        if !is_block && ops[0].blocks() {
+            let why = "ERR a blocking pop would hold up the other calls on its connection; send it \
+                       through a Redis library";
+            return Err(Error::Invalid(why.into()));
+        }
         let keys = || ops.iter().flat_map(Op::keys).map(|name| (name, Key::user(name)));
         let shards = self.client.0.rooms.len() as u16;
         let mut tags: Vec<_> = keys().map(|(_, key)| self.tags.hash_one(key.tag())).collect();

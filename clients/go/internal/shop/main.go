@@ -85,6 +85,18 @@ func main() {
 		fmt.Println(onetrip.NewClientRepeatingFor(options, 4*time.Second).Incr(ctx, "lost").Err())
 		return
 	}
+	if os.Args[2] == "wait" {
+		store := onetrip.NewClientRepeatingFor(options, 8*time.Second)
+		news := store.Subscribe(ctx, "gonews")
+		if _, err := news.Receive(ctx); err != nil {
+			log.Fatal(err)
+		}
+		fmt.Println("subscribed")
+		messages := news.Channel()
+		store.Publish(ctx, "gonews", store.BLPop(ctx, 0, "jobs").Val()[1])
+		fmt.Println((<-messages).Payload)
+		return
+	}
 	if os.Args[2] == "long" {
 		pipeline := onetrip.NewClientRepeatingFor(options, 8*time.Second).Pipeline()
 		var last *redis.IntCmd

@@ -31,7 +31,8 @@ pub(super) struct Batch {
     count: usize,
     /// Of the command that is being handled. The BATCH itself has place 0.
     place: usize,
-    is_repeat: bool,
+    /// How long after its first send this repeat was made.
+    pub age: Option<Duration>,
     /// The client has the replies up to this place.
     answered: usize,
     /// This [round](Watches::round) of watches began on an earlier connection, or has ended with an
@@ -47,7 +48,8 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    /// `BATCH token count [AGAIN ms answered] [LOSTWATCH]`. Also gives the `ms`.
+    /// `BATCH token count [AGAIN ms answered [WAITED ms]] [LOSTWATCH]`. Also gives the age in
+    /// milliseconds that its unanswered commands' tokens may have.
     fn parse(args: &[Bytes], watches: &Watches) -> Option<(Batch, u64)> {
         let number = |word: &Bytes| usize::try_from(parse_integer(word)?).ok();
         let [token, count, options @ ..] = args else { return None };
@@ -60,8 +62,16 @@ impl Batch {
         if let [again, age, answered, rest @ ..] = options
             && is_option(again, "AGAIN")
         {
-            (batch.is_repeat, batch.answered) = (true, number(answered)?);
             (options, age_ms) = (rest, number(age)? as u64);
+            (batch.age, batch.answered) = (Some(Duration::from_millis(age_ms)), number(answered)?);
+            if let [option, waited_ms, rest @ ..] = options
+                && is_option(option, "WAITED")
+            {
+                // The pop's token was unused then. Commands behind it may have used theirs.
+                let is_last = batch.count.checked_sub(batch.answered) == Some(1);
+                let unused_ms = number(waited_ms)? as u64 * u64::from(is_last);
+                (options, age_ms) = (rest, age_ms.checked_sub(unused_ms)?);
+            }
         }
         let is_lost = matches!(options, [option] if is_option(option, "LOSTWATCH"));
         batch.lost_watch = is_lost.then_some(watches.round);
@@ -75,10 +85,6 @@ impl Batch {
             Some(left) => self.earlier_replies = left,
             None => self.has_failed |= answer.is_some_and(invites_repeat),
         }
-    }
-
-    pub fn is_repeat(&self) -> bool {
-        self.is_repeat
     }
 
     /// The place of the command that is being handled, unless the client has its reply already.
@@ -176,7 +182,7 @@ impl Session {
         if batch.unanswered_place().is_none() {
             return Some(SKIPPED);
         }
-        (batch.is_repeat && batch.goes_on()).then(|| {
+        (batch.age.is_some() && batch.goes_on()).then(|| {
             Reply::error(
                 "ERR this FLUSHDB may or may not have run, and is not repeated ahead of other commands; send it by itself",
             )

@@ -23,10 +23,14 @@ impl Session {
     fn begin_pop(&mut self, pop: BlockingPop, once: Option<Once>) -> Handled {
         let sent = self.time_of_sending(false)?;
         self.is_blocked = true;
-        self.after(self.shared.services.waiters.clone().pop(pop, once, sent), |session, reply| {
-            session.is_blocked = false;
-            session.answer(session.version.reply_of_shard(reply?))
-        })
+        let waited = self.batch.as_ref().map(|batch| batch.age.unwrap_or_default());
+        self.after(
+            self.shared.services.waiters.clone().pop(pop, once, sent, waited),
+            |session, reply| {
+                session.is_blocked = false;
+                session.answer(session.version.reply_of_shard(reply?))
+            },
+        )
     }
 
     /// Whether it waits for an element. Its connection must then watch for the client to leave.

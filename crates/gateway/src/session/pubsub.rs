@@ -210,7 +210,7 @@ impl Session {
             match batch.unanswered_place() {
                 None => return self.answer(SKIPPED),
                 // The first send may have published it.
-                Some(_) if batch.is_repeat() => return self.answer(Reply::Int(0)),
+                Some(_) if batch.age.is_some() => return self.answer(Reply::Int(0)),
                 Some(_) => {}
             }
         }

@@ -23,6 +23,10 @@ use crate::node::Node;
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How much later than its deadline a command is taken to be over, since clocks differ in speed.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(1);
+/// The packages take a node that is silent for much longer to be dead.
+const LONGEST_WAIT_IN_BATCH: Duration = Duration::from_secs(10);
+/// They look for these words.
+const STILL_WAITING: &str = "still waiting";
 const STOPPING: &str = "this node is shutting down; use another";
 
 /// The reply of a command that has run. `None` if it may be worth repeating.
@@ -45,6 +49,7 @@ struct Call {
     pop: BlockingPop,
     attempt: Command,
     since: (u64, u64),
+    waited: Option<Duration>,
     /// The token is the caller's, who may repeat the pop elsewhere to learn what it took.
     may_be_repeated: bool,
     caller: oneshot::Sender<Result<Bytes, Error>>,
@@ -64,23 +69,31 @@ impl Waiters {
 
     /// Runs a pop that was sent no earlier than `sent`, and gives its encoded reply. Dropping the
     /// future says that the caller has gone.
+    ///
+    /// A pop in a batch gives how long its earlier sends have `waited`. It is told now and then to
+    /// repeat itself, which shows its caller that the node is alive.
     pub async fn pop(
         self: Arc<Self>,
         pop: BlockingPop,
         once: Option<Once>,
         sent: Instant,
+        waited: Option<Duration>,
     ) -> Result<Bytes, Error> {
         let may_be_repeated = once.is_some();
         let attempt = match pop.attempt(&once.unwrap_or_else(|| self.fresh_token()), moment()) {
             Ok(attempt) => attempt,
             Err(error) => return Ok(error.encode()),
         };
-        let since = (self.node.client.date_ms(), self.last_serial.fetch_add(1, Relaxed));
+        let waited_ms = waited.map_or(0, |waited| waited.as_millis() as u64);
+        let since = (
+            self.node.client.date_ms().saturating_sub(waited_ms),
+            self.last_serial.fetch_add(1, Relaxed),
+        );
         let (caller, answer) = oneshot::channel();
         // A task of its own, since it must tidy up after a caller that has gone.
         tokio::spawn(async move {
             self.count.fetch_add(1, Relaxed);
-            self.run(Call { pop, attempt, since, may_be_repeated, caller }, sent).await;
+            self.run(Call { pop, attempt, since, waited, may_be_repeated, caller }, sent).await;
             self.count.fetch_sub(1, Relaxed);
         });
         answer.await.expect("every call is answered")
@@ -135,7 +148,9 @@ impl Waiters {
         call: &mut Call,
         sent: Instant,
     ) -> Result<Result<Bytes, Error>, Interruption> {
-        let time_is_up = sleep(call.pop.timeout.unwrap_or(Duration::MAX));
+        let longest = call.pop.timeout.unwrap_or(Duration::MAX);
+        let time_is_up = sleep(longest.saturating_sub(call.waited.unwrap_or_default()));
+        let time_to_repeat = sleep(call.waited.map_or(Duration::MAX, |_| LONGEST_WAIT_IN_BATCH));
         match self.node.client.submit_sent_at(call.attempt.clone(), sent).await {
             Ok(done) if blocking::found_nothing(&done.reply) => {}
             Err(Error::Unknown(why)) => return Err(Interruption::Failed(why)),
@@ -154,6 +169,7 @@ impl Waiters {
             () = call.caller.closed() => Err(Interruption::Failed("the caller has gone")),
             _ = is_stopping.wait_for(|&is| is) => Err(Interruption::Failed(STOPPING)),
             () = time_is_up => Err(Interruption::TimedOut),
+            () = time_to_repeat => Err(Interruption::Failed(STILL_WAITING)),
         }
     }
 

@@ -12,12 +12,16 @@ import redis.clients.jedis.exceptions.JedisDataException;
 /** The commands of one flush, until each has a reply that is final. docs/clients.md describes BATCH. */
 final class Batch {
     private static final Object UNANSWERED = new Object();
+    private static final long FIRST_PAUSE_MS = 50;
 
     final List<CommandArguments> commands;
     private final Object[] replies;
     private final String token = UUID.randomUUID().toString();
     private final long beganNs = System.nanoTime();
     private long lastReplyNs = beganNs;
+    /** The age at which a blocking pop was last known to be waiting. */
+    private long waitedMs;
+    long pauseMs = FIRST_PAUSE_MS;
     boolean wasSent;
     RuntimeException problem;
 
@@ -44,6 +48,7 @@ final class Batch {
     CommandArguments header(boolean wasWatching, boolean hasLostWatch) {
         var words = new CommandArguments(() -> "BATCH".getBytes(UTF_8)).addObjects(token, commands.size());
         if (wasSent) words.addObjects("AGAIN", (System.nanoTime() - beganNs) / 1_000_000, answered());
+        if (waitedMs > 0) words.addObjects("WAITED", waitedMs);
         if (wasWatching && (wasSent || hasLostWatch)) words.add("LOSTWATCH");
         wasSent = true;
         return words;
@@ -52,6 +57,11 @@ final class Batch {
     void noteReply(int place, Object reply) {
         if (invitesRepeat(reply)) {
             problem = (JedisDataException) reply;
+            if (problem.getMessage().equals("UNKNOWN still waiting")) {
+                lastReplyNs = System.nanoTime();
+                waitedMs = (lastReplyNs - beganNs) / 1_000_000;
+                pauseMs = FIRST_PAUSE_MS;
+            }
         } else if (replies[place] == UNANSWERED) {
             replies[place] = reply;
             lastReplyNs = System.nanoTime();

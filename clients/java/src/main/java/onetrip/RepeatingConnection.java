@@ -25,6 +25,8 @@ final class RepeatingConnection extends Connection {
     private final JedisClientConfig config;
     private final Duration repeatFor;
     private Connection real;
+    /** While this is set, the library uses the real connection as it is, from any thread. */
+    private volatile boolean isSubscriber;
 
     private List<CommandArguments> unsent = new ArrayList<>();
     /** A block must be in one batch, so its commands wait here for their EXEC. */
@@ -48,7 +50,15 @@ final class RepeatingConnection extends Connection {
     @Override
     public void sendCommand(CommandArguments command) {
         String name = nameOf(command);
-        if (!openBlock.isEmpty() || name.equals("MULTI")) {
+        if (!isSubscriber && name.endsWith("SUBSCRIBE")) {
+            disconnect();
+            real = new Connection(node, config);
+            real.setTimeoutInfinite();
+            isSubscriber = true;
+        }
+        if (isSubscriber) {
+            real.sendCommand(command);
+        } else if (!openBlock.isEmpty() || name.equals("MULTI")) {
             openBlock.add(command);
             if (name.equals("EXEC") || name.equals("DISCARD")) {
                 unsent.addAll(openBlock);
@@ -63,6 +73,11 @@ final class RepeatingConnection extends Connection {
 
     @Override
     protected void flush() {
+        if (isSubscriber) {
+            // No other public method only flushes.
+            real.getMany(0);
+            return;
+        }
         var batch = new Batch(unsent);
         unsent = new ArrayList<>();
         try {
@@ -82,13 +97,14 @@ final class RepeatingConnection extends Connection {
 
     @Override
     protected Object readProtocolWithCheckingBroken() {
+        if (isSubscriber) return real.getUnflushedObject();
         Object reply = replies.remove();
         if (reply instanceof JedisDataException error) throw error;
         return reply;
     }
 
     private void repeat(Batch batch) {
-        for (long pauseMs = 50; !batch.isDone(); pauseMs = Math.min(2 * pauseMs, 1000)) {
+        for (; !batch.isDone(); batch.pauseMs = Math.min(2 * batch.pauseMs, 1000)) {
             try {
                 exchange(batch);
             } catch (JedisConnectionException | JedisDataException error) {
@@ -96,6 +112,7 @@ final class RepeatingConnection extends Connection {
                 disconnect();
                 if (error instanceof JedisDataException && !Batch.invitesRepeat(error)) return;
             }
+            long pauseMs = batch.pauseMs;
             boolean isOver = batch.sinceLastReplyMs() + pauseMs > repeatFor.toMillis();
             if (batch.isDone() || isOver || Thread.currentThread().isInterrupted()) return;
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs) * 1_000_000);
@@ -122,6 +139,7 @@ final class RepeatingConnection extends Connection {
 
     @Override
     public void disconnect() {
+        isSubscriber = false;
         IOUtils.closeQuietly(real);
         real = null;
         hasLostWatch = true;
@@ -135,6 +153,9 @@ final class RepeatingConnection extends Connection {
     @Override
     public void setTimeoutInfinite() {}
 
+    /** The library calls this when it has stopped listening. */
     @Override
-    public void rollbackTimeout() {}
+    public void rollbackTimeout() {
+        if (isSubscriber) disconnect();
+    }
 }
