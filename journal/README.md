@@ -74,6 +74,7 @@ repository.
 - [cluster-clients](cluster-clients.md): a slot map for Redis Cluster clients.
 - [change-feed](change-feed.md): reading changes from the shards' logs.
 - [backup](backup.md): a backup that is consistent across shards.
+- [parallel-backup](parallel-backup.md): folders and S3, using every node, and resuming.
 - [restoring-in-place](restoring-in-place.md): what a restore deletes, and keeping users out from
   the start.
 - [choosing-a-node](choosing-a-node.md): which node the operator's tool believes.

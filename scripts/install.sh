@@ -48,3 +48,12 @@ need_build_tools() {
     'libclang-common-14-dev=/usr/lib/llvm-*/lib/clang/*/include/stddef.h' &&
     need_rust "$@"
 }
+
+# An S3 server, for the test of backups. Debian has none, so it comes from conda-forge.
+need_seaweedfs() {
+  local prefix
+  prefix=$(realpath -m "${CARGO_TARGET_DIR:-target}/seaweedfs")
+  PATH=$PATH:$prefix/bin
+  command -v weed >/dev/null ||
+    micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge seaweedfs=4.18 >&2
+}

@@ -25,6 +25,7 @@ fn pins_numbers() {
     let steps = [
         ("inspect", gate.inspect(b"from").program),
         ("clear", gate.clear(258).program),
+        ("note", gate.note(258, b"bits").program),
         ("write", gate.write(258, vec![(b"cell", b"value")]).program),
     ];
     steps.iter().for_each(|(label, program)| pins.bytes("gate", label, program));

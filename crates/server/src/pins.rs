@@ -2,7 +2,7 @@
 
 use onetrip_pins::{BACKUP, CURSOR, DATA, NODE_FILE, Pins, WIRE};
 
-use crate::backup::{self, file};
+use crate::backup::{self, file, folder};
 use crate::config::{ClusterConfig, ClusterSettings, Config};
 use crate::feed::{Cursor, Place, Progress};
 use crate::node::{NodeCall, NodeMessage};
@@ -28,6 +28,7 @@ fn pins_node_messages() {
     pins.sent::<Page>("backup::Page");
     pins.sent::<backup::Request>("backup::Request");
     pins.sent::<backup::Plan>("backup::Plan");
+    pins.sent::<backup::Sources>("backup::Sources");
     pins.sent::<backup::Begun>("backup::Begun");
     pins.sent::<backup::Readiness>("backup::Readiness");
     pins.check();
@@ -50,6 +51,15 @@ fn pins_backup() {
             && chunks::parse(&chunk).unwrap() == [(&b"name"[..], &b"value"[..])]
             && reader.next_chunk().unwrap().is_none()
     });
+    for (label, manifest) in pins.samples::<folder::Manifest>() {
+        pins.bytes("manifest", &label, folder::encode(&manifest));
+    }
+    pins.reads("manifest", |bytes| folder::decode::<folder::Manifest>(bytes).is_ok());
+    for (label, unfinished) in pins.samples::<folder::Unfinished>() {
+        pins.bytes("unfinished", &label, folder::encode(&unfinished));
+    }
+    pins.reads("unfinished", |bytes| folder::decode::<folder::Unfinished>(bytes).is_ok());
+    pins.constant("part-name", folder::Part::of(b"frames", 1).name(2, 3));
     pins.check();
 }
 

@@ -12,16 +12,13 @@
 
 use bytes::Bytes;
 
-use super::key_of;
+use super::{PROGRESS_CELL, key_of};
 use crate::changes::Note;
 use crate::flush::Flush;
 use crate::key::Space;
 use crate::keyspace::layout;
 use crate::{Cell, Cells, Effects, token};
 
-/// The id of the restore that is clearing the shard, and then the name of the first cell that it
-/// has not passed.
-const PROGRESS_CELL: &[u8] = &[layout::GATE, 0];
 /// The first bytes of the names of the cells that belong to keys, in order.
 const RANGES: [u8; 4] =
     [layout::TAGS, layout::EXPIRY_INDEX, layout::TIMER_INDEX, layout::GARBAGE_INDEX];

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::clear::{self, Progress};
-use super::{is_header, key_of};
+use super::{PROGRESS_CELL, is_header, key_of};
 use crate::changes::Note;
 use crate::flush::Flush;
 use crate::key::{Space, tag_in_shard};
@@ -33,8 +33,10 @@ const INSPECT: u8 = 0;
 const CHANGE: u8 = 1;
 const WRITE: u8 = 2;
 const CLEAR: u8 = 3;
+const NOTE: u8 = 4;
 
 const INSPECTED_KEYS: usize = 1_000;
+const BULK_BYTES: usize = 4 << 10;
 
 /// Every change names the state that it replaces, and the ids are random. So no state comes twice,
 /// and a late repeat of a command can neither shut a gate nor overwrite a key.
@@ -165,10 +167,22 @@ impl Gate {
         self.command(program)
     }
 
-    /// Whether it is one of those four.
+    /// Sets these bits, each of which stands for a part of the backup that has been written, and
+    /// answers all that are set. Answers an error unless the gate is loading that restore.
+    pub fn note(&self, restore: u64, bits: &[u8]) -> Command {
+        self.command([&[kind::RESTORE, NOTE][..], &restore.to_be_bytes(), bits].concat())
+    }
+
+    /// Whether it is one of those five.
     pub fn is_command(command: &Command) -> bool {
         command.program.first() == Some(&kind::RESTORE)
             && matches!(&command.keys[..], [key] if key.is_system())
+    }
+
+    /// Whether it carries many cells. A shut gate allows no fast path, so sending it to the
+    /// witnesses would only double what a restore puts on the links and the disks.
+    pub fn is_bulk(command: &Command) -> bool {
+        command.program.len() >= BULK_BYTES && Gate::is_command(command)
     }
 
     /// The encoded reply to a command that is turned away.
@@ -199,16 +213,23 @@ pub(crate) fn run(
             allowance.insist_on_the_log();
             let (from, to): (GateState, GateState) = postcard::from_bytes(body.0).ok()?;
             // The feed cannot tell of a restore, so it must end here even if no cell was written.
-            let note = matches!(to, GateState::Done { .. }).then(|| Note::Restore.effect());
+            let ending = matches!(to, GateState::Done { .. })
+                .then(|| [Note::Restore.effect(), (PROGRESS_CELL.to_vec(), None)]);
             let change = (GATE_CELL.to_vec(), Some(encode(&to)));
             match state {
-                _ if state == from => Some(note.into_iter().chain([change]).collect()),
+                _ if state == from => Some(ending.into_iter().flatten().chain([change]).collect()),
                 _ => (state == to).then(Vec::new),
             }
         }
         WRITE => match (state, body.bytes()?) {
             (GateState::Loading { restore, .. }, id) if id == restore.to_be_bytes() => {
                 Some(write(body, cells)?)
+            }
+            _ => None,
+        },
+        NOTE => match (state, body.take(8)?) {
+            (GateState::Loading { restore, .. }, id) if id == restore.to_be_bytes() => {
+                return Some(note(body.0, cells));
             }
             _ => None,
         },
@@ -265,6 +286,15 @@ fn inspect(from: &[u8], cells: &dyn Cells, stopwatch: Option<Stopwatch>) -> Cont
         });
         contents
     })
+}
+
+fn note(new: &[u8], cells: &dyn Cells) -> Outcome {
+    let mut bits = cells.get(PROGRESS_CELL).unwrap_or_default().to_vec();
+    bits.resize(bits.len().max(new.len()), 0);
+    bits.iter_mut().zip(new).for_each(|(byte, new)| *byte |= new);
+    let bits = Bytes::from(bits);
+    let effects = vec![(PROGRESS_CELL.to_vec(), Some(bits.clone()))];
+    Outcome::Done { reply: Reply::Bulk(bits).encode(), effects }
 }
 
 fn write(mut cells: Reader, shard: &dyn Cells) -> Option<crate::Effects> {

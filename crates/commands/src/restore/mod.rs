@@ -17,6 +17,11 @@ use crate::{Cell, Cells, Executor, Key, Outcome, Version};
 /// The cells before this are the protocol's, and mean nothing in another cluster.
 pub const FIRST_CELL: &[u8] = &[layout::TAGS];
 
+/// How far a restore has got. While the gate is clearing, it holds the restore's id and then the
+/// name of the first cell that has not been passed. While it is loading, it holds the bits of
+/// [`Gate::note`].
+const PROGRESS_CELL: &[u8] = &[layout::GATE, 0];
+
 pub(crate) fn is_header(cell: &[u8]) -> bool {
     layout::owner_of(cell).is_some_and(|(_, header_bytes)| header_bytes == cell.len())
 }
@@ -77,6 +82,16 @@ impl Survey {
             self.cells.0.insert(cell.to_vec(), Bytes::copy_from_slice(value));
         }
         Some(())
+    }
+
+    /// Adds the survey of other shards.
+    pub fn merge(&mut self, other: Survey) {
+        self.settled_keys += other.settled_keys;
+        self.unsettled.extend(other.unsettled);
+        self.cells.0.extend(other.cells.0);
+        for (attempt, keys) in other.attempts {
+            self.attempts.entry(attempt).or_default().extend(keys);
+        }
     }
 
     /// Finishes the transactions that had committed and undoes the rest. `None` if a record is not

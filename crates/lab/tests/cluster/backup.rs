@@ -83,7 +83,7 @@ fn count(cluster: &TestCluster, node: &str, stop: &AtomicBool, acknowledged: &At
     }
 }
 
-fn assert_whole(restored: &TestCluster, counted_before: u64) {
+pub fn assert_whole(restored: &TestCluster, counted_before: u64) {
     let node = &restored.names()[0];
     let wallets =
         pipeline(restored, node, (0..PLAYERS).map(|player| vec!["GET".into(), gold(player)]));
@@ -118,7 +118,7 @@ fn assert_whole(restored: &TestCluster, counted_before: u64) {
 }
 
 /// A file, and how far the count had been acknowledged when it was begun.
-type Backup = (PathBuf, u64);
+pub type Backup = (PathBuf, u64);
 
 /// Leaders far apart, so that their cuts are too.
 fn cluster_led_from_afar() -> TestCluster {
@@ -126,7 +126,7 @@ fn cluster_led_from_afar() -> TestCluster {
 }
 
 /// Runs `take` while clients of these nodes trade and count.
-fn during_trades(
+pub fn during_trades(
     cluster: &TestCluster,
     nodes: &[String],
     take: impl FnOnce(&AtomicU64) -> Vec<Backup> + Send,
@@ -175,19 +175,29 @@ fn assert_each_restores_whole(backups: &[Backup]) {
     }
 }
 
-#[test]
-fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
+/// The backups' paths have this `ending`.
+fn assert_backups_during_trades_restore_whole(ending: &str) {
     let cluster = cluster_led_from_afar();
     let nodes = cluster.names();
     assert_each_restores_whole(&during_trades(&cluster, &nodes, |counted| {
         let take = |at: usize| {
             let (file, counted_before) =
-                (cluster.dir().join(format!("backup{at}")), counted.load(SeqCst));
+                (cluster.dir().join(format!("backup{at}{ending}")), counted.load(SeqCst));
             onetrip(&cluster, &nodes[at % nodes.len()], ["backup", "--to"], &file).unwrap();
             (file, counted_before)
         };
         (0..BACKUPS).map(take).collect()
     }));
+}
+
+#[test]
+fn a_backup_taken_during_trades_restores_with_gold_and_items_conserved() {
+    assert_backups_during_trades_restore_whole("");
+}
+
+#[test]
+fn a_folder_taken_during_trades_restores_with_gold_and_items_conserved() {
+    assert_backups_during_trades_restore_whole("/");
 }
 
 /// The traders never stop, so the gates shut on transactions that hold locks.

@@ -12,6 +12,7 @@ use onetrip_lab::process::binary;
 use onetrip_lab::{Fault, UpOptions};
 use rand::prelude::*;
 
+use crate::backup_folders::Running;
 use crate::harness::{TestCluster, eventually};
 use crate::load::under_load;
 use crate::membership::get;
@@ -206,9 +207,8 @@ fn a_backup_and_a_restore_get_past_a_first_node_that_is_cut_off() {
     }
 }
 
-/// The node hashes about a megabyte a second, so its shard outlasts the tool's patience.
-#[test]
-fn verify_waits_for_a_shard_that_is_slow_to_hash() {
+/// One node with 15 MB, which hashes about a megabyte a second until it is next restarted.
+fn cluster_that_is_slow_to_hash() -> TestCluster {
     let cluster = TestCluster::with(|options| {
         UpOptions { topology: Some("single-node".into()), ..options }.set("shards", 1)
     });
@@ -222,12 +222,39 @@ fn verify_waits_for_a_shard_that_is_slow_to_hash() {
         let value: String = (0..250_000).map(|_| rng.random_range('!'..='~')).collect();
         assert!(cluster.insist(node, &["SET", &key.to_string(), &value]).is_ok());
     }
+    // Hashing has the entries applied to the store, and the stop then writes that to its files.
+    assert!(cluster.onetrip(node, &["verify"]).unwrap().status.success());
     cluster.apply(Fault::term([node]));
     let env = vec![format!("LD_PRELOAD={}", library.display())];
     cluster.apply(Fault::Start { nodes: vec![node.clone()], env });
     cluster.wait_until("the node is back", |status| status.is_whole());
-    let verdict = cluster.onetrip(node, &["verify", "--patience", "10"]).unwrap();
+    cluster
+}
+
+/// The shard outlasts the tool's patience.
+#[test]
+fn verify_waits_for_a_shard_that_is_slow_to_hash() {
+    let cluster = cluster_that_is_slow_to_hash();
+    let verdict = cluster.onetrip(&cluster.names()[0], &["verify", "--patience", "10"]).unwrap();
     assert!(verdict.status.success(), "{}", String::from_utf8_lossy(&verdict.stdout));
+}
+
+#[test]
+fn verify_resumes_an_interrupted_comparison_and_outlives_a_restart() {
+    let cluster = cluster_that_is_slow_to_hash();
+    let interrupted = Running::start(&cluster, "verify");
+    eventually("the node hashes", || {
+        let id = cluster.insist(&cluster.names()[0], &["ONETRIP", "HASHING"]);
+        (id.bytes() != Some(b"null")).then_some(())
+    });
+    interrupted.kill();
+    let mut resumed = Running::start(&cluster, "verify");
+    resumed.wait_until_it_says("resuming");
+    resumed.wait_until_it_says("verifying: 0 of 1");
+    cluster.apply(Fault::kill(cluster.names()));
+    resumed.wait_until_it_says("waiting");
+    cluster.apply(Fault::start(cluster.names()));
+    resumed.finish().unwrap();
 }
 
 #[test]

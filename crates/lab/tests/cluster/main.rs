@@ -2,6 +2,7 @@
 //! binary, so build first: `cargo build --release && cargo test --release --test cluster`.
 
 mod backup;
+mod backup_folders;
 mod bad_input;
 mod collections;
 #[path = "../common/mod.rs"]
@@ -27,6 +28,7 @@ mod pubsub;
 mod queues;
 mod rebuilds;
 mod restore;
+mod s3;
 mod settings;
 mod snapshots;
 mod stale_reads;

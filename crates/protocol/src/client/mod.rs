@@ -46,6 +46,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
 use onetrip_commands::Command;
+use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::Step;
 use smallvec::SmallVec;
 
@@ -368,7 +369,8 @@ impl<T> ShardClient<T> {
             deadline: deadline.sent,
         };
         let encoded = out.encoder.encode(&request, command.program.len());
-        let (is_read, is_unwitnessed) = (command.read_only, Step::is_unwitnessed(command));
+        let is_read = command.read_only;
+        let is_unwitnessed = Step::is_unwitnessed(command) || Gate::is_bulk(command);
         let (id, kind) = (Id::Write(seq), Kind::Write { deadline, hint, is_read, is_unwitnessed });
         self.begin(now, id, (kind, encoded, command), (footprint, request.follows), waiter);
         self.send_request(now, id, out);

@@ -8,6 +8,7 @@
 //! | `BOOTSTRAP [RESTORE] CONFIRM id` | The same, with the id that a refusal has named. |
 //! | `TRUST-DISKS [DATE ms] [name...]` | Ends the wait for peers, and lists those that waited. |
 //! | `DIGESTS id [shard...]` | Starts hashing those shards, and lists the hashes so far. |
+//! | `HASHING` | The id of hashes that some node has yet to finish, or null. |
 //! | `HASHING id` | A number that changes while any node is getting on with those hashes. |
 //! | `NODE ADD name region address` | Changes the cluster map, and answers its new version. |
 //! | `NODE REPLACE old name address` | The same. |
@@ -107,6 +108,11 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
                     |answer| if let Answer::Digests(all) = answer { all } else { Vec::new() },
                 );
             json(&digests.collect::<Vec<_>>())
+        }
+        ("HASHING", []) => {
+            let mut answers = ask_all(server, Question::UnfinishedDigests).await.into_values();
+            let id = |answer| if let Answer::UnfinishedDigests(id) = answer { id } else { None };
+            json(&answers.find_map(id))
         }
         ("HASHING", [id]) => {
             let id = id.parse().context("the id must be a number")?;

@@ -24,8 +24,8 @@ use crate::feed::{Cursor, Place};
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
 /// read as it is. Format 2 had no place in the feed, format 3 no history ids, and format 4 no
-/// lists, users or settings.
-pub const VERSION: u32 = 5;
+/// lists, users or settings. Format 6 added [folders](super::folder).
+pub const VERSION: u32 = 6;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,6 +125,10 @@ impl<R: Read> Reader<R> {
 
     pub fn offset(&self) -> u64 {
         self.offset
+    }
+
+    pub fn next_payload_offset(&self) -> u64 {
+        self.offset + size_of::<u32>() as u64
     }
 
     /// Of all that has been read.

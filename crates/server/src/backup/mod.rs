@@ -8,8 +8,8 @@
 //!    shards.
 //! 2. Once all have done so, each logs a **confirmation** and resumes its replies. The pause lasts
 //!    one round trip from the node that takes the backup.
-//! 3. One replica of each shard keeps its cells as of the marker. They are read while the cluster
-//!    carries on.
+//! 3. Every replica keeps its cells as of the marker. They are read while the cluster carries on,
+//!    from the nearest replica, and from another if that one's node stops.
 //!
 //! No request completes without a reply from its leader. So a request that follows one shard's
 //! marker completed after all markers were logged, and cannot have caused anything that precedes
@@ -22,9 +22,10 @@
 //!
 //! - [`take`] and [`load`]: what the node at `--at` does for the operator's tool.
 //! - [`uploads`]: requests of a restore that arrive in parts.
-//! - [`mod@file`]: the format.
+//! - [`mod@file`] and [`folder`]: the two forms in which a backup is stored.
 
 pub mod file;
+pub mod folder;
 mod load;
 mod take;
 mod uploads;
@@ -35,12 +36,14 @@ use onetrip_commands::restore::GateState;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
-pub use take::Plan;
+pub use take::{Plan, Source, Sources};
 pub use uploads::{PART_BYTES, Uploads};
 
 use crate::feed::Feed;
 use crate::node::Server;
 use crate::shards::{BackupQuestion, ReadPage};
+
+const NOT_JOINED: &str = "this node has not joined its cluster yet";
 
 /// Travels encoded, as the one argument of `ONETRIP BACKUP`. So does its answer.
 #[derive(Serialize, Deserialize)]
@@ -49,7 +52,7 @@ pub enum Request {
     Begin,
     /// Answers a [`crate::shards::Page`].
     Read { from: NodeId, page: ReadPage },
-    /// Extends the backup's lease.
+    /// Extends the backup's lease, and answers [`Sources`].
     Renew { backup: u64 },
     /// Frees the cells that were kept for the backup.
     Drop { backup: u64 },
@@ -68,6 +71,10 @@ pub enum Request {
     /// Stands for the request whose parts have all been sent to this node, and answers as that
     /// does.
     Uploaded { upload: u64 },
+    /// Answers, by shard, the Redis address to which its cells are best sent, if there is one.
+    Owners,
+    /// Notes that the parts of the backup with these bits are written, and answers all such bits.
+    NoteWritten { id: u64, bits: Bytes },
 }
 
 pub async fn answer(
@@ -87,9 +94,7 @@ pub async fn answer(
         Request::Uploaded { .. } => anyhow::bail!("one upload cannot stand for another"),
         Request::Begin => codec::encode(&take::begin(server, feed).await?),
         Request::Read { from, page } => take::read(server, from, page).await?,
-        Request::Renew { backup } => {
-            codec::encode(&take::tell_all(server, BackupQuestion::Confirmed { backup }).await)
-        }
+        Request::Renew { backup } => codec::encode(&take::sources(server, backup).await?),
         Request::Drop { backup } => {
             codec::encode(&take::tell_all(server, BackupQuestion::Drop { backup }).await)
         }
@@ -98,6 +103,8 @@ pub async fn answer(
             codec::encode(&load::begin(server, file, replaces).await?)
         }
         Request::Restore { id, chunks } => codec::encode(&load::write(server, id, chunks).await?),
+        Request::Owners => codec::encode(&load::owners(server).await?),
+        Request::NoteWritten { id, bits } => codec::encode(&load::note(server, id, &bits).await?),
         Request::FinishRestore { id, file } => {
             uploads.clear();
             codec::encode(&load::finish(server, id, file).await?)

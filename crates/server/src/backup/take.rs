@@ -11,9 +11,10 @@ use onetrip_protocol::node::ConfigText;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::NOT_JOINED;
 use crate::feed::{Feed, Place};
-use crate::node::{Answer, NodeCall, Question, Server, ask_all, ask_each};
-use crate::shards::{BackupAnswer, BackupQuestion, Page, ReadPage, ReplicaStatus};
+use crate::node::{Answer, NodeCall, Question, Server, ask_all, ask_each, redis_addresses};
+use crate::shards::{BackupAnswer, BackupQuestion, ConfirmedShard, Page, ReadPage, ReplicaStatus};
 
 /// Leaders move and logs stall, so a backup is begun again for this long.
 const KEEP_TRYING: Duration = Duration::from_secs(30);
@@ -26,12 +27,57 @@ const MOST_LAG_ENTRIES: u64 = 2_000;
 pub struct Plan {
     pub cluster: u64,
     pub backup: u64,
-    /// By shard: the node that keeps it.
-    pub sources: Vec<NodeId>,
     /// By shard: the place of its marker.
     pub markers: Vec<Place>,
-    pub approximate_bytes: u64,
+    /// By shard: about how much room it takes on a disk.
+    pub disk_bytes: Vec<u64>,
     pub config: ConfigText,
+    /// The cluster holds only a part of another backup, so this one is worthless.
+    pub is_half_restored: bool,
+}
+
+/// The nodes from which a backup can be read at present.
+#[derive(Serialize, Deserialize)]
+pub struct Sources {
+    pub cluster: u64,
+    pub nodes: Vec<Source>,
+    /// Every node has answered, so a shard that none of them keeps is gone for good.
+    pub is_complete: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Source {
+    pub node: NodeId,
+    /// Its Redis address.
+    pub address: Option<String>,
+    /// It is in the region of the node that was asked.
+    pub is_near: bool,
+    /// The shards whose cells it keeps.
+    pub shards: Vec<ShardId>,
+}
+
+/// Also renews the backup's lease.
+pub async fn sources(server: &Server, backup: u64) -> Result<Sources> {
+    let map = server.node_state().map.clone().context(NOT_JOINED)?;
+    let (kept, mut addresses) = tokio::join!(confirmed(server, backup), redis_addresses(server));
+    let is_complete = map.present().all(|member| kept.contains_key(&member.id));
+    let source = |(node, shards): (NodeId, Vec<ConfirmedShard>)| Source {
+        node,
+        address: addresses.remove(&node),
+        is_near: map.node(node).is_some_and(|member| member.region == server.config.region()),
+        shards: shards.iter().map(|one| one.shard).collect(),
+    };
+    Ok(Sources { cluster: map.cluster, nodes: kept.into_iter().map(source).collect(), is_complete })
+}
+
+/// What each node that answers keeps of the backup.
+async fn confirmed(server: &Server, backup: u64) -> BTreeMap<NodeId, Vec<ConfirmedShard>> {
+    let answers = ask_all(server, Question::Backup(BackupQuestion::Confirmed { backup })).await;
+    let shards = |(node, answer)| match answer {
+        Answer::Backup(BackupAnswer::Confirmed(shards)) => Some((node, shards)),
+        _ => None,
+    };
+    answers.into_iter().filter_map(shards).collect()
 }
 
 /// Reads one page from the node that keeps the shard, which may be this one.
@@ -68,81 +114,75 @@ pub async fn begin(server: &Server, feed: &Feed) -> Result<Plan> {
 }
 
 async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
-    let cluster = server
-        .node_state()
-        .map
-        .as_ref()
-        .context("this node has not joined its cluster yet")?
-        .cluster;
-    let (leaders, sources) = choose_nodes(server).await?;
-    // The backup will hold a cursor, so the log must be kept from its markers on.
-    ensure!(feed.retention.note_use(server).await, "too few nodes will keep the log for the feed");
-    let all_did =
-        async |nodes: &[NodeId], question: &(dyn Fn(Vec<ShardId>) -> BackupQuestion + Sync)| {
-            let (asked, answers) = ask(server, nodes, question).await;
-            answers.iter().filter(|&answer| *answer == BackupAnswer::Done).count() == asked
-        };
-    let awaited = all_did(&sources, &|shards| BackupQuestion::AwaitMarker { backup, shards }).await;
-    ensure!(awaited, "a node did not answer, or is busy with other backups");
-    let confirm = all_did(&leaders, &|shards| BackupQuestion::LogMarker { backup, shards }).await;
-    ask(server, &leaders, &|_| BackupQuestion::ResumeReplies { backup, confirm }).await;
-    ensure!(confirm, "a leader did not answer, has moved, or has no room in its log");
-
-    let deadline = Instant::now() + CONFIRMED_WITHIN;
-    loop {
-        let (_, answers) = ask(server, &sources, &|_| BackupQuestion::Confirmed { backup }).await;
-        let confirmed =
-            |answer| if let BackupAnswer::Confirmed(shards) = answer { shards } else { Vec::new() };
-        let confirmed: BTreeMap<_, _> =
-            answers.into_iter().flat_map(confirmed).map(|one| (one.shard, one)).collect();
-        if confirmed.len() == sources.len() {
-            let markers = confirmed.values().map(|one| one.marker).collect();
-            let approximate_bytes = confirmed.values().map(|one| one.bytes).sum();
-            let config = server.cluster_config().encode();
-            return Ok(Plan { cluster, backup, sources, markers, approximate_bytes, config });
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{} shards did not commit the backup's marker",
-            sources.len() - confirmed.len()
-        );
-        sleep(Duration::from_millis(100)).await;
-    }
-}
-
-/// `nodes` is by shard. Asks each of them once, about its shards, and says how many were asked.
-async fn ask(
-    server: &Server,
-    nodes: &[NodeId],
-    question: &(dyn Fn(Vec<ShardId>) -> BackupQuestion + Sync),
-) -> (usize, Vec<BackupAnswer>) {
-    let mut shards_of = BTreeMap::<NodeId, Vec<ShardId>>::new();
-    (0..).zip(nodes).for_each(|(shard, &node)| shards_of.entry(node).or_default().push(shard));
-    let questions: Vec<_> = shards_of
-        .into_iter()
-        .map(|(node, shards)| (node, Question::Backup(question(shards))))
-        .collect();
-    let asked = questions.len();
-    let answers = ask_each(server, questions).await.into_values();
-    (
-        asked,
-        answers
-            .filter_map(
-                |answer| if let Answer::Backup(answer) = answer { Some(answer) } else { None },
-            )
-            .collect(),
-    )
-}
-
-/// By shard: its leader, and the node to read it from. That is in this region if possible, to spare
-/// the links between regions.
-async fn choose_nodes(server: &Server) -> Result<(Vec<NodeId>, Vec<NodeId>)> {
+    let cluster = server.node_state().map.as_ref().context(NOT_JOINED)?.cluster;
     let reports = ask_all(server, Question::Report).await.into_values();
     let replicas: Vec<ReplicaStatus> = reports
         .flat_map(
             |answer| if let Answer::Report(report) = answer { report.replicas } else { Vec::new() },
         )
         .collect();
+    let (leaders, sources) = choose_nodes(server, &replicas)?;
+    // The backup will hold a cursor, so the log must be kept from its markers on.
+    ensure!(feed.retention.note_use(server).await, "too few nodes will keep the log for the feed");
+
+    let holders = Vec::from_iter(replicas.iter().map(|replica| (replica.shard, replica.id.node())));
+    let failed =
+        ask(server, &holders, |shards| BackupQuestion::AwaitMarker { backup, shards }).await;
+    ensure!(
+        !sources.iter().any(|node| failed.contains(node)),
+        "a node did not answer, or is busy with other backups"
+    );
+    let leaders = Vec::from_iter((0..).zip(leaders));
+    let failed = ask(server, &leaders, |shards| BackupQuestion::LogMarker { backup, shards }).await;
+    let confirm = failed.is_empty();
+    ask(server, &leaders, |_| BackupQuestion::ResumeReplies { backup, confirm }).await;
+    ensure!(confirm, "a leader did not answer, has moved, or has no room in its log");
+
+    let deadline = Instant::now() + CONFIRMED_WITHIN;
+    loop {
+        let mut ready = Vec::new();
+        for (node, kept) in confirmed(server, backup).await {
+            ready.extend(kept.into_iter().filter(|one| sources[usize::from(one.shard)] == node));
+        }
+        if ready.len() == sources.len() {
+            ready.sort_by_key(|one| one.shard);
+            return Ok(Plan {
+                cluster,
+                backup,
+                markers: ready.iter().map(|one| one.marker).collect(),
+                disk_bytes: ready.iter().map(|one| one.bytes).collect(),
+                config: server.cluster_config().encode(),
+                is_half_restored: ready.iter().any(|one| one.is_half_restored),
+            });
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{} shards did not commit the backup's marker",
+            sources.len() - ready.len()
+        );
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Asks each of the nodes once, about its shards, and returns those that did not do as asked.
+async fn ask(
+    server: &Server,
+    replicas: &[(ShardId, NodeId)],
+    question: impl Fn(Vec<ShardId>) -> BackupQuestion,
+) -> Vec<NodeId> {
+    let mut shards_of = BTreeMap::<NodeId, Vec<ShardId>>::new();
+    replicas.iter().for_each(|&(shard, node)| shards_of.entry(node).or_default().push(shard));
+    let questions = Vec::from_iter(
+        shards_of.iter().map(|(&node, shards)| (node, Question::Backup(question(shards.clone())))),
+    );
+    let answers = ask_each(server, questions).await;
+    let did = |node: &NodeId| matches!(answers.get(node), Some(Answer::Backup(BackupAnswer::Done)));
+    shards_of.into_keys().filter(|node| !did(node)).collect()
+}
+
+/// By shard: its leader, and the node that must keep its cells before the reading begins. That is
+/// in this region if possible, to spare the links between regions.
+fn choose_nodes(server: &Server, replicas: &[ReplicaStatus]) -> Result<(Vec<NodeId>, Vec<NodeId>)> {
     let choose = |shard| {
         let of_shard = || replicas.iter().filter(move |replica| replica.shard == shard);
         let leader = of_shard()

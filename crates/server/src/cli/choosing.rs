@@ -16,6 +16,8 @@ use super::progress::Notice;
 use crate::admin::ClusterStatus;
 use crate::serve::joining;
 
+/// Long enough for a node to restart.
+pub const KEEP_TRYING: Duration = Duration::from_secs(120);
 /// The other nodes are asked only if the first has not shown a full view within this.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// Once a node that reaches a majority has answered, a better view is awaited for this long.
@@ -24,6 +26,8 @@ const WAIT_FOR_BETTER: Duration = Duration::from_secs(1);
 const COMPARE_EVERY: Duration = Duration::from_secs(5);
 /// Well within the time for which a node keeps a request to bootstrap.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A restore's many threads would otherwise come to keep a connection each to every node.
+const MOST_IDLE: usize = 16;
 
 /// What a [`Target`] remembers between requests. Nodes go by their places in `--at`.
 #[derive(Default)]
@@ -171,7 +175,8 @@ impl Target {
 
     fn keep(&self, connection: Connection) {
         let mut choice = self.choice();
-        if choice.chosen.is_some_and(|(place, _)| place == connection.place) {
+        let is_chosen = choice.chosen.is_some_and(|(place, _)| place == connection.place);
+        if is_chosen && choice.idle.len() < MOST_IDLE {
             choice.idle.push(connection);
         }
     }

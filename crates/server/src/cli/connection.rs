@@ -77,6 +77,11 @@ impl Target {
         self.at.split(',').map(str::trim).collect()
     }
 
+    /// Another node, with the same login.
+    pub(super) fn at(&self, address: &str) -> Target {
+        Target { at: address.into(), choice: Arc::default(), ..self.clone() }
+    }
+
     pub(super) fn connect_to(&self, place: usize) -> anyhow::Result<Connection> {
         let at = self.addresses()[place];
         let connect = || {
@@ -89,6 +94,7 @@ impl Target {
         let stream = connect().with_context(|| {
             format!("cannot reach {at}; pass --at with the Redis address of a running node")
         })?;
+        stream.set_nodelay(true)?;
         let tls = self.tls_ca.as_deref().map(ClientTls::load).transpose()?;
         let stream = BufReader::with_capacity(64 << 10, MaybeTls::new(stream, tls.as_ref())?);
         let mut connection = Connection { address: at.into(), place, stream };
@@ -147,6 +153,14 @@ impl Connection {
     }
 
     pub fn backup<T: DeserializeOwned>(&mut self, request: &backup::Request) -> anyhow::Result<T> {
+        self.backup_within(request, CHANGE_WITHIN)
+    }
+
+    pub(super) fn backup_within<T: DeserializeOwned>(
+        &mut self,
+        request: &backup::Request,
+        within: Duration,
+    ) -> anyhow::Result<T> {
         let mut request = codec::encode(request);
         if request.len() > backup::PART_BYTES {
             let upload = rand::random();
@@ -154,11 +168,11 @@ impl Connection {
                 request.chunks(backup::PART_BYTES).zip((0..).step_by(backup::PART_BYTES))
             {
                 let part = backup::Request::Part { upload, offset, bytes: request.slice_ref(part) };
-                self.call(&[&b"ONETRIP"[..], b"BACKUP", &codec::encode(&part)], CHANGE_WITHIN)?;
+                self.call(&[&b"ONETRIP"[..], b"BACKUP", &codec::encode(&part)], within)?;
             }
             request = codec::encode(&backup::Request::Uploaded { upload });
         }
-        let reply = self.call(&[&b"ONETRIP"[..], b"BACKUP", &request], CHANGE_WITHIN)?;
+        let reply = self.call(&[&b"ONETRIP"[..], b"BACKUP", &request], within)?;
         codec::decode(&reply).context("cannot read the node's answer; does it run another version?")
     }
 
@@ -220,6 +234,7 @@ impl Connection {
             request.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
         }
         self.stream.get_ref().socket().set_read_timeout(Some(within))?;
+        self.stream.get_ref().socket().set_write_timeout(Some(within))?;
         self.stream.get_mut().write_all(&request)?;
         let mut reply = (&mut self.stream).take(MOST_REPLY_BYTES);
         let mut line = Vec::new();

@@ -10,6 +10,7 @@ mod printing;
 mod backup;
 mod choosing;
 mod connection;
+mod direct;
 mod feed;
 mod feed_json;
 mod init;
@@ -20,6 +21,8 @@ mod restore;
 mod settings;
 mod starting;
 mod status;
+mod stored;
+mod threads;
 mod verify;
 
 use std::path::PathBuf;
@@ -70,7 +73,7 @@ enum Command {
     User(settings::UserArgs),
     /// Shows or changes the settings that belong to the whole cluster, with no restart
     Config(settings::ConfigArgs),
-    /// Writes all the data of a running cluster, as of one moment, to a file
+    /// Writes all the data of a running cluster, as of one moment, to a file, a folder or S3
     Backup(backup::Args),
     /// Checks a backup, and then writes it into a cluster, which serves nobody meanwhile. Empty
     /// nodes need no `bootstrap` first

@@ -1,6 +1,11 @@
 //! What a command shows while it works or waits.
 
-use indicatif::{ProgressBar, ProgressStyle};
+use std::time::Duration;
+
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+
+/// Lines of progress come at first after the shorter time, and then ever more seldom.
+const LINE_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 
 /// Says why a command is still waiting, once for each reason.
 #[derive(Default)]
@@ -23,9 +28,36 @@ pub fn progress_bar(length: usize, unit: &str) -> ProgressBar {
         .with_style(ProgressStyle::with_template(&template).expect("a valid template"))
 }
 
-pub fn bytes_bar(bytes: u64, doing: &str) -> ProgressBar {
+/// `done` bytes were dealt with by an earlier run.
+pub fn bytes_bar(done: u64, total: u64, doing: &'static str) -> ProgressBar {
     let template =
         format!("{{elapsed:>4}} {{bar:32}} {doing} {{bytes}}/{{total_bytes}}, {{bytes_per_sec}}");
-    ProgressBar::new(bytes)
+    let bar = ProgressBar::new(total.max(done))
         .with_style(ProgressStyle::with_template(&template).expect("a valid template"))
+        .with_position(done);
+    bar.reset_eta();
+    with_lines(bar, move |done, total| {
+        format!("{doing}: {} of {}, {}%", HumanBytes(done), HumanBytes(total), 100 * done / total)
+    })
+}
+
+/// Where no bar is drawn, as in a job's log, prints a line now and then. `line` is given the bar's
+/// position and length.
+pub fn with_lines(
+    bar: ProgressBar,
+    line: impl Fn(u64, u64) -> String + Send + 'static,
+) -> ProgressBar {
+    let (weak, mut pause) = (bar.downgrade(), LINE_PAUSES[0]);
+    if bar.is_hidden() {
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(pause);
+                let Some(bar) = weak.upgrade().filter(|bar| !bar.is_finished()) else { return };
+                let position = bar.position();
+                eprintln!("{}", line(position, bar.length().unwrap_or(0).max(position).max(1)));
+                pause = (bar.elapsed() / 4).clamp(LINE_PAUSES[0], LINE_PAUSES[1]);
+            }
+        });
+    }
+    bar
 }

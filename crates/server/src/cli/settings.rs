@@ -8,10 +8,9 @@ use onetrip_protocol::codec;
 use onetrip_transport::{Access, Dialer, User};
 use serde_json::Value;
 
-use super::choosing::{for_up_to, keep_trying};
+use super::choosing::{KEEP_TRYING, for_up_to, keep_trying};
 use super::connection::Target;
 use super::password::hash_of_input;
-use super::restore::KEEP_TRYING;
 use crate::admin::{Change, ChangeRequest, ListedUser, MAP_HAS_CHANGED, UserChange};
 use crate::backup::file::Summary;
 use crate::config::{ClusterSettings, Config};

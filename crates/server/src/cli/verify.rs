@@ -1,17 +1,20 @@
 //! `onetrip verify`.
 //!
-//! Each leader logs an entry at which every replica hashes its cells, so writes need not stop.
+//! Each leader logs an entry at which every replica hashes its cells, so writes need not stop. All
+//! nodes hash at once, and go on if the tool is interrupted, so the next run takes up their work.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Index, ShardId};
 
+use super::choosing::{for_up_to, keep_trying};
 use super::connection::Target;
-use super::progress::progress_bar;
+use super::progress::{progress_bar, with_lines};
 use crate::admin::ShardStatus;
 use crate::node::DigestReport;
 
+/// At first. A long run polls up to ten times more seldom.
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long a shard may lack a leader or a replica before it is given up. Long enough for an
 /// election.
@@ -53,7 +56,19 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
     let mut open: Vec<ShardId> = status.shards.iter().map(|shard| shard.shard).collect();
     let mut findings = BTreeMap::new();
     let bar = progress_bar(open.len(), "shards compared");
-    let (mut id, mut most_answers, mut retry_after) = (rand::random::<u64>(), 0, FIRST_RETRY);
+    let bar =
+        with_lines(bar, |done, total| format!("verifying: {done} of {total} shards compared"));
+    let unfinished: Option<u64> = target.ask(|node| node.poll(&["HASHING"]))?;
+    if unfinished.is_some() {
+        bar.suspend(|| eprintln!("resuming the comparison that the nodes are still working on"));
+    }
+    let mut id = unfinished.unwrap_or_else(rand::random);
+    let (mut most_answers, mut retry_after) = (0, FIRST_RETRY);
+    let full_patience = Duration::from_secs(args.patience);
+    // If such a shard comes to lack a replica, that node is probably just restarting.
+    let was_complete = Vec::from_iter(status.shards.iter().map(|shard| {
+        shard.leader.is_some() && shard.voters.iter().all(|voter| voter.committed.is_some())
+    }));
     let (mut last_news, mut last_retry) = (Instant::now(), Instant::now());
     let (mut stalls, mut last_explained) = (Stalls::default(), Instant::now());
     let mut progress = 0;
@@ -63,7 +78,8 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
             .chain(open.iter().map(ToString::to_string))
             .collect();
         let words = Vec::from_iter(words.iter().map(String::as_str));
-        let digests: Vec<DigestReport> = target.ask(|node| node.poll(&words))?;
+        let digests: Vec<DigestReport> =
+            target.keep_asking(for_up_to(full_patience), |node| node.poll(&words))?;
         if digests.len() > most_answers {
             most_answers = digests.len();
             last_retry = Instant::now();
@@ -71,7 +87,9 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
         }
         // A large shard takes minutes, and asking again would only queue more work behind it.
         if last_retry.elapsed() > ASK_PROGRESS_AFTER {
-            let now: u64 = target.ask(|node| node.poll(&["HASHING", &id.to_string()]))?;
+            let now: u64 = target.keep_asking(for_up_to(full_patience), |node| {
+                node.poll(&["HASHING", &id.to_string()])
+            })?;
             if std::mem::replace(&mut progress, now) != now && now > 0 {
                 (last_news, last_retry) = (Instant::now(), Instant::now());
             }
@@ -90,7 +108,8 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
         last_news = if open.len() < before { Instant::now() } else { last_news };
         bar.set_position((findings.len() - open.len()) as u64);
         let is_hashing = findings.values().any(|finding| matches!(finding, Finding::Hashing(_)));
-        let patience = if is_hashing { Duration::from_secs(args.patience) } else { ABSENT_TIMEOUT };
+        let may_return = open.iter().any(|&shard| was_complete[usize::from(shard)]);
+        let patience = if is_hashing || may_return { full_patience } else { ABSENT_TIMEOUT };
         if open.is_empty() || last_news.elapsed() > patience {
             break;
         }
@@ -103,12 +122,12 @@ pub fn run(args: Args) -> anyhow::Result<u8> {
                 });
             }
         }
-        if last_retry.elapsed() > retry_after {
+        if is_hashing && last_retry.elapsed() > retry_after {
             (id, most_answers, retry_after, last_retry) =
                 (rand::random(), 0, retry_after * 2, Instant::now());
         }
-        std::thread::sleep(POLL_EVERY);
-        status = target.status()?;
+        std::thread::sleep((bar.elapsed() / 50).clamp(POLL_EVERY, 10 * POLL_EVERY));
+        status = keep_trying(for_up_to(full_patience), || target.status())?;
     }
     bar.finish_and_clear();
     if let Some(caveat) = status.caveat() {

@@ -32,6 +32,14 @@ impl Question {
                 Answer::Digests(DigestReport::all_of(server, id))
             }
             Question::Hashing(id) => Answer::Hashing(server.shards.digest_progress(id)),
+            Question::UnfinishedDigests => {
+                Answer::UnfinishedDigests(server.shards.unfinished_digests())
+            }
+            Question::RedisAddress => {
+                let map = server.node_state().map.clone();
+                let own = map.as_ref().and_then(|map| map.node(server.id));
+                Answer::RedisAddress(own.map(|own| server.config.redis_address(&own.address)))
+            }
             Question::Seed => Answer::Seed(server.config.seed().encode()),
             Question::HasMap(version) => {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
@@ -53,6 +61,15 @@ impl Question {
 pub async fn ask_all(server: &Server, question: Question) -> BTreeMap<NodeId, Answer> {
     ask_each(server, server.node_state().up.iter().map(|&node| (node, question.clone())).collect())
         .await
+}
+
+/// Where each node that is up serves Redis clients, as `host:port`.
+pub async fn redis_addresses(server: &Server) -> BTreeMap<NodeId, String> {
+    let address = |(node, answer)| match answer {
+        Answer::RedisAddress(Some(it)) => Some((node, onetrip_resp::address(&it.host, it.port))),
+        _ => None,
+    };
+    ask_all(server, Question::RedisAddress).await.into_iter().filter_map(address).collect()
 }
 
 /// The answers that came in time.

@@ -62,6 +62,10 @@ pub enum Question {
     Seed,
     /// Whether the node goes by this version of the map, or a later one.
     HasMap(u64),
+    /// Where the node serves Redis clients.
+    RedisAddress,
+    /// The id of the newest digests that the node has yet to finish.
+    UnfinishedDigests,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +81,8 @@ pub enum Answer {
     Hashing(u64),
     Seed(ConfigText),
     HasMap(bool),
+    RedisAddress(Option<RedisAddress>),
+    UnfinishedDigests(Option<u64>),
 }
 
 /// Asks one node for the changes in some of its shards.

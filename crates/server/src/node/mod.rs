@@ -22,7 +22,7 @@ mod server;
 mod state;
 mod usage;
 
-pub use ask::{ask_all, ask_each};
+pub use ask::{ask_all, ask_each, redis_addresses};
 pub use event::Event;
 pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};
 pub use report::{DigestReport, NodeReport, clock_problem};

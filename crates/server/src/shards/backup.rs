@@ -5,12 +5,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use onetrip_commands::flush::{FLUSH_CELL, Flush};
+use onetrip_commands::restore::{GATE_CELL, GateState};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::state::{STATE_CELL, State};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Shards;
 use super::chunks::Chunk;
@@ -18,12 +20,21 @@ use super::event::Event;
 use crate::feed::Place;
 
 const PAGE_BYTES: usize = 2 << 20;
+/// How many pages a node reads at once.
+pub const READS_A_NODE: usize = 4;
+const ZSTD_LEVEL: i32 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct Page {
-    /// A [`Chunk`]'s bytes.
-    pub cells: Bytes,
+    /// A [`Chunk`]'s bytes, as one frame of zstd.
+    pub frame: Bytes,
+    /// Of the frame.
+    pub checksum: u64,
+    /// The length of the chunk.
+    pub cell_bytes: u64,
     pub next: Option<Bytes>,
+    /// About how much room the rest of the shard takes on the node's disk.
+    pub disk_bytes_left: u64,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +43,7 @@ pub struct ConfirmedShard {
     pub marker: Place,
     /// Roughly.
     pub bytes: u64,
+    pub is_half_restored: bool,
 }
 
 /// The steps of a backup, in the order in which its coordinator asks for them.
@@ -126,7 +138,12 @@ impl Shards {
                 // A failure has raised the disk's alarm.
                 let state: State = codec::decode(&cells.get(STATE_CELL).ok()??).ok()?;
                 let marker = Place { index, history: state.lineage.at(index)? };
-                Some(ConfirmedShard { shard, marker, bytes: cells.approximate_bytes() })
+                let gate = cells.get(GATE_CELL).ok()?;
+                let is_half_restored = gate.is_some_and(|gate| {
+                    GateState::decode(&gate).is_none_or(GateState::is_incomplete)
+                });
+                let bytes = cells.approximate_bytes();
+                Some(ConfirmedShard { shard, marker, bytes, is_half_restored })
             })
             .collect()
     }
@@ -150,10 +167,17 @@ impl Shards {
                 }
             })?;
             failure.map_or(Ok(()), Err)?;
-            anyhow::Ok(Page { cells: chunk.bytes.into(), next: next.map(Bytes::from) })
+            let frame = Bytes::from(zstd::bulk::compress(&chunk.bytes, ZSTD_LEVEL)?);
+            let (checksum, cell_bytes) = (xxh3_64(&frame), chunk.bytes.len() as u64);
+            let disk_bytes_left =
+                next.as_ref().map_or(0, |next| cells.approximate_bytes_from(next));
+            let next = next.map(Bytes::from);
+            anyhow::Ok(Page { frame, checksum, cell_bytes, next, disk_bytes_left })
         };
-        let page = spawn_blocking(read).await??;
-        self.host.throttle.wait(page.cells.len()).await;
+        let (done, page) = oneshot::channel();
+        self.host.backup_readers.run(move |_| _ = done.send(read()));
+        let page = page.await??;
+        self.host.throttle.wait(page.cell_bytes as usize).await;
         Ok(page)
     }
 }

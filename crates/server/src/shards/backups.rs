@@ -12,8 +12,11 @@ use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_storage::Frozen;
 use parking_lot::Mutex;
 
-/// A backup holds on to disk space, so one that nobody renews for this long is dropped.
-pub const BACKUP_LEASE: Duration = Duration::from_secs(120);
+/// A backup holds on to disk space, so one that nobody renews for this long is dropped. Until then,
+/// one that was interrupted can be resumed.
+const LEASE: Duration = Duration::from_secs(15 * 60);
+/// One that nobody has renewed for this long gives up its place to a new one.
+const IDLE_AFTER: Duration = Duration::from_secs(20);
 
 const MOST_BACKUPS: usize = 4;
 
@@ -39,6 +42,13 @@ impl Backups {
     /// many backups.
     pub fn await_marker(&self, id: u64, shards: &[ShardId]) -> bool {
         let mut backups = self.0.lock();
+        let oldest = backups.iter().map(|(&id, backup)| (backup.renewed, id)).min();
+        if let Some((renewed, oldest)) = oldest
+            && backups.len() == MOST_BACKUPS
+            && renewed.elapsed() > IDLE_AFTER
+        {
+            backups.remove(&oldest);
+        }
         let has_room = backups.len() < MOST_BACKUPS;
         if has_room {
             let shards = shards.iter().map(|&shard| (shard, Kept::Awaited)).collect();
@@ -69,7 +79,7 @@ impl Backups {
     }
 
     pub fn drop_expired(&self) {
-        self.0.lock().retain(|_, backup| backup.renewed.elapsed() < BACKUP_LEASE);
+        self.0.lock().retain(|_, backup| backup.renewed.elapsed() < LEASE);
     }
 
     /// The shards whose marker is confirmed, each with its index and its cells. Asking renews the

@@ -9,7 +9,7 @@ use onetrip_storage::{Frozen, StorageError};
 use parking_lot::Mutex;
 
 use super::chunks::Reader;
-use super::pool::Pool;
+use super::pool::{Background, Pool};
 
 /// How many runs of `verify` may be waiting, and how many are remembered.
 const KEPT_A_SHARD: usize = 8;
@@ -22,7 +22,7 @@ pub struct Digest {
 }
 
 pub struct Digests {
-    pool: Pool<()>,
+    pool: Pool<Background>,
     /// Newest first.
     recent: Mutex<VecDeque<(ShardId, u64, Digest)>>,
     bound: usize,
@@ -55,6 +55,11 @@ impl Digests {
         if self.unfinished.lock().contains(&id) { self.chunks_hashed.load(Relaxed) } else { 0 }
     }
 
+    /// The newest id for which hashes are waiting or under way.
+    pub fn unfinished(&self) -> Option<u64> {
+        self.unfinished.lock().last().copied()
+    }
+
     /// If too many are waiting it does nothing, and `verify` says that it could not compare them
     /// all.
     pub fn compute(self: Arc<Digests>, shard: ShardId, id: u64, index: Index, cells: Frozen) {
@@ -63,7 +68,7 @@ impl Digests {
         }
         self.unfinished.lock().push(id);
         let digests = self.clone();
-        self.pool.run(move |()| {
+        self.pool.run(move |_| {
             // A failed read has raised the disk's alarm.
             if let Ok(digest) = hash(index, cells, &digests.chunks_hashed) {
                 let mut recent = digests.recent.lock();
@@ -72,7 +77,7 @@ impl Digests {
             }
             let mut unfinished = digests.unfinished.lock();
             let place = unfinished.iter().position(|&other| other == id);
-            unfinished.swap_remove(place.expect("it was added above"));
+            unfinished.remove(place.expect("it was added above"));
         });
     }
 }

@@ -22,6 +22,7 @@ use super::feed_use::FeedUse;
 use super::history::History;
 use super::inbox::{self, Inbox, Source};
 use super::note_file::NoteFile;
+use super::pool::{Background, Pool};
 use super::status::Report;
 use super::threads::WORKERS_A_THREAD;
 use super::throttle::Throttle;
@@ -81,6 +82,7 @@ pub struct Host {
     pub cache_budget: CacheBudget,
     pub digests: Arc<Digests>,
     pub backups: Backups,
+    pub backup_readers: Pool<Background>,
     pub feed_use: FeedUse,
     pub history: History,
     pub snapshots: Snapshots,

@@ -73,8 +73,9 @@ use onetrip_storage::{Disk, NewReplica, StorageError};
 use onetrip_transport::{BoxFuture, Endpoint, Frame, Stream};
 use parking_lot::Mutex;
 
-pub use self::backup::{BackupAnswer, BackupQuestion, Page, ReadPage};
-pub use self::backups::BACKUP_LEASE;
+pub use self::backup::{
+    BackupAnswer, BackupQuestion, ConfirmedShard, Page, READS_A_NODE, ReadPage,
+};
 use self::backups::Backups;
 use self::cache_budget::CacheBudget;
 pub use self::digest::Digest;
@@ -136,6 +137,7 @@ impl Shards {
             warmers: Warmers::new(threads),
             digests: Arc::new(Digests::new(settings.shards)),
             backups: Backups::default(),
+            backup_readers: Pool::new("backup", READS_A_NODE),
             services: Default::default(),
             feed_use: FeedUse::default(),
             history: History::default(),
@@ -279,6 +281,10 @@ impl Shards {
     /// See [`Digests::progress`].
     pub fn digest_progress(&self, id: u64) -> u64 {
         self.host.digests.progress(id)
+    }
+
+    pub fn unfinished_digests(&self) -> Option<u64> {
+        self.host.digests.unfinished()
     }
 
     pub fn stats(&self) -> ShardsStats {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 
 const IDLE_LIFE: Duration = Duration::from_secs(30);
+const BACKGROUND_NICER_BY: i32 = 5;
 
 type Job<S> = Box<dyn FnOnce(&mut S) + Send>;
 
@@ -16,6 +17,16 @@ pub struct Pool<S> {
     name: &'static str,
     max_threads: usize,
     shared: Arc<(Mutex<State<S>>, Condvar)>,
+}
+
+/// Has a pool's threads yield to those that clients wait for.
+pub struct Background;
+
+impl Default for Background {
+    fn default() -> Background {
+        onetrip_pacing::lower_priority(BACKGROUND_NICER_BY);
+        Background
+    }
 }
 
 struct State<S> {

@@ -29,12 +29,15 @@ impl Database {
 
     /// Counts what is deleted but still there.
     pub fn approximate_bytes(&self, from: CellsId, until: CellsId) -> u64 {
-        let (from, until) = (from.prefix(), until.prefix());
+        self.approximate_bytes_between(&from.prefix(), &until.prefix())
+    }
+
+    pub fn approximate_bytes_between(&self, from: &[u8], until: &[u8]) -> u64 {
         let mut options = rust_rocksdb::SizeApproximationOptions::default();
         options.set_include_memtables(true);
         options.set_include_files(true);
         options.set_include_blob_files(true);
-        let range = [rust_rocksdb::Range::new(&from, &until)];
+        let range = [rust_rocksdb::Range::new(from, until)];
         self.rocks.get_approximate_sizes_with_options(&options, &range).map_or(0, |sizes| sizes[0])
     }
 

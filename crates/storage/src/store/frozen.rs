@@ -82,6 +82,11 @@ impl Frozen {
     pub fn approximate_bytes(&self) -> u64 {
         self.db.approximate_bytes(self.cells, self.cells.next())
     }
+
+    /// The same, for the cells from `cell` on.
+    pub fn approximate_bytes_from(&self, cell: &[u8]) -> u64 {
+        self.db.approximate_bytes_between(&self.cells.key(cell), &self.cells.next().prefix())
+    }
 }
 
 /// For commands, which may then wait for the disk. A failed read stops the node, since it must

@@ -7,7 +7,7 @@
 //!    checks that the shard has no keys.
 //! 2. It sets the gate to *clearing*.
 //! 3. It deletes what the shard holds, after which the gate is *loading*.
-//! 4. It writes the cells.
+//! 4. It writes the cells, and notes beside the first gate which parts of the backup are in.
 //! 5. It sets the gate to *done*, which lets users in.
 //!
 //! So users see the shard as it was, a refusal, or all of the shard's part of the backup. The gates
@@ -31,7 +31,8 @@ use onetrip_driver::Client;
 use onetrip_protocol::ids::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::node::{Answer, Question, Server, ask_all};
+use super::NOT_JOINED;
+use crate::node::{Answer, Question, Server, ask_all, redis_addresses};
 use crate::shards::chunks;
 
 const KEEP_TRYING: Duration = Duration::from_secs(30);
@@ -62,7 +63,7 @@ pub enum Begun {
     /// Ask again: what the cluster held is still being cleared away.
     NotYet,
     /// Write all the cells, and then finish.
-    Write { restore: u64, shards: u16 },
+    Write { restore: u64 },
     /// An earlier run wrote all the cells, and broke off while it was letting users in.
     Finish { restore: u64 },
 }
@@ -95,6 +96,23 @@ pub async fn write(server: &Server, restore: u64, chunks: Vec<(ShardId, Bytes)>)
     }
 }
 
+/// By shard: the Redis address of its node in this region, where its cells are best sent.
+pub async fn owners(server: &Server) -> Result<Vec<Option<String>>> {
+    let map = server.node_state().map.clone().context(NOT_JOINED)?;
+    let addresses = redis_addresses(server).await;
+    let address =
+        |shard| addresses.get(&map.owners(shard)[usize::from(server.config.region())]).cloned();
+    Ok((0..map.shards()).map(address).collect())
+}
+
+/// See [`Gate::note`]. A restore that is no longer under way has no bits, and finds out when it
+/// writes.
+pub async fn note(server: &Server, restore: u64, bits: &[u8]) -> Result<Bytes> {
+    let gates = Gates::of(server)?;
+    let reply = gates.runner.run_all(vec![gates.gate(0).note(restore, bits)]).await?.pop();
+    Ok(if let Some(Reply::Bulk(bits)) = reply { bits } else { Bytes::new() })
+}
+
 pub async fn finish(server: &Server, restore: u64, file: u64) -> Result<()> {
     let gates = Gates::of(server)?;
     let (loading, done) = (GateState::Loading { restore, file }, GateState::Done { restore });
@@ -115,7 +133,7 @@ struct Gates<'a, R = Client> {
 
 impl Gates<'_> {
     fn of(server: &Server) -> Result<Gates<'_>> {
-        let client = server.client().context("this node has not joined its cluster yet")?;
+        let client = server.client().context(NOT_JOINED)?;
         Ok(Gates { runner: client, shards: server.config.shards() })
     }
 }
@@ -178,7 +196,7 @@ impl<R: Runner> Gates<'_, R> {
             let unfinished = left.iter().zip(&replies).filter(|(_, reply)| **reply != Reply::OK);
             left = unfinished.map(|(&shard, _)| shard).collect();
             if left.is_empty() {
-                return Ok(Begun::Write { restore, shards: self.shards });
+                return Ok(Begun::Write { restore });
             }
             // After an error, the next request finds out what has become of the gates.
             if !replies.contains(&Reply::Int(1)) || began.elapsed() > CLEAR_FOR {

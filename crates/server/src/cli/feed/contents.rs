@@ -2,19 +2,19 @@
 //! stream.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::BufReader;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use onetrip_commands::changes::{Change, StoredKeys};
 use onetrip_commands::restore;
 use onetrip_protocol::ids::ShardId;
+use parking_lot::Mutex;
 
 use super::{Output, UNDELIVERED};
-use crate::backup::file::{Reader, Summary};
+use crate::backup::file::Summary;
 use crate::cli::feed_json::Changes;
-use crate::cli::restore::{CHANGED, read_again, survey};
+use crate::cli::progress::bytes_bar;
+use crate::cli::stored::{self, CHANGED, Checked};
 use crate::feed::Cursor;
 use crate::feed::encode::{self, Position};
 
@@ -26,25 +26,30 @@ pub fn cursor_of(path: &Path) -> Result<Cursor> {
 }
 
 pub fn summary(path: &Path) -> Result<Summary> {
-    let read = || anyhow::Ok(Reader::new(BufReader::new(File::open(path)?))?.1);
-    read().with_context(|| format!("cannot read {}", path.display()))
+    stored::summary(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Prints the keys that a restore would write, for the shards of `cursor`.
 pub fn print(path: &Path, cursor: &Cursor, out: &mut Output) -> Result<()> {
-    let (plan, file) = survey(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let file = Checked::at(path).with_context(|| format!("cannot read {}", path.display()))?;
     // Another backup may have taken the name since the cursor was read.
     let own = file.summary.cursor().and_then(|whole| whole.narrowed_to(cursor));
     ensure!(own.as_ref() == Some(cursor), CHANGED);
     let mut printer =
         Printer { cursor, shards: file.summary.shards, read: BTreeMap::new(), encoded: Vec::new() };
-    read_again(file.reopen(path)?, &file, "printing", |cells| {
-        cells.iter().for_each(|(name, value)| {
-            plan.copy(name, value, |name, value| printer.add(name, value))
-        });
-        printer.flush(out)
-    })?;
-    plan.settled_cells.iter().for_each(|(name, value)| printer.add(name, value));
+    file.reopen()?;
+    let numbers = Mutex::new(0..file.parts.len());
+    let bar = bytes_bar(0, file.parts.iter().map(|(_, part)| part.bytes).sum(), "printing");
+    while let Some((_, part)) = file.read_next(&numbers)? {
+        file.copy(&part, |name, value| {
+            printer.add(name, value);
+            Ok(())
+        })?;
+        printer.flush(out)?;
+        bar.inc(part.len() as u64);
+    }
+    bar.finish_and_clear();
+    file.plan.settled_cells.iter().for_each(|(name, value)| printer.add(name, value));
     printer.flush(out)
 }
 
@@ -85,6 +90,8 @@ impl Printer<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+
     use super::*;
     use crate::backup::file::Writer;
 

@@ -1,0 +1,316 @@
+//! A backup as a folder, on a disk or in S3.
+//!
+//! ```text
+//! manifest                              written last, so the backup is whole if it exists
+//! unfinished                            until then: how far the backup has got
+//! parts/SHARD/NUMBER-CHECKSUM.zst       frames of zstd, each a chunk of that shard's cells
+//! ```
+//!
+//! The first two are a line with the format and a checksum, and then JSON. The manifest has each
+//! part's length and checksum, so its own checksum stands for the whole backup. A part's name has
+//! its checksum too, so no run can overwrite a part that another run has listed.
+//!
+//! Readers ignore other files and other fields. So the changes that follow the manifest's place in
+//! the feed can be kept beside `parts/`, and the folder remains a backup of this format.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::limit::LimitStore;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use onetrip_commands::restore::FIRST_CELL;
+use onetrip_protocol::ids::ShardId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::file::{MOST_RECORD_BYTES, Summary, VERSION};
+use super::take::Plan;
+
+pub const MANIFEST: &str = "manifest";
+pub const UNFINISHED: &str = "unfinished";
+const PARTS: &str = "parts";
+const MAGIC: &str = "onetrip backup folder";
+const FIRST_VERSION: u32 = 6;
+/// More would only share the same link, until each took longer than S3's client waits.
+pub const REQUESTS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub summary: Summary,
+    /// By shard, in the order of its cells.
+    pub parts: Vec<Vec<Part>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// As it is stored.
+    pub bytes: u64,
+    pub checksum: u64,
+    /// Once it is decompressed.
+    pub cell_bytes: u64,
+}
+
+/// A backup that is being taken.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// The id under which the nodes keep its cells.
+    pub backup: u64,
+    /// About how much room all shards take on the nodes' disks.
+    pub disk_bytes: u64,
+    /// With the parts that are stored so far.
+    pub manifest: Manifest,
+    /// By shard, unless it is complete.
+    pub unread: Vec<Option<Unread>>,
+}
+
+/// The rest of a shard.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unread {
+    pub from: Bytes,
+    pub disk_bytes: u64,
+}
+
+impl Unread {
+    pub fn whole_shard(disk_bytes: u64) -> Option<Unread> {
+        Some(Unread { from: Bytes::from_static(FIRST_CELL), disk_bytes })
+    }
+}
+
+impl Unfinished {
+    pub fn new(plan: Plan, taken_ms: u64) -> Unfinished {
+        let Plan { cluster, backup, markers, disk_bytes, config, .. } = plan;
+        let (indexes, histories) = markers.iter().map(|it| (it.index, it.history)).unzip();
+        let shards = markers.len() as u16;
+        let summary = Summary { cluster, shards, taken_ms, indexes, histories, config };
+        let manifest = Manifest { summary, parts: vec![Vec::new(); markers.len()] };
+        let unread = disk_bytes.iter().copied().map(Unread::whole_shard).collect();
+        Unfinished { backup, disk_bytes: disk_bytes.iter().sum(), manifest, unread }
+    }
+
+    /// Estimates the size of all the cells from that of those `read` so far. The nodes know only
+    /// the size on their disks, where cells are compressed.
+    pub fn expected_bytes(&self, read: u64) -> u64 {
+        let left: u64 = self.unread.iter().flatten().map(|unread| unread.disk_bytes).sum();
+        let passed = self.disk_bytes.saturating_sub(left);
+        let ratio = if passed == 0 { 1.0 } else { read as f64 / passed as f64 };
+        read.saturating_add((left as f64 * ratio) as u64)
+    }
+}
+
+impl Manifest {
+    /// Each part with its shard and its name, shard after shard.
+    pub fn named_parts(&self) -> impl Iterator<Item = (ShardId, String, Part)> {
+        (0..).zip(&self.parts).flat_map(|(shard, parts)| {
+            parts.iter().enumerate().map(move |(at, part)| (shard, part.name(shard, at), *part))
+        })
+    }
+}
+
+impl Part {
+    pub fn of(stored: &[u8], cell_bytes: u64) -> Part {
+        Part { bytes: stored.len() as u64, checksum: xxh3_64(stored), cell_bytes }
+    }
+
+    pub fn name(&self, shard: ShardId, number: usize) -> String {
+        format!("{PARTS}/{shard:04}/{number:06}-{:016x}.zst", self.checksum)
+    }
+}
+
+/// The chunks of cells in a part.
+pub fn decompress(mut frames: &[u8]) -> impl Iterator<Item = Result<Vec<u8>>> {
+    std::iter::from_fn(move || {
+        let length = zstd::zstd_safe::find_frame_compressed_size(frames).unwrap_or(frames.len());
+        let frame = frames.split_off(..length).filter(|frame| !frame.is_empty())?;
+        let chunk_bytes = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
+        let room = (chunk_bytes.unwrap_or(0) as usize).min(MOST_RECORD_BYTES);
+        Some(zstd::bulk::decompress(frame, room).context("a part cannot be decompressed"))
+    })
+}
+
+/// The bytes of a [`Manifest`] or an [`Unfinished`].
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let json = serde_json::to_string(value).expect("it has no map") + "\n";
+    format!("{MAGIC} {VERSION} {:016x}\n{json}", xxh3_64(json.as_bytes())).into_bytes()
+}
+
+/// Also returns the checksum.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, u64)> {
+    let split = || {
+        let (line, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+        let (version, checksum) = line.strip_prefix(MAGIC)?.strip_prefix(' ')?.split_once(' ')?;
+        Some((version.parse::<u32>().ok()?, checksum, json))
+    };
+    let (version, stated, json) = split().context("it is damaged, or not a onetrip backup's")?;
+    ensure!(
+        (FIRST_VERSION..=VERSION).contains(&version),
+        "it has format {version}, but this program writes {VERSION}"
+    );
+    let checksum = xxh3_64(json.as_bytes());
+    ensure!(stated == format!("{checksum:016x}"), "it is damaged");
+    Ok((serde_json::from_str(json)?, checksum))
+}
+
+/// Its methods block, and many threads may call them at once.
+pub struct Folder {
+    /// As the operator gave it, with a final slash.
+    name: String,
+    store: Box<dyn ObjectStore>,
+    runtime: Runtime,
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.name)
+    }
+}
+
+/// The scheme and the rest, if the path is a URL.
+pub fn as_url(path: &Path) -> Option<(&str, &str)> {
+    path.to_str()?.split_once("://").filter(|(scheme, _)| !scheme.contains('/'))
+}
+
+impl Folder {
+    pub fn is_named_by(path: &Path) -> bool {
+        path.as_os_str().as_encoded_bytes().ends_with(b"/") || as_url(path).is_some()
+    }
+
+    pub fn open(path: &Path) -> Result<Folder> {
+        let store: Box<dyn ObjectStore> = match as_url(path) {
+            None => {
+                Box::new(LocalFileSystem::new_with_prefix(path.canonicalize()?)?.with_fsync(true))
+            }
+            Some(("s3", rest)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let is_allowed =
+                    |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
+                ensure!(
+                    !bucket.is_empty() && bucket.chars().all(is_allowed),
+                    "that is no bucket's name; write s3://BUCKET/PREFIX/"
+                );
+                #[allow(deprecated, reason = "the links use ring too")]
+                let _ = rustls::crypto::ring::default_provider().install_default();
+                // Plain HTTP is used only if the operator's endpoint says so.
+                let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+                Box::new(PrefixStore::new(s3.build()?, object_store::path::Path::parse(prefix)?))
+            }
+            Some((scheme, _)) => bail!("{scheme}:// is not supported; use a path or s3://"),
+        };
+        Ok(Folder {
+            name: format!("{}/", path.to_string_lossy().trim_end_matches('/')),
+            store: Box::new(LimitStore::new(store, REQUESTS_AT_ONCE)),
+            runtime: Runtime::new()?,
+        })
+    }
+
+    /// `None` if there is no such file.
+    pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        match self.runtime.block_on(async { self.store.get(&name.into()).await?.bytes().await }) {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            read => read.map(Some).with_context(|| format!("cannot read {self}{name}")),
+        }
+    }
+
+    /// Reads and [decodes](decode) a file.
+    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<(T, u64)>> {
+        let decoded = self.get(name)?.map(|bytes| decode(&bytes));
+        decoded.transpose().with_context(|| format!("cannot read {self}{name}"))
+    }
+
+    /// The file appears whole or not at all, and is durable when this returns.
+    pub fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.put_as(name, bytes, PutMode::Overwrite)
+    }
+
+    /// Notes a backup that has no parts yet. The first is created as the manifest will be, so a
+    /// store that cannot do that fails now and not at the end.
+    pub fn begin(&self, backup: &Unfinished) -> Result<()> {
+        ensure!(self.get(MANIFEST)?.is_none(), "another run has finished a backup in {self}");
+        let mode = self.get(UNFINISHED)?.map_or(PutMode::Create, |_| PutMode::Overwrite);
+        self.put_as(UNFINISHED, encode(backup), mode)
+    }
+
+    /// Makes the backup whole. Of two runs that write to one folder, only the first succeeds.
+    pub fn finish(&self, manifest: &Manifest) -> Result<()> {
+        if let Some((_, fault)) = self.faults(manifest)?.first() {
+            bail!("{fault}");
+        }
+        self.put_as(MANIFEST, encode(manifest), PutMode::Create)
+    }
+
+    fn put_as(&self, name: &str, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
+        let put =
+            self.runtime.block_on(self.store.put_opts(&name.into(), bytes.into(), mode.into()));
+        put.map(drop).with_context(|| format!("cannot write {self}{name}"))
+    }
+
+    pub fn is_empty(&self) -> Result<bool> {
+        let listed = self.runtime.block_on(self.store.list_with_delimiter(None));
+        let listed = listed.with_context(|| format!("cannot list {self}"))?;
+        let mut folders = listed.common_prefixes.iter();
+        Ok(listed.objects.is_empty() && folders.all(|name| name.as_ref() == "lost+found"))
+    }
+
+    /// Describes each part that is missing or has the wrong length, without reading any.
+    pub fn faults(&self, manifest: &Manifest) -> Result<Vec<(ShardId, String)>> {
+        let lengths = self.part_lengths()?;
+        let fault = |(shard, name, part): (ShardId, String, Part)| match lengths.get(&name) {
+            None => Some((shard, format!("{self}{name} is missing"))),
+            Some(&bytes) if bytes == part.bytes => None,
+            Some(bytes) => Some((
+                shard,
+                format!("{self}{name} is damaged: it has {bytes} bytes in place of {}", part.bytes),
+            )),
+        };
+        Ok(manifest.named_parts().filter_map(fault).collect())
+    }
+
+    /// Deletes the parts that an interrupted run has left, and that `manifest` does not list.
+    pub fn delete_other_parts(&self, manifest: &Manifest) -> Result<()> {
+        let mut others = self.part_lengths()?;
+        manifest.named_parts().for_each(|(_, name, _)| _ = others.remove(&name));
+        self.delete(others.into_keys().collect())
+    }
+
+    pub fn delete(&self, names: Vec<String>) -> Result<()> {
+        let names = stream::iter(names).map(|name| Ok(name.into())).boxed();
+        let delete = async { self.store.delete_stream(names).try_for_each(async |_| Ok(())).await };
+        self.runtime.block_on(delete).with_context(|| format!("cannot delete files in {self}"))
+    }
+
+    fn part_lengths(&self) -> Result<BTreeMap<String, u64>> {
+        let list = async {
+            let files = self.store.list(Some(&PARTS.into()));
+            files.map_ok(|file| (file.location.to_string(), file.size)).try_collect().await
+        };
+        self.runtime.block_on(list).with_context(|| format!("cannot list {self}{PARTS}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_and_every_lost_end_of_a_manifest_is_refused() {
+        let part = Part::of(b"cells", 9);
+        let bytes = encode(&part);
+        assert_eq!(decode::<Part>(&bytes).unwrap().0, part);
+        for at in 0..bytes.len() {
+            assert!(decode::<Part>(&bytes[..at]).is_err(), "the first {at} bytes");
+            for bit in 0..8 {
+                let mut damaged = bytes.clone();
+                damaged[at] ^= 1 << bit;
+                assert!(decode::<Part>(&damaged).is_err(), "bit {bit} of byte {at}");
+            }
+        }
+    }
+}

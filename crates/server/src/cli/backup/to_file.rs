@@ -1,0 +1,75 @@
+//! Writing a backup to one file, or to standard output.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, IsTerminal, Seek};
+use std::os::fd::AsFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanBytes;
+use onetrip_protocol::ids::ShardId;
+use onetrip_storage::durable::{folder_of, sync_dir};
+use parking_lot::Mutex;
+
+use super::attempts::{release, take};
+use super::reading::{self, Sink};
+use crate::backup::file::{Summary, Writer};
+use crate::backup::folder::{Part, Unfinished, decompress};
+use crate::cli::choosing::as_passing;
+use crate::cli::connection::Target;
+
+pub fn run(target: &Target, to: &Path) -> Result<Summary> {
+    // Under another name until it is whole, so that half a backup is never taken for one.
+    let partial = to.with_added_extension("partial");
+    let file = File::options().write(true).create_new(true).mode(0o600).open(&partial);
+    let mut file = file.with_context(|| {
+        format!("cannot create {}; if an interrupted backup left it, delete it", partial.display())
+    })?;
+    let outcome = take(target, None, |backup| {
+        file.set_len(0)?;
+        file.rewind()?;
+        write(target, backup, &file)
+    });
+    let outcome = outcome.inspect_err(|_| drop(fs::remove_file(&partial)));
+    let manifest = outcome.context("no backup was made")?;
+    fs::rename(&partial, to)?;
+    sync_dir(folder_of(to))?;
+    println!("backed up {} to {}", HumanBytes(to.metadata()?.len()), to.display());
+    Ok(manifest.summary)
+}
+
+/// Half a backup lacks its last record, so no restore takes it.
+pub fn run_to_stdout(target: &Target) -> Result<Summary> {
+    ensure!(
+        !io::stdout().is_terminal(),
+        "a backup is not text; send the output to a file or a pipe"
+    );
+    let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    // Output cannot be taken back, so no error may call for another attempt.
+    let outcome = take(target, None, |backup| write(target, backup, &out).map_err(as_passing));
+    Ok(outcome.context("the output is not a whole backup")?.summary)
+}
+
+fn write(target: &Target, backup: &mut Unfinished, file: &File) -> Result<()> {
+    let mut write = || {
+        let writer = Mutex::new(Writer::new(BufWriter::new(file), &backup.manifest.summary)?);
+        reading::read(target, backup, &writer)?;
+        writer.into_inner().finish()?.into_inner().map_err(|error| error.into_error())?;
+        if file.metadata()?.is_file() {
+            file.sync_all()?;
+        }
+        Ok(())
+    };
+    // A file is never resumed.
+    write().inspect_err(|_| release(target, backup.backup))
+}
+
+impl Sink for Mutex<Writer<BufWriter<&File>>> {
+    fn store(&self, _: ShardId, _: usize, _: Part, frames: Vec<u8>) -> Result<()> {
+        decompress(&frames).try_for_each(|chunk| {
+            let chunk = chunk?;
+            self.lock().add(&chunk).context("cannot write the file")
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! Writing a backup to a folder, where an interrupted one can be resumed.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanBytes;
+use onetrip_protocol::ids::ShardId;
+use onetrip_storage::durable::sync_dir;
+
+use super::attempts::{now_ms, release, take};
+use super::reading::{self, Sink};
+use crate::backup::file::Summary;
+use crate::backup::folder::{self, Folder, MANIFEST, Part, UNFINISHED, Unfinished, Unread};
+use crate::backup::{Request, Sources};
+use crate::cli::connection::Target;
+
+pub fn run(target: &Target, path: &Path) -> Result<Summary> {
+    let folder = open(path).with_context(|| format!("cannot use {}", path.display()))?;
+    let earlier = find_unfinished(target, &folder).context("nothing was changed")?;
+    let manifest = take(target, earlier, |backup| write(target, backup, &folder))
+        .with_context(|| format!("the backup to {folder} broke off; run it again to resume it"))?;
+    let tidy = || folder.delete_other_parts(&manifest).and(folder.delete(vec![UNFINISHED.into()]));
+    if let Err(error) = tidy() {
+        eprintln!("note: the backup is whole, but has files that it does not need: {error:#}");
+    }
+    let bytes = manifest.parts.iter().flatten().map(|part| part.bytes).sum();
+    println!("backed up {} to {folder}", HumanBytes(bytes));
+    Ok(manifest.summary)
+}
+
+fn open(path: &Path) -> Result<Folder> {
+    if folder::as_url(path).is_none() {
+        std::fs::create_dir_all(path)?;
+        sync_dir(&path.join(".."))?;
+    }
+    Folder::open(path)
+}
+
+/// Fails unless the folder is empty, or has an unfinished backup of this cluster.
+fn find_unfinished(target: &Target, folder: &Folder) -> Result<Option<Unfinished>> {
+    ensure!(
+        folder.get(MANIFEST)?.is_none(),
+        "a backup exists already in {folder}. Choose another name"
+    );
+    let Some((mut earlier, _)) = folder.load::<Unfinished>(UNFINISHED)? else {
+        ensure!(folder.is_empty()?, "{folder} is not empty. Choose another name");
+        return Ok(None);
+    };
+    let renew = Request::Renew { backup: earlier.backup };
+    let sources: Sources = target.ask(|node| node.backup(&renew))?;
+    ensure!(
+        sources.cluster == earlier.manifest.summary.cluster,
+        "{folder} holds an unfinished backup of another cluster. Choose another name"
+    );
+    for (shard, fault) in folder.faults(&earlier.manifest)? {
+        eprintln!("note: {fault}, so its shard is read again");
+        earlier.manifest.parts[usize::from(shard)].clear();
+        earlier.unread[usize::from(shard)] = Unread::whole_shard(0);
+    }
+    let age_s = now_ms().saturating_sub(earlier.manifest.summary.taken_ms) / 1000;
+    eprintln!("resuming the backup of the cluster as it was {age_s} s ago");
+    Ok(Some(earlier))
+}
+
+/// After a failure the nodes go on keeping the cells, if a run could resume from them.
+fn write(target: &Target, backup: &mut Unfinished, folder: &Folder) -> Result<()> {
+    if backup.manifest.parts.iter().all(Vec::is_empty) {
+        folder.begin(backup).inspect_err(|_| release(target, backup.backup))?;
+    }
+    reading::read(target, backup, folder)?;
+    folder.finish(&backup.manifest)
+}
+
+impl Sink for Folder {
+    fn store(&self, shard: ShardId, number: usize, part: Part, frames: Vec<u8>) -> Result<()> {
+        self.put(&part.name(shard, number), frames)
+    }
+
+    /// If this fails, a run that resumes has more to do, and that is all.
+    fn checkpoint(&self, backup: &Unfinished) {
+        _ = self.put(UNFINISHED, folder::encode(backup));
+    }
+}

@@ -1,0 +1,200 @@
+//! `onetrip restore`. It reads the backup twice: to check all of it, and then to write it.
+
+mod writing;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use indicatif::HumanCount;
+use onetrip_commands::restore::GateState;
+
+use super::choosing::{KEEP_TRYING, for_up_to};
+use super::connection::{Rejection, Target};
+use super::progress::Notice;
+use super::starting;
+use super::stored::Checked;
+use crate::backup::{Begun, Readiness, Request};
+
+/// A replica learns that its gate is open a moment after its leader.
+const READY_WITHIN: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const READ_TWICE: &str = "a backup is read twice, so save it in a file first";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// A file, a folder or s3://BUCKET/PREFIX/, written by `onetrip backup`
+    #[arg(long, value_name = "PATH")]
+    from: PathBuf,
+    /// Only checks the backup, and needs no cluster
+    #[arg(long)]
+    check: bool,
+    /// Deletes all that the cluster holds, and restores the backup in its place. Users are kept out
+    /// meanwhile
+    #[arg(long, conflicts_with = "check")]
+    replace: bool,
+    #[command(flatten)]
+    confirmation: starting::Confirmation,
+}
+
+pub fn run(Args { target, from, check, replace, confirmation }: Args) -> Result<()> {
+    ensure!(from != Path::new("-"), READ_TWICE);
+    let backup = Checked::at(&from).with_context(|| {
+        format!("nothing was changed, because {} cannot be restored", from.display())
+    })?;
+    let contents = format!(
+        "{} keys; {} transactions were under way",
+        HumanCount(backup.plan.keys),
+        backup.plan.transactions
+    );
+    if check {
+        println!("{} is whole, and holds {contents}", from.display());
+        return Ok(());
+    }
+
+    // A pipe must fail here, and not once the old data has been deleted.
+    backup.reopen().context(format!("nothing was changed; {READ_TWICE}"))?;
+    // A wrong address or password is told at once.
+    target.ask(|_| Ok(()))?;
+    starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
+    let ready: Readiness =
+        target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
+    load(&target, &ready, replace, backup.checksum, |restore| {
+        super::settings::follow_backup(&target, &backup.summary)?;
+        writing::write(&target, restore, &backup)
+    })?;
+    let may_wait = for_up_to(READY_WITHIN);
+    while may_wait() && target.status().is_ok_and(|status| status.restoring) {
+        std::thread::sleep(RETRY_AFTER);
+    }
+    println!("restored {contents}");
+    Ok(())
+}
+
+/// Shuts the gates, has the cells written, and opens the gates.
+fn load(
+    target: &Target,
+    ready: &Readiness,
+    replace: bool,
+    file: u64,
+    write: impl FnOnce(u64) -> Result<()>,
+) -> Result<()> {
+    const AGAIN: &str = "run the restore again, without --replace";
+    let begin = Request::BeginRestore { file, replaces: replace.then_some(ready.first_gate) };
+    let mut notice = Notice::default();
+    let restore = loop {
+        let begun = target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&begin));
+        match begun.map_err(|error| match error.is::<Rejection>() {
+            true => error,
+            false => error.context("users may be kept out until you run the restore again"),
+        })? {
+            Begun::NotYet => notice.show(&anyhow!("the old data is being cleared away")),
+            Begun::Write { restore } => {
+                let open_at = Instant::now() + quiet_time(ready, replace);
+                write(restore).with_context(|| {
+                    format!("the restore broke off, and users are kept out until you {AGAIN}")
+                })?;
+                if Instant::now() < open_at {
+                    notice.show(&anyhow!("requests from before the restore have yet to time out"));
+                    std::thread::sleep(open_at - Instant::now());
+                }
+                break restore;
+            }
+            Begun::Finish { restore } => break restore,
+        }
+        std::thread::sleep(RETRY_AFTER);
+    };
+    writing::keep_trying(target, &Request::FinishRestore { id: restore, file })
+        .with_context(|| format!("the restore broke off, and users may be kept out; {AGAIN}"))
+}
+
+/// How long the gates must stay shut. A send from before the restore may still be on its way, and
+/// would run on the restored data, even if a repeat under its token has run on the old.
+fn quiet_time(ready: &Readiness, replace: bool) -> Duration {
+    let may_have_served = replace || ready.has_tokens || ready.first_gate.under_way().is_some();
+    match may_have_served && ready.first_gate != GateState::Awaiting {
+        true => Duration::from_millis(ready.request_timeout_ms),
+        false => Duration::ZERO,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use clap::Parser;
+    use onetrip_commands::{Key, header_cell};
+    use onetrip_protocol::codec;
+
+    use super::*;
+    use crate::backup::OVERTAKEN;
+    use crate::backup::file::{Summary, Writer};
+    use crate::cli::stored::CHANGED;
+    use crate::shards::chunks::Chunk;
+
+    #[derive(Parser)]
+    struct Program {
+        #[command(flatten)]
+        target: Target,
+    }
+
+    /// The node gives these answers in turn, and the restore has only to be finished.
+    fn finish(answers: impl FnOnce(Vec<u8>, Vec<u8>) -> [Vec<u8>; 3]) -> Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let at = listener.local_addr().unwrap().to_string();
+        let bulk = |it: &[u8]| [format!("${}\r\n", it.len()).as_bytes(), it, b"\r\n"].concat();
+        let begun = codec::encode(&Begun::Finish { restore: 1 });
+        let answers = answers(bulk(&begun), bulk(b""));
+        std::thread::spawn(move || {
+            let mut answers = answers.into_iter();
+            for mut connection in listener.incoming().flatten() {
+                while connection.read(&mut [0; 1000]).is_ok_and(|bytes| bytes > 0) {
+                    connection.write_all(&answers.next().unwrap()).unwrap();
+                }
+            }
+        });
+        let target = Program::parse_from(["", "--at", &at]).target;
+        let ready =
+            Readiness { first_gate: GateState::Unused, has_tokens: false, request_timeout_ms: 0 };
+        load(&target, &ready, false, 1, |_| panic!("all the cells are written"))
+    }
+
+    #[test]
+    fn a_restore_goes_on_when_a_node_cannot_tell_whether_it_has_shut_the_gates() {
+        finish(|begun, done| [b"-UNKNOWN no confirmation\r\n".to_vec(), begun, done]).unwrap();
+    }
+
+    #[test]
+    fn a_restore_that_another_has_overtaken_does_not_try_again() {
+        finish(|begun, done| [begun, format!("-ERR {OVERTAKEN}\r\n").into(), done]).unwrap_err();
+    }
+
+    #[test]
+    fn no_cell_is_restored_from_a_backup_that_has_taken_the_files_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("latest");
+        let take = |taken_ms, chunk: Chunk| {
+            let summary = Summary {
+                cluster: 1,
+                shards: 1,
+                taken_ms,
+                indexes: vec![1],
+                histories: vec![0],
+                config: Default::default(),
+            };
+            let mut writer = Writer::new(File::create(&path).unwrap(), &summary).unwrap();
+            writer.add(&chunk.bytes).unwrap();
+            writer.finish().unwrap();
+        };
+        take(1, Chunk::default());
+        let file = Checked::at(&path).unwrap();
+        let mut chunk = Chunk::default();
+        chunk.push(&header_cell(&Key::user(b"newer")), b"");
+        take(2, chunk);
+        assert!(file.reopen().is_err_and(|why| why.to_string() == CHANGED));
+    }
+}

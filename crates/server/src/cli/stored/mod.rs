@@ -1,0 +1,138 @@
+//! Reading a stored backup, whether it is a file or a folder.
+//!
+//! It is read twice. The first reading checks all of it, settles the transactions that it caught
+//! halfway, and lists its parts. After that the parts can be read in any order, and each is
+//! compared with the checksum that it had the first time.
+
+mod file;
+mod folder;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use onetrip_commands::restore::{Plan, Survey};
+use onetrip_protocol::ids::ShardId;
+use parking_lot::Mutex;
+
+use self::file::Records;
+use crate::backup::file::Summary;
+use crate::backup::folder::{Folder, Part, decompress};
+use crate::shards::chunks;
+
+pub const CHANGED: &str = "another backup has taken the file's place; put the first one back";
+const NOT_VALID: &str = "it holds a cell that is not valid";
+
+/// A backup that has been read once, and is whole.
+pub struct Checked {
+    pub summary: Summary,
+    /// Tells it from any other backup.
+    pub checksum: u64,
+    pub plan: Plan,
+    /// Each shard's are in the order of its cells. A file's records count as its parts.
+    pub parts: Vec<(ShardId, Part)>,
+    places: Places,
+}
+
+/// Where each part is.
+enum Places {
+    File(Records),
+    Folder(Folder, Vec<String>),
+}
+
+fn is_folder(path: &Path) -> bool {
+    Folder::is_named_by(path) || path.is_dir()
+}
+
+/// Reads no cells.
+pub fn summary(path: &Path) -> Result<Summary> {
+    match is_folder(path) {
+        true => Ok(folder::manifest(&Folder::open(path)?)?.0.summary),
+        false => Ok(file::open(path)?.1),
+    }
+}
+
+fn note(survey: &mut Survey, cells: &[chunks::NamedValue]) -> Result<()> {
+    cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)
+}
+
+impl Checked {
+    pub fn at(path: &Path) -> Result<Checked> {
+        if is_folder(path) { folder::check(Folder::open(path)?) } else { file::check(path) }
+    }
+
+    /// Must come before the second reading.
+    pub fn reopen(&self) -> Result<()> {
+        match &self.places {
+            Places::File(records) => records.reopen(&self.summary),
+            Places::Folder(..) => Ok(()),
+        }
+    }
+
+    /// The parts' numbers in an order that keeps all shards and nodes busy from start to end.
+    pub fn spread(&self) -> Vec<usize> {
+        let mut numbers = Vec::from_iter(0..self.parts.len());
+        if matches!(&self.places, Places::File(records) if !records.can_seek) {
+            return numbers;
+        }
+        let mut counts = vec![0u64; self.summary.shards.max(1).into()];
+        let mut rank = |shard: ShardId| {
+            counts[usize::from(shard)] += 1;
+            counts[usize::from(shard)] - 1
+        };
+        let ranks = Vec::from_iter(self.parts.iter().map(|&(shard, _)| rank(shard)));
+        numbers.sort_by_key(|&number| {
+            let shard = self.parts[number].0;
+            // Neighbouring shards share a node, and reversing the bits takes them far apart.
+            ((ranks[number] << 32) / counts[usize::from(shard)], shard.reverse_bits())
+        });
+        numbers
+    }
+
+    /// Takes the next number, and reads that part. Many threads may share `numbers`.
+    pub fn read_next(
+        &self,
+        numbers: &Mutex<impl Iterator<Item = usize>>,
+    ) -> Result<Option<(usize, Bytes)>> {
+        let mut numbers = numbers.lock();
+        let Some(number) = numbers.next() else { return Ok(None) };
+        let part = self.parts[number].1;
+        let bytes = match &self.places {
+            Places::File(records) => {
+                // Under the lock, since a pipe can be read only in order.
+                let bytes = records.read(number, part.bytes)?;
+                drop(numbers);
+                bytes
+            }
+            Places::Folder(folder, names) => {
+                drop(numbers);
+                return Ok(Some((number, folder::read(folder, &names[number], part)??)));
+            }
+        };
+        ensure!(Part::of(&bytes, part.cell_bytes) == part, CHANGED);
+        Ok(Some((number, bytes)))
+    }
+
+    /// Gives `write` the cells that a part becomes. Those of [`Plan::settled_cells`] are in none.
+    pub fn copy(
+        &self,
+        part: &[u8],
+        mut write: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut copy_chunk = |chunk: &[u8]| {
+            let mut outcome = Ok(());
+            for (name, value) in chunks::parse(chunk)? {
+                self.plan.copy(name, value, |name, value| {
+                    if outcome.is_ok() {
+                        outcome = write(name, value);
+                    }
+                });
+            }
+            outcome
+        };
+        match self.places {
+            Places::File(_) => copy_chunk(part),
+            Places::Folder(..) => decompress(part).try_for_each(|chunk| copy_chunk(&chunk?)),
+        }
+    }
+}
