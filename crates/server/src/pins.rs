@@ -7,7 +7,7 @@ use crate::config::{ClusterConfig, ClusterSettings, Config};
 use crate::feed::{Cursor, Place, Progress};
 use crate::node::{NodeCall, NodeMessage};
 use crate::shards::chunks::{self, Chunk};
-use crate::shards::{Offer, Page};
+use crate::shards::{CopyProgress, Opening, Page, Part};
 
 #[test]
 fn pins_versions() {
@@ -23,7 +23,10 @@ fn pins_node_messages() {
     let mut pins = Pins::new("node-messages", &[WIRE]);
     pins.sent::<NodeMessage>("NodeMessage");
     pins.sent::<NodeCall>("NodeCall");
-    pins.sent::<Offer>("Offer");
+    pins.sent::<Opening>("Opening");
+    pins.sent::<CopyProgress>("CopyProgress");
+    pins.sent::<onetrip_protocol::replica::Grant>("Grant");
+    pins.sent::<Part>("Part");
     pins.sent::<Progress>("feed::Progress");
     pins.sent::<Page>("backup::Page");
     pins.sent::<backup::Request>("backup::Request");

@@ -306,6 +306,11 @@ impl Disk {
         Staged::new(self.store.clone())
     }
 
+    /// The staged cells that an earlier process left, each with its [note](Staged::set_note).
+    pub fn take_unfinished(&self) -> Vec<(Staged, Vec<u8>)> {
+        self.store.take_unfinished()
+    }
+
     /// Deletes cells that the synced log no longer names, after their last apply batch.
     pub fn discard(&self, cells: CellsId) {
         self.store.discard(cells);

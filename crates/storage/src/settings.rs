@@ -23,6 +23,8 @@ pub struct DiskSettings {
     pub store_threads: usize,
     /// The most that flushes and compactions write together.
     pub store_bytes_per_s: usize,
+    /// The same while a snapshot is being received.
+    pub filling_bytes_per_s: usize,
     /// Small blob files are merged beyond about this many. Each may take two open files.
     pub spare_blob_files: u64,
     /// Whether a read that may not wait tries the files, for as long as the kernel has them in
@@ -42,6 +44,7 @@ impl DiskSettings {
             flush_after: Duration::from_secs(60),
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,
+            filling_bytes_per_s: 600 * MIB,
             spare_blob_files: (most_open_files / 16).min(1024),
             tries_page_cache: true,
         }

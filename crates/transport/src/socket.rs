@@ -54,11 +54,15 @@ impl Socket {
         self.ask_kernel(libc::SIOCOUTQNSD)
     }
 
-    fn ask_kernel(&self, count: libc::Ioctl) -> usize {
-        let tcp = match self {
+    pub(crate) fn tcp(&self) -> &TcpStream {
+        match self {
             Socket::Plain(tcp) => tcp,
             Socket::Tls(tls) => tls.get_ref().0,
-        };
+        }
+    }
+
+    fn ask_kernel(&self, count: libc::Ioctl) -> usize {
+        let tcp = self.tcp();
         let mut bytes: libc::c_int = 0;
         // SAFETY: each count is written as one integer, which outlives the call. If it fails, that
         // stays zero.
@@ -69,18 +73,21 @@ impl Socket {
 
 /// How long ago the kernel completed this connection. Nothing may have been written to it yet.
 pub fn time_since_connected(tcp: &std::net::TcpStream) -> io::Result<Duration> {
+    // Until data is sent, the kernel counts this from the handshake.
+    Ok(Duration::from_millis(tcp_info(tcp)?.tcpi_last_data_sent.into()))
+}
+
+pub(crate) fn tcp_info(tcp: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the structure is all integers, and the kernel writes at most `length` bytes of it.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         let (socket, place) = (tcp.as_raw_fd(), (&raw mut info).cast());
         if libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length) != 0 {
             return Err(io::Error::last_os_error());
         }
-        info
-    };
-    // Until data is sent, the kernel counts this from the handshake.
-    Ok(Duration::from_millis(info.tcpi_last_data_sent.into()))
+        Ok(info)
+    }
 }
 
 macro_rules! on_either {

@@ -8,6 +8,7 @@ use onetrip_protocol::ids::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::timeout;
 
+use crate::compression::{Compressor, Decompressor};
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
 use crate::hello::MAX_HELLO_BYTES;
 use crate::traffic::TrafficCounter;
@@ -15,6 +16,8 @@ use crate::{Error, Receipts, Socket};
 
 /// A stream that makes no progress for this long has failed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// Enough to keep a link busy from one wake-up of its sender to the next.
+const LITTLE_UNSENT_BYTES: u32 = 256 << 10;
 
 /// Flow control is TCP's: `send` waits while the receiver is not calling `recv`.
 pub struct Stream<S = Socket> {
@@ -25,6 +28,9 @@ pub struct Stream<S = Socket> {
     pub(crate) counter: TrafficCounter,
     /// Whether a link may compress what it sends on it.
     pub(crate) compresses: bool,
+    /// Set by [`Stream::begin_bulk`]. Each payload then begins with a zero, unless it is
+    /// compressed.
+    bulk: Option<Box<(Compressor, Decompressor)>>,
     /// The node at the other end, if it has an id, and our receipts.
     pub(crate) peer: Option<(NodeId, Arc<Receipts>)>,
 }
@@ -32,7 +38,21 @@ pub struct Stream<S = Socket> {
 impl Stream {
     pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
         let (input, limit) = (BytesMut::new(), MAX_HELLO_BYTES);
-        Stream { socket, input, limit, counter, compresses: false, peer: None }
+        Stream { socket, input, limit, counter, compresses: false, bulk: None, peer: None }
+    }
+
+    /// The kernel's recent round trip on this connection, which includes any queue on the way.
+    pub fn round_trip(&self) -> Option<Duration> {
+        let info = crate::socket::tcp_info(self.socket.tcp()).ok()?;
+        Some(Duration::from_micros(info.tcpi_rtt.into()))
+    }
+
+    /// Prepares it for a long transfer. Both ends must call this at the same point of the stream.
+    /// Chunks between regions are then compressed, so it must not be used on a network thread.
+    pub fn begin_bulk(&mut self) {
+        self.bulk = Some(Box::default());
+        // The traffic then falls as soon as the sender slows down. Nothing else depends on this.
+        _ = socket2::SockRef::from(self.socket.tcp()).set_tcp_notsent_lowat(LITTLE_UNSENT_BYTES);
     }
 
     /// Parts it, so that it can receive while it sends.
@@ -46,6 +66,7 @@ impl Stream {
                 limit,
                 counter: counter.clone(),
                 compresses: false,
+                bulk: None,
                 peer: None,
             },
             Stream {
@@ -54,6 +75,7 @@ impl Stream {
                 limit,
                 counter,
                 compresses: false,
+                bulk: None,
                 peer: None,
             },
         )
@@ -63,17 +85,26 @@ impl Stream {
 impl<S: AsyncWrite + Unpin> Stream<S> {
     /// Sends one chunk, which the other side receives whole. It may be empty.
     pub async fn send(&mut self, chunk: &[u8]) -> Result<(), Error> {
+        self.send_counting(chunk).await.map(drop)
+    }
+
+    /// The same, and says how many bytes that took.
+    pub async fn send_counting(&mut self, chunk: &[u8]) -> Result<usize, Error> {
         if chunk.len() > MAX_FRAME_BYTES {
             return Err(Error::FrameTooLarge { bytes: chunk.len(), limit: MAX_FRAME_BYTES });
         }
-        let mut frame = [&[0; HEADER_BYTES], chunk].concat();
+        let mut frame =
+            [&[0; HEADER_BYTES + 1][usize::from(self.bulk.is_none())..], chunk].concat();
         frame::write_header(&mut frame);
+        if let Some(bulk) = self.bulk.as_mut().filter(|_| self.compresses) {
+            bulk.0.compress(&mut frame);
+        }
         for piece in frame.chunks(1 << 20) {
             timeout(STALL_TIMEOUT, self.socket.write_all(piece)).await??;
         }
         timeout(STALL_TIMEOUT, self.socket.flush()).await??;
         self.counter.count_sent(frame.len());
-        Ok(())
+        Ok(frame.len())
     }
 }
 
@@ -88,7 +119,9 @@ impl<S: AsyncRead + Unpin> Stream<S> {
     pub async fn recv_within(&mut self, silence: Duration) -> Result<Bytes, Error> {
         loop {
             if let Some(chunk) = frame::take_payload(&mut self.input, self.limit)? {
-                return Ok(chunk);
+                let Some(bulk) = &mut self.bulk else { return Ok(chunk) };
+                let chunk = bulk.1.expand(chunk)?;
+                return Ok(chunk.slice(chunk.len().min(1)..));
             }
             self.input.reserve(self.input.len().max(1 << 10));
             if timeout(silence, self.socket.read_buf(&mut self.input)).await?? == 0 {

@@ -12,7 +12,7 @@ use crate::harness::{TestCluster, eventually};
 use crate::load::under_load;
 
 /// Runs `onetrip node ...` to its end.
-fn change(cluster: &TestCluster, args: &[&str]) {
+pub fn change(cluster: &TestCluster, args: &[&str]) {
     let output = cluster.onetrip("us-east-1", &[&["node"], args].concat()).unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

@@ -67,7 +67,7 @@ impl NodeSettings {
             grace_us: 1_000_000,
             listen_us: 1_000_000,
             moves_at_once: 1,
-            repairs_at_once: 16,
+            repairs_at_once: 64,
         }
     }
 }

@@ -113,9 +113,10 @@ pub enum Task {
     Announce(Arc<View>),
     /// Off this thread, call [`Warm::run`] with disk reads allowed, then `handle_warmed`.
     Warm(Warm),
-    /// Stream a consistent copy of all the store's cells to `to`, whose host makes it durable
-    /// beside its own cells and calls `handle_snapshot`. Call `handle_snapshot_begun` just before
-    /// making the copy, and `handle_snapshot_sent` at the end. Fail a transfer that stands still.
+    /// Have `to` get a consistent copy of all the shard's cells, which its host makes durable
+    /// beside its own and passes to `handle_snapshot`. Call `handle_snapshot_progress` just before
+    /// the copy begins and as it goes on, and `handle_snapshot_sent` at the end. Fail one that
+    /// stands still.
     SendSnapshot {
         /// The replica that needs it.
         to: ReplicaId,

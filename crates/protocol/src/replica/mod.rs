@@ -52,6 +52,7 @@ use self::resuming::Resuming;
 use self::retention::Retention;
 use self::roll_call::RollCall;
 use self::saving::Saves;
+pub use self::snapshot::Grant;
 use self::standing::Standing;
 use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;

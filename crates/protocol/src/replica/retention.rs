@@ -13,10 +13,8 @@ use crate::ids::{Index, Now, ReplicaId};
 use crate::message::PeerBody;
 
 /// An *allowance* is the `retained_log_bytes` that are kept in any case. Even on a disk that is
-/// short of room, this many are kept for a follower that is catching up.
+/// short of room, this many are kept for a follower that is catching up or being rebuilt.
 const CATCH_UP_ALLOWANCES: u64 = 8;
-/// On such a disk, this many are kept for one that is being rebuilt.
-const REBUILD_ALLOWANCES: u64 = 64;
 /// A leader's request holds for this many election timeouts, which is time enough to elect the
 /// next.
 const REQUEST_TIMEOUTS: u64 = 10;
@@ -36,6 +34,8 @@ pub struct Retention {
     pub rebuilds: Rebuilds,
     /// When we next ask, if we lead.
     request_at_us: u64,
+    /// Our last request was for something.
+    is_asking: bool,
 }
 
 impl Replica {
@@ -60,8 +60,7 @@ impl Replica {
         let hard_limit = rebuilt.filter(|_| disk_has_room).map_or(index, |after| after.min(index));
 
         let allowance = core.settings.retained_log_bytes;
-        let allowances = if rebuilt.is_some() { REBUILD_ALLOWANCES } else { CATCH_UP_ALLOWANCES };
-        let most_bytes = allowance.saturating_mul(allowances).max(outage_bytes);
+        let most_bytes = allowance.saturating_mul(CATCH_UP_ALLOWANCES).max(outage_bytes);
         let log = core.raft.log_mut();
         // What nobody needs goes beyond one allowance. Beyond `most_bytes`, all goes but what a
         // rebuild needs and the disk has room for.
@@ -98,7 +97,9 @@ impl Replica {
         }
         let after = (core.settings.outage_log_bytes > 0).then(|| followers.furthest_behind(core));
         let (after, rebuilds) = (after.flatten(), retention.rebuilds.list());
-        if after.is_some() || !rebuilds.is_empty() {
+        let is_asking = after.is_some() || !rebuilds.is_empty();
+        // One more request, for nothing, frees the followers' logs before the last one would lapse.
+        if std::mem::replace(&mut retention.is_asking, is_asking) || is_asking {
             retention.request_at_us = cx.now.mono_us + core.settings.election_timeout_us;
             for &voter in core.committed.members.voters.iter().filter(|&&voter| voter != core.id) {
                 core.tell_peer(cx, voter, PeerBody::KeepLog { after, rebuilds: rebuilds.clone() });

@@ -1,26 +1,42 @@
-//! Catching up from a copy of the leader's cells. The hosts move the cells; this decides whether
-//! they count.
+//! Catching up from a copy of another replica's cells. The hosts move the cells; this decides where
+//! from, and whether they count.
 
-use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::applying::Applier;
-use super::{Context, Replica};
+use super::{Context, Replica, Surroundings};
 use crate::codec;
-use crate::ids::{ReplicaId, Term};
+use crate::ids::{Index, ReplicaId, Term};
 use crate::state::State;
 use crate::tokens::{SavedTokens, Tokens};
 
+/// What a leader says of the snapshot that a member needs.
+///
+/// In Raft only the leader sends snapshots (thesis, 5.1). But a store holds only committed entries,
+/// so every replica's cells at one index are the same. A copy whose index this leader knows to be
+/// committed is therefore one that it could have sent itself, whoever did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    /// The log after this entry is kept, so an older copy may be of no use.
+    pub least_index: Index,
+    /// No copy beyond this entry may be installed in this leader's name.
+    pub committed: Index,
+    /// The replicas to copy from, best first.
+    pub sources: Vec<ReplicaId>,
+}
+
 impl Replica {
-    /// Offers a staged copy whose state cell is `state`. True if it is to replace the cells.
+    /// Offers a staged copy whose state cell is `state`, under a [`Grant`] of the leader `from`.
+    /// True if it is to replace the cells, and only then are the `tokens` taken.
     pub fn handle_snapshot(
         &mut self,
         cx: &mut Context,
         from: ReplicaId,
         term: Term,
-        state: Bytes,
-        tokens: SavedTokens,
+        state: &[u8],
+        tokens: &mut SavedTokens,
     ) -> bool {
-        let Ok(state) = codec::decode::<State>(&state) else { return false };
+        let Ok(state) = codec::decode::<State>(state) else { return false };
         if self.core.standing.is_mute() {
             return false;
         }
@@ -34,7 +50,7 @@ impl Replica {
             let core = &mut self.core;
             // We shall never see the entries that would have freed these records.
             core.witness.drop_decided(&state);
-            core.tokens = Tokens::new(tokens, &state.tokens);
+            core.tokens = Tokens::new(std::mem::take(tokens), &state.tokens);
             core.committed = state;
             core.counters.snapshots_installed += 1;
             self.applier = Applier::default();
@@ -43,18 +59,42 @@ impl Replica {
         taken
     }
 
-    /// A [`Task::SendSnapshot`](super::Task::SendSnapshot) has its turn. The copy must have every
-    /// apply batch that was reported as stored before this call.
-    pub fn handle_snapshot_begun(&mut self, cx: &mut Context, to: ReplicaId) {
-        if self.leader.is_some() {
-            self.retention.rebuilds.begin(&mut self.core, cx, to);
-        }
+    /// The copy for a [`Task::SendSnapshot`](super::Task::SendSnapshot) is now as of `index`, or
+    /// without one is about to begin. `None` if we no longer lead, or the member needs no snapshot.
+    pub fn handle_snapshot_progress(
+        &mut self,
+        cx: &mut Context,
+        to: ReplicaId,
+        index: Option<Index>,
+    ) -> Option<Grant> {
+        let (core, followers) = (&mut self.core, self.leader.as_ref()?.followers());
+        let after = self.retention.rebuilds.note_progress(core, cx, to, index)?;
+        let Surroundings { geography, health, .. } = cx.surroundings;
+        let is_fit = |&id: &ReplicaId| {
+            id.node() != to.node()
+                && followers.is_nearly_caught_up(core, id)
+                && health.can_work(id.node())
+                && health.reaches(id.node(), to.node())
+        };
+        let mut sources: Vec<_> =
+            core.committed.members.all().filter(|id| *id == core.id || is_fit(id)).collect();
+        sources.sort_by_key(|&id| {
+            (
+                id.region() != to.region(),
+                geography.distance_us(id.region(), to.region()),
+                id != core.id,
+                id,
+            )
+        });
+        sources.dedup();
+        let least_index = after.max(core.raft.log().compacted());
+        Some(Grant { least_index, committed: core.raft.commit_index(), sources })
     }
 
     /// It has ended, and succeeded if `ok`.
-    pub fn handle_snapshot_sent(&mut self, _: &mut Context, to: ReplicaId, ok: bool) {
+    pub fn handle_snapshot_sent(&mut self, cx: &mut Context, to: ReplicaId, ok: bool) {
         if !ok {
-            self.retention.rebuilds.note_failure(&self.core, to);
+            self.retention.rebuilds.note_failure(&self.core, to, cx.now);
         }
         self.core.raft.report_snapshot(to, ok);
     }

@@ -80,6 +80,8 @@ impl Resources {
         let mut disk = DiskSettings::new(percent(20));
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
+        disk.filling_bytes_per_s =
+            config.store_mb_per_s.map_or(disk.store_bytes_per_s, |mb| mb * MIB);
         disk.store_bytes_per_s = config.store_mb_per_s.map_or(disk_share, |mb| mb * MIB);
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
         // An operator who asks for less log than any default wants the disk spared.

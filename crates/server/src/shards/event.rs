@@ -8,12 +8,12 @@ use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::lineage::Lineage;
-use onetrip_protocol::replica::{Replica, WarmId};
+use onetrip_protocol::replica::{Grant, Replica, WarmId};
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_storage::{CellsId, Progress, Staged};
 use tokio::sync::oneshot;
 
-use super::history::Backfill;
+use super::snapshot::history::Backfill;
 
 /// Never dropped. Each answers a task of this worker or a call by the node, which bounds them.
 pub enum Event {
@@ -96,18 +96,30 @@ pub struct SyncedSave {
 pub enum Done {
     ApplyBatch(CellsId, Progress),
     Warmed(WarmId),
-    SnapshotBegun { to: ReplicaId, number: u64 },
-    SnapshotSent { to: ReplicaId, number: u64, ok: bool },
-    SnapshotStaged(Box<StagedSnapshot>),
+    SnapshotProgress {
+        to: ReplicaId,
+        number: u64,
+        index: Option<Index>,
+        answer: oneshot::Sender<Option<Grant>>,
+    },
+    SnapshotSent {
+        to: ReplicaId,
+        number: u64,
+        ok: bool,
+    },
+    /// In the name of the leader `from`. The snapshot is given back unless the replica takes it.
+    SnapshotStaged {
+        from: ReplicaId,
+        term: Term,
+        snapshot: Box<StagedSnapshot>,
+        refused: oneshot::Sender<Option<Box<StagedSnapshot>>>,
+    },
 }
 
 pub struct StagedSnapshot {
-    pub from: ReplicaId,
-    pub term: Term,
+    pub index: Index,
     pub state: Bytes,
     pub tokens: onetrip_protocol::tokens::SavedTokens,
     pub cells: Staged,
     pub backfill: Option<Backfill>,
-    /// Told once the replica has seen it.
-    pub handled: oneshot::Sender<()>,
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use onetrip_driver::{Client, Clock, Waiter, Workers};
 use onetrip_protocol::assignment;
-use onetrip_protocol::ids::{NodeId, Now, Region, ShardId};
+use onetrip_protocol::ids::{NodeId, Now, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::DiskId;
 use onetrip_protocol::replica::LastChange;
 use onetrip_protocol::settings::ReplicaSettings;
@@ -19,14 +19,14 @@ use super::backups::Backups;
 use super::cache_budget::{CacheBudget, MemoryUse};
 use super::digest::Digests;
 use super::feed_use::FeedUse;
-use super::history::History;
 use super::inbox::{self, Inbox, Source};
 use super::note_file::NoteFile;
 use super::pool::{Background, Pool};
-use super::status::Report;
+use super::snapshot::history::History;
+use super::snapshot::transfers::Snapshots;
+use super::status::{ReplicaStatus, Report};
 use super::threads::WORKERS_A_THREAD;
 use super::throttle::Throttle;
-use super::transfers::Snapshots;
 use super::warm::Warmers;
 use crate::node::{Usage, available_memory_bytes};
 use crate::serve::heap;
@@ -108,6 +108,17 @@ impl Host {
 
     pub fn inbox(&self, shard: ShardId) -> &Arc<Inbox> {
         &self.inboxes[self.worker_of(shard)]
+    }
+
+    /// Reads what a replica reported at its last tick. `None` unless it runs here.
+    pub fn report_of<T>(
+        &self,
+        shard: ShardId,
+        id: ReplicaId,
+        read: impl FnOnce(&ReplicaStatus) -> T,
+    ) -> Option<T> {
+        let report = self.reports[self.worker_of(shard)].lock();
+        report.replicas.iter().find(|replica| (replica.shard, replica.id) == (shard, id)).map(read)
     }
 
     /// It is durable after the next [`NoteFile::save`].

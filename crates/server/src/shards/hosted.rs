@@ -15,13 +15,13 @@ use onetrip_protocol::replica::{ApplyBatch, Save, Status, Task};
 use onetrip_storage::{CellsId, CellsView, ShardSave, Staged, Watcher};
 
 use super::event::{Done, Event, SyncedSave};
-use super::history::Backfill;
 use super::host::{Host, Stop};
 use super::milestones;
 use super::outgoing::Outgoing;
-use super::snapshot;
+use super::snapshot::history::Backfill;
+use super::snapshot::transfers::Transfers;
+use super::snapshot::{self, Offer};
 use super::status::ReplicaStatus;
-use super::transfers::{Offer, Transfers};
 use super::warm::WarmJob;
 
 pub struct HostedReplica {
@@ -75,7 +75,6 @@ impl HostedReplica {
                     host.clone(),
                     offer,
                     self.transfers.begin(to),
-                    cells,
                     self.transfers.clone(),
                 ));
             }

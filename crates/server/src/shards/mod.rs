@@ -17,7 +17,7 @@
 //! - [`round`] and [`hosted`]: what the protocol's worker is lent, and how its tasks are done.
 //! - [`host`]: what all workers share.
 //! - [`note_file`]: what the node remembers of its replicas if their disk is lost.
-//! - [`snapshot`], [`history`] and [`chunks`]: copying a replica to another node.
+//! - [`snapshot`] and [`chunks`]: copying a replica to another node.
 //! - [`backup`], [`digest`] and [`feed`]: reading replicas for backups, `verify` and the change
 //!   feed. [`feed_use`] says until when the log is kept for the feed.
 //! - [`warm`] and [`pool`]: reads that must wait for the disk, on other threads.
@@ -30,7 +30,6 @@ mod digest;
 mod event;
 mod feed;
 mod feed_use;
-mod history;
 mod host;
 mod hosted;
 mod inbox;
@@ -47,8 +46,6 @@ mod tests;
 mod threads;
 mod throttle;
 mod to_sessions;
-mod transfers;
-mod turns;
 mod warm;
 mod worker;
 mod worker_time;
@@ -82,20 +79,20 @@ pub use self::digest::Digest;
 use self::digest::Digests;
 use self::event::{ClusterInfo, Event};
 pub use self::feed_use::FeedUse;
-use self::history::History;
 use self::host::Host;
 pub use self::host::{OnStop, ShardsSettings, Stop};
 use self::inbox::{Inbox, Source};
 use self::note_file::NoteFile;
 pub use self::note_file::check_note;
 pub use self::pool::Pool;
+use self::snapshot::history::History;
+use self::snapshot::transfers::Snapshots;
+#[cfg(test)]
+pub use self::snapshot::{CopyProgress, Opening, Part};
 use self::status::Report;
 pub use self::status::{ReplicaStatus, ShardsStats};
 use self::threads::WORKERS_A_THREAD;
 use self::throttle::Throttle;
-#[cfg(test)]
-pub use self::transfers::Offer;
-use self::transfers::Snapshots;
 use self::warm::Warmers;
 pub use self::worker_time::WorkerTime;
 
@@ -120,6 +117,8 @@ impl Shards {
         let count = threads * WORKERS_A_THREAD;
         let pacer = endpoint.pool().pacer().clone();
         let host = Arc::new(Host {
+            snapshots: Snapshots::new(&disk, endpoint.pool()),
+            throttle: Throttle::new(disk.clone(), settings.snapshot_bytes_per_s),
             disk,
             cache_budget: CacheBudget::new(
                 settings.ceiling_bytes,
@@ -141,8 +140,6 @@ impl Shards {
             services: Default::default(),
             feed_use: FeedUse::default(),
             history: History::default(),
-            snapshots: Snapshots::new(),
-            throttle: Throttle::new(settings.snapshot_bytes_per_s),
             note_file: NoteFile::open(settings.note_places.clone()),
             settings,
         });
@@ -323,7 +320,7 @@ impl Shards {
         self.tell_all(|| Event::ClientConnected(client));
     }
 
-    /// Receives a snapshot.
+    /// Serves an offer of a snapshot, or a request for one.
     pub fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()> {
         Box::pin(snapshot::receive(self.host.clone(), from, stream))
     }

@@ -307,9 +307,11 @@ fn handle_done(
             machine.step(round, shard, |replica, _| replica.handle_durable(index, has_room));
         }
         Done::Warmed(id) => _ = machine.step(round, shard, |it, cx| it.handle_warmed(cx, id)),
-        Done::SnapshotBegun { to, number } => {
+        Done::SnapshotProgress { to, number, index, answer } => {
             if hosted.transfers.is_newest(to, number) {
-                machine.step(round, shard, |replica, cx| replica.handle_snapshot_begun(cx, to));
+                machine.step(round, shard, |replica, cx| {
+                    _ = answer.send(replica.handle_snapshot_progress(cx, to, index))
+                });
             }
         }
         Done::SnapshotSent { to, number, ok } => {
@@ -317,16 +319,17 @@ fn handle_done(
                 machine.step(round, shard, |replica, cx| replica.handle_snapshot_sent(cx, to, ok));
             }
         }
-        Done::SnapshotStaged(snapshot) => {
-            let StagedSnapshot { from, term, state, tokens, cells, backfill, handled } = *snapshot;
+        Done::SnapshotStaged { from, term, snapshot, refused } => {
+            let StagedSnapshot { index, state, mut tokens, cells, backfill } = *snapshot;
             hosted.offered = Some((cells, backfill));
             let is_accepted = machine.step(round, shard, |replica, cx| {
-                replica.handle_snapshot(cx, from, term, state, tokens)
+                replica.handle_snapshot(cx, from, term, &state, &mut tokens)
             });
             let unused = round.with_id(shard, id).and_then(|hosted| hosted.offered.take());
             assert!(unused.is_none() || is_accepted == Some(false), "it is saved at once");
-            // The sender may have given up, which is its business.
-            let _ = handled.send(());
+            let whole =
+                |(cells, backfill)| StagedSnapshot { index, state, tokens, cells, backfill };
+            _ = refused.send(unused.map(whole).map(Box::new));
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::Index;
 use parking_lot::{Condvar, Mutex};
@@ -15,7 +15,7 @@ use rust_rocksdb::FlushOptions;
 use super::database::Database;
 use super::garbage::Collector;
 use super::id::CellsId;
-use super::tuning::MANY_NEW_FILES;
+use super::tuning::{FLUSHES_AT_ONCE, MANY_NEW_FILES, WRITE_BUFFERS};
 use crate::{DiskSettings, StorageError};
 
 /// What became of the apply batch with this index, and so of all before it.
@@ -35,6 +35,11 @@ pub type Watcher = Arc<dyn Fn(Progress) + Send + Sync>;
 pub struct Flusher {
     unflushed: Mutex<Unflushed>,
     due: Condvar,
+    /// Held during a flush. Several at once would use up the write buffers, and stall all writes.
+    /// It has the number of the last one that succeeded.
+    flushed: Mutex<u64>,
+    /// When cells were last staged, for as long as RocksDB is allowed more write buffers for that.
+    filled_at: Mutex<Option<Instant>>,
     most_bytes: usize,
     flush_after: Duration,
 }
@@ -45,6 +50,8 @@ struct Unflushed {
     bytes: usize,
     /// The next flush is due at this many bytes.
     limit_bytes: usize,
+    /// How many flushes have begun.
+    flushes: u64,
     closed: bool,
 }
 
@@ -52,6 +59,18 @@ struct Unflushed {
 /// once.
 fn draw_limit(most_bytes: usize) -> usize {
     rand::random_range(most_bytes / 2..=most_bytes)
+}
+
+fn start_flush(db: &Database, waits: bool) -> Result<(), StorageError> {
+    db.compression.reconsider(|name, value| db.set_option(name, value))?;
+    let mut options = FlushOptions::default();
+    options.set_wait(waits);
+    options.set_allow_write_stall(true);
+    db.rocks.flush_opt(&options).map_err(|error| db.alarm.raise(error))
+}
+
+fn set_write_buffers(db: &Database, count: i32) -> Result<(), StorageError> {
+    db.set_option("max_write_buffer_number", &count.to_string())
 }
 
 impl Flusher {
@@ -63,6 +82,8 @@ impl Flusher {
                 ..Unflushed::default()
             }),
             due: Condvar::new(),
+            flushed: Mutex::new(0),
+            filled_at: Mutex::default(),
             most_bytes,
             flush_after: settings.flush_after,
         }
@@ -98,18 +119,41 @@ impl Flusher {
         unflushed_bytes > self.most_bytes * 5 / 4
     }
 
+    /// Whether more cells may be staged now, without the risk that RocksDB stalls every write.
+    ///
+    /// A flush has one thread, which writes far less than a disk takes, the more so if it
+    /// compresses. So this starts several side by side, each of half a write buffer.
+    pub fn make_room_for_staging(&self, db: &Database) -> Result<bool, StorageError> {
+        let mut filled_at = self.filled_at.lock();
+        if filled_at.replace(Instant::now()).is_none() {
+            set_write_buffers(db, WRITE_BUFFERS + FLUSHES_AT_ONCE + 1)?;
+        }
+        if db.property("rocksdb.cur-size-active-mem-table") < self.most_bytes as u64 / 2 {
+            return Ok(true);
+        }
+        let has_room = db.property("rocksdb.num-immutable-mem-table") < FLUSHES_AT_ONCE as u64
+            && db.property("rocksdb.num-files-at-level0") <= MANY_NEW_FILES * 3 / 2;
+        if has_room {
+            start_flush(db, false)?;
+        }
+        Ok(has_room)
+    }
+
     pub fn flush(&self, db: &Database) -> Result<(), StorageError> {
-        let newest = {
+        let earlier = self.unflushed.lock().flushes;
+        let mut flushed = self.flushed.lock();
+        if *flushed > earlier {
+            return Ok(());
+        }
+        let (newest, number) = {
             let mut unflushed = self.unflushed.lock();
             (unflushed.bytes, unflushed.limit_bytes) = (0, draw_limit(self.most_bytes));
-            mem::take(&mut unflushed.newest)
+            unflushed.flushes += 1;
+            (mem::take(&mut unflushed.newest), unflushed.flushes)
         };
-        db.compression.reconsider(|name, value| db.set_option(name, value))?;
-        let mut options = FlushOptions::default();
-        options.set_wait(true);
-        options.set_allow_write_stall(true);
-        db.rocks.flush_opt(&options).map_err(|error| db.alarm.raise(error))?;
+        start_flush(db, true)?;
         newest.into_values().for_each(|(index, watcher)| watcher(Progress::Durable(index)));
+        *flushed = number;
         Ok(())
     }
 
@@ -139,6 +183,10 @@ impl Flusher {
                 self.flush(db)?;
             }
             collector.reconsider(db)?;
+            let mut filled_at = self.filled_at.lock();
+            if filled_at.take_if(|at| at.elapsed() > self.flush_after).is_some() {
+                set_write_buffers(db, WRITE_BUFFERS)?;
+            }
         }
     }
 }

@@ -17,6 +17,7 @@
 //!   that slow walks.
 //! - [`garbage`]: getting back the space of values that were overwritten.
 //! - [`io_priority`]: who goes first on the disk.
+//! - [`write_limit`]: how fast flushes and compactions may write.
 //! - [`manifest`]: damage that would hang RocksDB, and power cuts that it would take for damage.
 //! - [`timed_wait`]: RocksDB's waits, when the wall clock is set back.
 //! - [`tuning`]: RocksDB's options.
@@ -41,6 +42,7 @@ mod staged;
 mod timed_wait;
 mod tuning;
 mod view;
+mod write_limit;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -51,6 +53,7 @@ use std::{fs, io};
 
 use onetrip_protocol::replica::ApplyBatch;
 use onetrip_protocol::state::STATE_CELL;
+use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB, ReadOptions};
 
 pub(crate) use self::apply::Threads;
@@ -67,6 +70,7 @@ use self::queue::{Job, Queue};
 use self::reclaim::Reclaimer;
 pub use self::staged::Staged;
 pub use self::view::CellsView;
+use self::write_limit::WriteLimit;
 use crate::alarm::Alarm;
 use crate::{DiskSettings, DiskStats, StorageError};
 
@@ -78,7 +82,10 @@ pub(crate) struct Store {
     flusher: Flusher,
     reclaimer: Reclaimer,
     collector: Collector,
+    write_limit: WriteLimit,
     unused: AtomicU64,
+    /// The staged cells that an earlier process left, with their notes.
+    unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
     bytes_written: Arc<AtomicU64>,
 }
 
@@ -95,6 +102,7 @@ impl Store {
         let io_priority = Arc::new(IoPriority::default());
         let mut options =
             tuning::options(settings, &cache, bytes_written.clone(), io_priority.clone())?;
+        let write_limit = WriteLimit::install(&mut options, settings);
         options.create_if_missing(!must_exist);
         if must_exist {
             manifest::prepare(dir)?;
@@ -113,7 +121,9 @@ impl Store {
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
             collector: Collector::new(settings),
+            write_limit,
             unused: AtomicU64::new(0),
+            unfinished: Mutex::default(),
             bytes_written,
         }))
     }
@@ -123,14 +133,17 @@ impl Store {
         Ok(self.db.rocks.get_pinned(cells.key(STATE_CELL))?.is_some())
     }
 
-    /// Deletes what a crash left of unfinished snapshots and removed replicas.
+    /// Deletes what a crash left of removed replicas, and of staged cells that have no note.
     pub fn keep_only(&self, in_use: &[CellsId], mut unused: CellsId) -> Result<(), StorageError> {
         let mut cursor = self.db.rocks.raw_iterator_opt(ReadOptions::default());
         cursor.seek_to_first();
         while let Some(prefix) = cursor.key().and_then(|key| key.first_chunk()) {
             let cells = CellsId(u32::from_be_bytes(*prefix).into());
             if !in_use.contains(&cells) {
-                self.discard(cells);
+                match self.db.rocks.get(cells.key(staged::NOTE_CELL))? {
+                    Some(note) => self.unfinished.lock().push((cells, note)),
+                    None => self.discard(cells),
+                }
             }
             unused = unused.max(cells.next());
             cursor.seek(cells.next().prefix());
@@ -145,6 +158,11 @@ impl Store {
             from = until.next();
         }
         Ok(cursor.status()?)
+    }
+
+    pub fn take_unfinished(self: &Arc<Store>) -> Vec<(Staged, Vec<u8>)> {
+        let reopen = |(cells, note)| (Staged::reopen(cells, self.clone()), note);
+        self.unfinished.lock().drain(..).map(reopen).collect()
     }
 
     pub fn apply_batch(&self, cells: CellsId, apply_batch: ApplyBatch, watcher: Watcher) {

@@ -1,6 +1,8 @@
 //! A new set of cells that is being filled, from a snapshot or for a new replica.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onetrip_protocol::state::STATE_CELL;
 use parking_lot::Mutex;
@@ -9,6 +11,9 @@ use rust_rocksdb::WriteBatch;
 use super::Store;
 use super::id::CellsId;
 use crate::StorageError;
+
+/// The filler's note, which sorts before every real cell. Only unfinished cells have one.
+pub(super) const NOTE_CELL: &[u8] = b"";
 
 /// A new set of cells that no replica uses yet. Dropping it deletes them.
 pub struct Staged {
@@ -22,7 +27,12 @@ pub struct Staged {
 
 impl Staged {
     pub(crate) fn new(store: Arc<Store>) -> Staged {
-        Staged { cells: store.allocate(), store, state: Mutex::default(), kept: false }
+        Staged::reopen(store.allocate(), store)
+    }
+
+    pub(super) fn reopen(cells: CellsId, store: Arc<Store>) -> Staged {
+        store.write_limit.note_filling(1);
+        Staged { cells, store, state: Mutex::default(), kept: false }
     }
 
     /// The name that the cells will keep if a replica installs them.
@@ -47,7 +57,45 @@ impl Staged {
         self.write_batch(&batch)
     }
 
-    /// Call once all cells are written. Blocks until they would survive a power loss.
+    /// Call between writes. It blocks while flushes or compactions are behind, since RocksDB would
+    /// soon stall every write, also those of the replicas that serve clients.
+    pub fn wait_for_room(&self) -> Result<(), StorageError> {
+        let Store { db, flusher, .. } = &*self.store;
+        while !flusher.make_room_for_staging(db)? {
+            db.alarm.check()?;
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        Ok(())
+    }
+
+    /// Deletes these cells.
+    pub fn delete<'a>(
+        &self,
+        cells: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<(), StorageError> {
+        let (mut batch, mut key) = (WriteBatch::default(), Vec::new());
+        cells.into_iter().for_each(|cell| batch.delete(self.cells.key_in(&mut key, cell)));
+        self.write_batch(&batch)
+    }
+
+    /// Deletes every cell outside `names`.
+    pub fn retain(&self, names: Range<&[u8]>) -> Result<(), StorageError> {
+        *self.state.lock() = None;
+        let mut batch = WriteBatch::default();
+        batch.delete_range(self.cells.key(&[0]), self.cells.key(names.start));
+        batch.delete_range(self.cells.key(names.end), self.cells.next().key(&[]));
+        self.write_batch(&batch)
+    }
+
+    /// With a note, the cells outlive a crash, and [`Disk::take_unfinished`](crate::Disk) returns
+    /// them. They then have all that was written before the note which it returns, and perhaps
+    /// more.
+    pub fn set_note(&self, note: &[u8]) -> Result<(), StorageError> {
+        self.write([(NOTE_CELL, note)])
+    }
+
+    /// Call once all cells are written. Blocks until they would survive a power loss. The note is
+    /// deleted.
     pub fn make_durable(&self) -> Result<(), StorageError> {
         self.write_state()?;
         self.store.flush()
@@ -57,13 +105,15 @@ impl Staged {
     pub(crate) fn write_state(&self) -> Result<(), StorageError> {
         let Some(state) = self.state.lock().take() else { return Ok(()) };
         let mut batch = WriteBatch::default();
+        batch.delete(self.cells.key(NOTE_CELL));
         batch.put(self.cells.key(STATE_CELL), state);
         self.write_batch(&batch)
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
         self.store.db.write(batch)?;
-        self.store.flusher.note(&self.store.db, batch.size_in_bytes(), None);
+        // No log waits for these cells, so their size must not make a flush urgent.
+        self.store.flusher.note(&self.store.db, 1, None);
         Ok(())
     }
 
@@ -76,6 +126,7 @@ impl Staged {
 
 impl Drop for Staged {
     fn drop(&mut self) {
+        self.store.write_limit.note_filling(-1);
         if !self.kept {
             self.store.discard(self.cells);
         }

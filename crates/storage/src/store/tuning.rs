@@ -24,6 +24,9 @@ const FLUSH_NICER_BY: i32 = 10;
 pub const MIN_BLOB_BYTES: usize = 512;
 /// The quickest level that codes single bytes too, which is much of the gain on one value.
 pub const ZSTD_LEVEL: i32 = 1;
+pub const WRITE_BUFFERS: i32 = 3;
+/// Only a store that is being filled has more than one flush at a time.
+pub const FLUSHES_AT_ONCE: i32 = 4;
 const PREPOPULATE_ON_FLUSH: i32 = 1;
 
 pub fn options(
@@ -66,7 +69,7 @@ pub fn write_options() -> WriteOptions {
 fn set_memory(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
     // Only a backstop: the flusher starts each flush before this is reached.
     options.set_write_buffer_size(settings.write_buffer_bytes() * 3 / 2);
-    options.set_max_write_buffer_number(3);
+    options.set_max_write_buffer_number(WRITE_BUFFERS);
     options.set_write_buffer_manager(&WriteBufferManager::new_write_buffer_manager_with_cache(
         0,
         false,
@@ -83,12 +86,18 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     options.set_level_zero_stop_writes_trigger(48);
     options.set_max_bytes_for_level_base(8 * buffer_bytes);
     options.set_target_file_size_base(64 * MIB);
-    options.set_max_background_jobs(settings.store_threads as i32 + 2);
+    let jobs = settings.store_threads as i32 + 2;
+    #[expect(
+        deprecated,
+        reason = "RocksDB's own split gives flushes only a quarter of the threads"
+    )]
+    {
+        options.set_max_background_flushes(FLUSHES_AT_ONCE);
+        options.set_max_background_compactions(jobs - (jobs / 4).max(1));
+    }
     // Written back as it is made, so that an fsync of the log never queues behind a whole file.
     options.set_bytes_per_sync(MIB);
     options.set_strict_bytes_per_sync(true);
-    // A burst that fills the disk slows the log's fsyncs.
-    options.set_ratelimiter(settings.store_bytes_per_s as i64, 5_000, 10);
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);

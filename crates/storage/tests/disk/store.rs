@@ -352,3 +352,32 @@ fn a_walk_past_many_deleted_cells_misses_nothing_and_has_them_removed() {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+#[test]
+fn staged_cells_outlive_a_restart_only_while_they_have_a_note() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let [noted, unnoted, finished] = [(); 3].map(|()| disk.stage());
+    for cells in [&noted, &unnoted, &finished] {
+        let names = [onetrip_protocol::state::STATE_CELL, b"a", b"b", b"c", b"d", b"e"];
+        cells.write(names.map(|name| (name, &b"value"[..]))).unwrap();
+    }
+    noted.set_note(b"so far").unwrap();
+    finished.set_note(b"all").unwrap();
+    finished.make_durable().unwrap();
+    let [id, ..] = [noted, unnoted, finished].map(|cells| cells.keep());
+    drop(disk);
+
+    let disk = open(dir.path());
+    let Ok([(cells, note)]) = <[_; 1]>::try_from(disk.take_unfinished()) else { panic!("not one") };
+    assert_eq!((cells.id(), &note[..]), (id, &b"so far"[..]));
+    cells.retain(b"b"..b"e").unwrap();
+    cells.delete([&b"c"[..]]).unwrap();
+    let (view, mut names) = (disk.view(id), Vec::new());
+    view.allow_disk_reads(true);
+    view.scan_names(b"\0", b"z", &mut |name| {
+        names.extend_from_slice(name);
+        true
+    });
+    assert_eq!(names, b"bd");
+}

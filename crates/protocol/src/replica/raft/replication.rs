@@ -138,20 +138,17 @@ impl Raft {
         self.node.report_unreachable(id.0);
     }
 
-    /// The host is about to copy the store for `to`. Returns the least index that the copy has, or
-    /// `None` if the member needs no snapshot.
+    /// The copy for `to` has at least the entries up to `index`. Returns what was last said of it,
+    /// or `None` if the member needs no snapshot.
     ///
     /// raft-rs would go on after the index at which it asked for the snapshot. That may be long
-    /// compacted by the time that the transfer has its turn. The follower checks the next append as
-    /// usual, so a wrong index here could only cost a rejection.
-    pub fn begin_snapshot(&mut self, to: ReplicaId) -> Option<Index> {
+    /// compacted by the time that the copy ends. The follower checks the next append as usual, so a
+    /// wrong index here could only cost a rejection.
+    pub fn advance_snapshot(&mut self, to: ReplicaId, index: Index) -> Option<Index> {
         self.assert_leads();
-        let stored = self.log().stored();
         let progress = self.node.raft.mut_prs().get_mut(to.0)?;
-        (progress.state == ProgressState::Snapshot).then(|| {
-            progress.pending_snapshot = stored;
-            stored
-        })
+        (progress.state == ProgressState::Snapshot)
+            .then(|| std::mem::replace(&mut progress.pending_snapshot, index))
     }
 
     /// The host has finished sending a snapshot to `to`, or has failed to.

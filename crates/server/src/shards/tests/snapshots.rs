@@ -1,7 +1,7 @@
 //! Snapshots whose streams the test holds, breaks or lets through.
 
 use super::*;
-use crate::shards::transfers::Offer;
+use crate::shards::snapshot::{Offer, transfers};
 
 /// Well short of the time after which a stream that stands still is given up.
 const SOON: Duration = Duration::from_secs(45);
@@ -52,7 +52,7 @@ fn start_with_one_empty(dir: &Path) -> ([Arc<Shards>; 3], [Streams; 3]) {
 #[test]
 fn the_failure_of_an_earlier_snapshot_does_not_begin_another_beside_the_present_one() {
     let dir = tempfile::tempdir().unwrap();
-    let (nodes, [.., streams]) = start_with_one_empty(dir.path());
+    let (nodes, [sources @ .., streams]) = start_with_one_empty(dir.path());
     let next_from = |node| loop {
         let (from, stream) = streams.recv_timeout(SOON).unwrap();
         if from == node {
@@ -86,6 +86,11 @@ fn the_failure_of_an_earlier_snapshot_does_not_begin_another_beside_the_present_
     receive(0, present);
     eventually(|| {
         streams.try_iter().for_each(|(from, stream)| _ = receive(from, stream));
+        for (source, requests) in nodes.iter().zip(&sources) {
+            let serve =
+                |(from, stream)| _ = source.host.endpoint.pool().spawn(source.stream(from, stream));
+            requests.try_iter().for_each(serve);
+        }
         nodes[2].statuses().iter().any(|replica| replica.status.is_voter)
     });
     nodes.iter().for_each(|shards| shards.stop());
@@ -96,14 +101,13 @@ fn a_node_that_reads_no_snapshots_holds_up_none_to_another() {
     let dir = tempfile::tempdir().unwrap();
     let (nodes, [_, stuck, healthy]) = start_with_one_empty(dir.path());
     let host = &nodes[0].host;
-    let cells = host.disk.load(0).unwrap().unwrap().cells;
     let transfers = Arc::new(transfers::Transfers::default());
     transfers.set_leading(Some(1));
     let send = |node: NodeId, serial| {
         let to = ReplicaId::new(node, node as Region, serial);
         let offer = Offer { shard: 0, from: ReplicaId::new(0, 0, 0), to, term: 1 };
         let (number, transfers) = (transfers.begin(to), transfers.clone());
-        host.endpoint.pool().spawn(snapshot::send(host.clone(), offer, number, cells, transfers));
+        host.endpoint.pool().spawn(snapshot::send(host.clone(), offer, number, transfers));
     };
     (0..20).for_each(|serial| send(1, serial));
     let _unread = stuck.recv_timeout(SOON).unwrap();

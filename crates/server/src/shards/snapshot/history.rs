@@ -27,9 +27,9 @@ use onetrip_storage::{CellsId, Disk, Holds, LogPage};
 use onetrip_transport::Stream;
 use parking_lot::Mutex;
 use protobuf::ProtobufEnum;
-use tokio::task::spawn_blocking;
 
-use super::host::Host;
+use super::outlet::Outlet;
+use crate::shards::host::Host;
 
 const CHUNK_BYTES: u64 = 256 << 10;
 const CHUNK_ENTRIES: Index = 1024;
@@ -74,10 +74,10 @@ impl History {
     }
 }
 
-/// Sends the held entries of the replica that has `cells`, through `last`.
-pub async fn send(
+/// Sends the held entries of the replica that has `cells`, through `last`. It blocks its thread.
+pub(super) async fn send(
     host: &Host,
-    stream: &mut Stream,
+    stream: &mut Outlet<'_>,
     (shard, cells): (ShardId, CellsId),
     last: Index,
 ) -> Result<()> {
@@ -87,18 +87,14 @@ pub async fn send(
         while let from = sent.load(Relaxed) + 1
             && from <= last
         {
-            let (disk, until) = (host.disk.clone(), (last + 1).min(from + CHUNK_ENTRIES));
-            match spawn_blocking(move || disk.read_log((shard, cells), (from, until), CHUNK_BYTES))
-                .await??
-            {
+            let until = (last + 1).min(from + CHUNK_ENTRIES);
+            match host.disk.read_log((shard, cells), (from, until), CHUNK_BYTES)? {
                 LogPage::Entries(entries) => {
                     let pack = |entry: Entry| {
                         (entry.index, entry.term, entry.entry_type.value(), entry.data)
                     };
                     let entries: Vec<Sent> = entries.into_iter().map(pack).collect();
-                    let chunk = codec::encode(&entries);
-                    host.throttle.wait(chunk.len()).await;
-                    stream.send(&chunk).await?;
+                    stream.send(&codec::encode(&entries)).await?;
                     sent.fetch_add(entries.len() as Index, Relaxed);
                     has_begun = true;
                 }
@@ -135,12 +131,13 @@ impl Drop for Backfill {
 }
 
 /// Receives the entries for staged `cells` whose snapshot is as of `last`. `None` unless they reach
-/// that.
-pub async fn receive(
+/// that. It blocks its thread.
+pub(super) async fn receive(
     host: &Host,
     stream: &mut Stream,
     cells: CellsId,
     last: Index,
+    on_progress: impl Fn(),
 ) -> Result<Option<Backfill>> {
     host.feed_use.extend_durably(codec::decode(&stream.recv().await?)?).await;
     let mut backfill = Backfill { disk: host.disk.clone(), cells, last: None };
@@ -157,9 +154,8 @@ pub async fn receive(
             let entry_type = EntryType::from_i32(kind).unwrap_or_default();
             entries.push(Entry { index, term, entry_type, data, ..Entry::default() });
         }
-        // It goes along, so that it cannot be dropped before the write has been submitted.
-        let write = move || backfill.disk.backfill_log(cells, entries).map(|()| backfill);
-        backfill = spawn_blocking(write).await??;
+        host.disk.backfill_log(cells, entries)?;
+        on_progress();
     }
     Ok(Some(backfill).filter(|backfill| backfill.last == Some(last)))
 }
@@ -167,7 +163,7 @@ pub async fn receive(
 #[test]
 fn pins_history() {
     let mut pins = onetrip_pins::Pins::new("history", &[onetrip_pins::WIRE]);
-    pins.bytes("time-left", "none", codec::encode(&super::FeedUse::default().left()));
+    pins.bytes("time-left", "none", codec::encode(&crate::shards::FeedUse::default().left()));
     let entries: Vec<Sent> = vec![(300, 2, -1, Bytes::from("data"))];
     pins.bytes("entries", "one", codec::encode(&entries));
     pins.check();

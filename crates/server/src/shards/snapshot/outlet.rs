@@ -1,0 +1,68 @@
+//! A source's end of its stream, which sends no faster than the disk and the link have room for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_protocol::ids::NodeId;
+use onetrip_transport::{Error, Stream};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::shards::host::Host;
+use crate::shards::throttle::{Pace, Throttle, wait_until};
+
+/// However long a link's queue is, it is sent this much, so that a rebuild ends.
+const LEAST_BYTES_PER_S: u64 = 4 << 20;
+
+/// The rate of all streams to one node, with their quickest round trip since it was last adjusted.
+/// Only a queue that stands delays them all.
+pub struct LinkPace(Mutex<(Pace, Option<Duration>)>);
+
+impl Default for LinkPace {
+    fn default() -> LinkPace {
+        LinkPace(Mutex::new((Pace::new(LEAST_BYTES_PER_S, u64::MAX, Instant::now()), None)))
+    }
+}
+
+pub struct Outlet<'a> {
+    stream: Stream,
+    link: Arc<LinkPace>,
+    disk: &'a Throttle,
+    pub sent_bytes: usize,
+}
+
+impl Outlet<'_> {
+    pub fn new(host: &Host, to: NodeId, mut stream: Stream) -> Outlet<'_> {
+        stream.begin_bulk();
+        Outlet { stream, link: host.snapshots.pace_to(to), disk: &host.throttle, sent_bytes: 0 }
+    }
+
+    /// How much to send at once.
+    pub fn piece_bytes(&self) -> usize {
+        self.disk.piece_bytes().min(self.link.0.lock().0.piece_bytes())
+    }
+
+    pub async fn send(&mut self, message: &[u8]) -> Result<(), Error> {
+        self.disk.wait(message.len()).await;
+        self.send_changes(message).await
+    }
+
+    /// Sends what the log would otherwise have had to bring. It does not count against the
+    /// operator's limit, or a copy would never end while clients wrote faster than that.
+    pub async fn send_changes(&mut self, message: &[u8]) -> Result<(), Error> {
+        let bytes = self.stream.send_counting(message).await?;
+        self.sent_bytes += bytes;
+        let start = {
+            let (pace, quickest) = &mut *self.link.0.lock();
+            *quickest = quickest.iter().copied().chain(self.stream.round_trip()).min();
+            pace.reserve(Instant::now(), bytes, || quickest.take())
+        };
+        wait_until(start).await;
+        Ok(())
+    }
+
+    /// Waits until the receiver has read everything and hung up.
+    pub async fn finish(mut self) {
+        _ = self.stream.recv().await;
+    }
+}

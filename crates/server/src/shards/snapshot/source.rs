@@ -1,0 +1,205 @@
+//! Sends a replica's cells to a receiver that has asked for them. The replica need not lead.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use onetrip_protocol::ids::Index;
+use onetrip_protocol::state::{STATE_CELL, State};
+use onetrip_protocol::{codec, entry};
+use onetrip_storage::{CellsId, Frozen, LogPage};
+use onetrip_transport::Stream;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::outlet::Outlet;
+use super::{KEYS, Part, Position, Request, history, name_after};
+use crate::shards::chunks::Chunk;
+use crate::shards::host::Host;
+
+/// For how long the cells of one moment are sent, before the copy moves on to newer ones.
+const STEP_TIME: Duration = Duration::from_secs(2);
+/// Committed entries reach the store lazily. This is longer than they are ever put off.
+const STORE_LAG: Duration = Duration::from_secs(12);
+/// Bounds the memory for the names of changed cells. A copy that has missed more begins anew.
+const MOST_NAME_BYTES: usize = 64 << 20;
+/// What a name takes in memory beside its bytes.
+const NAME_OVERHEAD_BYTES: usize = 48;
+
+/// It blocks its thread.
+pub async fn serve(host: Arc<Host>, request: Request, stream: Stream) {
+    let (shard, to) = (request.shard, request.to);
+    match try_serve(&host, request, stream).await {
+        Ok(bytes) => tracing::info!(shard, ?to, bytes, "sent a snapshot"),
+        Err(error) => tracing::warn!(shard, ?to, "a snapshot was not delivered: {error:#}"),
+    }
+}
+
+async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usize> {
+    let mut moment = Moment::wait_for(host, &request).await?;
+    let outlet = Outlet::new(host, request.to.node(), stream);
+    let mut source = Source { host, request: &request, outlet, hasher: Box::new(Xxh3::new()) };
+    let mut position = match request.resume.clone() {
+        Some(position) if source.send_changes(&position, &moment).await? => {
+            Position { index: moment.index, ..position }
+        }
+        _ => {
+            source.send(message(Part::Begin(moment.index))).await?;
+            Position { next: KEYS.0.to_vec(), index: moment.index }
+        }
+    };
+
+    let mut step_began = Instant::now();
+    while source.send_piece(Part::Keys, &moment, &mut position.next, Some(KEYS.1)).await? {
+        if step_began.elapsed() < STEP_TIME {
+            continue;
+        }
+        let newer = Moment::wait_for(host, &request).await?;
+        if source.send_changes(&position, &newer).await? {
+            newer.frozen.replace(&mut moment.frozen);
+            (moment.cells, moment.index, position.index) = (newer.cells, newer.index, newer.index);
+        } else {
+            // The earlier moment is still good, but holds on to all that has been overwritten
+            // since.
+            ensure!(host.disk.has_room_beside_store(), "this disk has no room to go on with it");
+        }
+        step_began = Instant::now();
+    }
+    for (from, until) in [(&[][..], Some(KEYS.0)), (KEYS.1, None)] {
+        let mut next = from.to_vec();
+        while source.send_piece(Part::Others, &moment, &mut next, until).await? {}
+    }
+    source.send(message(Part::End(source.hasher.digest()))).await?;
+
+    drop(moment.frozen);
+    let mut outlet = source.outlet;
+    history::send(host, &mut outlet, (request.shard, moment.cells), moment.index).await?;
+    let sent_bytes = outlet.sent_bytes;
+    outlet.finish().await;
+    Ok(sent_bytes)
+}
+
+/// The source's cells as of one index.
+struct Moment {
+    cells: CellsId,
+    frozen: Frozen,
+    index: Index,
+}
+
+impl Moment {
+    /// The newest cells, once they are new enough and have the receiver as a member.
+    async fn wait_for(host: &Host, request: &Request) -> Result<Moment> {
+        let began = Instant::now();
+        loop {
+            let cells = host.report_of(request.shard, request.source, |replica| replica.cells);
+            let cells = cells.context("no such replica runs here")?;
+            let (tell, frozen) = oneshot::channel();
+            host.disk.freeze(cells, |frozen| drop(tell.send(frozen)));
+            let frozen = frozen.await?;
+            let state = frozen.get(STATE_CELL)?.context("this replica has no cells")?;
+            let State { index, members, .. } = codec::decode(&state)?;
+            if index >= request.least_index && members.contains(request.to) {
+                return Ok(Moment { cells, frozen, index });
+            }
+            ensure!(began.elapsed() < STORE_LAG, "this replica is too far behind");
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+struct Source<'a> {
+    host: &'a Host,
+    request: &'a Request,
+    outlet: Outlet<'a>,
+    hasher: Box<Xxh3>,
+}
+
+/// A message to which cells may be added.
+fn message(part: Part) -> Chunk {
+    Chunk { bytes: codec::encode(&part).into(), cells: 0 }
+}
+
+impl Source<'_> {
+    async fn send(&mut self, message: Chunk) -> Result<()> {
+        self.hasher.update(&message.bytes);
+        Ok(self.outlet.send(&message.bytes).await?)
+    }
+
+    /// Sends some cells from `next` on and short of `until`, and moves `next` past them. False if
+    /// those were the last.
+    async fn send_piece(
+        &mut self,
+        part: Part,
+        moment: &Moment,
+        next: &mut Vec<u8>,
+        until: Option<&[u8]>,
+    ) -> Result<bool> {
+        let is_wanted = |name: &[u8]| until.is_none_or(|until| name < until);
+        let (mut piece, mut last, bytes) = (message(part), Vec::new(), self.outlet.piece_bytes());
+        piece.bytes.reserve(bytes + bytes / 8);
+        let more = moment.frozen.read(next, bytes, |name, value| {
+            if is_wanted(name) {
+                piece.push(name, value);
+                name.clone_into(&mut last);
+            }
+        })?;
+        if piece.cells > 0 {
+            *next = name_after(&last);
+            self.send(piece).await?;
+        }
+        Ok(more.is_some_and(|name| is_wanted(&name)))
+    }
+
+    /// Brings what the receiver has from `position` up to `moment`. False, with nothing sent, if
+    /// the log cannot tell what has changed.
+    async fn send_changes(&mut self, position: &Position, moment: &Moment) -> Result<bool> {
+        let Some(names) = self.changed_names(position, moment)? else { return Ok(false) };
+        self.send(message(Part::Advancing(moment.index))).await?;
+        let mut names = names.into_iter().peekable();
+        while names.peek().is_some() {
+            let (mut changed, mut deleted) = (message(Part::Changed), message(Part::Deleted));
+            let most_bytes = self.outlet.piece_bytes();
+            while changed.bytes.len() + deleted.bytes.len() < most_bytes
+                && let Some(name) = names.next()
+            {
+                match moment.frozen.get(&name)? {
+                    Some(value) => changed.push(&name, &value),
+                    None => deleted.push(&name, &[]),
+                }
+            }
+            for piece in [changed, deleted] {
+                self.hasher.update(&piece.bytes);
+                self.outlet.send_changes(&piece.bytes).await?;
+            }
+        }
+        self.send(message(Part::Advanced)).await?;
+        Ok(true)
+    }
+
+    /// The keys before `position` that the entries after it, and up to `moment`, have written.
+    fn changed_names(
+        &self,
+        position: &Position,
+        moment: &Moment,
+    ) -> Result<Option<BTreeSet<Vec<u8>>>> {
+        ensure!(position.index <= moment.index, "this replica is behind the copy");
+        let (mut names, mut bytes, mut from) = (BTreeSet::new(), 0, position.index + 1);
+        let (replica, sent) = ((self.request.shard, moment.cells), KEYS.0..&position.next[..]);
+        while from <= moment.index {
+            let page = self.host.disk.read_log(replica, (from, moment.index + 1), 1 << 20)?;
+            let LogPage::Entries(entries) = page else { return Ok(None) };
+            for (name, _) in entries.iter().flat_map(|it| entry::effects(entry::data_of(it))) {
+                if sent.contains(&name) && names.insert(name.to_vec()) {
+                    bytes += name.len() + NAME_OVERHEAD_BYTES;
+                }
+            }
+            if bytes > MOST_NAME_BYTES {
+                return Ok(None);
+            }
+            from += entries.len() as Index;
+        }
+        Ok(Some(names))
+    }
+}
