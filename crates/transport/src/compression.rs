@@ -8,13 +8,14 @@
 //! itself. So each direction of a connection is one stream, which is flushed with every frame.
 //! Plain frames may come in between, and are no part of it.
 //!
-//! Compressing all that a write sends takes a tenth of its processor time. So a connection that
+//! Compressing all that a write sends adds a fifth to its processor time. So a connection that
 //! gains little sends plain frames, and only tries again now and then.
 
 use bytes::{Bytes, BytesMut};
 use onetrip_protocol::codec::Malformed;
+use zstd::zstd_safe::CParameter::{CompressionLevel, HashLog, WindowLog};
 use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::ZSTD_e_flush;
-use zstd::zstd_safe::{CCtx, CParameter, DCtx, DParameter, InBuffer, OutBuffer, compress_bound};
+use zstd::zstd_safe::{CCtx, DCtx, DParameter, InBuffer, OutBuffer, compress_bound};
 
 use crate::Error;
 use crate::frame::{self, HEADER_BYTES};
@@ -25,8 +26,8 @@ const COMPRESSED: u8 = 7;
 const FRAME_BYTES: std::ops::RangeInclusive<usize> = 256..=2 << 20;
 /// For that same reason, no more than about this much of a backlog is compressed.
 const BYTES_AT_ONCE: usize = 4 << 20;
-/// How far back the stream looks, as a power of two. Each end takes about six times that in memory.
-const WINDOW_LOG: u32 = 16;
+/// How far back the stream looks, as a power of two. Each end takes about 8 times that in memory.
+const WINDOW_LOG: u32 = 15;
 /// The gain is judged each time that this much has been compressed.
 const SAMPLE_BYTES: usize = 32 << 10;
 /// After a poor sample, twice as much goes plain as after the last, up to so many times its size.
@@ -73,7 +74,7 @@ impl Compressor {
     fn compress_frame(&mut self, frame: &[u8], output: &mut Vec<u8>) {
         let stream = self.stream.get_or_insert_with(|| {
             let mut stream = CCtx::create();
-            for parameter in [CParameter::CompressionLevel(1), CParameter::WindowLog(WINDOW_LOG)] {
+            for parameter in [CompressionLevel(1), WindowLog(WINDOW_LOG), HashLog(12)] {
                 stream.set_parameter(parameter).expect("it is within zstd's bounds");
             }
             stream
