@@ -332,8 +332,13 @@ pub fn effects(data: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
 }
 
 /// The part of an entry's data that holds its effects.
+pub fn effect_bytes(data: &[u8]) -> &[u8] {
+    parts(data)[2]
+}
+
+/// The same, sharing the entry's memory.
 pub fn effect_list(data: &Bytes) -> Bytes {
-    data.slice_ref(parts(data)[2])
+    data.slice_ref(effect_bytes(data))
 }
 
 /// Takes the first effect off an [`effect_list`].

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use super::{is_abridged, restore};
 use crate::ids::{ReplicaId, RequestId};
-use crate::message::{PeerBody, RequestView};
+use crate::message::PeerBody;
 use crate::replica::raft::{Entry, Message, MessageType};
 use crate::replica::{Context, Core, Replica};
 
@@ -76,13 +76,12 @@ impl Held {
     /// Makes all the append's entries whole, or as many as it can.
     fn restore_all(&self, core: &Core, append: &mut Message) -> bool {
         let term = append.term;
-        let program_of = |id| {
+        let request_of = |id| {
             let refused = || Some(&*self.refused.iter().find(|(it, _)| *it == id)?.1);
-            let body = core.witness.body_of_term(term, id).or_else(refused)?;
-            Some(RequestView::parse(body)?.command.program)
+            core.witness.body_of_term(term, id).or_else(refused)
         };
         append.entries.iter_mut().filter(|entry| is_abridged(entry)).all(|entry| {
-            let Some(whole) = restore(entry, program_of) else { return false };
+            let Some(whole) = restore(entry, request_of) else { return false };
             (entry.data, entry.context) = (whole.into(), Default::default());
             true
         })
@@ -99,19 +98,17 @@ impl Replica {
         }
         for (arrived_us, mut append) in std::mem::take(&mut self.held.appends) {
             let Core { raft, settings, .. } = &self.core;
-            let is_in_log = |last: &Entry| raft.has_entry(last.term, last.index);
             // If the question or its answer was lost, Raft's next rejection takes its place.
-            if cx.now.mono_us > arrived_us + settings.election_timeout_us
-                || append.term < raft.term()
-                || append.entries.iter().any(is_abridged)
-                    && append.entries.last().is_some_and(is_in_log)
-            {
+            if cx.now.mono_us > arrived_us + settings.election_timeout_us {
                 continue;
             }
+            let is_in_log = |last: &Entry| raft.has_entry(last.term, last.index);
+            let is_needless =
+                append.term < raft.term() || append.entries.last().is_some_and(is_in_log);
             let is_next = self.held.appends.is_empty() || append.index <= raft.last_index();
             if is_next && self.held.restore_all(&self.core, &mut append) {
                 self.step_raft(cx, append);
-            } else {
+            } else if !is_needless {
                 self.held.appends.push((arrived_us, append));
             }
         }

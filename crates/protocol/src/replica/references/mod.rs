@@ -1,16 +1,20 @@
-//! Leaves out of an entry, on its way to a follower, the values that its witness already has.
+//! Leaves out of an entry, on its way to a follower, what that follower already has.
 //!
 //! A value is most of a write, and a witness gets it twice: in the client's request, and in the
-//! leader's entry. So the leader sends such a follower an *abridged* entry, with a *reference* to
-//! the record in place of each value. The follower restores the entry before Raft sees it, so
-//! neither Raft nor the disk knows of any of this.
+//! leader's entry. So the leader sends an *abridged* entry, with a *reference* to the record in
+//! place of the end of each such value. A cell's name also omits the beginning that it shares with
+//! an earlier name, which is often its whole tag. The follower restores the entry before Raft sees
+//! it, so neither Raft nor the disk knows of any of this.
 //!
-//! An abridged entry's data is what is left of it. Its context, which is otherwise empty, is
+//! An entry's context is empty unless it is abridged. All numbers but the hash are varints.
 //!
 //! ```text
-//! context   = hash of the whole data: u64 | its length | reference...
+//! context   = hash of the whole data: u64 | its length | where its effects begin | reference...
 //! reference = session's number, or SPELLED_OUT and the session | seq, less that session's last
-//!           | bytes of the data that come first | offset in the request's program | length
+//!           | offset in the request's program | length
+//! data      = all before the effects | effect...
+//! effect    = twice the bytes that its name omits, plus one if it takes the next reference
+//!           | the effect, less those bytes and the reference's, but with its true lengths
 //! ```
 //!
 //! The leader only guesses what a witness has, from whom the client says that it asked. Safety
@@ -31,6 +35,8 @@ use super::raft::{Entry, EntryType};
 use crate::codec::{self, put_varint, take_varint};
 use crate::entry;
 use crate::ids::{Index, Region, Regions, RequestId};
+use crate::message::RequestView;
+use crate::prefetch::prefetch;
 use crate::sabotage::{Break, broken};
 
 /// In place of a session's number: the session itself follows, and takes the next number, from 1.
@@ -40,6 +46,8 @@ const MOST_SESSIONS: usize = 100;
 /// So many of a write's values are looked for in its request, each in so many places.
 const SOUGHT_VALUES: usize = 16;
 const TRIED_PLACES: usize = 1024;
+/// An entry with fewer names than one in so many bytes is not abridged for their sake.
+const BYTES_A_NAME: usize = 4 << 10;
 /// No whole entry could have been longer, since a frame is not.
 const MAX_ENTRY_BYTES: usize = 128 << 20;
 
@@ -61,9 +69,28 @@ pub struct Recorded<'a> {
     pub program: &'a [u8],
 }
 
-/// The leader's references for the entries that it has yet to send, in the order of the log.
+/// What the leader needs in order to abridge the entries that it has yet to send.
 #[derive(Default)]
-pub struct References(Vec<Reference>);
+pub struct References {
+    /// In the order of the log.
+    list: Vec<Reference>,
+    sent: Index,
+}
+
+/// The last name of each kind in an entry. The high bits of a name's first byte tell keys' cells
+/// from those of the indexes, which come in between.
+#[derive(Default)]
+struct LastNames([Range<usize>; 4]);
+
+impl LastNames {
+    /// Notes where a name is in the whole entry, and returns where the last of its kind is.
+    fn replace(&mut self, first_byte: Option<&u8>, name: Range<usize>) -> Range<usize> {
+        std::mem::replace(
+            &mut self.0[first_byte.map_or(0, |&byte| usize::from(byte >> 4) % 4)],
+            name,
+        )
+    }
+}
 
 impl References {
     /// Looks for the write's values in its request. Its effects begin at `offset` among those of
@@ -78,61 +105,107 @@ impl References {
             if let Some(found) = find_end_of(value, program, least_bytes) {
                 let end = effects.len() - rest.len();
                 let (in_effects, program_offset) = (end - found.len()..end, found.start);
-                self.0.push(Reference { index, id, witnesses, in_effects, program_offset });
+                self.list.push(Reference { index, id, witnesses, in_effects, program_offset });
             }
         }
     }
 
-    /// Takes out of `entry` whatever the witness in `region` was sent.
+    /// Abridges `entry` for the follower in `region`, unless it is old or would gain little.
     pub fn abridge(&self, entry: &mut Entry, region: Region) {
-        let first = self.0.partition_point(|it| it.index < entry.index);
-        let of_entry = self.0[first..].iter().take_while(|it| it.index == entry.index);
-        let mut references = of_entry.filter(|it| it.witnesses.contains(region)).peekable();
-        if references.peek().is_none() {
+        if entry.index <= self.sent {
             return;
         }
-        let whole = &entry.data;
-        let effects_at = whole.len() - entry::effect_list(whole).len();
-        let (count, saved) = (references.clone())
-            .fold((0, 0), |(count, saved), it| (count + 1, saved + it.in_effects.len()));
-        let mut data = Vec::with_capacity(whole.len() - saved);
-        let mut context = Vec::with_capacity(64 + 8 * count);
-        context.put_u64_le(xxh3_64(whole));
-        put_varint(&mut context, whole.len() as u64);
-
-        let (mut last_ids, mut copied) = (SmallVec::<[RequestId; 8]>::new(), 0);
-        for &Reference { id, ref in_effects, program_offset, .. } in references {
-            let last_seq = match last_ids.iter().position(|last| last.session == id.session) {
-                Some(position) => {
-                    put_varint(&mut context, position as u64 + 1);
-                    std::mem::replace(&mut last_ids[position], id).seq
-                }
-                None if last_ids.len() == MOST_SESSIONS => continue,
-                None => {
-                    codec::encode_into(&(SPELLED_OUT, id.session), &mut context);
-                    last_ids.push(id);
-                    0
-                }
-            };
-            put_varint(&mut context, id.seq.wrapping_sub(last_seq));
-            let before = &whole[copied..effects_at + in_effects.start];
-            for number in [before.len(), program_offset, in_effects.len()] {
-                put_varint(&mut context, number as u64);
-            }
-            data.extend_from_slice(before);
-            copied = effects_at + in_effects.end;
+        let first = self.list.partition_point(|it| it.index < entry.index);
+        let of_entry = self.list[first..].iter().take_while(|it| it.index == entry.index);
+        let mut references = of_entry.filter(|it| it.witnesses.contains(region)).peekable();
+        let whole = entry::data_of(entry);
+        let has_many_names = entry::effects(whole).nth(1 + whole.len() / BYTES_A_NAME).is_some();
+        if references.peek().is_none() && !has_many_names {
+            return;
         }
-        data.extend_from_slice(&whole[copied..]);
+        let effects_at = whole.len() - entry::effect_bytes(whole).len();
+        let referred: usize = references.clone().map(|it| it.in_effects.len()).sum();
+        let mut data = Vec::with_capacity(whole.len() - referred + 8);
+        data.extend_from_slice(&whole[..effects_at]);
+        let mut context = Vec::with_capacity(64 + referred.min(1 << 20) / 32);
+        context.put_u64_le(xxh3_64(whole));
+        codec::encode_into(&(whole.len(), effects_at), &mut context);
+
+        let (mut last_ids, mut last_names) = (LastIds::new(), LastNames::default());
+        let mut rest = &whole[effects_at..];
+        while !rest.is_empty() {
+            let start = whole.len() - rest.len();
+            let (name, _) = entry::take_effect(&mut rest);
+            let (name_at, end) =
+                (name.as_ptr().addr() - whole.as_ptr().addr(), whole.len() - rest.len());
+            let earlier = &whole[last_names.replace(name.first(), name_at..name_at + name.len())];
+            // The first byte stays, since it says which name is the earlier one.
+            let omitted = name.iter().zip(earlier).skip(1).take_while(|(a, b)| a == b).count();
+            let referred = (references.next_if(|it| effects_at + it.in_effects.end == end))
+                .filter(|it| it.put(&mut context, &mut last_ids))
+                .map_or(0, |it| it.in_effects.len());
+            put_varint(&mut data, (omitted as u64) << 1 | u64::from(referred > 0));
+            let omitted_at = name_at + name.len().min(1);
+            data.extend_from_slice(&whole[start..omitted_at]);
+            data.extend_from_slice(&whole[omitted_at + omitted..end - referred]);
+        }
         (entry.data, entry.context) = (data.into(), context.into());
     }
 
     /// From now on, the entries through `index` are sent whole.
     pub fn forget_through(&mut self, index: Index) {
-        if self.0.first().is_some_and(|first| first.index <= index) {
-            self.0.retain(|it| it.index > index);
-            self.0.shrink_to(1024);
+        if std::mem::replace(&mut self.sent, index) < index {
+            self.list.retain(|it| it.index > index);
+            self.list.shrink_to(1024);
         }
     }
+}
+
+/// For each session in an entry's references so far, the last write that was referred to.
+type LastIds = SmallVec<[RequestId; 8]>;
+
+impl Reference {
+    /// Adds it to an entry's context. False if that has too many sessions already.
+    fn put(&self, context: &mut Vec<u8>, last_ids: &mut LastIds) -> bool {
+        let last_seq = match last_ids.iter().position(|last| last.session == self.id.session) {
+            Some(position) => {
+                put_varint(context, position as u64 + 1);
+                std::mem::replace(&mut last_ids[position], self.id).seq
+            }
+            None if last_ids.len() == MOST_SESSIONS => return false,
+            None => {
+                codec::encode_into(&(SPELLED_OUT, self.id.session), context);
+                last_ids.push(self.id);
+                0
+            }
+        };
+        let step = self.id.seq.wrapping_sub(last_seq);
+        codec::encode_into(&(step, self.program_offset, self.in_effects.len()), context);
+        true
+    }
+}
+
+/// Takes the next reference off a context: the write, and the part of its program.
+fn take_reference(
+    context: &mut &[u8],
+    last_ids: &mut LastIds,
+) -> Option<(RequestId, Range<usize>)> {
+    let id = match take_size(context)? {
+        number @ 1.. => last_ids.get_mut(number - 1)?,
+        _ => {
+            let session;
+            (session, *context) = codec::decode_prefix(context).ok()?;
+            last_ids.push(RequestId { session, seq: 0 });
+            last_ids.last_mut()?
+        }
+    };
+    id.seq = id.seq.wrapping_add(take_varint(context)?);
+    let (offset, length) = (take_size(context)?, take_size(context)?);
+    Some((*id, offset..offset + length))
+}
+
+fn take_size(bytes: &mut &[u8]) -> Option<usize> {
+    usize::try_from(take_varint(bytes)?).ok().filter(|&size| size <= MAX_ENTRY_BYTES)
 }
 
 /// Where `program` has the end of `value`. A cell's value ends with what the user gave, and that is
@@ -158,45 +231,64 @@ fn is_abridged(entry: &Entry) -> bool {
 /// The whole data of an abridged entry. `None` if a request is missing, or is not the leader's.
 fn restore<'a>(
     entry: &Entry,
-    program_of: impl Fn(RequestId) -> Option<&'a [u8]>,
+    request_of: impl Fn(RequestId) -> Option<&'a [u8]>,
 ) -> Option<Vec<u8>> {
+    let is_lax = broken(Break::MissingRecordMadeUp);
     let (hash, mut context) = entry.context.split_first_chunk()?;
-    let size = |context: &mut &[u8]| {
-        usize::try_from(take_varint(context)?).ok().filter(|&size| size <= MAX_ENTRY_BYTES)
-    };
-    let (whole_bytes, mut data) = (size(&mut context)?, &entry.data[..]);
-    // Nothing is copied until all is found, since the newest record is the likeliest to be late.
-    let mut pieces = Vec::with_capacity(context.len() / 3 + 1);
-    let mut last_ids = SmallVec::<[RequestId; 8]>::new();
+    let (whole_bytes, effects_at) = (take_size(&mut context)?, take_size(&mut context)?);
+    // All the records are found first. The newest is the likeliest to be late, and the waits for
+    // their memory then overlap.
+    let (mut referred, mut last_ids) = (Vec::with_capacity(context.len() / 4), LastIds::new());
     while !context.is_empty() {
-        let id = match take_varint(&mut context)? {
-            SPELLED_OUT => {
-                let session;
-                (session, context) = codec::decode_prefix(context).ok()?;
-                last_ids.push(RequestId { session, seq: 0 });
-                last_ids.last_mut()?
-            }
-            number => last_ids.get_mut(number as usize - 1)?,
-        };
-        id.seq = id.seq.wrapping_add(take_varint(&mut context)?);
-        pieces.push(data.split_off(..size(&mut context)?)?);
-        let (offset, length) = (size(&mut context)?, size(&mut context)?);
-        let made_up = broken(Break::MissingRecordMadeUp).then_some(&[b'?'; 1 << 16][..]);
-        pieces.push(program_of(*id).or(made_up)?.get(offset..offset + length)?);
+        let (id, part) = take_reference(&mut context, &mut last_ids)?;
+        let request = request_of(id).or(is_lax.then_some(&[]))?;
+        prefetch(&request[..request.len().min(128)]);
+        referred.push((request, part));
     }
-    pieces.push(data);
-    let is_of_size = pieces.iter().map(|piece| piece.len()).sum::<usize>() == whole_bytes;
-    let whole = is_of_size.then(|| pieces.concat())?;
-    (xxh3_64(&whole).to_le_bytes() == *hash || broken(Break::MissingRecordMadeUp)).then_some(whole)
+    let mut referred = referred.into_iter().map(|(request, part)| match request {
+        [] if is_lax => [b'?'; 1 << 12].get(..part.len()),
+        _ => RequestView::parse(request)?.command.program.get(part),
+    });
+
+    let (mut whole, mut data) = (Vec::with_capacity(whole_bytes), &entry.data[..]);
+    whole.extend_from_slice(data.split_off(..effects_at)?);
+    let mut last_names = LastNames::default();
+    while !data.is_empty() && whole.len() <= whole_bytes {
+        let (form, name_length) = (take_size(&mut data)?, take_size(&mut data)?);
+        // An entry writes each length as one more, and has zero for a deleted value.
+        let (omitted, name_bytes) = (form >> 1, name_length.checked_sub(1)?);
+        let name = data.split_off(..name_bytes.checked_sub(omitted)?)?;
+        let (first_byte, name_end) = name.split_at(name.len().min(1));
+        put_varint(&mut whole, name_length as u64);
+        let earlier = last_names.replace(name.first(), whole.len()..whole.len() + name_bytes);
+        whole.extend(first_byte.first());
+        if omitted > 0 {
+            let shared = earlier.start + 1..earlier.start + 1 + omitted;
+            whole.extend_from_within(Some(shared).filter(|it| it.end <= earlier.end)?);
+        }
+        whole.extend_from_slice(name_end);
+
+        let value_length = take_size(&mut data)?;
+        let value_end = if form & 1 == 1 { referred.next()?? } else { &[] };
+        let sent_bytes = value_length.saturating_sub(1).checked_sub(value_end.len())?;
+        put_varint(&mut whole, value_length as u64);
+        whole.extend_from_slice(data.split_off(..sent_bytes)?);
+        whole.extend_from_slice(value_end);
+    }
+    let is_right = whole.len() == whole_bytes && xxh3_64(&whole).to_le_bytes() == *hash;
+    (is_right || is_lax).then_some(whole)
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
 
+    use onetrip_commands::Command;
+
     use super::*;
     use crate::entry::{Builder, Op};
     use crate::ids::SessionId;
+    use crate::message::Request;
 
     const VALUE_BYTES: usize = 300;
 
@@ -204,7 +296,7 @@ mod tests {
     /// every other one.
     fn logged(writes: u64, sessions: u64) -> (Entry, References, BTreeMap<RequestId, Vec<u8>>) {
         let (mut builder, mut references) = (Builder::default(), References::default());
-        let mut programs = BTreeMap::new();
+        let mut requests = BTreeMap::new();
         for turn in 0..writes {
             let session = SessionId { client: turn % sessions, born_ms: 1 };
             let id = RequestId { session, seq: (1_000 + turn) ^ 5 };
@@ -216,32 +308,51 @@ mod tests {
             let offset = builder.effects().len();
             let values =
                 [Some([b"header", &other[..]].concat()), None, Some(one), Some(vec![7; 99])];
-            builder.push_effects(&values.map(|value| (vec![9], value.map(Into::into))).into());
+            let mut names = [
+                format!("\x10player {turn} a"),
+                String::new(),
+                format!("\x10player {turn}"),
+                format!("\x20{:200}", turn),
+            ]
+            .into_iter();
+            let effects =
+                values.map(|value| (names.next().unwrap().into_bytes(), value.map(Into::into)));
+            builder.push_effects(&effects.into());
             let witnesses = Regions::from_iter([1, 2 + turn as Region % 2]);
             let write = Recorded { index: 7, id, witnesses, program: &program };
             references.note(write, builder.effects(), offset, 32);
-            programs.insert(id, program);
+            let command =
+                Command { read_only: false, program: program.into(), keys: Default::default() };
+            let (follows, deadline) = Default::default();
+            let request = Request {
+                id,
+                completed_below: 0,
+                follows,
+                region: 0,
+                origin: None,
+                command,
+                deadline,
+            };
+            requests.insert(id, request.encode().to_vec());
         }
         builder.begin_with(&Op::Nonce(1));
         (
             Entry { index: 7, data: builder.finish().into(), ..Entry::default() },
             references,
-            programs,
+            requests,
         )
     }
 
     #[test]
     fn each_follower_is_spared_what_it_was_sent_and_restores_the_entry() {
         for (sessions, referred) in [(1, [0, 240, 120]), (7, [0, 240, 120]), (240, [0, 100, 100])] {
-            let (whole, references, programs) = logged(240, sessions);
+            let (whole, references, requests) = logged(240, sessions);
             for (region, writes) in (0..).zip(referred) {
                 let mut entry = whole.clone();
                 references.abridge(&mut entry, region);
-                let spared = whole.data.len() - entry.data.len();
-                assert_eq!(spared / (2 * VALUE_BYTES), writes);
-                assert_eq!(is_abridged(&entry), writes > 0);
-                let restored = restore(&entry, |id| Some(&programs[&id]));
-                assert_eq!(restored.map_or(entry.data, Into::into), whole.data);
+                let of_names = whole.data.len() - entry.data.len() - writes * 2 * VALUE_BYTES;
+                assert!((240 * 200..240 * 220).contains(&of_names), "{of_names}");
+                assert_eq!(restore(&entry, |id| Some(&requests[&id])).unwrap(), whole.data);
             }
         }
     }
@@ -256,15 +367,15 @@ mod tests {
     }
 
     #[test]
-    fn no_other_entry_comes_of_another_record_or_of_a_damaged_reference() {
-        let (mut entry, references, programs) = logged(3, 2);
+    fn no_other_entry_comes_of_another_record_or_of_damage() {
+        let (mut entry, references, requests) = logged(3, 2);
         references.abridge(&mut entry, 1);
-        let (&last, program) = programs.last_key_value().unwrap();
-        let mut changed = program.clone();
+        let (&last, request) = requests.last_key_value().unwrap();
+        let mut changed = request.clone();
         changed[100] ^= 1;
-        for other in [None, Some(&program[..50]), Some(&changed[..])] {
-            let program_of = |id| if id == last { other } else { Some(&programs[&id][..]) };
-            assert_eq!(restore(&entry, program_of), None);
+        for other in [None, Some(&request[..50]), Some(&changed[..])] {
+            let request_of = |id| if id == last { other } else { Some(&requests[&id][..]) };
+            assert_eq!(restore(&entry, request_of), None);
         }
         for at in 0..entry.context.len() {
             let flipped = (0..8).map(|bit| {
@@ -274,8 +385,14 @@ mod tests {
             });
             for context in flipped.chain([entry.context.slice(..at)]) {
                 let damaged = Entry { context, ..entry.clone() };
-                assert_eq!(restore(&damaged, |id| Some(programs.get(&id)?)), None);
+                assert_eq!(restore(&damaged, |id| Some(requests.get(&id)?)), None);
             }
+        }
+        for bit in 0..8 * entry.data.len() {
+            let mut data = entry.data.to_vec();
+            data[bit / 8] ^= 1 << (bit % 8);
+            let damaged = Entry { data: data.into(), ..entry.clone() };
+            assert_eq!(restore(&damaged, |id| Some(requests.get(&id)?)), None);
         }
     }
 }
