@@ -11,6 +11,7 @@ use super::{ApplyBatch, Context, Core, Replica, Task};
 use crate::codec;
 use crate::entry::{self, Marker, Op};
 use crate::ids::{ClientId, Index, Now};
+use crate::prefetch::prefetch;
 
 /// Each apply batch rewrites the whole [`State`](crate::state::State). If that is larger than this,
 /// batches are rarer in proportion, so that the store's work follows what has really changed.
@@ -132,6 +133,8 @@ impl Replica {
     fn apply_entry(&mut self, cx: &mut Context, entry: &Entry) {
         let (core, applier) = (&mut self.core, &mut self.applier);
         assert_eq!(entry.index, core.committed.index + 1);
+        // It was saved a round trip ago, and has long left the processor's cache.
+        prefetch(&entry.data);
         (core.committed.index, core.committed.term) = (entry.index, entry.term);
         let ended = core.committed.lineage.extend(entry.index, entry::data_of(entry));
         applier.histories.extend(ended.map(|(cell, value)| (cell, Some(value))));

@@ -281,6 +281,7 @@ impl Leader {
     /// Notes a sign of life from a follower.
     pub fn heard(&mut self, from: ReplicaId, now: Now) {
         self.followers.heard(from, now);
+        self.sender.look_at(from);
     }
 
     /// Logs `marker`. Returns false if the log cannot take an entry now.
@@ -308,6 +309,7 @@ impl Leader {
         if self.followers.is_a_witness_silent(core) {
             self.shard.tail.hurry(core, cx.now);
         }
+        self.sender.look_at_all();
         let slowest = self.sender.slowest_working_follower(core, cx.now);
         self.throttles.tick(core, cx.now, slowest, &mut self.shard.parked);
         self.rebalancer.tick(core, cx);

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::catching_up::CatchUpRate;
-use crate::ids::{Index, Now, ReplicaId};
+use crate::ids::{Index, MAX_REGIONS, Now, Regions, ReplicaId};
 use crate::replica::Core;
 use crate::replica::raft::{Entry, Flow, Progress, Raft, Unread};
 use crate::replica::references::References;
@@ -25,6 +25,11 @@ const WHOLE_FOR_US: (u64, u64) = (1_000_000, 16_000_000);
 #[derive(Default)]
 pub struct Sender {
     windows: BTreeMap<ReplicaId, Window>,
+    /// The regions whose windows the next flush looks at. Most flushes follow a request that has
+    /// closed no entry, and fetching all the windows from memory would cost more than it did.
+    due: Regions,
+    /// As of the last flush: the log's last index, and its commit index if it was idle.
+    seen_log: (Index, Option<Index>),
 }
 
 /// What the leader's log needs of the followers.
@@ -69,19 +74,37 @@ impl Sender {
         demand: Demand,
         references: &mut References,
     ) {
+        let log = (core.raft.last_index(), demand.is_idle.then(|| core.raft.commit_index()));
+        if std::mem::replace(&mut self.seen_log, log) != log {
+            self.look_at_all();
+        }
+        let due = std::mem::take(&mut self.due);
+        if due.is_empty() {
+            return;
+        }
         let streaming = core
             .raft
             .all_progress()
             .filter(|&(id, it)| id != core.id && it.flow == Flow::Streaming);
         let streaming: smallvec::SmallVec<[ReplicaId; 8]> = streaming.map(|(id, _)| id).collect();
         self.windows.retain(|id, _| streaming.contains(id));
-        for id in streaming {
-            self.windows
-                .entry(id)
-                .or_insert_with(|| Window::new(core, now))
-                .send(core, id, now, demand, references);
+        for id in streaming.into_iter().filter(|id| due.contains(id.region())) {
+            let window = self.windows.entry(id).or_insert_with(|| Window::new(core, now));
+            if !window.send(core, id, now, demand, references) {
+                self.look_at(id);
+            }
         }
         references.forget_through(core.raft.last_index());
+    }
+
+    /// Call it when a follower has been heard from.
+    pub fn look_at(&mut self, follower: ReplicaId) {
+        self.due = self.due.with(follower.region());
+    }
+
+    /// Call it on each tick, for the windows' timers.
+    pub fn look_at_all(&mut self) {
+        self.due = Regions::all(MAX_REGIONS);
     }
 
     /// A follower cannot restore an entry that comes after this index.
@@ -130,6 +153,7 @@ impl Window {
         }
     }
 
+    /// True if the follower has now been sent the whole log.
     fn send(
         &mut self,
         core: &mut Core,
@@ -137,7 +161,7 @@ impl Window {
         now: Now,
         demand: Demand,
         references: &References,
-    ) {
+    ) -> bool {
         let (settings, raft) = (&core.settings, &mut core.raft);
         let Progress { matched, mut next, .. } = raft.take_over_stream(to);
         // A rejection has moved `next` back, and what lies beyond it will be sent again.
@@ -200,6 +224,7 @@ impl Window {
         if is_compacted {
             raft.probe(to);
         }
+        next > raft.last_index() && !is_compacted
     }
 
     /// False if the entry before `entries` is no longer in the log.
