@@ -265,7 +265,7 @@ impl<T> ShardClient<T> {
             if broken(Break::ProbeConfirmsLaterReads) { newest } else { through.min(newest) };
         let confirmed = self.probed[voter];
         self.probed[voter] = confirmed.max(through);
-        let Some((Id::Read(oldest), _)) = self.pending.reads().next() else { return };
+        let Some(oldest) = self.pending.oldest_read() else { return };
         for ticket in oldest.max(confirmed + 1)..=through {
             self.confirm(Id::Read(ticket), from, term, out);
         }

@@ -40,8 +40,13 @@ impl Encoder {
         }
         self.spare.extend_from_slice(&self.scratch);
         let encoded = self.spare.split().freeze();
-        prefetch(self.spare.spare_capacity_mut());
+        self.prefetch();
         encoded
+    }
+
+    /// Starts to fetch the memory that the next request will go to.
+    pub fn prefetch(&mut self) {
+        prefetch(self.spare.spare_capacity_mut());
     }
 }
 

@@ -22,7 +22,7 @@ type Follows = SmallVec<[Seq; 2]>;
 pub struct Footprint {
     pub stream: u64,
     pub keys: SmallVec<[u64; 4]>,
-    pub lines: SmallVec<[Line; 2]>,
+    pub lines: SmallVec<[u64; 2]>,
 }
 
 impl<T> ShardClient<T> {
@@ -30,7 +30,11 @@ impl<T> ShardClient<T> {
         Footprint {
             stream,
             keys: keys.iter().map(|key| self.hash(key)).collect(),
-            lines: self.session.lines(stream, keys).collect(),
+            lines: self
+                .session
+                .lines(stream, keys)
+                .map(|it| self.key_hasher.hash_one(it))
+                .collect(),
         }
     }
 
@@ -40,17 +44,18 @@ impl<T> ShardClient<T> {
 
     /// Whether a command of that line may yet run.
     pub fn is_busy(&self, line: Line) -> bool {
+        let line = self.key_hasher.hash_one(line);
         self.open_read(line).is_some() || self.line_end(line).is_some()
     }
 
     /// The ticket of the line's incomplete read, if it has one with no logged copy.
-    pub(super) fn open_read(&self, line: Line) -> Option<u64> {
+    pub(super) fn open_read(&self, line: u64) -> Option<u64> {
         let ticket = self.open_reads.get(line)?;
         let read = self.pending.get(Id::Read(ticket))?;
         matches!(read.kind, Kind::Read { logged_as: None }).then_some(ticket)
     }
 
-    fn line_end(&self, line: Line) -> Option<Seq> {
+    fn line_end(&self, line: u64) -> Option<Seq> {
         self.line_ends.get(line).filter(|&seq| self.pending.has_write(seq))
     }
 

@@ -61,6 +61,7 @@ use self::hints::Hints;
 use self::newest::Newest;
 pub(crate) use self::outcome::TOO_MANY_LONG_READS;
 pub use self::outcome::{Completion, Failure, Path, Refusal};
+pub(crate) use self::owning::owners_stream;
 use self::pending::{Id, Kind, Pending, Waiter};
 use self::probing::Reserve;
 pub use self::readers::FIRST_READERS_STREAM;
@@ -75,7 +76,6 @@ use crate::codec;
 use crate::deadline::NEVER_US;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
-use crate::line::Line;
 use crate::message::{Origin, Read, Request, ToReplica, View};
 use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
@@ -135,12 +135,12 @@ pub struct ShardClient<T> {
     /// Its secret seed keeps users from making keys collide. No order depends on it.
     key_hasher: RandomState,
     /// The current session's newest write on each key.
-    newest_writes: Newest<u64>,
+    newest_writes: Newest,
     /// The same in each line.
-    line_ends: Newest<Line>,
+    line_ends: Newest,
     /// The ticket of each line's newest read. While that is incomplete and has no logged copy, it
     /// is the last of its lines.
-    open_reads: Newest<Line>,
+    open_reads: Newest,
     /// Answered requests, sorted by the index that completes them. Some may be complete already.
     awaiting_order: VecDeque<(Index, Id)>,
     progress: Progress,
@@ -313,7 +313,7 @@ impl<T> ShardClient<T> {
         // A gateway logs its own reads when it must, since its next command may not come this way.
         if matches!(waiter, Waiter::Caller(_)) {
             let is_incomplete = |ticket| self.pending.get(Id::Read(ticket)).is_some();
-            self.open_reads.set(footprint.lines.iter().copied(), ticket, is_incomplete);
+            footprint.lines.iter().for_each(|&it| self.open_reads.set(it, ticket, is_incomplete));
         }
         let (follows, _) = self.read_follows(footprint);
         let (session, began_at) = (self.session.id(), self.next_seq);
@@ -334,7 +334,7 @@ impl<T> ShardClient<T> {
         out: &mut Outbox<T>,
     ) {
         let hint = self.hints.get(&command.keys);
-        let (oldest, seq) = (self.oldest_write(), self.next_seq);
+        let (oldest, seq) = (self.pending.oldest_write(), self.next_seq);
         let session = self.session.for_write(now, &self.settings, oldest.is_none());
         self.next_seq += 1;
         let (follows, has_passed) = match command.read_only {
@@ -347,9 +347,9 @@ impl<T> ShardClient<T> {
         // The key's next write must follow the reads that this one has passed. If that write
         // overtakes this one, the leader finds them in conflict.
         if !has_passed {
-            self.newest_writes.set(footprint.keys.iter().copied(), seq, is_incomplete);
+            footprint.keys.iter().for_each(|&it| self.newest_writes.set(it, seq, is_incomplete));
         }
-        self.line_ends.set(footprint.lines.iter().copied(), seq, is_incomplete);
+        footprint.lines.iter().for_each(|&it| self.line_ends.set(it, seq, is_incomplete));
         let (id, completed_below) = (RequestId { session, seq }, oldest.unwrap_or(seq));
         let deadline_us = if command.read_only { NEVER_US } else { deadline_us };
         let since_us = match waiter {
@@ -417,13 +417,6 @@ impl<T> ShardClient<T> {
             bytes,
         };
         self.pending.insert(id, pending);
-    }
-
-    fn oldest_write(&self) -> Option<Seq> {
-        match self.pending.writes().next() {
-            Some((Id::Write(seq), _)) => Some(seq),
-            _ => None,
-        }
     }
 
     /// The refusal is committed, so each of the session's writes is either committed too or never

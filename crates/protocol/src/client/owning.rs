@@ -14,6 +14,13 @@ use crate::forwarding::{Ending, Forward, ForwardId, OwnersTime, ToGateway, ToOwn
 use crate::ids::{ClientId, Now};
 use crate::sabotage::{Break, broken};
 
+/// What the owner calls a gateway's stream. Each gateway numbers its own.
+pub(crate) fn owners_stream(gateway: ClientId, stream: u64) -> u64 {
+    let number = FixedState::default().hash_one((gateway, stream));
+    let first = if is_readers(stream) { FIRST_READERS_STREAM } else { 0 };
+    first + number % FIRST_READERS_STREAM
+}
+
 impl<T> ShardClient<T> {
     /// Says how many gateways share this session. Each may have as much pending as one alone could.
     pub fn set_gateways(&mut self, count: usize) {
@@ -24,10 +31,7 @@ impl<T> ShardClient<T> {
     pub fn handle_gateway(&mut self, now: Now, message: ToOwner, out: &mut Outbox<T>) {
         match message {
             ToOwner::Forward(gateway, mut forward) => {
-                // Each gateway numbers its own streams.
-                let number = FixedState::default().hash_one((gateway, forward.stream));
-                let first = if is_readers(forward.stream) { FIRST_READERS_STREAM } else { 0 };
-                forward.stream = first + number % FIRST_READERS_STREAM;
+                forward.stream = owners_stream(gateway, forward.stream);
                 self.run_forwarded(now, gateway, forward, true, out);
             }
             // Our silence makes the gateway try by itself, and it may have a way to the leader that

@@ -10,27 +10,49 @@ use onetrip_commands::Command;
 
 use super::ShardClient;
 use super::pending::Id;
-use crate::message::ClientBody;
+use crate::ids::Seq;
+use crate::message::{ClientBody, ToClient};
 use crate::prefetch::prefetch;
+
+/// An answer about more requests than this is rare.
+const MOST_REQUESTS: usize = 8;
 
 impl<T> ShardClient<T> {
     /// This command is about to be submitted.
-    pub(crate) fn prefetch_for_command(&self, command: &Command) {
+    pub(crate) fn prefetch_for_command(&self, stream: u64, command: &Command) {
         self.prefetch_itself();
-        command.keys.first().inspect(|key| self.hints.prefetch(key.tag()));
+        self.pending.prefetch_next(command.read_only);
+        let Some(keys @ [first, ..]) = command.keys.get(..command.keys.len().min(4)) else {
+            return;
+        };
+        let footprint = self.footprint(stream, keys);
+        footprint.keys.iter().for_each(|&key| self.newest_writes.prefetch(key));
+        for &line in &footprint.lines {
+            self.line_ends.prefetch(line);
+            self.open_reads.prefetch(line);
+        }
+        if !command.read_only {
+            self.hints.prefetch(first.tag());
+        }
     }
 
     /// This answer is about to be handled.
-    pub(crate) fn prefetch_for_answer(&self, answer: &ClientBody) {
+    pub(crate) fn prefetch_for_answer(&self, answer: &ToClient) {
         self.prefetch_itself();
-        let id = match *answer {
-            ClientBody::Executed { id, .. } | ClientBody::Recorded { id, .. } => Id::Write(id.seq),
-            ClientBody::ReadValue { ticket, .. } | ClientBody::Probed { ticket, .. } => {
-                Id::Read(ticket)
+        let fetch = |id| _ = self.pending.get(id).inspect(|&pending| prefetch(from_ref(pending)));
+        match answer.body {
+            ClientBody::Executed { id, .. } => fetch(Id::Write(id.seq)),
+            ClientBody::ReadValue { ticket, .. } => fetch(Id::Read(ticket)),
+            ClientBody::Recorded { id, count, .. } => {
+                let run = (id.seq..=Seq::MAX).take(MOST_REQUESTS.min(count.into()));
+                run.map(Id::Write).for_each(fetch)
             }
-            _ => return,
-        };
-        self.pending.get(id).inspect(|&pending| prefetch(from_ref(pending)));
+            ClientBody::Probed { ticket, .. } => {
+                let unconfirmed = self.probed[usize::from(answer.from.region())] + 1..=ticket;
+                unconfirmed.rev().take(MOST_REQUESTS).map(Id::Read).for_each(fetch)
+            }
+            _ => {}
+        }
     }
 
     fn prefetch_itself(&self) {

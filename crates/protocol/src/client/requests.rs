@@ -1,8 +1,11 @@
 //! The incomplete requests of one shard, by id.
 
 use std::collections::VecDeque;
+use std::mem::MaybeUninit;
+use std::slice::from_ref;
 
 use super::pending::{Id, Pending};
+use crate::prefetch::prefetch;
 
 /// Values under numbers that rise by one, so that a position in a queue finds each.
 ///
@@ -11,11 +14,13 @@ pub struct Numbered<V> {
     first: u64,
     places: VecDeque<Option<Box<V>>>,
     len: usize,
+    /// The memory for the next value, so that it can be fetched ahead.
+    next: Box<MaybeUninit<V>>,
 }
 
 impl<V> Default for Numbered<V> {
     fn default() -> Numbered<V> {
-        Numbered { first: 0, places: VecDeque::new(), len: 0 }
+        Numbered { first: 0, places: VecDeque::new(), len: 0, next: Box::new_uninit() }
     }
 }
 
@@ -30,8 +35,19 @@ impl<V> Numbered<V> {
             self.first = number;
         }
         assert_eq!(self.place(number), self.places.len());
-        self.places.push_back(Some(Box::new(value)));
+        let memory = std::mem::replace(&mut self.next, Box::new_uninit());
+        self.places.push_back(Some(Box::write(memory, value)));
         self.len += 1;
+    }
+
+    /// A value is about to be inserted.
+    pub fn prefetch_next(&self) {
+        prefetch(from_ref(&*self.next));
+        self.places.back().inspect(|&place| prefetch(from_ref(place)));
+    }
+
+    pub fn oldest(&self) -> Option<u64> {
+        (self.len > 0).then_some(self.first)
     }
 
     pub fn get(&self, number: u64) -> Option<&V> {
@@ -93,6 +109,19 @@ impl<T> Requests<T> {
             Id::Write(seq) => self.writes.get(seq),
             Id::Read(ticket) => self.reads.get(ticket),
         }
+    }
+
+    /// A read or a write is about to be inserted.
+    pub fn prefetch_next(&self, is_read: bool) {
+        if is_read { &self.reads } else { &self.writes }.prefetch_next();
+    }
+
+    pub fn oldest_write(&self) -> Option<u64> {
+        self.writes.oldest()
+    }
+
+    pub fn oldest_read(&self) -> Option<u64> {
+        self.reads.oldest()
     }
 
     pub fn has_write(&self, seq: u64) -> bool {

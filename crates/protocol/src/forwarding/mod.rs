@@ -128,6 +128,12 @@ impl<T> Forwarder<T> {
         self.table.has(line)
     }
 
+    /// A command is about to be submitted.
+    pub(crate) fn prefetch_for_command(&self) {
+        prefetch(std::slice::from_ref(self));
+        self.table.prefetch_next();
+    }
+
     /// The request with this number is about to end.
     pub(crate) fn prefetch(&self, number: Seq) {
         prefetch(std::slice::from_ref(self));

@@ -67,6 +67,10 @@ impl<T> Table<T> {
         self.entries.insert(number, entry);
     }
 
+    pub fn prefetch_next(&self) {
+        self.entries.prefetch_next();
+    }
+
     pub fn remove(&mut self, number: Seq) -> Option<Box<Entry<T>>> {
         let entry = self.entries.remove(number)?;
         for &line in &entry.lines {

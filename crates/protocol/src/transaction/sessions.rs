@@ -9,13 +9,12 @@
 use onetrip_commands::Command;
 
 use super::{Purpose, Ticket};
-use crate::client::{Failure, HeardAge, Outbox, Role, ShardClient};
+use crate::client::{Failure, HeardAge, Outbox, Role, ShardClient, owners_stream};
 use crate::deadline::NEVER_US;
 use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway, ToOwner};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::line::Line;
 use crate::message::{ClientBody, ToClient};
-use crate::prefetch::prefetch;
 use crate::sabotage::{Break, broken};
 use crate::settings::{ClientSettings, LiveSettings};
 
@@ -219,21 +218,22 @@ impl<T> Sessions<T> {
         }
     }
 
-    pub(crate) fn prefetch_for_command(&self, command: &Command) {
+    pub(crate) fn prefetch_for_command(&self, stream: u64, command: &Command) {
         match self.forwarder.has_owner() {
-            true => prefetch(std::slice::from_ref(&self.forwarder)),
-            false => self.plain.prefetch_for_command(command),
+            true => self.forwarder.prefetch_for_command(),
+            false => self.plain.prefetch_for_command(stream, command),
         }
     }
 
     pub(crate) fn prefetch_for_answer(&self, answer: &ToClient) {
-        self.plain.prefetch_for_answer(&answer.body);
+        self.plain.prefetch_for_answer(answer);
     }
 
     pub(crate) fn prefetch_for_forwarding(&self, message: &Forwarding) {
         match message {
-            Forwarding::ToOwner(ToOwner::Forward(_, forward)) => {
-                self.plain.prefetch_for_command(&forward.command)
+            Forwarding::ToOwner(ToOwner::Forward(gateway, forward)) => {
+                let stream = owners_stream(*gateway, forward.stream);
+                self.plain.prefetch_for_command(stream, &forward.command)
             }
             Forwarding::ToGateway(ToGateway::Ended(id, ..)) => self.forwarder.prefetch(id.number),
             _ => {}

@@ -95,18 +95,22 @@ impl<T> Worker<T> {
     }
 
     /// Starts to fetch from memory what these orders will need.
-    pub fn prefetch_for_orders(&self, orders: &[(ShardId, Order<T>)]) {
+    pub fn prefetch_for_orders(&mut self, orders: &[(ShardId, Order<T>)]) {
+        if !orders.is_empty() {
+            self.client_out.encoder.prefetch();
+        }
         let commands = orders.iter().filter_map(|(shard, order)| match order {
-            Order::Submit { command: (command, _), .. } => {
-                Some((self.clients.get(*shard)?, command))
+            Order::Submit { stream, command: (command, _), .. } => {
+                Some((self.clients.get(*shard)?, *stream, command))
             }
             _ => None,
         });
-        for (_, command) in commands.clone() {
+        for (.., command) in commands.clone() {
             prefetch(&command.keys);
             prefetch(&command.program);
         }
-        commands.for_each(|(client, command)| client.sessions.prefetch_for_command(command));
+        commands
+            .for_each(|(it, stream, command)| it.sessions.prefetch_for_command(stream, command));
     }
 
     /// Starts to fetch what [`Worker::handle_answer`] will need.
