@@ -6,7 +6,7 @@ use onetrip_protocol::entry::{self, Builder, Op};
 use onetrip_protocol::forwarding::Forwarding;
 use onetrip_protocol::ids::{RequestId, SessionId};
 use onetrip_protocol::lineage::Lineage;
-use onetrip_protocol::message::{PeerMessage, Request, ToClient, ToReplica};
+use onetrip_protocol::message::{PeerMessage, Read, Request, ToClient, ToReplica};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::TokenOp;
@@ -15,6 +15,7 @@ use onetrip_protocol::tokens::TokenOp;
 fn pins_messages() {
     let mut pins = Pins::new("messages", &[WIRE]);
     pins.sent::<ToReplica>("ToReplica");
+    pins.sent::<Read>("Read");
     pins.sent::<ToClient>("ToClient");
     pins.sent::<PeerMessage>("PeerMessage");
     pins.sent::<Forwarding>("Forwarding");
