@@ -15,7 +15,7 @@ use bytes::Bytes;
 use onetrip_commands::{Cell, Cells, Effects, tag_cell};
 use onetrip_protocol::entry::Builder;
 use onetrip_protocol::replica::{ApplyBatch, Store};
-use onetrip_storage::{Disk, DiskSettings, Progress, Watcher};
+use onetrip_storage::{CellsView, Disk, DiskSettings, Progress, Watcher};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -72,18 +72,23 @@ fn measure(writes: usize, memory_mb: usize, apply_batch_bytes: usize) -> String 
     for (shard, (entries, _)) in unstored.into_iter().enumerate() {
         apply(shard, rounds, entries);
     }
-    let [absent, small, large] = ["{}:inventory/new", "{}:wallet", "{}:session"].map(|name| {
+    let mut time_us = |read: &dyn Fn(&CellsView, usize)| {
         let began = cpu_time(libc::CLOCK_THREAD_CPUTIME_ID);
         for view in views.iter().cycle().take(READS) {
-            let cell = cell(draw_player(&mut random), name);
-            view.get(&cell);
+            let player = random.random_range(0..PLAYERS as usize / SHARDS);
+            read(view, player);
             if view.take_missed() {
                 view.allow_disk_reads(true);
-                view.get(&cell);
+                read(view, player);
                 view.allow_disk_reads(false);
             }
         }
         (cpu_time(libc::CLOCK_THREAD_CPUTIME_ID) - began).as_secs_f64() * 1e6 / READS as f64
+    };
+    let [absent, small, large] = ["{}:inventory/new", "{}:wallet", "{}:session"]
+        .map(|name| time_us(&|view, player| drop(view.get(&cell(player, name)))));
+    let whole = time_us(&|view, player| {
+        view.scan_resumably(&cell(player, ""), &cell(player, "~"), &mut |_, _| true)
     });
     disk.flush().unwrap();
 
@@ -91,7 +96,8 @@ fn measure(writes: usize, memory_mb: usize, apply_batch_bytes: usize) -> String 
     let stats = disk.stats();
     format!(
         "us a write: insert {:.2}, flush {:.2}, compact {:.2}; us a read: absent {absent:.2}, \
-         wallet {small:.2}, session {large:.2}; {} bytes written a write; {} MB on disk",
+         wallet {small:.2}, session {large:.2}, a whole player {whole:.2}; \
+         {} bytes written a write; {} MB on disk",
         each_us(cpu_time_of("store-apply")),
         each_us(cpu_time_of("rocksdb:high")),
         each_us(cpu_time_of("rocksdb:low")),

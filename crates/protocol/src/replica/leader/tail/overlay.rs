@@ -98,7 +98,7 @@ impl Overlay<'_> {
             self.cache.borrow_mut().note_read(cell, value.as_deref());
         }
         if let (None, Some((header, [_, ..]))) = (&value, split_cell(cell)) {
-            self.want_directory(header);
+            self.want_directory(header, 1);
         }
         value
     }
@@ -144,7 +144,7 @@ impl Overlay<'_> {
     ) -> bool {
         let Some((header, first @ [_, ..])) = split_cell(from) else { return false };
         let Some(end) = until.strip_prefix(header) else { return false };
-        self.want_directory(header);
+        self.want_directory(header, directory::READS_PER_WALK);
         let copy = self.cache.borrow_mut().directory(header).map(|it| Directory(it.0.to_vec()));
         let Some(directory) = copy.filter(Directory::is_known) else { return false };
         let mut cell = header.to_vec();
@@ -156,9 +156,9 @@ impl Overlay<'_> {
         true
     }
 
-    /// Notes a read that the key's directory would answer, and makes one after a few of those.
-    fn want_directory(&self, header: &[u8]) {
-        if !self.cache.borrow_mut().wants_directory(header) {
+    /// Notes reads that the key's directory would answer, and makes one after a few of those.
+    fn want_directory(&self, header: &[u8], reads: usize) {
+        if !self.cache.borrow_mut().wants_directory(header, reads) {
             return;
         }
         let (mut names, mut bytes) = (Vec::new(), 0);

@@ -19,8 +19,10 @@ const MAX_WIDTH: usize = 128;
 
 /// That of a key with no fields.
 pub const EMPTY: [u8; HEAD_BYTES] = [1, 0, 0];
-/// A key that is used once or twice is not worth a walk.
-pub const UNKNOWN: [u8; HEAD_BYTES] = unknown(2);
+/// A walk costs about as much as this many reads of absent fields.
+pub const READS_PER_WALK: usize = 7;
+/// A key is not worth a walk until it has cost as much without one.
+pub const UNKNOWN: [u8; HEAD_BYTES] = unknown(READS_PER_WALK as u16);
 /// A key that was too large may shrink, so it is looked at again now and then.
 pub const TOO_LARGE: [u8; HEAD_BYTES] = unknown(1_000);
 /// Some of the fields were not in memory.
@@ -99,12 +101,12 @@ impl<B: AsRef<[u8]>> Directory<B> {
 }
 
 impl<B: AsRef<[u8]> + AsMut<[u8]>> Directory<B> {
-    /// Counts a read that the names would have answered. Says whether it is time to fetch them.
-    pub fn note_wanted(&mut self) -> bool {
+    /// Counts reads that the names would have answered. Says whether it is time to fetch them.
+    pub fn note_wanted(&mut self, reads: usize) -> bool {
         assert!(!self.is_known());
         let left = self.count();
-        self.set_count(left.saturating_sub(1));
-        left == 0
+        self.set_count(left.saturating_sub(reads));
+        left < reads
     }
 
     /// Notes that a field now exists, or does not. If there is no room for that, it gives the

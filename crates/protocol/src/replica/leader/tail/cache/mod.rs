@@ -48,7 +48,7 @@ const MAX_SWEPT: usize = 128;
 const MIN_SWEPT_A_TICK: usize = 16 * MAX_SWEPT;
 /// A read of the store takes about as long as a walk over this many bytes. Each read that lacks a
 /// directory earns half of that for making them, so a new leader is not swamped by the walks.
-const READ_AS_BYTES: usize = 16 << 10;
+const READ_AS_BYTES: usize = 8 << 10;
 
 /// A table of cells that is bounded in bytes.
 pub struct Cache {
@@ -146,19 +146,19 @@ impl Cache {
         Some(Directory(self.records.get(at).directory))
     }
 
-    /// Notes a read that the key's directory would answer, and says whether to make one now.
-    pub fn wants_directory(&mut self, header: &[u8]) -> bool {
+    /// Notes reads that the key's directory would answer, and says whether to make one now.
+    pub fn wants_directory(&mut self, header: &[u8], reads: usize) -> bool {
         let Some(mut unknown) = self.directory(header).filter(|it| !it.is_known()) else {
             return false;
         };
-        let is_due = unknown.note_wanted();
-        self.walked_bytes = self.walked_bytes.saturating_sub(READ_AS_BYTES / 2);
-        is_due && self.walked_bytes < 4 * READ_AS_BYTES
+        let is_due = unknown.note_wanted(reads);
+        self.walked_bytes = self.walked_bytes.saturating_sub(reads * READ_AS_BYTES / 2);
+        is_due && self.walked_bytes < 32 * READ_AS_BYTES
     }
 
     /// Takes the directory that was made by a walk over so many bytes.
     pub fn note_walk(&mut self, header: &[u8], directory: &[u8], bytes: usize) {
-        self.walked_bytes += READ_AS_BYTES + bytes;
+        self.walked_bytes += directory::READS_PER_WALK * READ_AS_BYTES + bytes;
         self.set_directory(header, directory);
     }
 
