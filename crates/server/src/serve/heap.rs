@@ -1,4 +1,4 @@
-//! How the allocators trade memory for speed, by the size of the node's budget.
+//! How the allocator trades memory for speed, by the size of the node's budget.
 
 const GIB: usize = 1 << 30;
 /// `mi_option_purge_delay`, which the bindings do not name.
@@ -23,16 +23,11 @@ fn return_freed_memory_at_once() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, 0) };
 }
 
-/// Huge pages and an arena for each thread are faster, but waste 100 MB on an idle node and
-/// several times that on a busy leader, whose cache would put it to better use.
+/// Huge pages are faster, but waste 100 MB on an idle node and several times that on a busy
+/// leader, whose cache would put it to better use.
 fn save_memory() {
-    // SAFETY: both only set a number.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0);
-        // RocksDB allocates from the C library.
-        libc::mallopt(libc::M_ARENA_MAX, 2);
-    }
+    // SAFETY: it only sets a number.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
 }
 
 /// Giving a little back to the kernel breaks up a huge page, and the rest of it stays slow.
