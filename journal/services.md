@@ -44,3 +44,25 @@ write back an old value and succeed.
 
 The chosen design makes `SUBSCRIBE` take that round trip instead, and has every node keep every
 subscribed channel's name.
+
+## What was measured
+
+One run, on five regions with 32 shards, without link-time optimisation and on a machine that was
+also compiling. The leaders, the pusher and the publisher were in us-east. Times are in ms.
+
+| | us-east | us-west | eu | asia | sa |
+|---|---|---|---|---|---|
+| From sending a push until the waiter has the element, median of three | 99 | 139 | 138 | 173 | 156 |
+| `BLPOP` with a timeout of 500 ms | 594 | 643 | 643 | 663 | 685 |
+| `SUBSCRIBE`, which takes twice as long the first time on a node | 151 | 178 | 221 | 221 | 222 |
+| From sending `PUBLISH` until the subscriber has it | 1.1 | 36 | 46 | 76 | 59 |
+| `GET` after `READONLY 1000`, median | 0.20 | 0.19 | 0.20 | 0.24 | 0.24 |
+| `MGET` of 50 keys in many shards, median | 3.3 | 6.3 | 3.1 | 2.3 | 2.7 |
+
+- With no writes going on, every read stayed in its region at 1,000 and at 500 ms. At 300 ms, 3 of
+  asia's 762 did not. At those two shorter ages the median was 1.3 to 1.5 ms, probably because the
+  nodes had begun to pace their rounds.
+- The idle cluster took 0.31 cores, and 0.37 with 10,000 waiters. One push served all of those, in
+  0.45 s. Refreshing every 50 ms took it to 0.85 cores, which is more than was expected.
+- One connection published 327,000 messages of 100 B a second across an ocean, or 3,900 of 100 kB.
+  One read 92,000 stale values of 750 B a second.
