@@ -1,9 +1,12 @@
 //! What a command shows while it works or waits.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
 
+const NEWS_AFTER: Duration = Duration::from_secs(3);
 /// Lines of progress come at first after the shorter time, and then ever more seldom.
 const LINE_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 
@@ -14,11 +17,17 @@ pub struct Notice(String);
 impl Notice {
     pub fn show(&mut self, why: &anyhow::Error) {
         let why = format!("{why:#}");
-        if why != self.0 {
+        if why != self.0 && is_news(&why) {
             eprintln!("waiting: {}", why.trim_start_matches("TRYAGAIN "));
-            self.0 = why;
         }
+        self.0 = why;
     }
+}
+
+/// False if it was said a moment ago, as when all of a restore's threads lose the same node.
+fn is_news(why: &str) -> bool {
+    static SAID: Mutex<BTreeMap<String, Instant>> = Mutex::new(BTreeMap::new());
+    SAID.lock().insert(why.into(), Instant::now()).is_none_or(|at| at.elapsed() > NEWS_AFTER)
 }
 
 /// Drawn only on a terminal.
