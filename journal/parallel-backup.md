@@ -66,6 +66,9 @@ By extrapolation, 104 MB/s takes one such core of a node in a backup, and 2.4 in
 830 MB/s the tool needs two cores for a backup, and seven for a restore, in which it sends
 6.6 Gbit/s. Nothing has been run on forty machines, from cold disks, or against Amazon's S3.
 
+With three unpinned nodes and 5,000 writes/s, a backup at 300 MB/s raised the writes' p99 from 75 ms
+to between 84 and 89, and their median from 73 ms to 76 at most. None failed.
+
 What each change gained by itself, with the 761 MB of the first table:
 
 - Reading all nodes took a backup of four from 10.5 s to 3.7 s, at a limit of 64 MB/s a node.
