@@ -55,8 +55,7 @@ pub struct Bounds {
     /// An idle shard logs a [cutoff](crate::deadline) no more often than this. If its cutoff
     /// lapses, the next read renews it.
     pub idle_cutoff_gap_ms: u64,
-    /// If set, keys have only this many different hashes in the indexes of witnesses and of
-    /// recovery.
+    /// If set, keys have only this many different hashes in the index of a recovery.
     pub key_hashes: Option<u32>,
 }
 

@@ -21,6 +21,12 @@ breaks! {
     AcceptBeforeSync,
     /// A witness accepts a repeat at once, though the first copy may not be on disk.
     AcceptRepeatBeforeSync,
+    /// A witness lets the disk drop the stream up to its newest records.
+    StreamKeepsOnlyNewRecords,
+    /// After a restart, the disk keeps the stream only for the replicas that have asked for it.
+    StreamForgetsLoadedRecords,
+    /// A record that is moved out of the stream is saved without its term.
+    MovedRecordLosesItsTerm,
     /// A full witness evicts a record.
     EvictWhenFull,
     /// A witness accepts a record that conflicts with one it holds.

@@ -86,6 +86,8 @@ pub struct ReplicaSettings {
     pub cache_bytes: usize,
     /// Bound on the witness's records, overhead included.
     pub witness_bytes: usize,
+    /// A record is moved out of the node's stream once its worker has added this much behind it.
+    pub stream_bytes: u64,
     /// Bound on the index of ONCE tokens. A leader whose index has reached it keeps new tokens
     /// loose.
     pub token_index_bytes: usize,
@@ -151,6 +153,7 @@ impl ReplicaSettings {
             in_flight_bytes: 2 << 20,
             cache_bytes: 32 << 20,
             witness_bytes: 32 << 20,
+            stream_bytes: 32 << 20,
             token_index_bytes: 32 << 20,
             token_life_ms: late::kept_ms(ONCE_TTL_MS),
             retained_log_bytes: 32 << 20,

@@ -4,10 +4,11 @@ use onetrip_commands::Effects;
 use onetrip_pins::{DATA, Pins, WIRE};
 use onetrip_protocol::entry::{self, Builder, Op};
 use onetrip_protocol::forwarding::Forwarding;
-use onetrip_protocol::ids::{RequestId, SessionId};
+use onetrip_protocol::ids::{ReplicaId, RequestId, SessionId};
 use onetrip_protocol::lineage::Lineage;
 use onetrip_protocol::message::{PeerMessage, Read, Request, ToClient, ToReplica};
 use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::replica::{StreamedRecord, split_stream};
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::TokenOp;
 
@@ -37,6 +38,20 @@ fn pins_replica_state() {
     lineage.extend(7, &entry_of(&[Op::Nonce(9)]));
     let (cell, ended) = lineage.extend(8, &[]).unwrap();
     pins.constant("history", [&cell[..], &ended].concat());
+    pins.check();
+}
+
+#[test]
+fn pins_stream_of_records() {
+    let mut pins = Pins::new("stream", &[DATA]);
+    let record = StreamedRecord { shard: 258, replica: ReplicaId(7), term: 300, body: b"request" };
+    let mut batch = Vec::new();
+    (0..2).for_each(|_| record.encode_into(&mut batch));
+    pins.bytes("batch", "two", batch);
+    pins.reads("batch", |bytes| {
+        let found = split_stream([bytes.to_vec().into()]).unwrap_or_default();
+        found.into_iter().eq([((258, ReplicaId(7)), vec![(300, "request".into()); 2])])
+    });
     pins.check();
 }
 

@@ -36,7 +36,7 @@ stats! {
     PreVoteCatchUps HandoffsAccepted Forwarded
     TermsReturned ServedDuringReplay IncomingVotersCounted AbortsExpired DecisionsTooOld
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers QuorumChanging
-    BeforeBarrier ColdRequests MissedRecords
+    BeforeBarrier ColdRequests MissedRecords RecordsMoved
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired
     ScriptsHeld ScriptsMissed StoresCompared
 }

@@ -10,7 +10,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use onetrip_protocol::client::{Completion, Failure, Path};
 use onetrip_protocol::codec::encode;
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
-use onetrip_protocol::replica::Save;
+use onetrip_protocol::replica::{Save, StreamBatch};
 
 use crate::world::{Host, Message};
 
@@ -52,6 +52,11 @@ impl Fingerprint {
             entry.data.hash(&mut self.bytes);
         }
         save.records.hash(&mut self.bytes);
+    }
+
+    pub fn note_records(&mut self, now_us: u64, node: NodeId, batch: &StreamBatch) {
+        (now_us, node, &batch.needs).hash(&mut self.events);
+        batch.records.hash(&mut self.bytes);
     }
 
     /// `digest` is that of a store's cells, once it has applied the log up to `index`.

@@ -14,7 +14,7 @@ use onetrip_commands::Cells;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
 use onetrip_protocol::replica::raft::Entry;
-use onetrip_protocol::replica::{ApplyBatch, LogReader, Saved, Store as _};
+use onetrip_protocol::replica::{ApplyBatch, LogReader, Saved, Store as _, StreamBatch};
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::SavedTokens;
 
@@ -193,17 +193,20 @@ impl Disk {
         });
     }
 
-    /// Reads back the shard's replica, if it has one here. Blocks.
+    /// Reads back the shard's replica, if it has one here. One that was found with witness records
+    /// can be loaded only once. Blocks.
     pub fn load(&self, shard: ShardId) -> Result<Option<SavedReplica>, StorageError> {
         let Some(record) = self.log.replica(shard) else { return Ok(None) };
         let view = self.view(record.cells);
         view.allow_disk_reads(true);
+        let raise = |error| self.alarm.raise(error);
         let saved = Saved {
             state: view.get(STATE_CELL),
             tokens: SavedTokens::read(&view, rand::random()),
             hard_state: record.hard_state(),
             log: record.entries.span().first_and_last(),
-            records: self.log.witness_batches(&record).map_err(|error| self.alarm.raise(error))?,
+            records: self.log.witness_batches(&record).map_err(raise)?,
+            streamed: self.log.take_streamed(shard, &record).map_err(raise)?,
         };
         Ok(Some(SavedReplica {
             id: record.id,
@@ -222,13 +225,20 @@ impl Disk {
     /// Appends to the log, after all earlier calls, and calls `synced` on the log's thread. If the
     /// disk fails, `synced` is never called. Blocks only while the log is far behind.
     pub fn save(&self, saves: Vec<ShardSave>, synced: impl FnOnce() + Send + 'static) {
-        self.log.submit(saves.into_iter().map(Change::Save).collect(), Box::new(synced));
+        self.queue_save(saves, None, synced);
+        self.wake_log();
     }
 
     /// As [`Disk::save`], but nothing need be written until [`Disk::wake_log`]. So several saves
-    /// can share one sync.
-    pub fn queue_save(&self, saves: Vec<ShardSave>, synced: impl FnOnce() + Send + 'static) {
-        self.log.enqueue(saves.into_iter().map(Change::Save).collect(), Box::new(synced));
+    /// can share one sync. The `records` join the node's stream after the `saves`.
+    pub fn queue_save(
+        &self,
+        saves: Vec<ShardSave>,
+        records: Option<StreamBatch>,
+        synced: impl FnOnce() + Send + 'static,
+    ) {
+        let changes = saves.into_iter().map(Change::Save).chain(records.map(Change::Records));
+        self.log.enqueue(changes.collect(), Box::new(synced));
     }
 
     /// Has the log write the saves that are queued, if there are any.

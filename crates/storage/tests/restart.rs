@@ -6,8 +6,8 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ReplicaId, ShardId};
-use onetrip_protocol::replica::Save;
 use onetrip_protocol::replica::raft::Entry;
+use onetrip_protocol::replica::{Save, StreamBatch, StreamedRecord};
 use onetrip_protocol::state::State;
 use onetrip_storage::{Disk, DiskSettings, NewReplica, ShardSave};
 
@@ -65,7 +65,15 @@ fn a_start_reads_the_log_once_however_many_replicas_share_it() {
             }
         };
         let (synced, wait) = mpsc::channel();
-        disk.save((0..SHARDS).map(save).collect(), move || synced.send(()).unwrap());
+        let mut records = Vec::new();
+        for shard in 0..SHARDS {
+            let (replica, (term, body)) =
+                (ReplicaId::new(1, 0, shard.into()), record(shard, number));
+            StreamedRecord { shard, replica, term, body: &body }.encode_into(&mut records);
+        }
+        let batch = Some(StreamBatch { records: records.into(), ..StreamBatch::default() });
+        disk.queue_save((0..SHARDS).map(save).collect(), batch, move || synced.send(()).unwrap());
+        disk.wake_log();
         wait.recv().unwrap();
     }
     drop(disk);
@@ -78,6 +86,7 @@ fn a_start_reads_the_log_once_however_many_replicas_share_it() {
         let expected =
             (2..=LAST).map(|index| entry(shard, index, if index < LAST / 2 { 1 } else { 2 }));
         assert!(found.log.entries(2, LAST + 1, u64::MAX).into_iter().eq(expected));
+        assert!(found.saved.streamed == found.saved.records);
         assert!(
             found
                 .saved

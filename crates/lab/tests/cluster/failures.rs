@@ -1,5 +1,7 @@
 //! Nodes die and links break, but disks remember.
 
+use std::time::Duration;
+
 use onetrip_lab::Fault;
 use onetrip_lab::check::health::Status;
 
@@ -60,7 +62,17 @@ fn writes_acknowledged_during_a_log_stall_outlive_their_leader() {
 
 #[test]
 fn witnesses_remember_across_a_restart_of_every_node() {
+    restart_every_node_but_the_leader_in_a_stall(Duration::ZERO);
+}
+
+#[test]
+fn witnesses_remember_records_that_they_have_moved_out_of_the_stream() {
+    restart_every_node_but_the_leader_in_a_stall(Duration::from_secs(7));
+}
+
+fn restart_every_node_but_the_leader_in_a_stall(records_age: Duration) {
     let (cluster, keys) = with_unordered_writes();
+    std::thread::sleep(records_age);
     cluster.apply(Fault::kill(cluster.names()));
     cluster.apply(Fault::Heal);
     cluster.apply(Fault::start(["us-west-1", "eu-1", "asia-1", "sa-1"]));

@@ -9,8 +9,8 @@ use onetrip_commands::{Cell, Cells, Command, Deadlines, Effects, Executor, Outco
 
 use serde::Serialize;
 
-use super::LastChange;
 use super::raft::{Entry, HardState};
+use super::{LastChange, RecordStream};
 use crate::entry::Marker;
 use crate::geography::Geography;
 use crate::health::Health;
@@ -80,6 +80,8 @@ pub struct Outbox {
     pub to_clients: Vec<(ClientId, ToClient)>,
     /// To be done in order.
     pub tasks: Vec<Task>,
+    /// Witness records and their answers. Unlike the rest, they stay until the end of the round.
+    pub stream: RecordStream,
     /// If the host has put a list here, the leader adds to it each write that it runs. The
     /// simulator does.
     pub runs: Option<Vec<Run>>,
@@ -197,8 +199,8 @@ pub struct Save {
     pub hard_state: Option<HardState>,
     /// Entries below this index may go.
     pub compact_log_below: Option<Index>,
-    /// A batch of witness records, opaque, with its number. Numbers rise by one, also across
-    /// restarts unless no batch was left.
+    /// A batch of witness records that are moved out of the stream, opaque, with its number.
+    /// Numbers rise by one, also across restarts unless no batch was left.
     pub records: Option<(u64, Bytes)>,
     /// Record batches below this number may go.
     pub drop_records_below: Option<u64>,
@@ -348,8 +350,10 @@ pub struct Saved {
     pub hard_state: HardState,
     /// The first and last index in the log, if it has entries.
     pub log: Option<(Index, Index)>,
-    /// The witness's record batches, oldest first.
+    /// The batches of [`Save::records`], oldest first.
     pub records: Vec<(u64, Bytes)>,
+    /// Its part of the node's stream: see [`split_stream`](super::split_stream).
+    pub streamed: Vec<(Term, Bytes)>,
 }
 
 /// The parts of a disk contradict each other, so the replica must not run.

@@ -56,6 +56,9 @@ pub use self::snapshot::Grant;
 use self::standing::Standing;
 use self::vote_piggyback::VotePiggyback;
 use self::witness::Witness;
+pub use self::witness::{
+    Accepted, RecordStream, StreamBatch, StreamIndex, StreamedRecord, StreamedRecords, split_stream,
+};
 use crate::calendar::is_too_old_to_record;
 use crate::codec;
 use crate::deadline::TermTime;
@@ -194,7 +197,8 @@ impl Replica {
         };
         let log = Log::open(&committed, saved.hard_state, saved.log, log, &settings)?;
         let raft = Raft::open(id, &settings, log)?;
-        let witness = Witness::open(saved.records, &committed, &settings, now)?;
+        let witness =
+            Witness::open(saved.records, saved.streamed, &committed, &settings, seed, now)?;
         let tokens = Tokens::new(saved.tokens, &committed.tokens);
         let mut standing = Standing::new(seed);
         // A minority of one region is none, so its disks are promised to be current.
@@ -326,6 +330,12 @@ impl Replica {
         }
     }
 
+    /// False for a message that concerns neither Raft nor the leader, so that
+    /// [`Replica::handle_client`] leaves nothing for [`Replica::flush`] to do.
+    pub fn needs_flush_after<B>(message: &ToReplica<B>) -> bool {
+        !matches!(message, ToReplica::Write { execute: None, .. } | ToReplica::Probe { .. })
+    }
+
     /// The witness's part in a write. A refusal is not sent: the write then completes by the
     /// ordered path, for which the client is waiting anyway.
     fn record(&mut self, cx: &mut Context, request: &RequestView, bytes: &[u8]) {
@@ -355,7 +365,8 @@ impl Replica {
         }
         let is_hasty =
             broken(Break::AcceptRepeatBeforeSync) && core.witness.body_of_term(term, id).is_some();
-        match core.witness.record(term, id, request.keys(), bytes) {
+        let record = StreamedRecord { shard: core.shard, replica: core.id, term, body: bytes };
+        match core.witness.record(&record, (id, request.keys()), &mut cx.out.stream, cx.now) {
             Ok(()) => {
                 core.counters.witness_accepts += 1;
                 if is_hasty || broken(Break::AcceptBeforeSync) {
@@ -363,7 +374,7 @@ impl Replica {
                     return core.tell_client(cx, id.session.client, accepted);
                 }
                 // A repeat waits too: its first copy may not be on disk yet.
-                self.saves.accept_when_synced(id, term);
+                cx.out.stream.accept_when_synced(Accepted::new(&record, id));
             }
             Err(witness::Refusal::Conflict) => {
                 core.counters.witness_conflicts += 1;
@@ -392,6 +403,7 @@ impl Replica {
         }
         self.tick_roll_call(cx);
         self.offer_orphans(cx);
+        self.saves.is_release_due = true;
         self.tick_retention(cx);
     }
 

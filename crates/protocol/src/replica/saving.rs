@@ -1,12 +1,11 @@
-//! Puts Raft's entries and the witness's records on disk, and holds back every promise until they
-//! are.
+//! Puts Raft's entries and votes on disk, and holds back every promise until they are.
 
 use std::collections::VecDeque;
 
 use super::raft::{Entry, Message, MessageType, Raft, Ready, Role, changes_members};
 use super::{Context, Core, LastChange, Replica, Save, Task};
 use crate::entry::{self, Op};
-use crate::ids::{ClientId, Index, ReplicaId, RequestId, Term};
+use crate::ids::{ClientId, Index, ReplicaId, Term};
 use crate::message::{ClientBody, PeerBody};
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
@@ -30,6 +29,8 @@ pub struct Saves {
     unsaved: Vec<Reply>,
     /// Oldest first.
     in_flight: VecDeque<InFlight>,
+    /// A tick has passed since the witness last said what it needs of the stream.
+    pub is_release_due: bool,
 }
 
 /// What is to be done once a save is synced.
@@ -51,30 +52,13 @@ impl Saves {
             entry_term: 0,
             unsaved: Vec::new(),
             in_flight: VecDeque::new(),
+            is_release_due: false,
         }
     }
 
     /// Sends `body` once all that the replica has done so far is on disk.
     pub fn send_when_synced(&mut self, to: ReplicaId, body: PeerBody) {
         self.unsaved.push(Reply::Peer(to, Box::new(body)));
-    }
-
-    /// Tells a client, once that is so, that the record of its write is on disk. A session's writes
-    /// mostly arrive in runs, and one answer serves a whole run.
-    pub fn accept_when_synced(&mut self, write: RequestId, in_term: Term) {
-        if let Some(Reply::Client(client, ClientBody::Recorded { id, count, term })) =
-            self.unsaved.last_mut()
-            && (id.of(*client).session, *term) == (write.session, in_term)
-            && let Some(distance) = write.seq.checked_sub(id.seq)
-            && (distance == u64::from(*count)
-                || distance > u64::from(*count) && broken(Break::RecordedRunSpansGaps))
-            && let Ok(longer) = u16::try_from(distance.saturating_add(1))
-        {
-            *count = longer;
-            return;
-        }
-        let accepted = ClientBody::Recorded { id: write.into(), count: 1, term: in_term };
-        self.unsaved.push(Reply::Client(write.session.client, accepted));
     }
 
     /// The term that a restart would find on disk.
@@ -122,7 +106,11 @@ impl Replica {
                 }
             }
         }
-        save.records = self.core.witness.take_unsaved(cx.now);
+        if std::mem::take(&mut self.saves.is_release_due) {
+            let Core { witness, shard, settings, .. } = &mut self.core;
+            witness.release_stream(*shard, &mut cx.out.stream, settings.stream_bytes, cx.now);
+        }
+        save.records = self.core.witness.take_unsaved();
         save.compact_log_below = self.applier.take_compaction();
         must_save |= save.records.is_some() || save.compact_log_below.is_some();
         // Dropping old records from disk is not worth a sync, so it rides along with other saves.

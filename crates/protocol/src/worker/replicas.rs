@@ -4,7 +4,7 @@ use super::reply_pause::ReplyPause;
 use super::{Host, Worker};
 use crate::entry::Marker;
 use crate::ids::{ClientId, ShardId, Term};
-use crate::message::{ClientBody, PeerMessage, ToClient};
+use crate::message::{ClientBody, PeerMessage, ToClient, ToReplica};
 use crate::replica::{Context, Replica, Surroundings, Task};
 use crate::settings::LiveSettings;
 
@@ -66,10 +66,19 @@ impl<T> Worker<T> {
         shard: ShardId,
         call: impl FnOnce(&mut Replica, &mut Context) -> R,
     ) -> Option<R> {
-        let Hosted { replica, surroundings, is_unflushed, .. } = self.replicas.get_mut(shard)?;
-        if !std::mem::replace(is_unflushed, true) {
+        if !std::mem::replace(&mut self.replicas.get_mut(shard)?.is_unflushed, true) {
             self.unflushed.push(shard);
         }
+        self.step_without_flush(host, shard, call)
+    }
+
+    fn step_without_flush<R>(
+        &mut self,
+        host: &mut impl Host<T>,
+        shard: ShardId,
+        call: impl FnOnce(&mut Replica, &mut Context) -> R,
+    ) -> Option<R> {
+        let Hosted { replica, surroundings, .. } = self.replicas.get_mut(shard)?;
         let (now, out) = (self.time.for_replica(), &mut self.replica_out);
         let result = host.lend(shard, |store, executor| {
             call(replica, &mut Context { now, store, executor, surroundings, out })
@@ -81,6 +90,22 @@ impl<T> Worker<T> {
     /// The same call on every replica.
     pub fn step_all(&mut self, host: &mut impl Host<T>, call: impl Fn(&mut Replica, &mut Context)) {
         self.replicas.shards().for_each(|shard| _ = self.step(host, shard, &call));
+    }
+
+    /// Gives the shard's replica a client's whole message.
+    pub(super) fn step_with_request(
+        &mut self,
+        host: &mut impl Host<T>,
+        shard: ShardId,
+        from: ClientId,
+        message: ToReplica<impl AsRef<[u8]>>,
+    ) {
+        let needs_flush = Replica::needs_flush_after(&message);
+        let call = |it: &mut Replica, cx: &mut Context| it.handle_client(cx, from, message);
+        match needs_flush {
+            true => self.step(host, shard, call),
+            false => self.step_without_flush(host, shard, call),
+        };
     }
 
     /// Takes another replica's message. It may be for one that this node has lost with a disk.
@@ -179,6 +204,9 @@ impl<T> Worker<T> {
             (hosted.due_us, hosted.is_unflushed) = (due_us, false);
         }
         self.unflushed.clear();
+        if let Some((batch, answers)) = self.replica_out.stream.take() {
+            host.save_records(batch, answers);
+        }
     }
 
     /// Tasks go first, so that a view precedes the answers that name it, and a replica whose disk
@@ -222,6 +250,7 @@ impl<T> Worker<T> {
         }
         if has_ended && let Some(ended) = self.replicas.remove(shard) {
             self.due.retain(|&(_, due)| due != shard);
+            out.stream.withdraw(shard);
             host.close(shard, ended.replica);
         }
     }

@@ -1,6 +1,7 @@
 //! A leader's replies, withheld while a backup's markers are logged in all shards.
 //!
-//! The server's module `backup` explains why that makes the markers one consistent cut.
+//! The server's module `backup` explains why that makes the markers one consistent cut. Its
+//! witness's answers are not withheld, since they complete nothing without the leader's.
 
 use crate::ids::{ClientId, LeaderEpoch, ShardId};
 use crate::message::{PeerMessage, ToClient};

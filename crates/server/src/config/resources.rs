@@ -48,6 +48,9 @@ pub struct Resources {
     /// The most entries that one shard gives the store at once.
     pub apply_batch_bytes: usize,
     pub witness_bytes_per_shard: usize,
+    /// A worker's part of the stream of witness records. A thread has two workers, so the stream
+    /// takes at most a quarter of the log, and twice the witnesses' memory.
+    pub stream_bytes_per_worker: u64,
     pub token_index_bytes_per_shard: usize,
     /// The gateway's incomplete requests. It talks to every shard, not just to this node's.
     pub pending_bytes_per_shard: usize,
@@ -97,6 +100,7 @@ impl Resources {
             ceiling_bytes,
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
             outage_log_bytes_per_shard: outage_log_bytes / own_shards as u64,
+            stream_bytes_per_worker: (disk.log_bytes / 8).min(percent(14) as u64) / workers as u64,
             disk,
             inbox_bytes: percent(6).min(1536 * MIB),
             link_bytes,

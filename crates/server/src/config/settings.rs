@@ -39,6 +39,7 @@ impl Config {
             outage_log_bytes: resources.outage_log_bytes_per_shard,
             cache_bytes: resources.cache_bytes_per_shard,
             witness_bytes: resources.witness_bytes_per_shard,
+            stream_bytes: resources.stream_bytes_per_worker,
             token_index_bytes: resources.token_index_bytes_per_shard,
             in_flight_bytes: resources.in_flight_bytes_per_shard,
             ..ReplicaSettings::new(self.regions.len())

@@ -8,7 +8,7 @@ use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::lineage::Lineage;
-use onetrip_protocol::replica::{Grant, Replica, WarmId};
+use onetrip_protocol::replica::{Accepted, Grant, Replica, WarmId};
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_storage::{CellsId, Progress, Staged};
 use tokio::sync::oneshot;
@@ -49,6 +49,8 @@ pub enum Event {
         query: FeedQuery,
     },
     Synced(Vec<SyncedSave>),
+    /// The records of these writes of the node's own sessions are synced.
+    Accepted(Vec<Accepted>),
     /// The id keeps a late answer from reaching the shard's next replica.
     Done {
         shard: ShardId,

@@ -10,6 +10,7 @@ use onetrip_pacing::Wait;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient, ToReplica};
+use onetrip_protocol::replica::{Accepted, StreamBatch};
 use onetrip_storage::{CellsId, ShardSave};
 use onetrip_transport::{Addressee, Batch, Endpoint, stripe};
 use serde::Serialize;
@@ -35,6 +36,7 @@ pub struct Outgoing {
     to_all_clients: Batch,
     saves: Vec<ShardSave>,
     once_synced: Vec<SyncedSave>,
+    records: Option<(StreamBatch, Vec<Accepted>)>,
     removals: Vec<(ShardId, CellsId)>,
     warms: Vec<WarmJob>,
 }
@@ -52,6 +54,7 @@ impl Outgoing {
             to_all_clients,
             saves,
             once_synced,
+            records: None,
             removals,
             warms,
         }
@@ -125,6 +128,10 @@ impl Outgoing {
         self.once_synced.push(synced);
     }
 
+    pub fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
+        assert!(self.records.replace((batch, answers)).is_none(), "a round has one batch");
+    }
+
     pub fn remove(&mut self, shard: ShardId, cells: CellsId) {
         self.removals.push((shard, cells));
     }
@@ -144,23 +151,8 @@ impl Outgoing {
         self.to_nodes.send(|node, batch| self.endpoint.send_to_node(node, batch));
         self.is_congested.clear();
         self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
-        if !self.saves.is_empty() {
-            // A reverted leader must not log other entries than it did the first time.
-            onetrip_transport::generation::check();
-            let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
-            let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
-            let noting = changes_members.then(|| host.clone());
-            // On the log's thread, so that no later save is reported first.
-            let queued = Instant::now();
-            host.disk.queue_save(mem::take(&mut self.saves), move || {
-                Wait::Log.record(queued.elapsed());
-                if let Some(host) = noting
-                    && let Err(error) = host.note_file.save()
-                {
-                    return (host.on_stop)(Stop::NoteIsStale(error.to_string()));
-                }
-                inbox.tell(Event::Synced(synced))
-            });
+        if !self.saves.is_empty() || self.records.is_some() {
+            self.hand_to_log(host, worker);
         }
         // After the replica's last save.
         for (shard, cells) in self.removals.drain(..) {
@@ -169,6 +161,39 @@ impl Outgoing {
         for job in self.warms.drain(..) {
             host.warmers.start(host.disk.clone(), host.inbox(job.shard).clone(), job);
         }
+    }
+
+    /// The log's thread sends the witnesses' answers itself, so they wait for no round of ours.
+    fn hand_to_log(&mut self, host: &Arc<Host>, worker: usize) {
+        let (records, answers) = self.records.take().unzip();
+        let (mut own_answers, own) = (answers.unwrap_or_default(), self.endpoint.client_id());
+        let mut to_clients = Batches::default();
+        for answer in own_answers.extract_if(.., |it| it.first.session.client != own) {
+            let batch = to_clients.of(answer.first.session.client);
+            batch.push_for(Addressee::Client, answer.shard, &answer.message());
+        }
+        // A reverted leader must not log other entries than it did the first time.
+        onetrip_transport::generation::check();
+        let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
+        let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
+        let (noting, endpoint) = (changes_members.then(|| host.clone()), self.endpoint.clone());
+        let queued = Instant::now();
+        // On the log's thread, so that no later save is reported first.
+        host.disk.queue_save(mem::take(&mut self.saves), records, move || {
+            Wait::Log.record(queued.elapsed());
+            if let Some(host) = noting
+                && let Err(error) = host.note_file.save()
+            {
+                return (host.on_stop)(Stop::NoteIsStale(error.to_string()));
+            }
+            to_clients.send(|client, batch| endpoint.send_to_client(client, batch));
+            if !own_answers.is_empty() {
+                inbox.tell(Event::Accepted(own_answers));
+            }
+            if !synced.is_empty() {
+                inbox.tell(Event::Synced(synced));
+            }
+        });
     }
 }
 

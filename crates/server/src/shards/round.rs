@@ -8,7 +8,7 @@ use onetrip_protocol::client::Failure;
 use onetrip_protocol::forwarding::{ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::replica::{Replica, Site, Store, Task};
+use onetrip_protocol::replica::{Accepted, Replica, Site, Store, StreamBatch, Task};
 use onetrip_protocol::worker::{self, News};
 
 use super::host::Host;
@@ -52,6 +52,10 @@ impl worker::Host<Waiter> for Round<'_> {
     fn start(&mut self, shard: ShardId, task: Task) {
         let hosted = self.replicas[usize::from(shard)].as_mut().expect("it runs");
         hosted.start(task, self.host, self.outgoing);
+    }
+
+    fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
+        self.outgoing.save_records(batch, answers);
     }
 
     fn close(&mut self, shard: ShardId, _: Replica) {

@@ -258,6 +258,9 @@ fn handle_event(
                 }
             }
         }
+        Event::Accepted(answers) => {
+            answers.iter().for_each(|it| machine.handle_answer(round, it.shard, it.message()))
+        }
         Event::Done { shard, id, what } => handle_done(machine, round, (shard, id), what),
     }
 }

@@ -9,7 +9,9 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::node::{DiskId, Record, StopNote};
 use onetrip_protocol::replica::raft::{Entry, HardState};
-use onetrip_protocol::replica::{LogReader, MembersNote, Save, Saved};
+use onetrip_protocol::replica::{
+    Accepted, LogReader, MembersNote, Save, Saved, StreamBatch, StreamIndex, split_stream,
+};
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::SavedTokens;
 use parking_lot::Mutex;
@@ -32,7 +34,15 @@ pub struct Disk {
     /// Rises with every sync.
     pub lsn: u64,
     pub replicas: BTreeMap<ShardId, ReplicaFiles>,
-    unsynced: VecDeque<(ShardId, Save)>,
+    /// The synced batches of witness records.
+    stream: VecDeque<Bytes>,
+    stream_index: StreamIndex,
+    unsynced: VecDeque<Unsynced>,
+}
+
+enum Unsynced {
+    Save(ShardId, Save),
+    Records(StreamBatch, Vec<Accepted>),
 }
 
 impl Disk {
@@ -50,32 +60,65 @@ impl Disk {
             stores_replaced: 0,
         };
         assert!(self.replicas.insert(shard, files).is_none(), "a second replica of shard {shard}");
+        self.stream_index.add_replica(shard);
         self.lsn += 1;
     }
 
     pub fn delete(&mut self, shard: ShardId) {
         self.replicas.remove(&shard);
-        self.unsynced.retain(|(owner, _)| *owner != shard);
+        self.stream_index.remove_replica(shard);
+        self.unsynced.retain_mut(|unsynced| match unsynced {
+            Unsynced::Save(owner, _) => *owner != shard,
+            Unsynced::Records(batch, answers) => {
+                batch.needs.retain(|&(owner, _)| owner != shard);
+                answers.retain(|answer| answer.shard != shard);
+                true
+            }
+        });
         self.lsn += 1;
     }
 
     pub fn append(&mut self, shard: ShardId, save: Save) {
-        self.unsynced.push_back((shard, save));
+        self.unsynced.push_back(Unsynced::Save(shard, save));
+    }
+
+    pub fn append_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
+        self.unsynced.push_back(Unsynced::Records(batch, answers));
+    }
+
+    /// What the shard's replica finds when it opens.
+    pub fn saved(&self, shard: ShardId) -> Saved {
+        let files = &self.replicas[&shard];
+        let mut all = split_stream(self.stream.iter().cloned()).expect("nothing damages it");
+        Saved { streamed: all.remove(&(shard, files.id)).unwrap_or_default(), ..files.saved() }
     }
 
     pub fn unsynced(&self) -> usize {
         self.unsynced.len()
     }
 
-    /// Makes the oldest saves durable, and returns each shard's newest number among them.
-    pub fn sync(&mut self, saves: usize) -> BTreeMap<ShardId, u64> {
-        let mut numbers = BTreeMap::new();
-        for (shard, save) in self.unsynced.drain(..saves.min(self.unsynced.len())) {
-            numbers.insert(shard, save.number);
-            self.replicas.get_mut(&shard).expect("its saves go with a deleted replica").apply(save);
+    /// Makes the oldest saves durable. Returns each shard's newest number among them, and the
+    /// witnesses' answers that may now leave.
+    pub fn sync(&mut self, saves: usize) -> (BTreeMap<ShardId, u64>, Vec<Accepted>) {
+        let (mut numbers, mut answers, batches) = (BTreeMap::new(), Vec::new(), self.stream.len());
+        for unsynced in self.unsynced.drain(..saves.min(self.unsynced.len())) {
+            match unsynced {
+                Unsynced::Save(shard, save) => {
+                    numbers.insert(shard, save.number);
+                    let files = self.replicas.get_mut(&shard);
+                    files.expect("its saves go with a deleted replica").apply(save);
+                }
+                Unsynced::Records(batch, accepted) => {
+                    self.stream_index.add_batch(&batch);
+                    self.stream.extend(Some(batch.records).filter(|records| !records.is_empty()));
+                    answers.extend(accepted);
+                }
+            }
         }
-        self.lsn += u64::from(!numbers.is_empty());
-        numbers
+        let needless = self.stream_index.take_needless();
+        self.lsn += u64::from(!numbers.is_empty() || self.stream.len() > batches || needless > 0);
+        self.stream.drain(..needless);
+        (numbers, answers)
     }
 
     /// With luck, some of what was not synced survives. The log and each store have their own luck,
@@ -106,6 +149,8 @@ impl Disk {
                 .iter()
                 .map(|(&shard, files)| (shard, files.copy(luck.as_deref_mut())))
                 .collect(),
+            stream: self.stream.clone(),
+            stream_index: StreamIndex::open(self.stream.len(), self.replicas.keys().copied()),
             unsynced: VecDeque::new(),
         }
     }
@@ -131,6 +176,7 @@ impl ReplicaFiles {
             hard_state: self.hard_state.clone(),
             log: log.front().zip(log.back()).map(|(first, last)| (first.index, last.index)),
             records: self.records.iter().cloned().collect(),
+            streamed: Vec::new(),
         }
     }
 

@@ -13,7 +13,7 @@ use onetrip_protocol::node::{
 use onetrip_protocol::replica::{LastChange, Replica, Status};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::state::{STATE_CELL, State};
-use onetrip_protocol::worker::Worker;
+use onetrip_protocol::worker::{Host as _, Worker};
 
 use super::clock::Clock;
 use super::disk::{Disk, Progress};
@@ -21,7 +21,7 @@ use super::env::{Env, Event, Notice};
 use super::hosting::{Chore, Hosted};
 use super::message::{Host, Message};
 use super::network::Packet;
-use super::round::Ticket;
+use super::round::{Round, Ticket};
 use super::store::Contents;
 use crate::check::Promise;
 use crate::coverage::Stat;
@@ -258,7 +258,8 @@ impl Machine {
                 copies.remove((KEPT_COPIES - 2).saturating_sub(rarity));
             }
         }
-        for (shard, number) in self.disk.sync(saves) {
+        let (numbers, answers) = self.disk.sync(saves);
+        for (shard, number) in numbers {
             let at_us = self.report_at_us(env.now_us, &mut env.dice, env.weather.report_us);
             self.plan(
                 env,
@@ -270,6 +271,10 @@ impl Machine {
         process.is_syncing = false;
         for (shard, change) in process.unnoted.drain(..) {
             self.disk.members_note.add(shard, change);
+        }
+        let mut round = Round::of_node(env, self.id, &self.disk, process.node.boot().disk);
+        for answer in answers {
+            round.send_answer(answer.first.session.client, answer.shard, answer.message());
         }
         self.begin_sync(env);
     }

@@ -6,7 +6,7 @@ use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::node::DiskId;
-use onetrip_protocol::replica::{Replica, Run, Site, Store, Task};
+use onetrip_protocol::replica::{Accepted, Replica, Run, Site, Store, StreamBatch, Task};
 use onetrip_protocol::worker::{self, News};
 
 use super::disk::Disk;
@@ -48,18 +48,19 @@ pub struct Round<'a, 'e> {
     /// Only a gateway has one.
     client: Option<ClientId>,
     pub tasks: Vec<(ShardId, Task)>,
+    pub records: Option<(StreamBatch, Vec<Accepted>)>,
     pub news: Vec<(ShardId, News)>,
 }
 
 impl<'a, 'e> Round<'a, 'e> {
     pub fn of_node(env: &'a mut Env<'e>, node: NodeId, disk: &'a Disk, id: DiskId) -> Self {
         let (here, disk) = (Host::Node(node), Some((disk, id)));
-        Round { env, here, disk, client: None, tasks: Vec::new(), news: Vec::new() }
+        Round { env, here, disk, client: None, tasks: Vec::new(), records: None, news: Vec::new() }
     }
 
     pub fn of_gateway(env: &'a mut Env<'e>, client: ClientId) -> Self {
         let (here, client) = (Host::of_client(client), Some(client));
-        Round { env, here, disk: None, client, tasks: Vec::new(), news: Vec::new() }
+        Round { env, here, disk: None, client, tasks: Vec::new(), records: None, news: Vec::new() }
     }
 }
 
@@ -85,6 +86,10 @@ impl worker::Host<Ticket> for Round<'_, '_> {
 
     fn start(&mut self, shard: ShardId, task: Task) {
         self.tasks.push((shard, task));
+    }
+
+    fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
+        assert!(self.records.replace((batch, answers)).is_none(), "a round has one batch");
     }
 
     fn close(&mut self, _: ShardId, replica: Replica) {

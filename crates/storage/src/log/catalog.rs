@@ -1,10 +1,11 @@
 //! What the log holds, and the proof that it still holds all of it.
 //!
-//! Group 0 has keyed values: a [`ReplicaRecord`] for each shard, the node's own values, and the
-//! [`Head`]. Each replica has a group for its witness batches, and one or more for its entries
-//! (see [`super::segments`]). Batches are stored as entries because raft-engine keeps keyed values
-//! in memory. No group number is ever reused. Group 0's only entry is the last batch's seal: see
-//! [`Catalog::finish_batch`].
+//! Group 0 has keyed values: a [`ReplicaRecord`] for each shard, the span of the stream, the node's
+//! own values, and the [`Head`]. Group 1 is the stream of witness records. Each replica has a group
+//! for the records that it has moved out of that, and one or more for its entries (see
+//! [`super::segments`]). Batches of records are stored as entries because raft-engine keeps keyed
+//! values in memory. No group number is ever reused. Group 0's only entry is the last batch's seal:
+//! see [`Catalog::finish_batch`].
 //!
 //! raft-engine silently skips files that are missing. So the head, rewritten in every batch, has a
 //! checksum over all the keyed values, and those in turn say which entries must exist.
@@ -13,8 +14,9 @@
 //! and a copy of the value that an earlier purge made would come back at the next start. A replica
 //! that has left has an empty value instead.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
+use foldhash::HashMap;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId, Term};
 use onetrip_protocol::replica::raft::{Entry, HardState};
@@ -27,8 +29,10 @@ use super::watermarks::{LsnWatermark, SaltedLsn};
 use crate::{CellsId, StorageError};
 
 const CATALOG_GROUP: u64 = 0;
+pub const STREAM_GROUP: u64 = 1;
 const HEAD_KEY: &[u8] = b"h";
 const REPLICA_PREFIX: u8 = b'r';
+const STREAM_KEY: &[u8] = b"s";
 const VALUE_PREFIX: u8 = b'v';
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -94,8 +98,11 @@ pub fn entry_group(cells: CellsId) -> u64 {
 #[derive(Default)]
 pub struct Catalog {
     head: Head,
-    checksums: BTreeMap<Vec<u8>, u32>,
-    replicas: BTreeMap<ShardId, ReplicaRecord>,
+    checksums: HashMap<Vec<u8>, u32>,
+    replicas: HashMap<ShardId, ReplicaRecord>,
+    /// The batches of witness records. It is saved once for each batch of the log that changes it.
+    pub stream: Span,
+    saved_stream: Span,
 }
 
 impl Catalog {
@@ -123,25 +130,42 @@ impl Catalog {
             return corrupt("has lost some of its records".into());
         }
         catalog.replicas = read_replicas(engine).into_iter().collect();
-        for (shard, record) in &catalog.replicas {
-            for (group, span) in record.groups() {
-                let Some((first, last)) = span.first_and_last() else { continue };
-                let has_first = engine.first_index(group).is_some_and(|found| found <= first);
-                if !has_first || engine.last_index(group) != Some(last) {
-                    return corrupt(format!(
-                        "has lost some of shard {shard}'s entries {first} to {last}"
-                    ));
-                }
+        if let Some(span) = engine.get(CATALOG_GROUP, STREAM_KEY) {
+            catalog.stream = codec::decode(&span).expect("it passed two checksums");
+            catalog.saved_stream = catalog.stream;
+        }
+        for (shard, group, span) in catalog.groups() {
+            let Some((first, last)) = span.first_and_last() else { continue };
+            let has_first = engine.first_index(group).is_some_and(|found| found <= first);
+            if !has_first || engine.last_index(group) != Some(last) {
+                return corrupt(match shard {
+                    Some(shard) => {
+                        format!("has lost some of shard {shard}'s entries {first} to {last}")
+                    }
+                    None => "has lost some of its witness records".into(),
+                });
             }
         }
         Ok(catalog)
+    }
+
+    /// Every group that should have entries, with its shard if it belongs to one.
+    fn groups(&self) -> impl Iterator<Item = (Option<ShardId>, u64, Span)> {
+        let of_replicas = self.replicas.iter().flat_map(|(&shard, record)| {
+            record.groups().map(move |(group, span)| (Some(shard), group, span))
+        });
+        of_replicas.chain([(None, STREAM_GROUP, self.stream)])
+    }
+
+    pub fn replica_ids(&self) -> BTreeSet<(ShardId, ReplicaId)> {
+        self.replicas.iter().map(|(&shard, record)| (shard, record.id)).collect()
     }
 
     /// Entries that were copied by a purge and compacted later can come back after a restart.
     pub fn drop_unnamed(&self, engine: &Engine) -> Result<(), StorageError> {
         let mut batch = LogBatch::default();
         let mut named = HashSet::from([CATALOG_GROUP]);
-        for (group, span) in self.replicas.values().flat_map(ReplicaRecord::groups) {
+        for (_, group, span) in self.groups() {
             named.insert(group);
             if let (Some(first), Some(last)) = (engine.first_index(group), engine.last_index(group))
             {
@@ -182,8 +206,7 @@ impl Catalog {
         shard: ShardId,
         record: Option<ReplicaRecord>,
     ) {
-        let value = record.as_ref().map_or(Vec::new(), |record| codec::encode(record).into());
-        self.set(batch, replica_key(shard), value);
+        self.set(batch, replica_key(shard), record.as_ref().map_or(Vec::new(), encode));
         match record {
             Some(record) => {
                 self.note_used(record.cells);
@@ -203,6 +226,9 @@ impl Catalog {
         batch: &mut LogBatch,
         watermark: &LsnWatermark,
     ) -> Result<u64, StorageError> {
+        if std::mem::replace(&mut self.saved_stream, self.stream) != self.stream {
+            self.set(batch, STREAM_KEY.to_vec(), encode(&self.stream));
+        }
         self.head.lsn += 1;
         self.head.salted_lsn = watermark.salted(self.head.lsn);
         // This ties the entries to the footer. It replaces the last batch's, and is never read back
@@ -210,13 +236,17 @@ impl Catalog {
         let data = self.head.salted_lsn.as_flattened().to_vec().into();
         let seal = Entry { index: 1, data, ..Entry::default() };
         batch.add_entries::<RaftEntry>(CATALOG_GROUP, &[seal])?;
-        put(batch, HEAD_KEY.to_vec(), codec::encode(&self.head).into());
+        put(batch, HEAD_KEY.to_vec(), encode(&self.head));
         Ok(self.head.lsn)
     }
 
     fn set(&mut self, batch: &mut LogBatch, key: Vec<u8>, value: Vec<u8>) {
         let checksum = checksum(&key, &value);
-        self.head.checksum ^= checksum ^ self.checksums.insert(key.clone(), checksum).unwrap_or(0);
+        let old = match self.checksums.get_mut(&key) {
+            Some(old) => old,
+            None => self.checksums.entry(key.clone()).or_default(),
+        };
+        self.head.checksum ^= checksum ^ std::mem::replace(old, checksum);
         put(batch, key, value);
     }
 }
@@ -247,6 +277,13 @@ fn decode_replica(value: &[u8]) -> Option<ReplicaRecord> {
     (!value.is_empty()).then(|| codec::decode(value).expect("it passed two checksums"))
 }
 
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    const USUAL_BYTES: usize = 80;
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    codec::encode_into(value, &mut bytes);
+    bytes
+}
+
 fn put(batch: &mut LogBatch, key: Vec<u8>, value: Vec<u8>) {
     batch.put(CATALOG_GROUP, key, value).expect("none of our keys is reserved");
 }
@@ -275,6 +312,8 @@ fn pins_catalog() {
     pins.stored::<ReplicaRecord>("ReplicaRecord");
     let keys = [HEAD_KEY, &replica_key(258), &value_key("name")].concat();
     pins.constant("keys", [&CATALOG_GROUP.to_le_bytes()[..], &keys].concat());
+    pins.stored::<Span>("Span");
+    pins.constant("stream", [&STREAM_GROUP.to_le_bytes()[..], STREAM_KEY].concat());
     pins.constant("checksum", checksum(b"key", b"value").to_le_bytes());
     pins.check();
 }

@@ -8,6 +8,7 @@
 //! - [`reader`]: reads entries back for followers that are behind.
 //! - [`history`]: entries that no replica needs, kept for the change feed.
 //! - [`prefetch`]: reads them back for all replicas at once, at a start.
+//! - [`stream`]: divides the witness records among the replicas, at a start.
 //! - [`purging`]: frees old files.
 //! - [`space`]: counts the bytes of the files, and keeps spare ones.
 //! - [`engine`]: reading from raft-engine.
@@ -27,6 +28,7 @@ mod reader;
 mod segments;
 mod shared;
 mod space;
+mod stream;
 mod watermarks;
 mod writer;
 
@@ -36,21 +38,24 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
-use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::ids::{Index, ShardId, Term};
 use onetrip_protocol::replica::LogReader;
+use onetrip_protocol::replica::raft::Entry;
 use parking_lot::{Condvar, Mutex};
 use raft_engine::{Config, ReadableSize};
 
-use self::catalog::{Catalog, ReplicaRecord};
+use self::catalog::{Catalog, ReplicaRecord, STREAM_GROUP};
 use self::engine::{Engine, read};
 use self::files::Files;
 pub use self::history::{Holds, LogPage};
 use self::prefetch::Prefetched;
 use self::reader::{Fetchers, Reader};
+use self::segments::Span;
 pub(crate) use self::shared::Change;
 pub use self::shared::ShardSave;
 use self::shared::{Shared, Synced};
 use self::space::Space;
+use self::stream::FoundStream;
 use self::watermarks::LsnWatermark;
 use self::writer::Writer;
 use crate::alarm::Alarm;
@@ -73,6 +78,7 @@ pub(crate) struct Log {
     fetchers: Fetchers,
     /// Each replica takes its own as it is loaded.
     prefetched: Mutex<Prefetched>,
+    found_stream: Mutex<FoundStream>,
     _purging: BackgroundThread,
 }
 
@@ -114,6 +120,7 @@ impl Log {
         ignored.iter().try_for_each(|path| space.retire(path)).map_err(raft_engine::Error::Io)?;
 
         let unused_cells = catalog.unused_cells();
+        let found_stream = FoundStream::new(catalog.stream, catalog.replica_ids()).into();
         let shared = Arc::new(Shared {
             engine,
             space,
@@ -135,7 +142,16 @@ impl Log {
             purging::run(&purged, &settings, sleeper)
         });
         let (fetchers, prefetched) = (Fetchers::start(&shared), Mutex::default());
-        Ok(Log { fetchers, prefetched, shared, files, unused_cells, writer, _purging })
+        Ok(Log {
+            fetchers,
+            prefetched,
+            found_stream,
+            shared,
+            files,
+            unused_cells,
+            writer,
+            _purging,
+        })
     }
 
     pub fn lsn(&self) -> u64 {
@@ -168,6 +184,8 @@ impl Log {
             let batches = (record.witness_group, record.witness.first..record.witness.next);
             record.entries.locate(unstored).chain([batches]).collect::<Vec<_>>()
         });
+        let stream = self.found_stream.lock().span;
+        let wanted = wanted.chain([(STREAM_GROUP, stream.first..stream.next)]);
         *self.prefetched.lock() = prefetch::prefetch(&self.shared.engine, wanted.collect());
     }
 
@@ -175,14 +193,28 @@ impl Log {
         &self,
         record: &ReplicaRecord,
     ) -> Result<Vec<(u64, Bytes)>, StorageError> {
-        let (group, span) = (record.witness_group, record.witness);
-        let prefetched = self.prefetched.lock().remove(&group);
-        let entries = match prefetched {
-            Some(entries) => entries.into(),
-            None => read(&self.shared.engine, group, span.first, span.next, u64::MAX)?,
-        };
+        let entries = self.read_group(record.witness_group, record.witness)?;
         let numbers = record.first_witness_number..;
         Ok(numbers.zip(entries.into_iter().map(|entry| entry.data)).collect())
+    }
+
+    /// The records that the replica had in the stream when the log was opened. Ask only once.
+    pub fn take_streamed(
+        &self,
+        shard: ShardId,
+        record: &ReplicaRecord,
+    ) -> Result<Vec<(Term, Bytes)>, StorageError> {
+        self.found_stream
+            .lock()
+            .take((shard, record.id), |span| self.read_group(STREAM_GROUP, span))
+    }
+
+    fn read_group(&self, group: u64, span: Span) -> Result<Vec<Entry>, StorageError> {
+        let prefetched = self.prefetched.lock().remove(&group);
+        match prefetched {
+            Some(entries) => Ok(entries.into()),
+            None => read(&self.shared.engine, group, span.first, span.next, u64::MAX),
+        }
     }
 
     pub fn reader(&self, shard: ShardId, record: &ReplicaRecord) -> Box<dyn LogReader> {

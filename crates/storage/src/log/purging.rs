@@ -9,10 +9,11 @@
 //! The bound that we promise is on all the files in use, copies included: once the entries that are
 //! still needed take under a tenth of it, the log comes back within it, with no further writes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use foldhash::HashMap;
 use onetrip_protocol::replica::raft::Entry;
 
 use super::shared::Shared;
@@ -42,7 +43,7 @@ impl Totals {
 
 /// The size of each group's entries, oldest first, as far back as the writer knows them.
 #[derive(Default)]
-pub struct GroupSizes(BTreeMap<u64, VecDeque<u32>>);
+pub struct GroupSizes(HashMap<u64, VecDeque<u32>>);
 
 impl GroupSizes {
     pub fn append(&mut self, totals: &Totals, group: u64, entries: &[Entry]) {

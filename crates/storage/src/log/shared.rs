@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use onetrip_protocol::ids::{ReplicaId, ShardId};
-use onetrip_protocol::replica::Save;
 use onetrip_protocol::replica::raft::Entry;
+use onetrip_protocol::replica::{Save, StreamBatch};
 use parking_lot::{Condvar, Mutex};
 
 use super::engine::Engine;
@@ -31,6 +31,7 @@ pub struct ShardSave {
 
 pub(crate) enum Change {
     Save(ShardSave),
+    Records(StreamBatch),
     Create { shard: ShardId, id: ReplicaId, cells: CellsId, has_state: bool },
     Remove { shard: ShardId },
     Put { key: String, value: Vec<u8> },
@@ -41,7 +42,11 @@ pub(crate) enum Change {
 
 impl Change {
     pub fn bytes(&self) -> usize {
-        let Change::Save(ShardSave { save, .. }) = self else { return 0 };
+        let save = match self {
+            Change::Save(ShardSave { save, .. }) => save,
+            Change::Records(batch) => return size_of::<Change>() + batch.records.len(),
+            _ => return 0,
+        };
         let entries: usize = save.entries.iter().map(|entry| entry.data.len()).sum();
         size_of::<Change>() + entries + save.records.as_ref().map_or(0, |(_, batch)| batch.len())
     }

@@ -13,9 +13,10 @@ use bytes::Bytes;
 use onetrip_pacing::Affinity;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::replica::raft::Entry;
+use onetrip_protocol::replica::{StreamBatch, StreamIndex};
 use raft_engine::{Command, LogBatch};
 
-use super::catalog::{Catalog, ReplicaRecord, entry_group};
+use super::catalog::{Catalog, ReplicaRecord, STREAM_GROUP, entry_group};
 use super::engine::RaftEntry;
 use super::history::{History, Holds};
 use super::purging::GroupSizes;
@@ -47,12 +48,17 @@ pub struct Writer {
     last_sync: Duration,
     sizes: GroupSizes,
     history: History,
+    stream: StreamIndex,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>, catalog: Catalog, watermark: LsnWatermark) -> Writer {
         let (batch, sizes, history) = Default::default();
-        Writer { shared, catalog, watermark, batch, last_sync: Duration::ZERO, sizes, history }
+        let shards = catalog.replica_ids().into_iter().map(|(shard, _)| shard);
+        let stream =
+            StreamIndex::open((catalog.stream.next - catalog.stream.first) as usize, shards);
+        let last_sync = Duration::ZERO;
+        Writer { shared, catalog, watermark, batch, last_sync, sizes, history, stream }
     }
 
     pub fn run(mut self) {
@@ -81,19 +87,21 @@ impl Writer {
     }
 
     fn commit(&mut self, changes: &mut Vec<Change>) -> Result<(), StorageError> {
-        let is_only_holds =
-            !changes.is_empty() && changes.iter().all(|change| matches!(change, Change::Hold(_)));
+        let may_be_nothing =
+            |change: &Change| matches!(change, Change::Hold(_) | Change::Records(_));
+        let may_skip = !changes.is_empty() && changes.iter().all(may_be_nothing);
         for change in changes.drain(..) {
-            if matches!(change, Change::Save(_))
+            if matches!(change, Change::Save(_) | Change::Records(_))
                 && self.batch.approximate_size() >= self.full_batch_bytes()
             {
                 self.write_batch()?;
             }
             self.add(change)?;
         }
+        self.drop_needless_records();
         // A node sets its holds before its peers have vouched for its disk, and until then the
         // LSN must not rise.
-        if is_only_holds && self.batch.is_empty() { Ok(()) } else { self.write_batch() }
+        if may_skip && self.batch.is_empty() { Ok(()) } else { self.write_batch() }
     }
 
     fn full_batch_bytes(&self) -> usize {
@@ -125,12 +133,14 @@ impl Writer {
     fn add(&mut self, change: Change) -> Result<(), StorageError> {
         match change {
             Change::Save(save) => self.add_save(save)?,
+            Change::Records(batch) => self.add_records(batch)?,
             Change::Put { key, value } => self.catalog.set_value(&mut self.batch, &key, value),
             Change::Create { shard, id, cells, has_state } => {
                 assert!(
                     self.catalog.replica(shard).is_none(),
                     "shard {shard} has a replica here already"
                 );
+                self.stream.add_replica(shard);
                 self.catalog.set_replica(
                     &mut self.batch,
                     shard,
@@ -147,6 +157,7 @@ impl Writer {
             Change::DropBackfill { cells } => self.drop_backfill(cells),
             Change::Remove { shard } => {
                 self.history.needless_below.remove(&shard);
+                self.stream.remove_replica(shard);
                 let record = self.catalog.replica(shard);
                 let groups = record.iter().flat_map(ReplicaRecord::groups);
                 self.set_replica(shard, None, groups.map(|(group, _)| clean(group)));
@@ -188,18 +199,43 @@ impl Writer {
         if let Some(number) = save.drop_records_below {
             let first = record.witness.first;
             let index = first.saturating_add(number.saturating_sub(record.first_witness_number));
-            // Held entries lie in the same files, so while there are any this frees no file.
-            let is_in_vain = !self.history.holds.is_empty();
-            deletions.extend(self.compact(
+            deletions.extend(self.compact_records(
                 record.witness_group,
                 &mut record.witness,
                 index,
-                is_in_vain,
             ));
             record.first_witness_number += record.witness.first - first;
         }
         self.set_replica(shard, Some(record), deletions);
         Ok(())
+    }
+
+    fn add_records(&mut self, batch: StreamBatch) -> Result<(), StorageError> {
+        self.stream.add_batch(&batch);
+        if !batch.records.is_empty() {
+            let mut span = self.catalog.stream;
+            // raft-engine takes an index of zero for none.
+            let entry = Entry { index: span.next.max(1), data: batch.records, ..Entry::default() };
+            self.append(STREAM_GROUP, &mut span, &[entry])?;
+            self.catalog.stream = span;
+        }
+        Ok(())
+    }
+
+    fn drop_needless_records(&mut self) {
+        let (count, mut span) = (self.stream.take_needless() as u64, self.catalog.stream);
+        if count > 0 {
+            let below = span.first + count;
+            let deletion = self.compact_records(STREAM_GROUP, &mut span, below);
+            let (group, command) = deletion.expect("the stream has the batches of its index");
+            self.batch.add_command(group, command);
+            self.catalog.stream = span;
+        }
+    }
+
+    fn compact_records(&mut self, group: u64, span: &mut Span, below: u64) -> Option<Deletion> {
+        // Held entries lie in the same files, so while there are any this frees no file.
+        self.compact(group, span, below, !self.history.holds.is_empty())
     }
 
     /// Other threads see a batch's items take effect one by one. So entries are added before the

@@ -31,11 +31,10 @@ fn written_folder() -> tempfile::TempDir {
     for number in 1..=BATCHES {
         let hard_state = Some(HardState { term: number, ..HardState::default() });
         let records = Some((number, entry(number, 0).data));
-        save(
-            &disk,
-            0,
-            Save { entries: vec![entry(number, number)], hard_state, records, ..Save::default() },
-        );
+        let entries = vec![entry(number, number)];
+        let save = Save { entries, hard_state, records, ..Save::default() };
+        let saves = vec![ShardSave { shard: 0, save, snapshot_cells: None }];
+        save_round(&disk, saves, Some(stream::batch(number, &[0])));
     }
     dir
 }
@@ -71,6 +70,9 @@ fn read_back_with(dir: &Path, cells: Vec<Contents>) -> Result<(), StorageError> 
         assert_eq!(replica.saved.log, Some((1, BATCHES)));
         assert!(
             replica.saved.records.into_iter().eq((1..=BATCHES).map(|at| (at, entry(at, 0).data)))
+        );
+        assert!(
+            replica.saved.streamed.into_iter().eq((1..=BATCHES).map(|at| (at, entry(at, 0).data)))
         );
         let entries = replica.log.entries(1, BATCHES + 1, u64::MAX);
         assert!(entries.into_iter().eq((1..=BATCHES).map(|at| entry(at, at))));
@@ -197,6 +199,24 @@ fn an_older_log_file_that_lost_whole_batches_is_noticed() {
                 "{path:?} cut to {length}: {outcome:?}"
             );
         }
+    }
+}
+
+/// No replica's entries or catalog record would be missed.
+#[test]
+fn a_missing_file_that_held_only_witness_records_is_noticed() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    (1..=400).for_each(|at| save_round(&disk, Vec::new(), Some(stream::batch(at, &[0]))));
+    save(&disk, 0, Save::default());
+    drop(disk);
+    let paths = files(&dir.path().join("log"), "raftlog");
+    assert!(paths.len() > 3);
+    for path in paths {
+        let copy = copy_folder(dir.path());
+        fs::remove_file(copy.path().join("log").join(path.file_name().unwrap())).unwrap();
+        assert!(matches!(try_open(copy.path()), Err(StorageError::Corrupt(_))), "{path:?}");
     }
 }
 

@@ -9,6 +9,7 @@ mod image;
 mod log;
 mod purges;
 mod store;
+mod stream;
 
 use std::fs;
 use std::path::Path;
@@ -17,8 +18,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_protocol::ids::{ReplicaId, ShardId};
-use onetrip_protocol::replica::Save;
 use onetrip_protocol::replica::raft::Entry;
+use onetrip_protocol::replica::{Save, StreamBatch, StreamedRecord};
 use onetrip_storage::{CellsId, Disk, DiskSettings, NewReplica, ShardSave, StorageError};
 
 use self::image::copy_folder;
@@ -61,8 +62,13 @@ fn save(disk: &Disk, shard: ShardId, save: Save) {
 }
 
 fn save_all(disk: &Disk, saves: Vec<ShardSave>) {
+    save_round(disk, saves, None);
+}
+
+fn save_round(disk: &Disk, saves: Vec<ShardSave>, records: Option<StreamBatch>) {
     let (synced, wait) = mpsc::channel();
-    disk.save(saves, move || synced.send(()).unwrap());
+    disk.queue_save(saves, records, move || synced.send(()).unwrap());
+    disk.wake_log();
     wait.recv().unwrap();
 }
 

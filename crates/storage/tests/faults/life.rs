@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 
 use crate::machine::Machine;
 use crate::model::{self, Wrong};
+use crate::stream::Stream;
 use crate::workload::{Expected, Workload};
 
 #[derive(Clone, Copy)]
@@ -108,6 +109,7 @@ impl Life {
             random,
             log_bytes,
             large_share: self.large_share,
+            stream: Stream::new(self.seed, &expected.confirmed),
             expected,
             stores,
         };

@@ -8,6 +8,7 @@
 //! - [`calls`] and [`machine`] watch the system calls, and strike at one of them.
 //! - [`image`] says what a power cut or damage leaves.
 //! - [`life`] is one start, which checks the [`model`] and then runs the [`workload`].
+//! - [`stream`] adds witness records to the workload's saves.
 //! - [`copies`] aims at a moment that the workload seldom meets.
 
 #![cfg(target_env = "gnu")]
@@ -18,6 +19,7 @@ mod image;
 mod life;
 mod machine;
 mod model;
+mod stream;
 mod workload;
 
 use std::collections::BTreeMap;

@@ -27,6 +27,8 @@ pub struct Replica {
     pub hard_state: HardState,
     pub entries: VecDeque<Entry>,
     pub records: VecDeque<(u64, Bytes)>,
+    /// Its records in the node's stream. Each has the number of its batch for a term.
+    pub streamed: Vec<(u64, Bytes)>,
 }
 
 /// What the store holds of one replica. It follows from the index in its state cell.
@@ -92,7 +94,8 @@ pub fn read(disk: &Disk) -> Result<(Model, Stores), Wrong> {
             }
         }
         let (hard_state, records) = (found.saved.hard_state, found.saved.records.into());
-        model.replicas.insert(shard, Replica { id, hard_state, entries, records });
+        let streamed = found.saved.streamed;
+        model.replicas.insert(shard, Replica { id, hard_state, entries, records, streamed });
         stores.insert(shard, (found.cells, stored));
     }
     Ok((model, stores))
@@ -124,7 +127,8 @@ impl Model {
         let outline = |(shard, it): (_, &Replica)| {
             let entries: Vec<_> = it.entries.iter().map(|it| (it.index, it.term)).collect();
             let records: Vec<_> = it.records.iter().map(|(number, _)| number).collect();
-            format!("\n  {shard}: {:?} {entries:?} {records:?}", it.hard_state)
+            let streamed: Vec<_> = it.streamed.iter().map(|(number, _)| number).collect();
+            format!("\n  {shard}: {:?} {entries:?} {records:?} {streamed:?}", it.hard_state)
         };
         self.replicas.iter().map(outline).collect()
     }

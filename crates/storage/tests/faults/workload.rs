@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 
 use crate::machine::Machine;
 use crate::model::{self, Model, Replica, Stored, Stores};
+use crate::stream::Stream;
 
 /// It has no cells, and turns the log over. The others are quiet, so purges copy their entries.
 const BUSY: ShardId = 0;
@@ -41,6 +42,7 @@ pub struct Workload<'a> {
     pub large_share: f64,
     pub expected: &'a mut Expected,
     pub stores: Stores,
+    pub stream: Stream,
 }
 
 impl Workload<'_> {
@@ -66,6 +68,7 @@ impl Workload<'_> {
     ) -> Option<()> {
         let mut next = self.expected.confirmed.clone();
         change(&mut next);
+        self.stream.drop_needless(&mut next);
         self.expected.unconfirmed = Some(next.clone());
         (write() && !self.machine.is_dead()).then(|| {
             self.expected.earlier = std::mem::replace(&mut self.expected.confirmed, next);
@@ -88,11 +91,15 @@ impl Workload<'_> {
         replica.records.retain(|(number, _)| *number >= save.drop_records_below.unwrap_or(0));
         let save = Save { hard_state: Some(replica.hard_state.clone()), ..save };
         let (disk, (synced, wait)) = (self.disk, mpsc::channel());
+        let mut next = self.expected.confirmed.clone();
+        next.replicas.insert(shard, replica);
+        let records = Some(self.stream.next_batch(&mut next));
         self.commit(
-            |model| _ = model.replicas.insert(shard, replica),
+            |model| *model = next,
             || {
                 let saves = vec![ShardSave { shard, save, snapshot_cells: cells }];
-                disk.save(saves, move || _ = synced.send(()));
+                disk.queue_save(saves, records, move || _ = synced.send(()));
+                disk.wake_log();
                 wait.recv().is_ok()
             },
         )
@@ -114,9 +121,10 @@ impl Workload<'_> {
         let (disk, id) = (self.disk, ReplicaId::new(1, 0, self.random.random::<u16>().into()));
         let state = (shard != BUSY && self.random.random()).then(|| model::state(0, 0, 0));
         let stored = state.as_ref().map(|_| Stored { base: 0, snapshot_cells: 0, durable: 0 });
-        let (hard_state, entries, records) = Default::default();
+        let (hard_state, entries, records, streamed) = Default::default();
+        let replica = Replica { id, hard_state, entries, records, streamed };
         self.commit(
-            |model| _ = model.replicas.insert(shard, Replica { id, hard_state, entries, records }),
+            |model| _ = model.replicas.insert(shard, replica),
             || disk.create(&[NewReplica { shard, id, state, cells: Vec::new() }]).is_ok(),
         )?;
         self.stores.insert(shard, (disk.load(shard).ok()??.cells, stored));

@@ -1,57 +1,45 @@
 //! The records of one term, with an index of their keys.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::ops::Bound;
 
-use foldhash::HashMap;
-use foldhash::quality::RandomState;
+use foldhash::quality::FixedState;
 use hashbrown::HashTable;
 use onetrip_commands::Key;
 use smallvec::SmallVec;
 
 use super::arena::{Arena, Span};
-use crate::bounds::hash_key;
 use crate::by_seq::BySeq;
-use crate::ids::{RequestId, Seq, SessionId};
+use crate::ids::{RequestId, Seq, SessionId, Term};
 use crate::message::RequestView;
 use crate::replica::spread;
 
+/// A purchase has three keys: two of the player's, and a ONCE token.
 const INLINE_HASHES: usize = 3;
+/// No key has this hash.
+const NO_HASH: u32 = 0;
 
 // A witness may hold millions of these, each beside its sequence number.
 const _: () = assert!(size_of::<(Seq, Record)>() == 40);
 
+/// Each stands for a key. Two keys with one hash only send a write by the ordered path.
+pub type Hashes = SmallVec<[u32; 4]>;
+
+/// Where a record is on the disk, with the low bits of its batch's number there.
+#[derive(Clone, Copy)]
+pub enum Place {
+    Stream(u32),
+    Saved(u32),
+}
+
 /// One write that the witness has accepted.
 #[derive(Clone, Copy)]
 pub struct Record {
-    /// An encoded [`Request`].
+    /// An encoded request.
     pub body: Span,
-    /// The low bits of the number of the batch that it was saved in.
-    pub batch: u32,
-    /// The short hashes of its keys, so that it can be dropped without reading its body, which has
-    /// long left the processor's cache. With fewer than three keys the last hash is repeated. With
-    /// more, or with two that are equal, there is `None`. A purchase has three: two keys and a ONCE
-    /// token.
-    hashes: Option<[u32; INLINE_HASHES]>,
-}
-
-impl Record {
-    pub fn new(body: Span, batch: u32) -> Record {
-        Record { body, batch, hashes: None }
-    }
-
-    pub fn keys(&self, arena: &Arena) -> Vec<Key> {
-        let request = RequestView::parse(arena.get(self.body));
-        request.expect("it was decoded before it was recorded").command.keys.into_vec()
-    }
-}
-
-/// Stands for a key. Two keys with one of these would only send a write by the ordered path.
-#[derive(Clone, Copy, PartialEq)]
-struct Digest {
-    short: u32,
-    long: u64,
+    pub place: Place,
+    /// The hashes of its keys, so that it can be dropped without reading its body, which has long
+    /// left the processor's cache. There are none if they do not all fit.
+    hashes: [u32; INLINE_HASHES],
 }
 
 /// Counts a session's records on one key.
@@ -59,47 +47,62 @@ struct Digest {
 /// Invariant: it is there for as long as any of them is. They need not go in order, since a client
 /// may withhold from the leader a write that it has given to the witnesses.
 struct Claim {
-    key: Digest,
+    hash: u32,
     session: u32,
     records: u32,
 }
 
 impl Claim {
     fn place(&self) -> u64 {
-        spread(self.key.short)
+        spread(self.hash)
     }
+}
+
+struct Session {
+    id: SessionId,
+    /// Stands for it in claims, which keeps those small.
+    number: u32,
+    /// Never empty.
+    records: BySeq<Record>,
 }
 
 /// The records that were accepted in one term.
-#[derive(Default)]
 pub struct Pool {
-    /// A short number for each session that has records, which keeps a claim small.
-    numbers: BTreeMap<SessionId, u32>,
-    sessions: HashMap<u32, BySeq<Record>>,
-    last_number: u32,
+    pub term: Term,
+    /// In the order of their ids.
+    sessions: Vec<Session>,
+    /// The numbers that sessions have given back. Together with those in use, they count from zero.
+    unused_numbers: Vec<u32>,
     claims: HashTable<Claim>,
-    hasher: RandomState,
-    key_hashes: Option<u32>,
+    hasher: FixedState,
 }
 
 impl Pool {
-    pub fn new(key_hashes: Option<u32>) -> Pool {
-        Pool { key_hashes, ..Pool::default() }
+    /// Clients must not be able to guess `seed`, or they could make keys collide.
+    pub fn new(term: Term, seed: u64) -> Pool {
+        let (sessions, unused_numbers, claims) = Default::default();
+        Pool { term, sessions, unused_numbers, claims, hasher: FixedState::with_seed(seed) }
     }
 
-    fn digest(&self, key: &Key) -> Digest {
-        let long = self.hasher.hash_one(key);
-        let short = self.key_hashes.map(|_| hash_key(&self.hasher, self.key_hashes, key));
-        Digest { short: short.unwrap_or(long as u32), long }
+    fn hash(&self, key: &Key) -> u32 {
+        (self.hasher.hash_one(key) as u32).max(NO_HASH + 1)
+    }
+
+    pub fn hashes(&self, keys: &[Key]) -> Hashes {
+        keys.iter().map(|key| self.hash(key)).collect()
+    }
+
+    fn find(&self, session: SessionId) -> Result<usize, usize> {
+        self.sessions.binary_search_by_key(&session, |it| it.id)
     }
 
     pub fn get(&self, id: RequestId) -> Option<&Record> {
-        self.sessions[self.numbers.get(&id.session)?].get(id.seq)
+        self.sessions[self.find(id.session).ok()?].records.get(id.seq)
     }
 
     /// How many sessions have records.
     pub fn sessions(&self) -> usize {
-        self.numbers.len()
+        self.sessions.len()
     }
 
     /// How many entries the index of keys has.
@@ -108,58 +111,57 @@ impl Pool {
     }
 
     /// Whether another session has a record on one of the keys.
-    pub fn conflicts_with(&self, session: SessionId, keys: &[Key]) -> bool {
-        let own = self.numbers.get(&session);
-        keys.iter().map(|key| self.digest(key)).any(|key| {
-            let is_rival = |claim: &Claim| claim.key == key && Some(&claim.session) != own;
-            self.claims.find(spread(key.short), is_rival).is_some()
+    pub fn conflicts_with(&self, session: SessionId, hashes: &[u32]) -> bool {
+        let own = || self.find(session).ok().map(|at| self.sessions[at].number);
+        hashes.iter().any(|&hash| {
+            let is_rival = |claim: &Claim| claim.hash == hash && Some(claim.session) != own();
+            self.claims.find(spread(hash), is_rival).is_some()
         })
     }
 
     /// Adds the record of a request that has none here, and claims its keys.
-    pub fn insert(&mut self, id: RequestId, keys: &[Key], mut record: Record) {
-        let session = *self.numbers.entry(id.session).or_insert_with(|| {
-            while self.sessions.contains_key(&self.last_number) {
-                self.last_number = self.last_number.wrapping_add(1);
-            }
-            self.last_number
+    pub fn insert(&mut self, id: RequestId, hashes: &[u32], body: Span, place: Place) {
+        let at = self.find(id.session).unwrap_or_else(|at| {
+            let number = self.unused_numbers.pop().unwrap_or(self.sessions.len() as u32);
+            self.sessions.insert(at, Session { id: id.session, number, records: BySeq::default() });
+            at
         });
-        let mut keys: SmallVec<[_; 4]> = keys.iter().map(|key| self.digest(key)).collect();
-        if (1..=INLINE_HASHES).contains(&keys.len()) {
-            keys.sort_unstable_by_key(|key| key.short);
-            let are_distinct = keys.is_sorted_by(|left, right| left.short < right.short);
-            let hashes = std::array::from_fn(|at| keys[at.min(keys.len() - 1)].short);
-            record.hashes = are_distinct.then_some(hashes);
-        }
-        let replaced = self.sessions.entry(session).or_default().insert(id.seq, record);
+        let session = &mut self.sessions[at];
+        let inline = if hashes.len() <= INLINE_HASHES { hashes } else { &[] };
+        let inline = std::array::from_fn(|at| inline.get(at).copied().unwrap_or(NO_HASH));
+        let replaced = session.records.insert(id.seq, Record { body, place, hashes: inline });
         assert!(replaced.is_none(), "a repeat is not recorded again");
-        for key in keys {
-            let is_ours = |claim: &Claim| (claim.key, claim.session) == (key, session);
-            let entry = self.claims.entry(spread(key.short), is_ours, Claim::place);
-            entry.or_insert(Claim { key, session, records: 0 }).get_mut().records += 1;
+        let session = session.number;
+        for &hash in hashes {
+            let is_ours = |claim: &Claim| (claim.hash, claim.session) == (hash, session);
+            let entry = self.claims.entry(spread(hash), is_ours, Claim::place);
+            entry.or_insert(Claim { hash, session, records: 0 }).get_mut().records += 1;
         }
+    }
+
+    /// Notes that a record has a new place on the disk.
+    pub fn relocate(&mut self, id: RequestId, record: Record, place: Place) {
+        let at = self.find(id.session).expect("it has that record");
+        self.sessions[at].records.insert(id.seq, Record { place, ..record });
     }
 
     /// Takes a record out, along with its part in the claims.
     pub fn remove(&mut self, arena: &Arena, id: RequestId) -> Option<Record> {
-        let session = *self.numbers.get(&id.session)?;
-        let records = self.sessions.get_mut(&session).expect("a numbered session has records");
+        let at = self.find(id.session).ok()?;
+        let Session { number: session, ref mut records, .. } = self.sessions[at];
         let record = records.remove(id.seq)?;
         if records.is_empty() {
-            self.sessions.remove(&session);
-            self.numbers.remove(&id.session);
+            self.sessions.remove(at);
+            self.unused_numbers.push(session);
         }
-        let keys = self
-            .digests_of(session, &record)
-            .unwrap_or_else(|| record.keys(arena).iter().map(|key| self.digest(key)).collect());
-        for key in keys {
-            let is_ours = |claim: &Claim| (claim.key, claim.session) == (key, session);
-            let found = self.claims.find_entry(spread(key.short), is_ours).ok();
-            let mut claim = found.expect("a record has claimed its keys");
-            claim.get_mut().records -= 1;
-            if claim.get().records == 0 {
-                claim.remove();
+        if record.hashes[0] == NO_HASH {
+            let request = RequestView::parse(arena.get(record.body));
+            for key in request.expect("it was parsed before it was recorded").keys() {
+                self.release(self.hash(key), session);
             }
+        }
+        for hash in record.hashes.into_iter().take_while(|&hash| hash != NO_HASH) {
+            self.release(hash, session);
         }
         // A claim that outlived its record would keep its key off the fast path for the whole term.
         assert!(!self.sessions.is_empty() || self.claims.is_empty());
@@ -169,28 +171,26 @@ impl Pool {
         Some(record)
     }
 
-    /// Those of the record's keys, if its short hashes are enough to tell them.
-    fn digests_of(&self, session: u32, record: &Record) -> Option<SmallVec<[Digest; 4]>> {
-        let mut hashes = SmallVec::from(record.hashes?);
-        hashes.dedup();
-        let digest = |short| {
-            let near = self.claims.iter_hash(spread(short));
-            let mut alike = near.filter(|it| (it.key.short, it.session) == (short, session));
-            let key = alike.next()?.key;
-            alike.all(|other| other.key == key).then_some(key)
-        };
-        hashes.into_iter().map(digest).collect()
+    #[inline]
+    fn release(&mut self, hash: u32, session: u32) {
+        let is_ours = |claim: &Claim| (claim.hash, claim.session) == (hash, session);
+        let found = self.claims.find_entry(spread(hash), is_ours).ok();
+        let mut claim = found.expect("a record has claimed its keys");
+        claim.get_mut().records -= 1;
+        if claim.get().records == 0 {
+            claim.remove();
+        }
     }
 
     /// The records beyond `after`, in the order of their ids.
     pub fn iter(&self, after: Option<RequestId>) -> impl Iterator<Item = (RequestId, &Record)> {
-        let first_session = after.map_or(Bound::Unbounded, |after| Bound::Included(after.session));
-        self.numbers.range((first_session, Bound::Unbounded)).flat_map(move |(&session, number)| {
-            let after = after.filter(|after| after.session == session).map(|after| after.seq);
-            self.sessions[number]
-                .iter(after)
-                .map(move |(seq, record)| (RequestId { session, seq }, record))
-        })
+        let first = after.map_or(0, |after| self.find(after.session).unwrap_or_else(|at| at));
+        self.sessions[first..].iter().flat_map(
+            move |&Session { id: session, ref records, .. }| {
+                let after = after.filter(|after| after.session == session).map(|after| after.seq);
+                records.iter(after).map(move |(seq, record)| (RequestId { session, seq }, record))
+            },
+        )
     }
 }
 
@@ -220,32 +220,35 @@ mod tests {
 
     fn record(pool: &mut Pool, arena: &mut Arena, request: Request) {
         let body = arena.put(&codec::encode(&request));
-        pool.insert(request.id, request.keys(), Record::new(body, 0));
+        pool.insert(request.id, &pool.hashes(request.keys()), body, Place::Stream(0));
     }
 
     fn conflicts(pool: &Pool, request: Request) -> bool {
-        pool.conflicts_with(request.id.session, request.keys())
+        pool.conflicts_with(request.id.session, &pool.hashes(request.keys()))
     }
 
     fn keys_with_one_hash(pool: &Pool) -> (Key, Key) {
-        let mut seen = HashMap::default();
+        let mut seen = foldhash::HashMap::default();
         let mut keys = (0u64..).map(|n| Key::user(n.to_string().as_bytes()));
-        keys.find_map(|key| Some((seen.insert(pool.digest(&key).short, key.clone())?, key)))
+        keys.find_map(|key| Some((seen.insert(pool.hash(&key), key.clone())?, key)))
             .expect("hashes are few")
     }
 
+    /// It costs a write only the fast path. Nobody can aim at it without knowing the seed.
     #[test]
-    fn keys_with_one_hash_do_not_conflict() {
-        let (mut pool, mut arena) = (Pool::default(), Arena::new(usize::MAX));
-        let (a, b) = keys_with_one_hash(&pool);
-        record(&mut pool, &mut arena, request(1, 1, &[&a]));
-        assert!(conflicts(&pool, request(2, 1, &[&a])));
-        assert!(!conflicts(&pool, request(2, 1, &[&b])));
+    fn keys_conflict_by_their_hash_at_one_witness_but_not_at_another() {
+        let (a, b) = keys_with_one_hash(&Pool::new(1, 0));
+        let conflict_with_seed = |seed| {
+            let (mut pool, mut arena) = (Pool::new(1, seed), Arena::new(usize::MAX));
+            record(&mut pool, &mut arena, request(1, 1, &[&a]));
+            [&a, &b].map(|key| conflicts(&pool, request(2, 1, &[key])))
+        };
+        assert_eq!([0, 1].map(conflict_with_seed), [[true, true], [true, false]]);
     }
 
     #[test]
     fn writing_one_key_again_does_not_uncover_another_with_its_hash() {
-        let (mut pool, mut arena) = (Pool::default(), Arena::new(usize::MAX));
+        let (mut pool, mut arena) = (Pool::new(1, 0), Arena::new(usize::MAX));
         let (a, b) = keys_with_one_hash(&pool);
         record(&mut pool, &mut arena, request(1, 1, &[&a, &b]));
         record(&mut pool, &mut arena, request(1, 2, &[&a]));
@@ -259,7 +262,7 @@ mod tests {
 
     #[test]
     fn a_record_keeps_its_key_when_a_newer_one_goes_first() {
-        let (mut pool, mut arena, key) = (Pool::default(), Arena::new(usize::MAX), Key::user(b"k"));
+        let (mut pool, mut arena, key) = (Pool::new(1, 0), Arena::new(usize::MAX), Key::user(b"k"));
         record(&mut pool, &mut arena, request(1, 1, &[&key]));
         record(&mut pool, &mut arena, request(1, 2, &[&key]));
         pool.remove(&arena, request(1, 2, &[]).id);
@@ -271,10 +274,11 @@ mod tests {
     /// Decoding one for each key would take time in the square of their number.
     #[test]
     fn recording_decodes_no_earlier_record() {
-        let (mut pool, mut arena) = (Pool::default(), Arena::new(usize::MAX));
+        let (mut pool, mut arena) = (Pool::new(1, 0), Arena::new(usize::MAX));
         let keys = Vec::from_iter((0..8).map(|name| Key::user(&[name])));
         for (seq, half) in (1..).zip(keys.chunks(4)) {
-            pool.insert(request(1, seq, &[]).id, half, Record::new(arena.put(b"no request"), 0));
+            let body = arena.put(b"no request");
+            pool.insert(request(1, seq, &[]).id, &pool.hashes(half), body, Place::Stream(0));
         }
         let all = Vec::from_iter(&keys);
         record(&mut pool, &mut arena, request(1, 3, &all));

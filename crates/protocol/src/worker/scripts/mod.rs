@@ -48,14 +48,12 @@ impl<T> Worker<T> {
                 if let Some(source) = self.held_scripts.get(script) {
                     let request = [before.as_ref(), source, after.as_ref()].concat();
                     let write = ToReplica::Write { request: &request[..], record, execute };
-                    self.step(host, shard, |replica, cx| replica.handle_client(cx, from, write));
-                    return;
+                    return self.step_with_request(host, shard, from, write);
                 }
                 ClientBody::Script { script, is_held: false }
             }
             _ => {
-                self.step(host, shard, |replica, cx| replica.handle_client(cx, from, message));
-                return;
+                return self.step_with_request(host, shard, from, message);
             }
         };
         if let Some(replica) = self.replica(shard) {

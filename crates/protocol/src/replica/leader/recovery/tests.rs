@@ -5,7 +5,8 @@ use crate::ids::Region;
 use crate::message::{CommitRule, ListedRecord, PeerBody, PeerMessage, RecordPage, Request};
 use crate::replica::leader::Leader;
 use crate::replica::leader::phase::Phase;
-use crate::replica::leader::testing::{Answer, Host, Leading, TERM, id, request, voter};
+use crate::replica::leader::testing::{Answer, Host, Leading, TERM, at, id, request, voter};
+use crate::replica::{RecordStream, StreamedRecord};
 use crate::settings::ReplicaSettings;
 
 /// A new leader whose log ends with the last term's barrier, and whose own witness holds nothing.
@@ -65,7 +66,9 @@ fn round_trips_to_recover(count: u64, line: &str) -> (usize, usize) {
     let (mut shard, mut holder, mut write) = (elected(), Host::new().core, request(id(1, 1), line));
     for seq in 1..=count {
         write.id.seq = seq;
-        assert!(holder.witness.record(TERM - 1, write.id, write.keys(), &write.encode()).is_ok());
+        let (body, stream) = (&write.encode(), &mut RecordStream::default());
+        let record = StreamedRecord { shard: 0, replica: holder.id, term: TERM - 1, body };
+        assert!(holder.witness.record(&record, (write.id, write.keys()), stream, at(0)).is_ok());
     }
     let (mut round_trips, mut most_bytes) = (0, 0);
     while matches!(shard.leader.phase, Phase::Recovering(_)) {
