@@ -2,95 +2,152 @@
 //!
 //! They mostly come in order and go in order, so a sorted queue does in a step or two what a tree
 //! does in dozens. But a new leader replays its backlog in the order that new requests need it, and
-//! one long queue would then move thousands of values for each write. So the numbers are divided
-//! into short blocks, and each block has a queue.
+//! one long queue would then move thousands of values for each write. So the values that would
+//! have to move go into a tree instead.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ids::Seq;
 
-const NUMBERS_A_BLOCK: Seq = 256;
+/// The most values that one insertion or removal moves within the queue.
+const MOST_MOVED: usize = 128;
 
-/// Invariant: no block is empty.
-#[derive(Clone, Debug, PartialEq)]
-pub struct BySeq<T>(BTreeMap<Seq, Block<T>>);
+#[derive(Clone, Debug)]
+pub struct BySeq<T> {
+    /// The highest number. It is kept here so that looking for a new one waits for no memory.
+    last: Option<Seq>,
+    /// Invariant: the numbers rise, and are above all those in `older`.
+    queue: VecDeque<(Seq, T)>,
+    older: BTreeMap<Seq, T>,
+}
 
 impl<T> Default for BySeq<T> {
     fn default() -> BySeq<T> {
-        BySeq(BTreeMap::new())
+        BySeq { last: None, queue: VecDeque::new(), older: BTreeMap::new() }
     }
 }
 
 impl<T> BySeq<T> {
+    #[inline]
     pub fn get(&self, seq: Seq) -> Option<&T> {
-        let block = self.0.get(&(seq / NUMBERS_A_BLOCK))?;
-        block.find(seq).ok().map(|at| &block.0[at].1)
+        match self.find(seq) {
+            Ok(at) => Some(&self.queue[at].1),
+            Err(0) => self.older.get(&seq),
+            Err(_) => None,
+        }
     }
 
     pub fn last(&self) -> Option<Seq> {
-        self.0.last_key_value().and_then(|(_, block)| block.last())
+        self.last
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.last.is_none()
     }
 
     /// Returns the value that had this number, if any.
     pub fn insert(&mut self, seq: Seq, value: T) -> Option<T> {
-        let block = self.0.entry(seq / NUMBERS_A_BLOCK).or_insert(Block(VecDeque::new()));
-        match block.find(seq) {
-            Ok(at) => Some(std::mem::replace(&mut block.0[at].1, value)),
-            Err(at) => {
-                block.0.insert(at, (seq, value));
-                None
+        let at = match self.find(seq) {
+            Ok(at) => return Some(std::mem::replace(&mut self.queue[at].1, value)),
+            Err(0) if self.older.last_key_value().is_some_and(|(&last, _)| seq <= last) => {
+                return self.older.insert(seq, value);
             }
+            Err(at) => self.bring_near_an_end(at),
+        };
+        match at == self.queue.len() {
+            true => self.queue.push_back((seq, value)),
+            false => self.queue.insert(at, (seq, value)),
         }
+        self.last = self.last.max(Some(seq));
+        None
     }
 
     pub fn remove(&mut self, seq: Seq) -> Option<T> {
-        let Entry::Occupied(mut entry) = self.0.entry(seq / NUMBERS_A_BLOCK) else { return None };
-        let block = entry.get_mut();
-        // It is usually the oldest, and one gap behind that would make `find` search for it.
-        let at = if block.0[0].0 == seq { 0 } else { block.find(seq).ok()? };
-        let (_, value) = block.0.remove(at)?;
-        if block.0.is_empty() {
-            entry.remove();
-        } else {
-            block.give_back_room();
+        let value = match self.find(seq) {
+            Ok(0) => self.queue.pop_front()?.1,
+            Ok(at) => {
+                let at = self.bring_near_an_end(at);
+                self.queue.remove(at)?.1
+            }
+            Err(_) => self.older.remove(&seq)?,
+        };
+        if self.last == Some(seq) {
+            let last = self.queue.back().map(|(seq, _)| seq);
+            self.last = last.or_else(|| self.older.keys().next_back()).copied();
         }
+        self.give_back_room();
         Some(value)
     }
 
     /// Gives each value below `limit` to `take`.
     pub fn take_below(&mut self, limit: Seq, mut take: impl FnMut(T)) {
-        while let Some(mut entry) = self.0.first_entry() {
-            let block = entry.get_mut();
-            while let Some((_, value)) = block.0.pop_front_if(|(seq, _)| *seq < limit) {
-                take(value);
-            }
-            if !block.0.is_empty() {
-                return;
-            }
-            entry.remove();
+        while let Some(first) = self.older.first_entry().filter(|first| *first.key() < limit) {
+            take(first.remove());
         }
+        while let Some((_, value)) = self.queue.pop_front_if(|(seq, _)| *seq < limit) {
+            take(value);
+        }
+        self.last = self.last.filter(|&last| last >= limit);
+        self.give_back_room();
     }
 
     /// In order, from beyond `after`.
     pub fn iter(&self, after: Option<Seq>) -> impl Iterator<Item = (Seq, &T)> {
-        let blocks = self.0.range(after.unwrap_or(0) / NUMBERS_A_BLOCK..);
-        let values = blocks.flat_map(|(_, block)| &block.0).map(|(seq, value)| (*seq, value));
-        values.skip_while(move |&(seq, _)| Some(seq) <= after)
+        let older = self.older.range((after.map_or(Unbounded, Excluded), Unbounded));
+        let queue = self.queue.range(self.queue.partition_point(|&(seq, _)| Some(seq) <= after)..);
+        older.map(|(&seq, value)| (seq, value)).chain(queue.map(|(seq, value)| (*seq, value)))
+    }
+
+    /// Where it is in the queue, or else where it belongs.
+    #[inline]
+    fn find(&self, seq: Seq) -> Result<usize, usize> {
+        let Some(back_by) = self.last.and_then(|last| last.checked_sub(seq)) else {
+            return Err(self.queue.len());
+        };
+        let Some(ahead_by) = self.queue.front().and_then(|&(first, _)| seq.checked_sub(first))
+        else {
+            return Err(0);
+        };
+        // With no gaps before it or none behind, its number tells its place.
+        let guesses = [ahead_by as usize, (self.queue.len() - 1).wrapping_sub(back_by as usize)];
+        let is_right = |&at: &usize| self.queue.get(at).is_some_and(|&(found, _)| found == seq);
+        let search = || self.queue.binary_search_by_key(&seq, |&(seq, _)| seq);
+        guesses.into_iter().find(is_right).map_or_else(search, Ok)
+    }
+
+    /// Returns where that place in the queue is afterwards.
+    fn bring_near_an_end(&mut self, at: usize) -> usize {
+        if at.min(self.queue.len() - at) <= MOST_MOVED {
+            return at;
+        }
+        self.older.extend(self.queue.drain(..at));
+        self.give_back_room();
+        0
+    }
+
+    /// A witness's memory is counted by its records, so a few that linger must not keep the room
+    /// of many.
+    fn give_back_room(&mut self) {
+        if self.queue.capacity() > 4 * self.queue.len() + 4 {
+            self.queue.shrink_to(2 * self.queue.len());
+        }
+    }
+}
+
+impl<T: PartialEq> PartialEq for BySeq<T> {
+    fn eq(&self, other: &BySeq<T>) -> bool {
+        self.iter(None).eq(other.iter(None))
     }
 }
 
 /// It is stored as a plain list of numbers and values.
 impl<T: Serialize> Serialize for BySeq<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let count = self.0.values().map(|block| block.0.len()).sum();
+        let count = self.older.len() + self.queue.len();
         let mut list = serializer.serialize_seq(Some(count))?;
         self.iter(None).try_for_each(|pair| list.serialize_element(&pair))?;
         list.end()
@@ -107,38 +164,6 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for BySeq<T> {
     }
 }
 
-/// Invariant: the numbers rise.
-#[derive(Clone, Debug, PartialEq)]
-struct Block<T>(VecDeque<(Seq, T)>);
-
-impl<T> Block<T> {
-    fn last(&self) -> Option<Seq> {
-        self.0.back().map(|&(seq, _)| seq)
-    }
-
-    /// Where it is, or else where it belongs.
-    fn find(&self, seq: Seq) -> Result<usize, usize> {
-        let Some(back_by) = self.last().and_then(|last| last.checked_sub(seq)) else {
-            return Err(self.0.len());
-        };
-        // With no gaps since, it is as far from the end as its number is.
-        let guess = (self.0.len() - 1).saturating_sub(back_by as usize);
-        if self.0[guess].0 == seq {
-            Ok(guess)
-        } else {
-            self.0.binary_search_by_key(&seq, |&(seq, _)| seq)
-        }
-    }
-
-    /// A witness's memory is counted by its records, so a few that linger must not keep the room
-    /// of a full block.
-    fn give_back_room(&mut self) {
-        if self.0.capacity() > 4 * self.0.len() + 4 {
-            self.0.shrink_to(self.0.len());
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -152,7 +177,7 @@ mod tests {
         let (mut queue, mut tree) = (BySeq::default(), BTreeMap::new());
         for turn in 0..20_000u64 {
             let draw = foldhash::quality::FixedState::default().hash_one(turn);
-            let seq = turn / 8 + draw % if turn % 5 == 0 { 3 * NUMBERS_A_BLOCK } else { 40 };
+            let seq = turn / 8 + draw % if turn % 5 == 0 { 768 } else { 40 };
             match (draw >> 32) % 50 {
                 0 => {
                     queue.take_below(seq, drop);
@@ -172,5 +197,28 @@ mod tests {
             assert_eq!(codec::encode(&queue), codec::encode(&tree));
             assert_eq!(codec::decode::<BySeq<u64>>(&codec::encode(&tree)).unwrap(), queue);
         }
+    }
+
+    #[test]
+    fn a_long_one_may_be_filled_and_emptied_in_any_order() {
+        let (mut queue, mut tree, mut most_older) = (BySeq::default(), BTreeMap::new(), 0);
+        for turn in 0..40_000u64 {
+            let seq = foldhash::quality::FixedState::default().hash_one(turn) % 1000;
+            match turn % 10_000 {
+                0..2000 => assert_eq!(queue.insert(seq, turn), tree.insert(seq, turn)),
+                2000 => {
+                    let (mut taken, kept) = (Vec::new(), tree.split_off(&seq));
+                    queue.take_below(seq, |value| taken.push(value));
+                    assert!(std::mem::replace(&mut tree, kept).into_values().eq(taken));
+                }
+                _ => assert_eq!(queue.remove(seq), tree.remove(&seq)),
+            }
+            assert_eq!(queue.get(seq + 1), tree.get(&(seq + 1)));
+            assert_eq!(queue.last(), tree.keys().last().copied());
+            let later = tree.range(seq + 1..).map(|(&seq, value)| (seq, value));
+            assert!(queue.iter(Some(seq)).eq(later));
+            most_older = most_older.max(queue.older.len());
+        }
+        assert!(most_older > MOST_MOVED);
     }
 }
