@@ -8,11 +8,14 @@
 //! are varints, a session is spelled out only by its first write in the entry, and a reply that a
 //! token has just kept is not repeated.
 //!
-//! A write, which is most of what is logged, is laid out by hand:
+//! A write and its token, which are most of what is logged, are laid out by hand:
 //!
 //! ```text
-//! WRITE | session's number, or SPELLED_OUT and the session | seq | seq - completed_below
-//!       | twice the reply's length, plus one if a token has it | the reply, unless a token has it
+//! write  = WRITE | session's number, or SPELLED_OUT and the session | seq | ending
+//!        or NEXT_WRITE + session's number | seq, less that of the session's last write | ending
+//! ending = seq - completed_below | twice the reply's length, plus one if a token has it
+//!        | the reply, unless a token has it
+//! token  = KEEP | its id | its header's short form
 //! ```
 //!
 //! Entries are built by leaders and checksummed on the wire and on disk, so one that does not parse
@@ -32,6 +35,7 @@ use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, Se
 use crate::inline_bytes::InlineBytes;
 use crate::replica::raft;
 use crate::state::IncomingVoter;
+use crate::token_headers::LastHeader;
 use crate::tokens::TokenOp;
 
 /// A change to the replicated [`State`](crate::state::State). Entries store the variants by number,
@@ -151,6 +155,9 @@ impl From<Marker> for Op {
 
 /// The first byte of an [`Op::Write`].
 const WRITE: u8 = 0;
+/// The first bytes of the short forms, which no variant's number reaches.
+const KEEP: u8 = 0x7f;
+const NEXT_WRITE: u8 = 0x80;
 
 /// An entry numbers this many of its sessions, from 1. Any more are spelled out each time, to bound
 /// the search.
@@ -162,11 +169,26 @@ const SPELLED_OUT: u8 = 0;
 #[derive(Default)]
 pub struct Builder {
     clients: Vec<ClientId>,
-    sessions: Vec<SessionId>,
+    /// The last write of each numbered session.
+    sessions: Vec<RequestId>,
     ops: Vec<u8>,
-    /// Where in `ops` the last [`TokenOp::Keep`] ends, which is with its reply.
-    kept_until: usize,
+    kept: Kept,
     effects: Vec<u8>,
+}
+
+/// The last [`TokenOp::Keep`] so far in an entry.
+#[derive(Default)]
+struct Kept {
+    /// Where among the operations it ends, unless it has the short form.
+    until: Option<usize>,
+    header: LastHeader,
+}
+
+impl Kept {
+    /// Bytes that end with its reply.
+    fn bytes<'a>(&'a self, ops: &'a [u8]) -> &'a [u8] {
+        self.until.map_or(self.header.get(), |until| &ops[..until])
+    }
 }
 
 impl Builder {
@@ -179,26 +201,38 @@ impl Builder {
 
     /// Adds an operation. Replicas apply them in this order.
     pub fn push_op(&mut self, op: &Op) {
-        let Op::Write { id, completed_below, reply } = op else {
-            codec::encode_into(op, &mut self.ops);
-            if let Op::Token(TokenOp::Keep { .. }) = op {
-                self.kept_until = self.ops.len();
+        let (id, completed_below, reply) = match op {
+            Op::Write { id, completed_below, reply } => (id, completed_below, reply),
+            Op::Token(TokenOp::Keep { id, header }) if LastHeader::has_short_form(header) => {
+                codec::encode_into(&(KEEP, id), &mut self.ops);
+                self.kept.until = None;
+                return self.kept.header.put(header, &mut self.ops);
             }
-            return;
+            _ => {
+                codec::encode_into(op, &mut self.ops);
+                if let Op::Token(TokenOp::Keep { .. }) = op {
+                    self.kept.until = Some(self.ops.len());
+                }
+                return;
+            }
         };
-        match self.sessions.iter().position(|&session| session == id.session) {
-            Some(position) => self.ops.extend([WRITE, position as u8 + 1]),
+        let last_seq = match self.sessions.iter().position(|last| last.session == id.session) {
+            Some(position) => {
+                self.ops.push(NEXT_WRITE + position as u8 + 1);
+                std::mem::replace(&mut self.sessions[position], *id).seq
+            }
             None => {
                 self.ops.extend([WRITE, SPELLED_OUT]);
                 codec::encode_into(&id.session, &mut self.ops);
                 if self.sessions.len() < NUMBERED_SESSIONS {
-                    self.sessions.push(id.session);
+                    self.sessions.push(*id);
                 }
+                0
             }
-        }
-        put_varint(&mut self.ops, id.seq);
+        };
+        put_varint(&mut self.ops, id.seq.wrapping_sub(last_seq));
         put_varint(&mut self.ops, id.seq.wrapping_sub(*completed_below));
-        let is_kept = self.ops[..self.kept_until].ends_with(reply);
+        let is_kept = self.kept.bytes(&self.ops).ends_with(reply);
         put_varint(&mut self.ops, (reply.len() as u64) << 1 | u64::from(is_kept));
         if !is_kept {
             self.ops.extend_from_slice(reply);
@@ -209,7 +243,7 @@ impl Builder {
     pub fn begin_with(&mut self, op: &Op) {
         let encoded = codec::encode(op);
         self.ops.splice(..0, encoded.iter().copied());
-        self.kept_until += if self.kept_until > 0 { encoded.len() } else { 0 };
+        self.kept.until.iter_mut().for_each(|until| *until += encoded.len());
     }
 
     /// Adds writes to cells. Replicas apply them in this order.
@@ -238,7 +272,7 @@ impl Builder {
         let mut data = Vec::with_capacity(self.bytes() + 8);
         put_length(&mut data, self.clients.len() * 8);
         self.sessions.clear();
-        self.kept_until = 0;
+        self.kept = Kept::default();
         self.clients.drain(..).for_each(|client| data.put_u64_le(client));
         put_part(&mut data, &self.ops);
         data.extend_from_slice(&self.effects);
@@ -253,7 +287,8 @@ impl Builder {
 /// In place of a value's length. A true length is written as one more.
 const DELETED: u64 = 0;
 
-fn put_length(buffer: &mut Vec<u8>, length: usize) {
+/// Adds the length of a name or a value.
+pub(crate) fn put_length(buffer: &mut Vec<u8>, length: usize) {
     put_varint(buffer, length as u64 + 1);
 }
 
@@ -298,27 +333,46 @@ pub fn clients(data: &[u8]) -> impl Iterator<Item = ClientId> {
 /// The entry's operations, in order.
 pub fn ops(data: &[u8]) -> impl Iterator<Item = Op> {
     let all = parts(data)[1];
-    let (mut rest, mut kept_until) = (all, 0);
-    let mut sessions = SmallVec::<[SessionId; 16]>::new();
+    let (mut rest, mut kept) = (all, Kept::default());
+    let mut sessions = SmallVec::<[RequestId; 16]>::new();
     std::iter::from_fn(move || {
-        let [WRITE, number, ref after @ ..] = *rest else {
-            let op = (!rest.is_empty()).then(|| take_value(&mut rest));
-            if let Some(Op::Token(TokenOp::Keep { .. })) = op {
-                kept_until = all.len() - rest.len();
+        let (number, follows_last) = match *rest {
+            [] => return None,
+            [first @ NEXT_WRITE..=u8::MAX, ref after @ ..] => {
+                rest = after;
+                (first - NEXT_WRITE, true)
             }
-            return op;
+            [WRITE, number, ref after @ ..] => {
+                rest = after;
+                (number, false)
+            }
+            [KEEP, ref after @ ..] => {
+                (rest, kept.until) = (after, None);
+                let id = take_value(&mut rest);
+                let header = kept.header.take(&mut rest).expect("a whole header").into();
+                return Some(Op::Token(TokenOp::Keep { id, header }));
+            }
+            _ => {
+                let op = take_value(&mut rest);
+                if let Op::Token(TokenOp::Keep { .. }) = op {
+                    kept.until = Some(all.len() - rest.len());
+                }
+                return Some(op);
+            }
         };
-        rest = after;
-        let session = if number == SPELLED_OUT {
-            sessions.push(take_value(&mut rest));
-            sessions[sessions.len() - 1]
-        } else {
-            sessions[usize::from(number) - 1]
-        };
-        let id = RequestId { session, seq: take_number(&mut rest) };
+        let position = usize::from(number).checked_sub(1).unwrap_or_else(|| {
+            sessions.push(RequestId { session: take_value(&mut rest), seq: 0 });
+            sessions.len() - 1
+        });
+        let last = &mut sessions[position];
+        last.seq = take_number(&mut rest).wrapping_add(if follows_last { last.seq } else { 0 });
+        let id = *last;
         let completed_below = id.seq.wrapping_sub(take_number(&mut rest));
         let reply = match take_number(&mut rest) as usize {
-            kept if kept & 1 == 1 => &all[kept_until - (kept >> 1)..kept_until],
+            shared if shared & 1 == 1 => {
+                let bytes = kept.bytes(all);
+                &bytes[bytes.len() - (shared >> 1)..]
+            }
             own => rest.split_off(..own >> 1).expect("a whole reply"),
         };
         Some(Op::Write { id, completed_below, reply: reply.into() })
@@ -360,15 +414,20 @@ mod tests {
             let write = |turn: u64| Op::Write {
                 id: RequestId {
                     session: SessionId { client: sessions, born_ms: turn % sessions },
-                    seq: turn,
+                    seq: turn ^ 6,
                 },
                 completed_below: [0, turn, u64::MAX][turn as usize % 3],
-                reply: vec![7; turn as usize][..].into(),
+                reply: vec![7; turn as usize % 350][..].into(),
             };
-            let keep = |turn| {
+            let keep = |turn: u64| {
                 Op::Token(TokenOp::Keep {
                     id: TokenId::of(&Key::user(b"k")),
-                    header: vec![7; turn as usize % 9 * 50][..].into(),
+                    header: [
+                        &(turn * 40).to_le_bytes(),
+                        &[7; 400][..[0, 7, 8, 20, 56, 57, 400][turn as usize % 7]],
+                    ]
+                    .concat()[..]
+                        .into(),
                 })
             };
             let logged: Vec<Op> =

@@ -62,6 +62,7 @@ mod seq_set;
 pub mod settings;
 pub mod shard_message;
 pub mod state;
+mod token_headers;
 pub mod tokens;
 pub mod transaction;
 pub mod worker;

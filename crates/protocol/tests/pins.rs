@@ -85,6 +85,13 @@ fn pins_entries() {
             && entry::ops(data).eq(ops.clone())
             && entry::effects(data).eq(written)
     });
+
+    // A token's header is written by how it differs from the last.
+    let Op::Token(TokenOp::Keep { id, .. }) = ops[1] else { unreachable!() };
+    let keep = |header: &[u8]| Op::Token(TokenOp::Keep { id, header: header.into() });
+    let ops = [keep(b"a life, one time: +OK"), keep(b"a life, two time: :12"), write(201, b":12")];
+    pins.bytes("tokens", "two", entry_of(&ops));
+    pins.reads("tokens", |data| entry::ops(data).eq(ops.clone()));
     pins.check();
 }
 

@@ -22,6 +22,11 @@ fn pins_links() {
     let mut frame = [&[0; HEADER_BYTES], batch.as_bytes()].concat();
     write_header(&mut frame);
     pins.bytes("frame", "three-items", frame);
+    let mut frame = [&[0; HEADER_BYTES], Batch::of(0, &[7u8; 300][..]).as_bytes()].concat();
+    write_header(&mut frame);
+    crate::compression::Compressor::default().compress(&mut frame);
+    // The rest is zstd's, and may differ between its versions.
+    pins.bytes("frame", "start-of-compressed", &frame[HEADER_BYTES..][..1 + HEADER_BYTES]);
     let receipt = onetrip_protocol::node::Receipt { boot: 1, lsn: 2, sent_us: Some(3) };
     pins.bytes("frame", "receipt", crate::receipts::frame_of(receipt));
     pins.check();

@@ -2,9 +2,8 @@
 //!
 //! A value is most of a write, and a witness gets it twice: in the client's request, and in the
 //! leader's entry. So the leader sends an *abridged* entry, with a *reference* to the record in
-//! place of the end of each such value. A cell's name also omits the beginning that it shares with
-//! an earlier name, which is often its whole tag. The follower restores the entry before Raft sees
-//! it, so neither Raft nor the disk knows of any of this.
+//! place of the end of each such value. Its cells' [`names`] are shortened too. The follower
+//! restores the entry before Raft sees it, so neither Raft nor the disk knows of any of this.
 //!
 //! An entry's context is empty unless it is abridged. All numbers but the hash are varints.
 //!
@@ -13,8 +12,8 @@
 //! reference = session's number, or SPELLED_OUT and the session | seq, less that session's last
 //!           | offset in the request's program | length
 //! data      = all before the effects | effect...
-//! effect    = twice the bytes that its name omits, plus one if it takes the next reference
-//!           | the effect, less those bytes and the reference's, but with its true lengths
+//! effect    = name | twice the value's length as the entry has it, plus one if it takes the next
+//!             reference | the value, without that reference's bytes
 //! ```
 //!
 //! The leader only guesses what a witness has, from whom the client says that it asked. Safety
@@ -23,6 +22,7 @@
 //! abridging an entry only when it has just closed it. Every later copy is whole.
 
 mod held;
+mod names;
 
 use std::ops::Range;
 
@@ -31,6 +31,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::held::Held;
+use self::names::Names;
 use super::raft::{Entry, EntryType};
 use crate::codec::{self, put_varint, take_varint};
 use crate::entry;
@@ -77,21 +78,6 @@ pub struct References {
     sent: Index,
 }
 
-/// The last name of each kind in an entry. The high bits of a name's first byte tell keys' cells
-/// from those of the indexes, which come in between.
-#[derive(Default)]
-struct LastNames([Range<usize>; 4]);
-
-impl LastNames {
-    /// Notes where a name is in the whole entry, and returns where the last of its kind is.
-    fn replace(&mut self, first_byte: Option<&u8>, name: Range<usize>) -> Range<usize> {
-        std::mem::replace(
-            &mut self.0[first_byte.map_or(0, |&byte| usize::from(byte >> 4) % 4)],
-            name,
-        )
-    }
-}
-
 impl References {
     /// Looks for the write's values in its request. Its effects begin at `offset` among those of
     /// its entry. Only a run of `least_bytes` or more is worth a reference.
@@ -131,23 +117,18 @@ impl References {
         context.put_u64_le(xxh3_64(whole));
         codec::encode_into(&(whole.len(), effects_at), &mut context);
 
-        let (mut last_ids, mut last_names) = (LastIds::new(), LastNames::default());
+        let (mut last_ids, mut names) = (LastIds::new(), Names::default());
         let mut rest = &whole[effects_at..];
         while !rest.is_empty() {
-            let start = whole.len() - rest.len();
-            let (name, _) = entry::take_effect(&mut rest);
-            let (name_at, end) =
-                (name.as_ptr().addr() - whole.as_ptr().addr(), whole.len() - rest.len());
-            let earlier = &whole[last_names.replace(name.first(), name_at..name_at + name.len())];
-            // The first byte stays, since it says which name is the earlier one.
-            let omitted = name.iter().zip(earlier).skip(1).take_while(|(a, b)| a == b).count();
-            let referred = (references.next_if(|it| effects_at + it.in_effects.end == end))
+            let (name, value) = entry::take_effect(&mut rest);
+            names.put(whole, name, &mut data);
+            let end = whole.len() - rest.len() - effects_at;
+            let referred = (references.next_if(|it| it.in_effects.end == end))
                 .filter(|it| it.put(&mut context, &mut last_ids))
                 .map_or(0, |it| it.in_effects.len());
-            put_varint(&mut data, (omitted as u64) << 1 | u64::from(referred > 0));
-            let omitted_at = name_at + name.len().min(1);
-            data.extend_from_slice(&whole[start..omitted_at]);
-            data.extend_from_slice(&whole[omitted_at + omitted..end - referred]);
+            let length = value.map_or(0, |value| value.len() as u64 + 1);
+            put_varint(&mut data, length << 1 | u64::from(referred > 0));
+            data.extend_from_slice(value.map_or(&[], |value| &value[..value.len() - referred]));
         }
         (entry.data, entry.context) = (data.into(), context.into());
     }
@@ -242,7 +223,7 @@ fn restore<'a>(
     while !context.is_empty() {
         let (id, part) = take_reference(&mut context, &mut last_ids)?;
         let request = request_of(id).or(is_lax.then_some(&[]))?;
-        prefetch(&request[..request.len().min(128)]);
+        prefetch(request);
         referred.push((request, part));
     }
     let mut referred = referred.into_iter().map(|(request, part)| match request {
@@ -252,24 +233,13 @@ fn restore<'a>(
 
     let (mut whole, mut data) = (Vec::with_capacity(whole_bytes), &entry.data[..]);
     whole.extend_from_slice(data.split_off(..effects_at)?);
-    let mut last_names = LastNames::default();
+    let mut names = Names::default();
     while !data.is_empty() && whole.len() <= whole_bytes {
-        let (form, name_length) = (take_size(&mut data)?, take_size(&mut data)?);
-        // An entry writes each length as one more, and has zero for a deleted value.
-        let (omitted, name_bytes) = (form >> 1, name_length.checked_sub(1)?);
-        let name = data.split_off(..name_bytes.checked_sub(omitted)?)?;
-        let (first_byte, name_end) = name.split_at(name.len().min(1));
-        put_varint(&mut whole, name_length as u64);
-        let earlier = last_names.replace(name.first(), whole.len()..whole.len() + name_bytes);
-        whole.extend(first_byte.first());
-        if omitted > 0 {
-            let shared = earlier.start + 1..earlier.start + 1 + omitted;
-            whole.extend_from_within(Some(shared).filter(|it| it.end <= earlier.end)?);
-        }
-        whole.extend_from_slice(name_end);
-
-        let value_length = take_size(&mut data)?;
-        let value_end = if form & 1 == 1 { referred.next()?? } else { &[] };
+        prefetch(whole.spare_capacity_mut());
+        names.take(&mut data, &mut whole)?;
+        let form = usize::try_from(take_varint(&mut data)?).ok()?;
+        let (value_length, value_end) =
+            (form >> 1, if form & 1 == 1 { referred.next()?? } else { &[] });
         let sent_bytes = value_length.saturating_sub(1).checked_sub(value_end.len())?;
         put_varint(&mut whole, value_length as u64);
         whole.extend_from_slice(data.split_off(..sent_bytes)?);
@@ -308,13 +278,10 @@ mod tests {
             let offset = builder.effects().len();
             let values =
                 [Some([b"header", &other[..]].concat()), None, Some(one), Some(vec![7; 99])];
-            let mut names = [
-                format!("\x10player {turn} a"),
-                String::new(),
-                format!("\x10player {turn}"),
-                format!("\x20{:200}", turn),
-            ]
-            .into_iter();
+            let tagged = |rest| format!("\x10\0\x0cplayer {turn:05}:{rest}");
+            let mut names =
+                [tagged("inventory"), String::new(), tagged("wallet"), format!("{turn:200}")]
+                    .into_iter();
             let effects =
                 values.map(|value| (names.next().unwrap().into_bytes(), value.map(Into::into)));
             builder.push_effects(&effects.into());
@@ -351,10 +318,20 @@ mod tests {
                 let mut entry = whole.clone();
                 references.abridge(&mut entry, region);
                 let of_names = whole.data.len() - entry.data.len() - writes * 2 * VALUE_BYTES;
-                assert!((240 * 200..240 * 220).contains(&of_names), "{of_names}");
+                assert!((240 * 215..240 * 235).contains(&of_names), "{of_names}");
                 assert_eq!(restore(&entry, |id| Some(&requests[&id])).unwrap(), whole.data);
             }
         }
+    }
+
+    #[test]
+    fn pins_abridged_entries() {
+        let mut pins = onetrip_pins::Pins::new("abridged-entries", &[onetrip_pins::WIRE]);
+        let (mut entry, references, _) = logged(2, 1);
+        references.abridge(&mut entry, 1);
+        pins.bytes("entry", "context", &entry.context);
+        pins.bytes("entry", "data", &entry.data);
+        pins.check();
     }
 
     #[test]
@@ -369,6 +346,7 @@ mod tests {
     #[test]
     fn no_other_entry_comes_of_another_record_or_of_damage() {
         let (mut entry, references, requests) = logged(3, 2);
+        let whole = entry.data.clone();
         references.abridge(&mut entry, 1);
         let (&last, request) = requests.last_key_value().unwrap();
         let mut changed = request.clone();
@@ -392,7 +370,9 @@ mod tests {
             let mut data = entry.data.to_vec();
             data[bit / 8] ^= 1 << (bit % 8);
             let damaged = Entry { data: data.into(), ..entry.clone() };
-            assert_eq!(restore(&damaged, |id| Some(requests.get(&id)?)), None);
+            // Some bits say nothing, such as which name another shares no bytes with.
+            let restored = restore(&damaged, |id| Some(requests.get(&id)?));
+            assert!(restored.is_none_or(|data| data == whole), "{bit}");
         }
     }
 }

@@ -137,6 +137,18 @@ mod tests {
     use crate::settings::ReplicaSettings;
 
     #[test]
+    fn only_a_named_witness_counts_as_silent() {
+        let core = &mut Host::new().core;
+        let mut followers = Followers::new(core, at(0), None);
+        followers.heard(voter(1), at(3 * TICK_US));
+        followers.tick(core, at(4 * TICK_US));
+        assert!(followers.is_a_witness_silent(core));
+        // The last two regions are nobody's witnesses.
+        followers.heard(voter(2), at(4 * TICK_US));
+        assert!(!followers.is_a_witness_silent(core));
+    }
+
+    #[test]
     fn a_silent_follower_goes_down_and_one_that_confirms_nothing_falls_behind() {
         let mut host = Host::new();
         let mut followers = Followers::new(&host.core, at(0), None);

@@ -61,6 +61,27 @@ fn an_entry_closes_at_its_earliest_deadline_or_when_it_is_full() {
 }
 
 #[test]
+fn an_entry_that_nobody_waits_for_follows_the_last_by_a_gap_unless_the_leader_hurries() {
+    let (mut host, mut tail) = tail();
+    let core = &mut host.core;
+    let write_after_closing = |tail: &mut Tail, core: &mut Core, now_us| {
+        tail.close(core, at(now_us));
+        tail.log_effects(set("a", Some("1")));
+        tail.close_by(core, at(now_us + 1), 10_000);
+        tail.close_at_us().unwrap() - now_us
+    };
+    assert!((40_000..=50_000).contains(&write_after_closing(&mut tail, core, 0)));
+    tail.close_by(core, at(5), 0);
+    assert_eq!(tail.close_at_us(), Some(5));
+
+    write_after_closing(&mut tail, core, 10_000);
+    tail.hurry(core, at(12_000));
+    assert_eq!(tail.close_at_us(), Some(20_000));
+    assert_eq!(write_after_closing(&mut tail, core, 1_000_000), 10_000);
+    assert!(write_after_closing(&mut tail, core, 1_020_000) >= 40_000);
+}
+
+#[test]
 fn an_empty_entry_is_proposed_only_if_somebody_waits_for_it() {
     let (mut host, mut tail) = tail();
     let (core, late) = (&mut host.core, at(1_000_000));

@@ -1,0 +1,83 @@
+//! Shortens the names of an entry's cells by what they share with earlier ones.
+//!
+//! A name has two halves. The first, through the tag, begins as other players' do, or is the same
+//! as the last. The second, with the rest of the key and a field, is one of the few that an
+//! application uses. Each is sent as
+//!
+//! ```text
+//! 4 * the bytes that it shares with a recent half + which that is | how many follow | those
+//! ```
+
+use std::ops::Range;
+
+use onetrip_commands::tag_of_cell;
+
+use super::take_size;
+use crate::codec::put_varint;
+
+const RECENT: usize = 4;
+
+/// The names so far in one entry. Both ends know each half by its place in the whole entry.
+#[derive(Default)]
+pub struct Names([Halves; 2]);
+
+#[derive(Default)]
+struct Halves {
+    recent: [Range<usize>; RECENT],
+    oldest: usize,
+}
+
+impl Halves {
+    /// One that is nearly the same as a recent one must not push out those of other kinds.
+    fn note(&mut self, half: Range<usize>, shared: usize) {
+        if half.len() > shared + 2 {
+            self.recent[self.oldest] = half;
+            self.oldest = (self.oldest + 1) % RECENT;
+        }
+    }
+}
+
+impl Names {
+    /// Adds to `data` the short form of `name`, which is a part of `whole`.
+    pub fn put(&mut self, whole: &[u8], name: &[u8], data: &mut Vec<u8>) {
+        let end_of = |part: &[u8]| part.as_ptr_range().end.addr() - whole.as_ptr().addr();
+        let (start, end) = (end_of(name) - name.len(), end_of(name));
+        let middle = tag_of_cell(name).map_or(start, end_of);
+        for (halves, half) in self.0.iter_mut().zip([start..middle, middle..end]) {
+            let bytes = &whole[half.clone()];
+            let shares = halves.recent.iter().map(|it| common_prefix(bytes, &whole[it.clone()]));
+            let best = shares.enumerate().fold(0, |best, (at, it)| best.max(RECENT * it + at));
+            let shared = best / RECENT;
+            put_varint(data, best as u64);
+            put_varint(data, (bytes.len() - shared) as u64);
+            data.extend_from_slice(&bytes[shared..]);
+            halves.note(half, shared);
+        }
+    }
+
+    /// Takes a name's short form off `data`, and adds it to `whole` as an entry has it.
+    pub fn take(&mut self, data: &mut &[u8], whole: &mut Vec<u8>) -> Option<()> {
+        let mut take_half = || {
+            let (best, bytes) = (take_size(data)?, take_size(data)?);
+            Some((best % RECENT, best / RECENT, data.split_off(..bytes)?))
+        };
+        let sent = [take_half()?, take_half()?];
+        crate::entry::put_length(whole, sent.iter().map(|(_, shared, it)| shared + it.len()).sum());
+        for (halves, (which, shared, rest)) in self.0.iter_mut().zip(sent) {
+            let (start, earlier) = (whole.len(), &halves.recent[which]);
+            let from = (shared <= earlier.len()).then_some(earlier.start)?;
+            whole.extend_from_within(from..from + shared);
+            whole.extend_from_slice(rest);
+            halves.note(start..whole.len(), shared);
+        }
+        Some(())
+    }
+}
+
+fn common_prefix(one: &[u8], other: &[u8]) -> usize {
+    fn count<T: PartialEq>(one: &[T], other: &[T]) -> usize {
+        one.iter().zip(other).take_while(|(a, b)| a == b).count()
+    }
+    let bytes = 8 * count(one.as_chunks::<8>().0, other.as_chunks().0);
+    bytes + count(&one[bytes..], &other[bytes..])
+}

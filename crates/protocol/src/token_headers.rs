@@ -1,0 +1,64 @@
+//! The short form in which an [entry](crate::entry) has the header of a ONCE token.
+//!
+//! Headers begin with a life and a time, which hardly differ from one write to the next.
+//!
+//! ```text
+//! length | a bit for each of its first 16 bytes that differs from the last header's | those bytes
+//!        | the bytes beyond those 16
+//! ```
+
+const COMPARED: usize = 16;
+const MAX_BYTES: usize = 64;
+
+/// The last header that an entry has had in the short form.
+pub struct LastHeader {
+    bytes: [u8; MAX_BYTES],
+    len: usize,
+}
+
+impl Default for LastHeader {
+    fn default() -> LastHeader {
+        LastHeader { bytes: [0; MAX_BYTES], len: 0 }
+    }
+}
+
+impl LastHeader {
+    pub fn has_short_form(header: &[u8]) -> bool {
+        (COMPARED..=MAX_BYTES).contains(&header.len())
+    }
+
+    pub fn get(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+
+    /// Adds the short form of `header` to `ops`, and makes it the last.
+    pub fn put(&mut self, header: &[u8], ops: &mut Vec<u8>) {
+        let (mut mask, mut differing, mut count) = (0u16, [0; COMPARED], 0);
+        for (at, (&byte, &last)) in header[..COMPARED].iter().zip(&self.bytes).enumerate() {
+            mask |= u16::from(byte != last) << at;
+            differing[count] = byte;
+            count += usize::from(byte != last);
+        }
+        ops.push(header.len() as u8);
+        ops.extend(mask.to_le_bytes());
+        ops.extend_from_slice(&differing[..count]);
+        ops.extend_from_slice(&header[COMPARED..]);
+        self.len = header.len();
+        self.bytes[..self.len].copy_from_slice(header);
+    }
+
+    /// Takes a short form off `ops`, and makes its header the last.
+    pub fn take(&mut self, ops: &mut &[u8]) -> Option<&[u8]> {
+        let (&[len, low, high], mut rest) = ops.split_first_chunk()?;
+        let mut mask = u16::from_le_bytes([low, high]);
+        while mask != 0 {
+            self.bytes[mask.trailing_zeros() as usize] = *rest.split_off_first()?;
+            mask &= mask - 1;
+        }
+        self.len = len.into();
+        let end = self.bytes.get_mut(COMPARED..self.len)?;
+        end.copy_from_slice(rest.split_off(..end.len())?);
+        *ops = rest;
+        Some(self.get())
+    }
+}
