@@ -97,6 +97,8 @@ repository.
   repeats pipelines over the Redis port.
 - [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
+- [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
+  them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
 - [links-and-gateway](links-and-gateway.md): idle links, TLS and the gateway. Its pacing was

@@ -358,4 +358,6 @@ time and latency together, and also the highest rate that is held with none refu
 
 ## What each step gained
 
-No step has landed yet.
+**Steps 10 and 11, and the links' half of 3.** References saved about 730 bytes a write, and fewer
+entries 124 bytes and 3% of the time. JSON values send 980 bytes, for 12% more time. Clients send no
+`Hurry`, since it would come too late. See [entries-between-regions](entries-between-regions.md).
