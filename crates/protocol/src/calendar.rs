@@ -69,7 +69,7 @@ impl Span {
 }
 
 /// A spell in which both of a machine's clocks stood still, as in a paused virtual machine.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Freeze {
     /// The machine's date at a moment before the freeze.
     pub before_ms: u64,

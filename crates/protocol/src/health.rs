@@ -53,7 +53,7 @@ pub enum Load {
 }
 
 /// What one node says of itself.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeHealth {
     /// How able it is to lead and to witness.
     pub condition: Condition,
@@ -98,7 +98,7 @@ impl NodeHealth {
 }
 
 /// What every node last said of itself. One that has said nothing is taken to be well.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health(BTreeMap<NodeId, NodeHealth>);
 
 impl Health {

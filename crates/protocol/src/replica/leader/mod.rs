@@ -467,11 +467,15 @@ impl Leader {
         let mut next = self.membership.reconcile(core, cx, group);
         self.is_settled = false;
         if !matches!(next, Balance::HandOffTo(_)) {
-            let keeps_witnesses = self.rebalancer.rebalance_witnesses(core, cx, group);
+            let stays = self.rebalancer.stays_settled(core, cx, group);
+            let keeps_witnesses = stays || self.rebalancer.rebalance_witnesses(core, cx, group);
             self.membership.publish_change(core, cx.now, group.tail);
             // The lead stays where it is while the members are changing.
-            if next == Balance::Steady {
+            if next == Balance::Steady && !stays {
                 next = self.rebalancer.rebalance_leader(core, cx, group);
+                if next == Balance::Steady && keeps_witnesses {
+                    self.rebalancer.note_settled(core, cx, group);
+                }
             }
             self.is_settled = next == Balance::Steady
                 && keeps_witnesses

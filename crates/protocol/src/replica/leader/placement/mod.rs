@@ -10,6 +10,7 @@
 
 mod ability;
 mod costs;
+mod settled;
 mod spreading;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ mod traffic;
 use self::ability::Ability;
 use self::costs::rank;
 pub use self::costs::rank_candidates;
+use self::settled::Settled;
 use self::traffic::Traffic;
 use super::replication::{Balance, Followers, Group};
 use super::tail::Tail;
@@ -55,6 +57,7 @@ pub struct Rebalancer {
     commits: [Index; 2],
     /// The wait for a better place was about to end at this tick.
     is_nearly_due: bool,
+    settled: Option<Settled>,
 }
 
 impl Rebalancer {
@@ -72,6 +75,24 @@ impl Rebalancer {
         if !costs::health_of(core, cx, core.id.region()).is_strained {
             self.coped_at_us = cx.now.mono_us;
         }
+    }
+
+    /// The lead and all witnesses have just been found where they belong.
+    pub fn note_settled(&mut self, core: &Core, cx: &Context, group: &Group) {
+        self.settled = self.is_all_well(core, cx, group).then(|| Settled::new(core, cx));
+    }
+
+    /// Whether nothing has happened since that could give them a better place.
+    pub fn stays_settled(&mut self, core: &Core, cx: &Context, group: &Group) -> bool {
+        let stays = self.settled.as_ref().is_some_and(|settled| settled.still_holds(core, cx))
+            && self.is_all_well(core, cx, group);
+        self.settled.take_if(|_| !stays);
+        stays
+    }
+
+    fn is_all_well(&self, core: &Core, cx: &Context, group: &Group) -> bool {
+        let (_, ready) = self.working_regions(core, cx, group.followers);
+        ready == Regions::all(core.settings.regions) && !group.tail.is_lagging(core, cx.now)
     }
 
     /// Gives other witnesses to each home that needs them. Returns whether none did, and every
