@@ -96,7 +96,7 @@ fn a_gateway_with_a_wrong_clock_dates_commands_by_the_majoritys() {
             assert_keys_keep_their_times(world, 1);
 
             (0..3).for_each(|node| world.pause(node));
-            world.set_wall_error(Host::Gateway(1), 0);
+            world.set_wall_error(Host::Gateway(1), DAY_MS);
             send(world, 1, 0, "SET a 1 PX 4000");
             assert_eq!(outcome(world, 0, 10_100), Some(Err(Failure::DATE_UNKNOWN)));
         });
