@@ -80,6 +80,9 @@ impl<T> Worker<T> {
     }
 
     pub(super) fn deliver_local_answers(&mut self, host: &mut impl Host<T>) {
+        if self.are_sessions_parked {
+            return;
+        }
         self.local.answers.iter().for_each(|(shard, it)| self.prefetch_for_answer(*shard, it));
         while let Some((shard, message)) = self.local.answers.pop_front() {
             self.handle_answer(host, shard, message);

@@ -12,10 +12,12 @@
 //! - `sessions` carries out the [dispatcher's](crate::dispatcher) orders.
 //! - `local` carries messages between the two, which therefore are never encoded.
 //! - `scripts` leaves scripts' sources out of the writes that go to other nodes.
+//! - `parking` lets another worker run the sessions while a replica is stuck.
 //! - `io` is the contract with the host, which is the server or the simulator.
 
 mod io;
 mod local;
+mod parking;
 mod replicas;
 mod reply_pause;
 mod scripts;
@@ -25,6 +27,7 @@ use std::collections::BTreeSet;
 
 pub use self::io::{Host, News, Order, Route};
 use self::local::Local;
+pub use self::parking::Parked;
 use self::replicas::Hosted;
 use self::scripts::{HeldScripts, SentScripts};
 use self::sessions::Client;
@@ -42,6 +45,8 @@ pub struct Worker<T> {
     live: Option<LiveSettings>,
     replicas: ByShard<Hosted>,
     clients: ByShard<Client<T>>,
+    /// It has sessions, but not now. Their answers wait in `local`.
+    are_sessions_parked: bool,
     /// The replicas that have been stepped since their last flush.
     unflushed: Vec<ShardId>,
     /// When each replica wants a flush without further input, if it does.
@@ -65,6 +70,7 @@ impl<T> Worker<T> {
             live: None,
             replicas: ByShard(Vec::new()),
             clients: ByShard(Vec::new()),
+            are_sessions_parked: false,
             unflushed: Vec::new(),
             due: BTreeSet::new(),
             unfinished: Vec::new(),
@@ -85,13 +91,18 @@ impl<T> Worker<T> {
     /// Runs all timers. Call it every [`TICK_US`](crate::settings::TICK_US), after the round's
     /// input, so that a worker that was held up hears its leaders before it doubts them.
     pub fn tick(&mut self, host: &mut impl Host<T>) {
-        self.sent_scripts.tick(self.time.now.mono_us);
         self.held_scripts.tick(self.time.now.mono_us);
         for shard in self.replicas.shards() {
             self.step(host, shard, |replica, cx| replica.tick(cx));
         }
+        self.tick_sessions(host);
+    }
+
+    /// The sessions' part of [`Worker::tick`], for a host that [parks](Parked) them.
+    pub fn tick_sessions(&mut self, host: &mut impl Host<T>) {
+        self.sent_scripts.tick(self.time.now.mono_us);
         for shard in self.clients.shards() {
-            self.tick_sessions(host, shard);
+            self.tick_sessions_with(host, shard);
         }
     }
 

@@ -213,7 +213,8 @@ impl<T> Worker<T> {
     /// has proved old says nothing more.
     fn empty_outbox(&mut self, host: &mut impl Host<T>, shard: ShardId) {
         let hosted = self.replicas.get_mut(shard).expect("it has just been stepped");
-        let own = self.own.filter(|_| self.clients.get(shard).is_some()).map(|(_, client)| client);
+        let has_sessions = self.are_sessions_parked || self.clients.get(shard).is_some();
+        let own = self.own.filter(|_| has_sessions).map(|(_, client)| client);
         let (out, mut has_ended) = (&mut self.replica_out, false);
         for task in out.tasks.drain(..) {
             match &task {

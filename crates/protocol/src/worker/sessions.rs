@@ -67,6 +67,9 @@ impl<T> Worker<T> {
 
     /// Takes a message from one of the shard's replicas to this node's client.
     pub fn handle_answer(&mut self, host: &mut impl Host<T>, shard: ShardId, message: ToClient) {
+        if self.are_sessions_parked {
+            return self.local.answers.push_back((shard, message));
+        }
         if let ClientBody::Script { script, is_held } = message.body {
             let node = message.from.node();
             if self.sent_scripts.hear((node, shard), script, is_held) {
@@ -128,7 +131,7 @@ impl<T> Worker<T> {
         self.clients.iter().map(|(_, client)| client.sessions.pending()).sum()
     }
 
-    pub(super) fn tick_sessions(&mut self, host: &mut impl Host<T>, shard: ShardId) {
+    pub(super) fn tick_sessions_with(&mut self, host: &mut impl Host<T>, shard: ShardId) {
         self.step_sessions(host, shard, |sessions, now, out| sessions.tick(now, out));
         let Some(client) = self.clients.get_mut(shard) else { return };
         let (leader, pending) = (client.sessions.leader(), client.sessions.pending());

@@ -10,7 +10,7 @@ use onetrip_protocol::ids::{NodeId, Now, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::DiskId;
 use onetrip_protocol::replica::LastChange;
 use onetrip_protocol::settings::ReplicaSettings;
-use onetrip_protocol::worker::Order;
+use onetrip_protocol::worker::{Order, Parked};
 use onetrip_storage::Disk;
 use onetrip_transport::{Endpoint, Frame};
 use parking_lot::Mutex;
@@ -65,6 +65,16 @@ pub enum Stop {
 
 pub type OnStop = Arc<dyn Fn(Stop) + Send + Sync>;
 
+/// One worker's sessions. Their orders are taken from the inbox only under this lock, so that they
+/// stay in order when a [stand-in](super::stand_in) takes some.
+#[derive(Default)]
+pub struct Sessions {
+    pub parked: Parked<Waiter>,
+    /// When their own worker last looked for work.
+    pub last_round_us: u64,
+    pub next_tick_us: u64,
+}
+
 /// What the workers and their helpers share.
 pub struct Host {
     pub disk: Arc<Disk>,
@@ -77,6 +87,8 @@ pub struct Host {
     pub inboxes: Vec<Arc<Inbox>>,
     /// By worker.
     pub reports: Vec<Mutex<Report>>,
+    /// By worker.
+    pub sessions: Vec<Mutex<Sessions>>,
     pub malformed: AtomicU64,
     pub warmers: Warmers,
     pub cache_budget: CacheBudget,

@@ -118,6 +118,16 @@ struct Waiting {
 }
 
 impl Waiting {
+    /// True if some were left behind.
+    fn take_for_sessions(&mut self, round: &mut RoundInput) -> bool {
+        self.answers.take(4 * CLIENT_BYTES_A_ROUND, &mut round.arrivals);
+        round.orders.extend(self.orders.drain(..self.orders.len().min(ORDERS_A_ROUND)));
+        if self.orders.is_empty() {
+            self.orders.shrink_to(ORDERS_A_ROUND);
+        }
+        self.answers.bytes + self.orders.len() > 0
+    }
+
     fn has_nothing_for(&self, round: &RoundInput) -> bool {
         let log_bytes = if round.log_bytes < LOG_BYTES_A_SYNC { self.log.bytes } else { 0 };
         let data_bytes = if round.is_control_only { 0 } else { log_bytes + self.clients.bytes };
@@ -173,12 +183,7 @@ impl Inbox {
         let mut waiting = self.waiting.lock();
         round.events.append(&mut waiting.events);
         waiting.control.take(usize::MAX, &mut round.arrivals);
-        waiting.answers.take(4 * CLIENT_BYTES_A_ROUND, &mut round.arrivals);
-        let orders = waiting.orders.len().min(ORDERS_A_ROUND);
-        round.orders.extend(waiting.orders.drain(..orders));
-        if waiting.orders.is_empty() {
-            waiting.orders.shrink_to(ORDERS_A_ROUND);
-        }
+        waiting.take_for_sessions(round);
         if round.is_control_only {
             return !waiting.has_nothing_for(round);
         }
@@ -187,6 +192,11 @@ impl Inbox {
         round.log_bytes += log_bytes - waiting.log.bytes;
         waiting.clients.take(CLIENT_BYTES_A_ROUND, &mut round.arrivals);
         !waiting.has_nothing_for(round)
+    }
+
+    /// As [`Inbox::take`], but it leaves all that is for the replicas.
+    pub fn take_for_sessions(&self, round: &mut RoundInput) -> bool {
+        self.waiting.lock().take_for_sessions(round)
     }
 
     pub fn count_drops(&self, stats: &mut ShardsStats) {

@@ -15,6 +15,7 @@
 //!   output.
 //! - [`threads`]: which thread runs which workers.
 //! - [`round`] and [`hosted`]: what the protocol's worker is lent, and how its tasks are done.
+//! - [`stand_in`]: who runs a worker's sessions while it is stuck.
 //! - [`host`]: what all workers share.
 //! - [`note_file`]: what the node remembers of its replicas if their disk is lost.
 //! - [`snapshot`] and [`chunks`]: copying a replica to another node.
@@ -40,6 +41,7 @@ mod pool;
 mod round;
 mod services;
 mod snapshot;
+mod stand_in;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -132,6 +134,7 @@ impl Shards {
                 .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count, pacer.clone())))
                 .collect(),
             reports: (0..count).map(|_| Mutex::default()).collect(),
+            sessions: (0..count).map(|_| Mutex::default()).collect(),
             malformed: AtomicU64::new(0),
             warmers: Warmers::new(threads),
             digests: Arc::new(Digests::new(settings.shards)),
@@ -156,7 +159,10 @@ impl Shards {
     pub fn start_client(&self, map: &Arc<ClusterMap>, settings: ClientSettings) {
         let Host { client, endpoint, clock, .. } = &*self.host;
         let workers = self.host.clone();
-        let embed = || Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings);
+        let embed = || {
+            stand_in::start(self.host.clone());
+            Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings)
+        };
         client.get_or_init(embed).set_map(map.clone());
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use onetrip_commands::Executor;
 use onetrip_driver::{Completion, Outcomes, Waiter};
+use onetrip_protocol::calendar::ClusterTime;
 use onetrip_protocol::client::Failure;
 use onetrip_protocol::forwarding::{ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
@@ -25,6 +26,11 @@ pub struct Round<'a> {
 }
 
 impl Round<'_> {
+    /// Call it while the sessions are locked, so that their news reaches the dispatcher in order.
+    pub fn hand_over_outcomes(&mut self, time: ClusterTime) {
+        self.host.client.get().inspect(|client| client.take_outcomes(time, self.outcomes));
+    }
+
     /// The id keeps a late answer from reaching the shard's next replica.
     pub fn with_id(&mut self, shard: ShardId, id: ReplicaId) -> Option<&mut HostedReplica> {
         self.replicas[usize::from(shard)].as_deref_mut().filter(|hosted| hosted.id == id)

@@ -13,16 +13,17 @@ use onetrip_commands::Executor;
 use onetrip_driver::{Outcomes, Waiter};
 use onetrip_protocol::calendar::ClusterTime;
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{ReplicaId, ShardId};
+use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToReplica};
 use onetrip_protocol::replica::Surroundings;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_storage::Progress;
 use onetrip_transport::Item;
+use parking_lot::MutexGuard;
 
 use super::cache_budget;
 use super::event::{ClusterInfo, Done, Event, FeedQuery, RecentEntries, StagedSnapshot};
-use super::host::Host;
+use super::host::{Host, Sessions};
 use super::hosted::HostedReplica;
 use super::inbox::{Arrival, RoundInput, Source};
 use super::outgoing::Outgoing;
@@ -65,8 +66,17 @@ pub struct Worker {
 impl Worker {
     pub fn new(host: Arc<Host>, number: usize) -> Worker {
         let own = (host.settings.node, host.endpoint.client_id());
+        Worker::with_own(host, number, Some(own))
+    }
+
+    /// One for [`Worker::work_for_sessions`]. It reaches the node's own replicas by their inbox.
+    pub fn stand_in(host: Arc<Host>, number: usize) -> Worker {
+        Worker::with_own(host, number, None)
+    }
+
+    fn with_own(host: Arc<Host>, number: usize, own: Option<(NodeId, ClientId)>) -> Worker {
         Worker {
-            machine: Machine::new(Some(own), host.clock.time()),
+            machine: Machine::new(own, host.clock.time()),
             is_own: (0..host.settings.shards).map(|it| host.worker_of(it) == number).collect(),
             replicas: (0..host.settings.shards).map(|_| None).collect(),
             round: RoundInput::default(),
@@ -100,25 +110,45 @@ impl Worker {
     pub fn work(&mut self, executor: &mut Executor) -> bool {
         let mut round = std::mem::take(&mut self.round);
         round.is_control_only = self.host.disk.is_log_behind();
+        let host = self.host.clone();
+        let mut sessions = host.sessions[self.number].lock();
         let is_behind = self.host.inboxes[self.number].take(&mut round);
         self.machine.set_disk_behind(round.is_control_only);
         let time = self.host.clock.time();
+        sessions.last_round_us = time.now.mono_us;
         // It is a round's end that makes room for more log traffic.
         let has_input = !round.events.is_empty()
             || !round.orders.is_empty()
             || !round.arrivals.is_empty()
             || round.log_bytes > 0;
         if has_input || self.due_us() <= time.now.mono_us {
-            self.run_round(&mut round, time, executor);
+            self.run_sessions(sessions, &mut round, time, executor);
+            self.run_replicas(&mut round, time, executor);
         }
         self.round = round;
         is_behind || self.due_us() <= time.now.mono_us
     }
 
-    fn run_round(&mut self, input: &mut RoundInput, time: ClusterTime, executor: &mut Executor) {
+    /// Runs a round of another worker's sessions. True if another should follow at once.
+    pub fn work_for_sessions(&mut self, executor: &mut Executor) -> bool {
+        let (host, mut input) = (self.host.clone(), RoundInput::default());
+        let sessions = host.sessions[self.number].lock();
+        let has_more = host.inboxes[self.number].take_for_sessions(&mut input);
+        self.run_sessions(sessions, &mut input, host.clock.time(), executor);
+        self.outgoing.dispatch(&host, self.number);
+        has_more
+    }
+
+    /// The first part of a round, which never waits for the disk.
+    fn run_sessions(
+        &mut self,
+        mut sessions: MutexGuard<Sessions>,
+        input: &mut RoundInput,
+        time: ClusterTime,
+        executor: &mut Executor,
+    ) {
         let Worker { host, machine, replicas, outgoing, outcomes, .. } = self;
         let round = &mut Round { host, executor, replicas, outgoing, outcomes };
-        let now_us = time.now.mono_us;
         machine.begin_round(time);
         input.arrivals.iter().for_each(|arrival| arrival.frame.prefetch());
         machine.prefetch_for_orders(&input.orders);
@@ -130,16 +160,30 @@ impl Worker {
             }
         }
         self.to_sessions.prefetch(machine);
+        let Sessions { parked, next_tick_us, .. } = &mut *sessions;
+        machine.with_sessions(round, parked, |machine, round| {
+            // Orders go first, since the first of them makes the sessions that answers are for.
+            for (shard, order) in input.orders.drain(..) {
+                machine.handle_order(round, shard, order);
+            }
+            self.to_sessions.hand_over(machine, round);
+            if time.now.mono_us >= *next_tick_us {
+                *next_tick_us = tick_after_us(time.now.mono_us);
+                machine.tick_sessions(round);
+            }
+        });
+        round.hand_over_outcomes(time);
+    }
+
+    fn run_replicas(&mut self, input: &mut RoundInput, time: ClusterTime, executor: &mut Executor) {
+        let Worker { host, machine, replicas, outgoing, outcomes, .. } = self;
+        let round = &mut Round { host, executor, replicas, outgoing, outcomes };
+        let now_us = time.now.mono_us;
         let synced = input.events.iter().filter(|event| matches!(event, Event::Synced(_))).count();
         for event in input.events.drain(..) {
             handle_event(machine, round, &mut self.cluster, event);
         }
         let began = round.host.clock.started() + Duration::from_micros(now_us);
-        // Orders go first, since the first of them makes the sessions that answers are for.
-        for (shard, order) in input.orders.drain(..) {
-            machine.handle_order(round, shard, order);
-        }
-        self.to_sessions.hand_over(machine, round);
         for arrival in input.arrivals.drain(..) {
             if let Source::Client(_) = arrival.source {
                 let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
@@ -154,12 +198,14 @@ impl Worker {
             machine.tick(round);
         }
         machine.end_round(round);
+        if machine.has_local_answers() {
+            let mut sessions = round.host.sessions[self.number].lock();
+            machine.with_sessions(round, &mut sessions.parked, |_, _| {});
+            round.hand_over_outcomes(time);
+        }
 
         self.saves_in_flight += usize::from(self.outgoing.has_saves());
         self.saves_in_flight -= synced;
-        if let Some(client) = self.host.client.get() {
-            client.take_outcomes(time, &mut self.outcomes);
-        }
         self.outgoing.dispatch(&self.host, self.number);
         if synced > 0 || self.saves_in_flight == 0 || now_us > self.log_taken_from_us + SLOW_SYNC_US
         {
@@ -171,9 +217,7 @@ impl Worker {
     }
 
     fn end_tick(&mut self, now_us: u64) {
-        // On a common grid, so that all workers' heartbeats share packets. Missed ticks are
-        // skipped.
-        self.next_tick_us = (now_us + TICK_US / 2).next_multiple_of(TICK_US);
+        self.next_tick_us = tick_after_us(now_us);
         self.publish();
         self.host.backups.drop_expired();
         if self.number == 0 && now_us >= self.next_revision_us {
@@ -194,6 +238,12 @@ impl Worker {
             made: Some(Instant::now()),
         };
     }
+}
+
+/// Ticks are on a common grid, so that all workers' heartbeats share packets. Missed ones are
+/// skipped.
+fn tick_after_us(now_us: u64) -> u64 {
+    (now_us + TICK_US / 2).next_multiple_of(TICK_US)
 }
 
 /// Every message from another node to a replica comes in here.

@@ -2,6 +2,7 @@
 //! raw frames.
 
 mod snapshots;
+mod stuck;
 
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -34,7 +35,7 @@ impl LinkEvents for Probes {
     }
 }
 
-/// Only what replicas say to each other gets through.
+/// Only what is about shards gets through.
 struct Peers(Arc<Shards>);
 
 impl Handler for Peers {
@@ -42,9 +43,13 @@ impl Handler for Peers {
         self.0.peer_frame(from, lane, frame);
     }
 
-    fn client_frame(&self, _: ClientId, _: Frame) {}
+    fn client_frame(&self, from: ClientId, frame: Frame) {
+        self.0.client_frame(from, frame);
+    }
 
-    fn client_connected(&self, _: ClientId) {}
+    fn client_connected(&self, client: ClientId) {
+        self.0.client_connected(client);
+    }
 
     fn stream(&self, from: NodeId, stream: Stream) -> BoxFuture<()> {
         self.0.stream(from, stream)
@@ -104,17 +109,20 @@ fn start(dir: &Path) -> (Arc<Shards>, Receiver<u64>) {
     (shards, probed)
 }
 
-fn start_three(dir: &Path) -> [Arc<Shards>; 3] {
+fn start_three(dir: &Path) -> ([Arc<Shards>; 3], Vec<Peer>) {
     let nodes = [0, 1, 2].map(|node| {
         let dir = dir.join(node.to_string());
         std::fs::create_dir(&dir).unwrap();
         start_node(&dir, node, 3)
     });
-    connect(&nodes, |shards| Arc::new(Peers(shards)));
-    nodes
+    let peers = connect(&nodes, |shards| Arc::new(Peers(shards)));
+    (nodes, peers)
 }
 
-fn connect(nodes: &[Arc<Shards>], mut handler: impl FnMut(Arc<Shards>) -> Arc<dyn Handler>) {
+fn connect(
+    nodes: &[Arc<Shards>],
+    mut handler: impl FnMut(Arc<Shards>) -> Arc<dyn Handler>,
+) -> Vec<Peer> {
     let listen = |(node, shards): (NodeId, &Arc<Shards>)| {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -123,6 +131,7 @@ fn connect(nodes: &[Arc<Shards>], mut handler: impl FnMut(Arc<Shards>) -> Arc<dy
     };
     let peers: Vec<_> = (0..).zip(nodes).map(listen).collect();
     nodes.iter().for_each(|shards| shards.host.endpoint.set_peers(&peers));
+    peers
 }
 
 fn serves(shards: &Shards) -> bool {
@@ -231,7 +240,7 @@ async fn a_marker_is_confirmed_only_if_its_leader_withheld_replies_until_told() 
 #[tokio::test]
 async fn a_marker_is_not_confirmed_if_its_leaders_term_went_away_and_came_back() {
     let dir = tempfile::tempdir().unwrap();
-    let nodes = start_three(dir.path());
+    let (nodes, _) = start_three(dir.path());
     let shards = &nodes[0];
     let backup = async |id| {
         assert!(

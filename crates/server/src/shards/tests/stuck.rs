@@ -1,0 +1,50 @@
+//! A node whose workers are stuck, as on a disk that hangs.
+
+use onetrip_commands::{Command, Reply};
+use onetrip_protocol::calendar::{Calendar, offset_ms};
+use onetrip_protocol::node::{BootstrapConfig, Member, MemberState};
+
+use super::*;
+
+fn start_clients(nodes: &[Arc<Shards>], peers: Vec<Peer>) {
+    let member = |Peer { node: id, region, address, .. }| Member {
+        id,
+        name: id.to_string(),
+        region,
+        address,
+        state: MemberState::Active,
+    };
+    let regions = (0..nodes.len()).map(|region| region.to_string()).collect();
+    let bootstrap_nodes = peers.into_iter().map(member).collect();
+    let map = Arc::new(BootstrapConfig { regions, shards: 1, bootstrap_nodes }.map(1));
+    for shards in nodes {
+        let clocks = shards.clock().read();
+        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
+        shards.clock().set_calendar(Calendar { date_ms: own_ms, own_ms }, shards.clock().started());
+        let settings = ClientSettings { give_up_after_us: 60_000_000, ..ClientSettings::default() };
+        shards.start_client(&map, settings);
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_workers_are_stuck_still_runs_its_commands_through_the_others() {
+    let dir = tempfile::tempdir().unwrap();
+    let (nodes, peers) = start_three(dir.path());
+    start_clients(&nodes, peers);
+    let run = async |words: [&str; 2]| {
+        let command = Command::parse(&words, onetrip_driver::moment()).unwrap();
+        let pending = nodes[0].client().unwrap().submit(command);
+        let outcome = tokio::time::timeout(Duration::from_secs(90), pending).await;
+        Reply::decode(&outcome.expect("it is answered").unwrap().reply)
+    };
+    hand_off(&nodes, 0);
+    assert_eq!(run(["INCR", "gold"]).await, Reply::Int(1));
+
+    for shards in &nodes {
+        shards.set_surroundings(Geography::default(), vec![vec![0, 1, 2]], Arc::default());
+    }
+    nodes[0].threads.stop();
+    assert_eq!(run(["INCR", "gold"]).await, Reply::Int(2));
+    assert_eq!(run(["GET", "gold"]).await, Reply::Bulk("2".into()));
+    nodes.iter().for_each(|shards| shards.stop());
+}
