@@ -28,7 +28,11 @@ pub const MAX_WORKERS: usize = 128;
 const LOG_BYTES_A_SYNC: usize = 512 << 10;
 /// About a millisecond of work.
 const CLIENT_BYTES_A_ROUND: usize = 128 << 10;
-const ORDERS_A_ROUND: usize = 1024;
+/// Many times what the replicas run in a round. A backlog must form in the sessions, which refuse
+/// whoever has caused it, and not here, where everybody would wait behind it.
+const ORDERS_A_ROUND: usize = 16 << 10;
+/// What the lists of orders keep of the room that a burst has given them.
+const KEPT_ORDERS: usize = 512;
 /// Answers are asked for, and one that is dropped costs a retry. A few may be megabytes long.
 const LEAST_ANSWERS_BOUND_BYTES: usize = 64 << 20;
 /// A message costs memory and time even when it is empty.
@@ -123,7 +127,8 @@ impl Waiting {
         self.answers.take(4 * CLIENT_BYTES_A_ROUND, &mut round.arrivals);
         round.orders.extend(self.orders.drain(..self.orders.len().min(ORDERS_A_ROUND)));
         if self.orders.is_empty() {
-            self.orders.shrink_to(ORDERS_A_ROUND);
+            self.orders.shrink_to(KEPT_ORDERS);
+            round.orders.shrink_to(KEPT_ORDERS);
         }
         self.answers.bytes + self.orders.len() > 0
     }
