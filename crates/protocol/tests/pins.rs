@@ -2,6 +2,7 @@
 
 use onetrip_commands::Effects;
 use onetrip_pins::{DATA, Pins, WIRE};
+use onetrip_protocol::codec;
 use onetrip_protocol::entry::{self, Builder, Op};
 use onetrip_protocol::forwarding::Forwarding;
 use onetrip_protocol::ids::{ReplicaId, RequestId, SessionId};
@@ -20,6 +21,34 @@ fn pins_messages() {
     pins.sent::<ToClient>("ToClient");
     pins.sent::<PeerMessage>("PeerMessage");
     pins.sent::<Forwarding>("Forwarding");
+    pins.check();
+}
+
+#[test]
+fn pins_short_forms() {
+    let mut pins = Pins::new("short-forms", &[WIRE]);
+    for (label, mut request) in pins.samples::<ToReplica>() {
+        if let ToReplica::Write { request: bytes, .. }
+        | ToReplica::AbridgedWrite { before: bytes, .. }
+        | ToReplica::Read { read: bytes, .. } = &mut request
+        {
+            *bytes = [&5u64.to_le_bytes()[..], bytes].concat().into();
+        }
+        let (mut short, mut scratch) = (Vec::new(), Vec::new());
+        request.encode_short(5, &mut short);
+        (0..short.len())
+            .for_each(|cut| _ = ToReplica::decode_short(&short[..cut], 5, &mut scratch));
+        let decoded = ToReplica::decode_short(&short, 5, &mut scratch).unwrap();
+        assert_eq!(codec::encode(&decoded), codec::encode(&request));
+        pins.bytes("short-request", &label, short);
+    }
+    for (label, answer) in pins.samples::<ToClient>() {
+        let mut short = Vec::new();
+        answer.encode_short(&mut short);
+        (0..short.len()).for_each(|cut| _ = ToClient::decode_short(&short[..cut], 0));
+        assert_eq!(ToClient::decode_short(&short, answer.from.node()), Some(answer));
+        pins.bytes("short-answer", &label, short);
+    }
     pins.check();
 }
 

@@ -13,7 +13,9 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use onetrip_protocol::codec::{self, Malformed, put_varint, take_varint};
-use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::forwarding::Forwarding;
+use onetrip_protocol::ids::{ClientId, ShardId};
+use onetrip_protocol::message::{ToClient, ToReplica};
 use serde::Serialize;
 
 use crate::Error;
@@ -53,8 +55,27 @@ impl Batch {
         self.push_for(Addressee::Node, shard, message);
     }
 
-    /// Adds a message for this part of the receiver.
-    pub fn push_for<T: Serialize + ?Sized>(&mut self, to: Addressee, shard: ShardId, message: &T) {
+    /// Adds a message from the sender's `client` to the receiver's replica.
+    pub fn push_request(&mut self, shard: ShardId, client: ClientId, message: &ToReplica) {
+        push_item(&mut self.0, Addressee::Node, shard, |it| message.encode_short(client, it));
+    }
+
+    /// Adds a message from the sender's replica to the receiver's client.
+    pub fn push_answer(&mut self, shard: ShardId, message: &ToClient) {
+        push_item(&mut self.0, Addressee::Client, shard, |buffer| message.encode_short(buffer));
+    }
+
+    /// Adds a message from the sender's client to the receiver's.
+    pub fn push_forwarding(&mut self, shard: ShardId, message: &Forwarding) {
+        self.push_for(Addressee::Forwarding, shard, message);
+    }
+
+    pub(crate) fn push_for<T: Serialize + ?Sized>(
+        &mut self,
+        to: Addressee,
+        shard: ShardId,
+        message: &T,
+    ) {
         push_item(&mut self.0, to, shard, |buffer| codec::encode_into(message, buffer));
     }
 

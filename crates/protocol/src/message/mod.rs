@@ -17,9 +17,11 @@
 //! different terms are never added up.
 //!
 //! Requests are defined here, their answers in `answers.rs`, and the rest in `peers.rs`.
+//! `short.rs` has the forms in which requests and answers travel between nodes.
 
 mod answers;
 mod peers;
+mod short;
 
 use std::ops::Range;
 

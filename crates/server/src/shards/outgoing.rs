@@ -12,8 +12,7 @@ use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::{Accepted, StreamBatch};
 use onetrip_storage::{CellsId, ShardSave};
-use onetrip_transport::{Addressee, Batch, Endpoint, stripe};
-use serde::Serialize;
+use onetrip_transport::{Batch, Endpoint, stripe};
 
 use super::event::{Event, SyncedSave};
 use super::host::{Host, Stop};
@@ -77,33 +76,36 @@ impl Outgoing {
     pub fn send_request(&mut self, node: NodeId, shard: ShardId, message: &ToReplica) {
         let look = || self.endpoint.is_congested(node);
         if !(message.is_only_for_witness() && *self.is_congested.entry(node).or_insert_with(look)) {
-            self.send_to_node(node, Addressee::Node, shard, message);
+            let client = self.endpoint.client_id();
+            self.send_to_node(node, |batch| batch.push_request(shard, client, message));
         }
     }
 
     pub fn send_to_owner(&mut self, node: NodeId, shard: ShardId, message: ToOwner) {
-        self.send_to_node(node, Addressee::Forwarding, shard, &Forwarding::ToOwner(message));
+        self.send_to_node(node, |batch| {
+            batch.push_forwarding(shard, &Forwarding::ToOwner(message))
+        });
     }
 
-    fn send_to_node(&mut self, node: NodeId, to: Addressee, shard: ShardId, it: &impl Serialize) {
+    fn send_to_node(&mut self, node: NodeId, push: impl FnOnce(&mut Batch)) {
         let batch = self.to_nodes.of(node);
-        batch.push_for(to, shard, it);
+        push(batch);
         if batch.as_bytes().len() >= FULL_BATCH_BYTES {
             self.endpoint.send_to_node(node, &mem::take(batch));
         }
     }
 
     pub fn send_to_client(&mut self, client: ClientId, shard: ShardId, message: &ToClient) {
-        self.answer(client, Addressee::Client, shard, message);
+        self.answer(client, |batch| batch.push_answer(shard, message));
     }
 
     pub fn send_to_gateway(&mut self, gateway: ClientId, shard: ShardId, message: ToGateway) {
-        self.answer(gateway, Addressee::Forwarding, shard, &Forwarding::ToGateway(message));
+        self.answer(gateway, |batch| batch.push_forwarding(shard, &Forwarding::ToGateway(message)));
     }
 
-    fn answer(&mut self, client: ClientId, to: Addressee, shard: ShardId, it: &impl Serialize) {
+    fn answer(&mut self, client: ClientId, push: impl FnOnce(&mut Batch)) {
         let batch = self.to_clients.of(client);
-        batch.push_for(to, shard, it);
+        push(batch);
         // Each of the worker's shards may make megabytes of long replies in one round.
         if batch.as_bytes().len() >= MOST_ANSWER_BYTES {
             let batch = mem::take(batch);
@@ -113,7 +115,7 @@ impl Outgoing {
     }
 
     pub fn announce(&mut self, shard: ShardId, message: &ToClient) {
-        self.to_all_clients.push_for(Addressee::Client, shard, message);
+        self.to_all_clients.push_answer(shard, message);
     }
 
     /// Views go before the answers that name them.
@@ -170,7 +172,7 @@ impl Outgoing {
         let mut to_clients = Batches::default();
         for answer in own_answers.extract_if(.., |it| it.first.session.client != own) {
             let batch = to_clients.of(answer.first.session.client);
-            batch.push_for(Addressee::Client, answer.shard, &answer.message());
+            batch.push_answer(answer.shard, &answer.message());
         }
         // A reverted leader must not log other entries than it did the first time.
         onetrip_transport::generation::check();

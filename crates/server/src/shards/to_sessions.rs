@@ -23,10 +23,12 @@ impl ToSessions {
     /// Adds the frame's messages, and says how many were malformed.
     pub fn decode(&mut self, from: NodeId, frame: &Frame) -> u64 {
         let decode = |Item { to, shard, message }| match to {
-            Addressee::Client => codec::decode(message).map(|it| self.answers.push((shard, it))),
-            _ => codec::decode(message).map(|it| self.forwarding.push((shard, from, it))),
+            Addressee::Client => {
+                ToClient::decode_short(message, from).map(|it| self.answers.push((shard, it)))
+            }
+            _ => codec::decode(message).ok().map(|it| self.forwarding.push((shard, from, it))),
         };
-        frame.addressed().map(decode).filter(Result::is_err).count() as u64
+        frame.addressed().map(decode).filter(Option::is_none).count() as u64
     }
 
     pub fn prefetch<T>(&self, worker: &Worker<T>) {

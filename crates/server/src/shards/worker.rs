@@ -5,6 +5,7 @@
 //! for each destination and one for the log. Under load its thread spaces the rounds out, so that
 //! many requests share a wake-up and an fsync.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -246,6 +247,12 @@ fn tick_after_us(now_us: u64) -> u64 {
     (now_us + TICK_US / 2).next_multiple_of(TICK_US)
 }
 
+thread_local! {
+    /// The request that is being handled. All of a thread's workers use it, so it stays in the
+    /// cache.
+    static REQUEST: RefCell<Vec<u8>> = RefCell::default();
+}
+
 /// Every message from another node to a replica comes in here.
 fn handle_arrival(machine: &mut Machine, round: &mut Round, is_own: &[bool], arrival: &Arrival) {
     for Item { shard, message, .. } in arrival.frame.addressed() {
@@ -254,9 +261,10 @@ fn handle_arrival(machine: &mut Machine, round: &mut Round, is_own: &[bool], arr
             continue;
         }
         let handled = match arrival.source {
-            Source::Client(client) => codec::decode::<ToReplica<&[u8]>>(message)
-                .ok()
-                .map(|message| machine.handle_request(round, shard, client, message)),
+            Source::Client(client) => REQUEST.with_borrow_mut(|scratch| {
+                let message = ToReplica::decode_short(message, client, scratch);
+                message.map(|message| machine.handle_request(round, shard, client, message))
+            }),
             Source::Answers(_) => return,
             Source::Peer(node, _) => codec::decode::<PeerMessage>(message)
                 .ok()
@@ -309,6 +317,7 @@ fn handle_event(
             }
         }
         Event::Accepted(answers) => {
+            answers.iter().for_each(|it| machine.prefetch_for_answer(it.shard, &it.message()));
             answers.iter().for_each(|it| machine.handle_answer(round, it.shard, it.message()))
         }
         Event::Done { shard, id, what } => handle_done(machine, round, (shard, id), what),

@@ -2,6 +2,7 @@
 
 use onetrip_commands::Executor;
 use onetrip_protocol::client::{Completion, Failure, Path};
+use onetrip_protocol::codec;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToClient, ToReplica};
@@ -106,10 +107,18 @@ impl worker::Host<Ticket> for Round<'_, '_> {
 
     fn send_request(&mut self, node: NodeId, shard: ShardId, message: ToReplica) {
         let client = self.client.expect("only a gateway has sessions");
+        let (mut short, mut scratch) = (Vec::new(), Vec::new());
+        message.encode_short(client, &mut short);
+        let arrived = ToReplica::decode_short(&short, client, &mut scratch);
+        assert_eq!(arrived.map(|it| codec::encode(&it)), Some(codec::encode(&message)));
         self.env.send(self.here, Host::Node(node), Message::Request(shard, client, message));
     }
 
     fn send_answer(&mut self, client: ClientId, shard: ShardId, message: ToClient) {
+        let mut short = Vec::new();
+        message.encode_short(&mut short);
+        let Host::Node(node) = self.here else { unreachable!("only a node has replicas") };
+        let message = ToClient::decode_short(&short, node).expect("an answer reads back");
         self.env.replays.note_answer(shard, client, &message);
         self.env.coverage.count_answer(&message.body);
         let message = Message::Answer(shard, Some(client), message);

@@ -26,8 +26,8 @@ impl LinkEvents for Probes {
 
     fn frame(&self, _: NodeId, frame: Frame) {
         for (_, message) in frame.slices() {
-            if let Ok(ToClient { body: ClientBody::Probed { ticket, .. }, .. }) =
-                codec::decode(message)
+            if let Some(ToClient { body: ClientBody::Probed { ticket, .. }, .. }) =
+                ToClient::decode_short(message, 0)
             {
                 self.0.send(ticket).unwrap();
             }
