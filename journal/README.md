@@ -93,6 +93,8 @@ repository.
 
 - [new-data-path](new-data-path.md): the roofline, and a plan to halve what a write costs. **Not
   built yet.**
+- [client-and-wire](client-and-wire.md): scripts as hashes, fewer probes, and why a leaner client
+  saved little time.
 - [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library
   repeats pipelines over the Redis port.
 - [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.

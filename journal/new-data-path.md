@@ -361,3 +361,8 @@ time and latency together, and also the highest rate that is held with none refu
 **Steps 10 and 11, and the links' half of 3.** References saved about 730 bytes a write, and fewer
 entries 124 bytes and 3% of the time. JSON values send 980 bytes, for 12% more time. Clients send no
 `Hurry`, since it would come too late. See [entries-between-regions](entries-between-regions.md).
+
+**Steps 7 and 9.** Scripts as hashes, fewer probes and shorter heads saved about 200 bytes a write.
+The time fell by only about 3 µs, since it is spent waiting for memory and not on objects. Sections
+were not built, since a round has too few messages for runs. See
+[client-and-wire](client-and-wire.md).
