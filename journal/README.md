@@ -43,6 +43,8 @@ repository.
 - [peak-at-0.1.0](peak-at-0.1.0.md): the first release at peak load, with failures.
 - [catching-up](catching-up.md): a node that returns at peak load.
 - [rebuilds](rebuilds.md): why a lost node was never rebuilt under load.
+- [quick-rebuilds](quick-rebuilds.md): copying a cold store from the nearest replica, and resuming.
+- [counting-keys](counting-keys.md): DBSIZE without a walk, and sweeps that leave players alone.
 - [failures-at-peak](failures-at-peak.md): losing a leader, a disk or half the cores on real
   machines.
 - [frozen-machines](frozen-machines.md): clocks that stood still, and the date in small regions.

@@ -1,5 +1,7 @@
 # A rebuild that ends under load
 
+[A later change](quick-rebuilds.md) has replaced the turns described here, and made copies resume.
+
 ## The problem
 
 A leader sent eight snapshots at once, which shared `snapshot_mb_per_s`. Meanwhile each shard kept

@@ -14,6 +14,7 @@
 
 use bytes::Bytes;
 
+use crate::count::Counter;
 use crate::key::Space;
 use crate::keyspace::{Slot, Value, layout};
 use crate::lua::Allowance;
@@ -203,5 +204,8 @@ pub(crate) fn run(cells: &dyn Cells, allowance: &mut Allowance) -> Outcome {
     let number =
         Flush::under_way(cells).map_or(0, |earlier| u64::from_be_bytes(earlier.number) + 1);
     let flush = Flush { number: number.to_be_bytes(), cursor: vec![layout::TAGS] };
-    Outcome::Done { reply: Reply::OK.encode(), effects: vec![flush.effect()] }
+    Outcome::Done {
+        reply: Reply::OK.encode(),
+        effects: vec![flush.effect(), Counter::default().effect()],
+    }
 }

@@ -18,6 +18,8 @@ use crate::{Reply, limits};
 const BRIEF_BURST: Duration = Duration::from_millis(20);
 /// A script that is found to take more processor time than this is long, however few its steps.
 pub const BRIEF_MS: usize = 10;
+/// A step of a scan ends once it has taken more whole milliseconds of processor time than this.
+pub const WALK_MS: usize = 1;
 /// A thread that gets a tenth of a core would spend an election timeout on one long script, and
 /// send no heartbeat meanwhile. So a run is also stopped after this long by the clock, once it has
 /// had a fifth of its processor time.
@@ -35,6 +37,8 @@ pub struct Pace {
     /// The same for runs on a tiny ration that were given up.
     wasted_repaid_at: Instant,
     long_repaid_at: Instant,
+    /// The same for work that no request waits for.
+    background_repaid_at: Instant,
     /// Nothing costly runs until so many rounds have ended.
     rounds_of_rest: u8,
 }
@@ -55,6 +59,7 @@ impl Pace {
             heavy_repaid_at: Instant::now(),
             wasted_repaid_at: Instant::now(),
             long_repaid_at: Instant::now(),
+            background_repaid_at: Instant::now(),
             rounds_of_rest: 0,
         }
     }
@@ -118,7 +123,16 @@ impl Pace {
         self.rest_if_overdue(began);
     }
 
-    /// Long ones get a third.
+    pub fn allows_background(&self) -> bool {
+        self.background_repaid_at <= Instant::now()
+    }
+
+    /// Background work gets a third.
+    pub fn note_background(&mut self, began: Instant) {
+        self.background_repaid_at = self.background_repaid_at.max(began) + began.elapsed() * 3;
+    }
+
+    /// Long scripts get a third.
     pub fn note_long(&mut self, began: Instant) {
         self.long_repaid_at = self.long_repaid_at.max(began) + began.elapsed() * 3;
         self.rest_if_overdue(began);
@@ -177,6 +191,16 @@ mod tests {
         assert!(stopwatch.check().is_ok());
         while thread_time() < began + Duration::from_millis(limits::SCRIPT_MS as u64 / 4) {}
         assert!(stopwatch.check().is_err());
+    }
+
+    #[test]
+    fn background_work_leaves_the_thread_twice_the_time_that_it_took() {
+        let (mut pace, began) = (Pace::new(), Instant::now());
+        assert!(pace.allows_background());
+        std::thread::sleep(BRIEF_BURST);
+        pace.note_background(began);
+        assert!(!pace.allows_background() || began.elapsed() >= 3 * BRIEF_BURST);
+        assert!(pace.allows_long() && pace.allows_heavy());
     }
 
     #[test]

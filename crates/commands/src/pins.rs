@@ -17,9 +17,10 @@ macro_rules! pin_numbers {
 fn pins_numbers() {
     let mut pins = Pins::new("numbers", &[BACKUP, DATA, WIRE]);
     pin_numbers!(pins, layout: TAGS EXPIRY_INDEX LEDGER HORIZON TIMER_INDEX);
-    pin_numbers!(pins, layout: TOKEN_PACKS RESTORED_TOKEN);
+    pin_numbers!(pins, layout: TOKEN_PACKS RESTORED_TOKEN KEY_COUNT);
     pin_numbers!(pins, layout: FLUSH FLUSH_MARKS GARBAGE_INDEX TOLD_TIME GATE NOTES);
-    pin_numbers!(pins, kind: SINGLE BLOCK WATCH FETCH STORE SWAP SCAN KEEP REFUSED);
+    pins.stored::<crate::count::Counter>("Counter");
+    pin_numbers!(pins, kind: SINGLE BLOCK WATCH FETCH STORE SWAP SCAN KEEP REFUSED COUNT);
     pin_numbers!(pins, kind: FLUSH FLUSH_PROGRESS TOKEN_USED RESTORE PENDING STEP LOG_END);
     let gate = Gate::new(0, 1);
     let steps = [

@@ -39,6 +39,8 @@ pub mod kind {
     pub const RESTORE: u8 = 32;
     /// The number of a page of [`crate::changes::Pending`].
     pub const PENDING: u8 = 33;
+    /// Nothing. It asks for the [number of keys](crate::count), or as a write counts some more.
+    pub const COUNT: u8 = 36;
     /// A [`crate::transaction::Step`].
     pub const STEP: u8 = 8;
 }

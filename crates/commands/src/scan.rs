@@ -1,4 +1,4 @@
-//! SCAN and DBSIZE, one bounded step on one shard at a time.
+//! SCAN, one bounded step on one shard at a time.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,16 +27,11 @@ pub struct Scan {
     pub pattern: Option<Bytes>,
     /// SCAN's TYPE.
     pub of_type: Option<Bytes>,
-    /// Leaves the names out, for DBSIZE.
-    pub count_only: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanPage {
     pub keys: Vec<Bytes>,
-    pub count: u64,
-    /// How many of those have a time to live.
-    pub expiring: u64,
     /// `None` at the shard's end.
     pub next: Option<Bytes>,
 }
@@ -105,9 +100,7 @@ impl Scan {
             && self.of_type.as_ref().is_none_or(|wanted| text::is(wanted, type_name))
             && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
         {
-            page.count += 1;
-            page.expiring += u64::from(header.expire_at_ms.is_some());
-            page.keys.extend((!self.count_only).then(|| Bytes::copy_from_slice(name)));
+            page.keys.push(Bytes::copy_from_slice(name));
         }
     }
 }

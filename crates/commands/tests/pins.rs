@@ -164,6 +164,7 @@ fn pins_reads() {
     let mut pins = Pins::new("reads", &[WIRE]);
     pins.sent::<Scan>("Scan");
     pins.sent::<ScanPage>("ScanPage");
+    pins.sent::<onetrip_commands::count::Count>("Count");
     pins.sent::<Pending>("Pending");
     pins.sent::<Inspection>("Inspection");
     pins.check();

@@ -1,116 +1,133 @@
-//! The number of keys, for INFO.
+//! The number of keys, for DBSIZE and INFO. Each shard [keeps its own](onetrip_commands::count).
 //!
-//! No shard keeps a count, so it takes a walk. Monitoring asks every few seconds and some libraries
-//! ask on each new connection, so the walk runs in the background, one at a time, and a long one is
-//! followed by a longer pause. In a large store only one shard is walked to its end, since keys are
-//! spread evenly over shards.
+//! Monitoring asks every few seconds and some libraries ask on each new connection, and INFO must
+//! answer even while a shard does not. So its count runs in the background, one at a time.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use onetrip_commands::Scan;
+use onetrip_commands::Reply;
+use onetrip_commands::count::{Count, Totals};
 use onetrip_driver::Client;
-use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::replies::page;
+use crate::replies::reply_of;
+use crate::shared::Shared;
 
-/// Beyond this many keys, the count is estimated.
-const EXACT_KEYS: u64 = 1_000_000;
-/// Nobody waits for a walk that has taken this long.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A walk that took longer than that is not repeated for this many times as long.
-const PAUSE_PER_WALK: u32 = 10;
-
-#[derive(Clone, Copy, Default)]
-pub struct Count {
-    pub keys: u64,
-    /// Those of them that have a time to live.
-    pub expiring: u64,
-    pub is_estimate: bool,
-}
+/// INFO does not wait for a count that has taken this long.
+const INFO_TIMEOUT: Duration = Duration::from_secs(2);
+const DBSIZE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 struct State {
-    /// With when its walk began.
-    last: Option<(Count, Instant)>,
-    walking_since: Option<Instant>,
-    paused_until: Option<Instant>,
+    /// With when its count began.
+    last: Option<(Totals, Instant)>,
+    counting_since: Option<Instant>,
 }
 
 #[derive(Default)]
-pub struct KeyCounter(watch::Sender<State>);
+pub struct KeyCounter {
+    state: watch::Sender<State>,
+    /// Held by the caller that has shards count their old keys. More would only add to the load.
+    advancing: Mutex<()>,
+}
 
 impl KeyCounter {
-    /// The latest count and its age. `None` until a walk has ended.
-    pub fn latest(&self) -> Option<(Count, Duration)> {
-        self.0.borrow().last.map(|(count, began)| (count, began.elapsed()))
+    /// The latest count and its age. `None` until one has ended.
+    pub fn latest(&self) -> Option<(Totals, Duration)> {
+        self.state.borrow().last.map(|(totals, began)| (totals, began.elapsed()))
+    }
+}
+
+pub async fn dbsize(shared: Arc<Shared>, client: Client) -> Result<Reply, Reply> {
+    match timeout(DBSIZE_TIMEOUT, count(&shared, &client)).await {
+        Ok(totals) => Ok(Reply::Int(totals?.keys as i64)),
+        Err(_) => Err(Reply::error(
+            "TRYAGAIN the keys are being counted for the first time since an upgrade or a \
+             restore; send DBSIZE again to go on with that",
+        )),
     }
 }
 
 /// Has the keys counted again if the count is older than `max_age`, and gives that a moment to end.
-pub async fn refresh(key_count: &Arc<KeyCounter>, client: &Client, max_age: Duration) {
-    let (state, now) = (&key_count.0, Instant::now());
+pub async fn refresh(shared: &Arc<Shared>, max_age: Duration) {
+    let (state, now) = (&shared.key_count.state, Instant::now());
     let must_begin = state.send_if_modified(|state| {
-        let is_due = state.walking_since.is_none()
-            && state.last.is_none_or(|(_, began)| now >= began + max_age)
-            && state.paused_until.is_none_or(|until| now >= until);
-        state.walking_since = state.walking_since.or(is_due.then_some(now));
+        let is_due = state.counting_since.is_none()
+            && state.last.is_none_or(|(_, began)| now >= began + max_age);
+        state.counting_since = state.counting_since.or(is_due.then_some(now));
         is_due
     });
     if must_begin {
-        let (key_count, client) = (key_count.clone(), client.clone());
+        let shared = shared.clone();
         tokio::spawn(async move {
-            let count = walk(&client).await;
-            key_count.0.send_modify(|state| {
-                state.last = count.map(|count| (count, now)).or(state.last);
-                state.walking_since = None;
-                state.paused_until =
-                    (now.elapsed() > WAIT_TIMEOUT).then(|| now + now.elapsed() * PAUSE_PER_WALK);
+            let totals = count(&shared, &shared.client).await.ok();
+            shared.key_count.state.send_modify(|state| {
+                state.last = totals.map(|totals| (totals, now)).or(state.last);
+                state.counting_since = None;
             });
         });
     }
-    let Some(began) = state.borrow().walking_since else { return };
+    let Some(began) = state.borrow().counting_since else { return };
     let mut changes = state.subscribe();
-    _ = timeout_at(
-        began + WAIT_TIMEOUT,
-        changes.wait_for(|state| state.walking_since != Some(began)),
-    )
-    .await;
+    let ended = changes.wait_for(|state| state.counting_since != Some(began));
+    _ = timeout_at(began + INFO_TIMEOUT, ended).await;
 }
 
-/// `None` if a shard does not answer.
-async fn walk(client: &Client) -> Option<Count> {
-    let step = Scan { limit: u32::MAX, count_only: true, ..Scan::default() };
-    let ask = |shard, from| {
-        (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
-    };
-    let shards = client.map().shards();
-    let mut walks: VecDeque<_> = (0..shards).map(|shard| ask(shard, Bytes::new())).collect();
-    let (mut counts, mut seen, mut abandoned) =
-        (vec![Count::default(); shards.into()], 0, Vec::new());
-    let mut last_to_end = 0;
-    while let Some((shard, asked)) = walks.pop_front() {
-        let (page, count) = (page(asked).await.ok()?, &mut counts[usize::from(shard)]);
-        (count.keys, count.expiring) = (count.keys + page.count, count.expiring + page.expiring);
-        seen += page.count;
-        match page.next {
-            Some(next) if seen < EXACT_KEYS || walks.is_empty() => {
-                walks.push_back(ask(shard, next))
+/// A transaction is answered before it has written its keys back. So a shard's count is believed
+/// only once the transactions that held its keys at first have all gone.
+async fn count(shared: &Shared, client: &Client) -> Result<Totals, Reply> {
+    let (mut sum, mut began) = (Totals::default(), Instant::now());
+    let mut waiting: Vec<_> = (0..client.map().shards()).map(|shard| (shard, None)).collect();
+    loop {
+        let ask = |(shard, awaited)| (shard, awaited, client.submit_to_shard(shard, Count::ask()));
+        let mut uncounted = Vec::new();
+        for (shard, mut awaited, asked) in waiting.drain(..).map(ask).collect::<Vec<_>>() {
+            let Count { totals, holders } = Count::from_reply(reply_of(asked.await))?;
+            if let Some(mut holders) = holders {
+                holders.sort_by(|left, right| left.key().cmp(right.key()));
+                awaited.get_or_insert_with(|| holders.clone()).retain(|holder| {
+                    holders.binary_search_by_key(&holder.key(), |other| other.key()).is_ok()
+                });
             }
-            Some(_) => abandoned.push(usize::from(shard)),
-            None => last_to_end = usize::from(shard),
+            uncounted.extend(totals.is_none().then_some(shard));
+            match totals.filter(|_| awaited.as_ref().is_some_and(Vec::is_empty)) {
+                Some(Totals { keys, expiring }) => {
+                    sum = Totals { keys: sum.keys + keys, expiring: sum.expiring + expiring }
+                }
+                None => waiting.push((shard, awaited)),
+            }
+        }
+        if waiting.is_empty() {
+            return Ok(sum);
+        } else if !uncounted.is_empty() {
+            advance(shared, uncounted).await?;
+            began = Instant::now();
+        } else if began.elapsed() > client.request_timeout() {
+            return Err(Reply::error(
+                "TRYAGAIN a transaction has kept some keys from being counted",
+            ));
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// Has these shards count all the keys that they have never counted, side by side.
+async fn advance(shared: &Shared, shards: Vec<u16>) -> Result<(), Reply> {
+    let (_turn, client) = (shared.key_count.advancing.lock().await, &shared.client);
+    let step = |shard| (shard, client.submit(Count::advance(shard, client.map().shards())));
+    let mut steps: VecDeque<_> = shards.into_iter().map(step).collect();
+    while let Some((shard, asked)) = steps.pop_front() {
+        match reply_of(asked.await) {
+            Reply::Int(0) => {}
+            Reply::Error(why) => {
+                return Err(Reply::error(format!("TRYAGAIN the keys could not be counted: {why}")));
+            }
+            _ => steps.push_back(step(shard)),
         }
     }
-    for &shard in &abandoned {
-        counts[shard] =
-            std::cmp::max_by_key(counts[shard], counts[last_to_end], |count| count.keys);
-    }
-    Some(Count {
-        keys: counts.iter().map(|count| count.keys).sum(),
-        expiring: counts.iter().map(|count| count.expiring).sum(),
-        is_estimate: !abandoned.is_empty(),
-    })
+    Ok(())
 }

@@ -1,4 +1,4 @@
-//! SCAN, KEYS, DBSIZE and RANDOMKEY, which walk the shards.
+//! SCAN, KEYS and RANDOMKEY, which walk the shards.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -76,18 +76,6 @@ fn parse_options(options: &[Bytes]) -> Result<Scan, Reply> {
         }
     }
     Ok(step)
-}
-
-/// Counts by walking. A counter would make every new key conflict with every other.
-pub async fn dbsize(client: Client) -> Result<Reply, Reply> {
-    let mut count = 0;
-    let step = Scan { count_only: true, ..Scan::default() };
-    walk_all(&client, "DBSIZE", step, |page| {
-        count += page.count;
-        Ok(())
-    })
-    .await?;
-    Ok(Reply::Int(count as i64))
 }
 
 pub async fn keys(client: Client, pattern: Bytes) -> Result<Reply, Reply> {

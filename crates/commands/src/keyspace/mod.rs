@@ -14,6 +14,7 @@
 //! 0x26                        the flush that is under way
 //! 0x27 header                 a key that was used since that flush
 //! 0x28 key                    the garbage index
+//! 0x29                        the number of keys
 //! 0x2f note                   never stored: tells the change feed what the effects after it mean
 //! ```
 //!

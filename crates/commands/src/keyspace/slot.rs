@@ -164,6 +164,9 @@ impl<'a> Slot<'a> {
     }
 
     fn flush_with(&mut self, note: Option<Note>, effects: &mut Effects) {
+        if self.key.user_name().is_some() {
+            effects.extend(crate::count::tally(&self.cell, &self.stored, &self.header));
+        }
         effects.extend(note.map(Note::effect));
         // A long string can change without its header, but the feed gives it out with its time to
         // live.

@@ -33,12 +33,8 @@ impl Session {
         let is_incidental = wanted.is_empty() || names(&wanted, "default");
         let shared = self.shared.clone();
         self.answer_in_turn(async move {
-            key_count::refresh(
-                &shared.key_count,
-                &shared.client,
-                if is_incidental { INCIDENTAL_COUNT_AGE } else { Duration::ZERO },
-            )
-            .await;
+            let max_age = if is_incidental { INCIDENTAL_COUNT_AGE } else { Duration::ZERO };
+            key_count::refresh(&shared, max_age).await;
             Ok(info(&shared, &wanted))
         })
     }
@@ -74,7 +70,7 @@ pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
     let mut keyspace = Vec::new();
     if let Some((count, age)) = key_count {
         own.push(line("keys_counted_seconds_ago", &age.as_secs()));
-        own.push(line("keys_estimated", &u8::from(count.is_estimate)));
+        own.push(line("keys_estimated", &0));
         let counts = format!("keys={},expires={},avg_ttl=0", count.keys, count.expiring);
         keyspace.extend((count.keys > 0).then(|| line("db0", &counts)));
     }

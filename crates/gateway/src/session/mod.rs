@@ -217,7 +217,12 @@ impl Session {
                 let (shared, client) = (self.shared.clone(), self.client_of_user());
                 return self.answer_in_turn(scan::scan(shared, client, self.may_write(), args));
             }
-            Verb::DbSize => return self.answer_in_turn(scan::dbsize(self.client_of_user())),
+            Verb::DbSize => {
+                return self.answer_in_turn(crate::key_count::dbsize(
+                    self.shared.clone(),
+                    self.client_of_user(),
+                ));
+            }
             Verb::RandomKey => {
                 let (shared, client) = (self.shared.clone(), self.client_of_user());
                 return self.answer_in_turn(scan::random_key(shared, client, self.may_write()));

@@ -17,7 +17,7 @@ use crate::shards::chunks;
 
 /// A program that cannot decode it deletes the cells, and copies them again.
 #[derive(Serialize, Deserialize)]
-struct Note {
+struct CopyNote {
     /// The data format of the program that wrote it. No other trusts it.
     format: u32,
     receiver: (ShardId, ReplicaId),
@@ -28,7 +28,7 @@ struct Note {
 
 pub struct Filling {
     pub cells: Staged,
-    note: Note,
+    note: CopyNote,
     state: Option<Bytes>,
     tokens: SavedTokens,
 }
@@ -37,17 +37,17 @@ impl Filling {
     pub fn new(disk: &Disk, receiver: (ShardId, ReplicaId), index: Index) -> Filling {
         let position = Position { next: KEYS.0.to_vec(), index };
         let format = onetrip_storage::FORMAT_VERSION;
-        Filling::with(disk.stage(), Note { format, receiver, position, newest_index: index })
+        Filling::with(disk.stage(), CopyNote { format, receiver, position, newest_index: index })
     }
 
     /// Takes up cells that an earlier process left, and says whom they are for.
     pub fn reopen((cells, note): (Staged, Vec<u8>)) -> Option<((ShardId, ReplicaId), Filling)> {
-        let note: Note = codec::decode(&note).ok()?;
+        let note: CopyNote = codec::decode(&note).ok()?;
         (note.format == onetrip_storage::FORMAT_VERSION)
             .then(|| (note.receiver, Filling::with(cells, note)))
     }
 
-    fn with(cells: Staged, note: Note) -> Filling {
+    fn with(cells: Staged, note: CopyNote) -> Filling {
         Filling { cells, note, state: None, tokens: SavedTokens::new(rand::random()) }
     }
 
@@ -105,4 +105,11 @@ impl Filling {
         );
         Ok((state, std::mem::take(&mut self.tokens)))
     }
+}
+
+#[test]
+fn pins_copies() {
+    let mut pins = onetrip_pins::Pins::new("copies", &[onetrip_pins::DATA]);
+    pins.stored::<CopyNote>("CopyNote");
+    pins.check();
 }

@@ -32,7 +32,7 @@ fn count_keys(world: &mut World, gateway: usize) -> u64 {
     // The key only says which shard is meant.
     let keys = Command::parse(&["GET", "any"], Moment::default()).unwrap().keys;
     world.submit(gateway, 0, Command { keys, ..scan }, 0);
-    ScanPage::from_reply(answer(world, 0).0).unwrap().count
+    ScanPage::from_reply(answer(world, 0).0).unwrap().keys.len() as u64
 }
 
 /// Lets time pass, and checks all along that no node goes by a wrong date.

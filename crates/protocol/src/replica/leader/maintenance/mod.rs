@@ -20,7 +20,7 @@ use onetrip_commands::Deadlines;
 
 use self::idle_replies::IdleReplies;
 use self::sessions::SessionCleanup;
-use self::sweeper::Sweeper;
+use self::sweeper::{BUSY_GAP_US, Sweeper};
 use super::phase::Phase;
 use super::shard::Shard;
 use super::tail::{Tail, replies, tokens};
@@ -30,12 +30,19 @@ use crate::sabotage::{Break, broken};
 
 /// How many replies' cells one tick may write or delete, which is a millisecond or two of work.
 const CELLS_PER_TICK: usize = 2_048;
+/// A shard that finds its thread's share for background work used up for this long takes a step all
+/// the same, so that a shard with much to do starves no other.
+const LONGEST_WAIT_US: u64 = 500_000;
 
 /// The background jobs that have state of their own.
 pub struct Maintenance {
     sweepers: [Sweeper; 2],
     sessions: SessionCleanup,
     idle_replies: IdleReplies,
+    /// When to go on, if tags are left to check or the thread had no time.
+    retry_at_us: Option<u64>,
+    /// If the thread had no time: when we go on all the same.
+    overdue_at_us: Option<u64>,
 }
 
 impl Maintenance {
@@ -45,12 +52,14 @@ impl Maintenance {
             sweepers: [Deadlines::Expiries, Deadlines::Timers].map(|it| Sweeper::new(it, now)),
             sessions: SessionCleanup::new(core, now),
             idle_replies: IdleReplies::default(),
+            retry_at_us: None,
+            overdue_at_us: None,
         }
     }
 
     /// When to call [`Maintenance::sweep_if_due`], if the next tick would be too late.
     pub fn due_us(&self) -> Option<u64> {
-        self.sweepers.iter().filter_map(Sweeper::due_us).min()
+        self.retry_at_us.or_else(|| self.sweepers.iter().filter_map(Sweeper::due_us).min())
     }
 
     /// Takes a step of each sweep whose time has come, and keeps up with the tags that are emptied.
@@ -61,14 +70,33 @@ impl Maintenance {
         phase: &Phase,
         shard: &mut Shard,
     ) {
-        if may_run(core, cx.now, phase, &shard.tail) {
+        let now = cx.now;
+        self.retry_at_us.take_if(|at_us| *at_us <= now.mono_us);
+        let has_tags = |shard: &Shard, core: &Core| {
+            shard.has_tags_to_check(now) && may_run(core, now, phase, &shard.tail)
+        };
+        if self.retry_at_us.is_some()
+            || !(self.sweepers.iter().any(|sweeper| sweeper.is_due(now)) || has_tags(shard, core))
+        {
+            return;
+        }
+        let is_overdue = self.overdue_at_us.is_some_and(|at_us| at_us <= now.mono_us);
+        let Some(step) = cx.executor.begin_background(is_overdue) else {
+            // Shards that began to wait together must not all be overdue together.
+            let wait_us = LONGEST_WAIT_US + u64::from(core.shard % 64) * LONGEST_WAIT_US / 64;
+            self.overdue_at_us.get_or_insert(now.mono_us + wait_us);
+            self.retry_at_us = Some((now.mono_us + 1).next_multiple_of(BUSY_GAP_US));
+            return;
+        };
+        if has_tags(shard, core) {
             shard.collect_empty_tags(core, cx, false);
         }
-        for sweeper in &mut self.sweepers {
-            if sweeper.is_due(cx.now) {
-                sweeper.step(core, cx, shard, may_run(core, cx.now, phase, &shard.tail), false);
-            }
+        for sweeper in self.sweepers.iter_mut().filter(|sweeper| sweeper.is_due(now)) {
+            sweeper.step(core, cx, shard, may_run(core, now, phase, &shard.tail), false);
         }
+        cx.executor.end_background(step);
+        self.overdue_at_us = None;
+        self.retry_at_us = has_tags(shard, core).then_some(now.mono_us + BUSY_GAP_US);
     }
 
     /// Repeats the step that was waiting for this dry run, if one was.
@@ -81,8 +109,11 @@ impl Maintenance {
         id: WarmId,
     ) {
         for sweeper in &mut self.sweepers {
-            if sweeper.take_warming(id) {
+            if sweeper.take_warming(id)
+                && let Some(step) = cx.executor.begin_background(true)
+            {
                 sweeper.step(core, cx, shard, may_run(core, cx.now, phase, &shard.tail), true);
+                cx.executor.end_background(step);
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::sabotage::{Break, broken};
 
 /// The time between steps, unless the last one left overdue entries behind, and if it did.
 const IDLE_GAP_US: u64 = 250_000;
-const BUSY_GAP_US: u64 = 2_000;
+pub const BUSY_GAP_US: u64 = 2_000;
 /// A client with a slow clock can file an expiry behind the cursor, so it starts over this often.
 const RESTART_US: u64 = 60_000_000;
 

@@ -17,7 +17,7 @@ mod warming;
 
 use bytes::Bytes;
 use onetrip_commands::transaction::Step;
-use onetrip_commands::{Command, Effects, Key, Reply, deletes_a_key};
+use onetrip_commands::{Command, Effects, Key, Reply, count, deletes_a_key};
 
 use self::conflicts::Conflicts;
 pub use self::flush::Flusher;
@@ -170,7 +170,7 @@ impl Shard {
             }
         };
         replies::log(core, &mut self.tail, id, completed_below, reply);
-        tokens::log_effects(core, cx.store, &mut self.tail, effects);
+        self.log_effects(core, cx, effects);
         self.parked.wake(&Blocker::Write(request.id));
     }
 
@@ -246,8 +246,17 @@ impl Shard {
 
     fn log_sessionless(&mut self, core: &mut Core, cx: &Context, keys: &[Key], effects: Effects) {
         keys.iter().for_each(|key| self.parked.wake_key(key));
-        tokens::log_effects(core, cx.store, &mut self.tail, effects);
+        self.log_effects(core, cx, effects);
         self.tail.close_by(core, cx.now, core.settings.batch_delay_us);
+    }
+
+    /// Logs the effects of commands or sweeps, and keeps the number of keys in step with them.
+    fn log_effects(&mut self, core: &Core, cx: &Context, mut effects: Effects) {
+        if count::may_have_tallies(&effects) {
+            cx.store.allow_disk_reads(true);
+            count::apply_tallies(&mut effects, &self.tail.over(cx.store));
+        }
+        tokens::log_effects(core, cx.store, &mut self.tail, effects);
     }
 
     /// Makes every request on `key`, of whatever session, conflict with the open entry.
@@ -272,6 +281,11 @@ impl Shard {
     /// Takes the homes away from a few tags that have no keys left.
     pub fn collect_empty_tags(&mut self, core: &mut Core, cx: &mut Context, is_tick: bool) {
         self.tags.collect(is_tick, core, cx, &mut self.tail, &mut self.homes, &mut self.warming);
+    }
+
+    /// Whether [`Shard::collect_empty_tags`] has more to do than a tick does.
+    pub fn has_tags_to_check(&self, now: Now) -> bool {
+        self.tags.has_due(now)
     }
 
     /// Whether sweeps and flushes may go on. Otherwise the tags that they emptied would not fit in

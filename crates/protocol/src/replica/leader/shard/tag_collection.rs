@@ -4,8 +4,8 @@
 //! path. Each tag that waits also has a *mark*, which is a cell that is logged with the deletion.
 //! A new leader fills its queue from those, and so does one whose queue has overflowed.
 //!
-//! When many keys go at once there is no time to wait. The tags are then checked as fast as they
-//! come, and sweeps and flushes pause if even that falls behind.
+//! When many keys go at once there is no time to wait. The tags are then checked in steps between
+//! ticks too, and sweeps and flushes pause if even that falls behind.
 
 use std::collections::VecDeque;
 
@@ -15,16 +15,18 @@ use onetrip_commands::{Cell, Cells, Key, tag_cell};
 
 use super::homes::Homes;
 use super::warming::{Cold, Warming};
-use crate::ids::Region;
+use crate::ids::{Now, Region};
 use crate::replica::leader::tail::Tail;
 use crate::replica::{Context, Core, Task, Warm, WarmWork};
 
 const MAX_QUEUED: usize = 1 << 16;
-const CHECKS_PER_TICK: usize = 128;
+/// All of a thread's shards tick together, so each does little.
+const CHECKS_PER_TICK: usize = 8;
+const CHECKS_PER_STEP: usize = 64;
 /// Tags beyond this many are checked without delay.
 const HURRY_FROM: usize = MAX_QUEUED / 2;
-/// The most that are checked in one hurried step, or are being fetched because of such steps.
-const CHECKS_IN_A_HURRY: usize = 1_024;
+/// No step is taken while this many are being fetched.
+const MOST_WARMING: usize = 64;
 /// A mark's name is the first of these and the tag, and sorts before the second.
 const MARKS: (&[u8], &[u8]) = (b"\0emptied:", b"\0emptied;");
 const MARKS_PER_TICK: usize = 1_024;
@@ -102,8 +104,14 @@ impl TagCollector {
         self.queue.len() > MAX_QUEUED / 4 * 3
     }
 
-    /// Checks the tags that are due, and logs the removal of the empty ones' homes. Between ticks,
-    /// only those are due that the queue has too many.
+    /// Whether the next tag's time has come, or the queue has too many to wait for that.
+    pub fn has_due(&self, now: Now) -> bool {
+        self.warming.len() < MOST_WARMING
+            && (self.queue.len() > HURRY_FROM
+                || self.queue.front().is_some_and(|(at_us, _)| *at_us <= now.mono_us))
+    }
+
+    /// Checks some of the tags that are due, and logs the removal of the empty ones' homes.
     pub fn collect(
         &mut self,
         is_tick: bool,
@@ -119,14 +127,12 @@ impl TagCollector {
             checks.extend(self.warming.drain(..).map(|search| (search, true)));
             let resumed = self.paused.drain(..self.paused.len().min(RESUMED_PER_TICK));
             checks.extend(resumed.map(|search| (search, false)));
-            let due = std::iter::from_fn(|| {
-                self.queue.pop_front_if(|(at_us, _)| *at_us <= cx.now.mono_us)
-            });
-            checks.extend(due.take(CHECKS_PER_TICK).map(|(_, tag)| (TagSearch::new(tag), false)));
         }
-        let excess = self.queue.len().saturating_sub(HURRY_FROM);
-        let hurried = excess.min(CHECKS_IN_A_HURRY.saturating_sub(self.warming.len()));
-        checks.extend(self.queue.drain(..hurried).map(|(_, tag)| (TagSearch::new(tag), false)));
+        for _ in 0..if is_tick { CHECKS_PER_TICK } else { CHECKS_PER_STEP } {
+            let is_due = self.has_due(cx.now);
+            let Some((_, tag)) = self.queue.pop_front_if(|_| is_due) else { break };
+            checks.push((TagSearch::new(tag), false));
+        }
         for (search, may_read_disk) in checks {
             cx.store.allow_disk_reads(may_read_disk);
             let finding = search.run(&tail.over(cx.store));
