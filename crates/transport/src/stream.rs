@@ -47,6 +47,12 @@ impl Stream {
         Some(Duration::from_micros(info.tcpi_rtt.into()))
     }
 
+    /// Has the kernel acknowledge what has arrived. A delayed acknowledgement would look like a
+    /// queue in the sender's [`Stream::round_trip`].
+    pub fn acknowledge_at_once(&self) {
+        _ = socket2::SockRef::from(self.socket.tcp()).set_tcp_quickack(true);
+    }
+
     /// Prepares it for a long transfer. Both ends must call this at the same point of the stream.
     /// Chunks between regions are then compressed, so it must not be used on a network thread.
     pub fn begin_bulk(&mut self) {

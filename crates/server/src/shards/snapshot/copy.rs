@@ -235,6 +235,7 @@ impl Receiver {
         loop {
             self.check_is_wanted()?;
             if let Ok(message) = timeout(SHORT_SILENCE, stream.recv()).await {
+                stream.acknowledge_at_once();
                 return Ok(message?);
             }
             let is_named = self.mandate.borrow().grant.sources.contains(&source);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::ids::ReplicaId;
 use onetrip_transport::{Error, Stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -13,14 +13,17 @@ use crate::shards::throttle::{Pace, Throttle, wait_until};
 
 /// However long a link's queue is, it is sent this much, so that a rebuild ends.
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
+/// Within a region, a late acknowledgement is far more often a busy receiver than a full link.
+const LEAST_WITHIN_REGION: u64 = 256 << 20;
 
 /// The rate of all streams to one node, with their quickest round trip since it was last adjusted.
 /// Only a queue that stands delays them all.
 pub struct LinkPace(Mutex<(Pace, Option<Duration>)>);
 
-impl Default for LinkPace {
-    fn default() -> LinkPace {
-        LinkPace(Mutex::new((Pace::new(LEAST_BYTES_PER_S, u64::MAX, Instant::now()), None)))
+impl LinkPace {
+    pub fn new(is_within_region: bool) -> LinkPace {
+        let least = if is_within_region { LEAST_WITHIN_REGION } else { LEAST_BYTES_PER_S };
+        LinkPace(Mutex::new((Pace::new(least, u64::MAX, Instant::now()), None)))
     }
 }
 
@@ -32,9 +35,10 @@ pub struct Outlet<'a> {
 }
 
 impl Outlet<'_> {
-    pub fn new(host: &Host, to: NodeId, mut stream: Stream) -> Outlet<'_> {
+    pub fn new(host: &Host, to: ReplicaId, mut stream: Stream) -> Outlet<'_> {
         stream.begin_bulk();
-        Outlet { stream, link: host.snapshots.pace_to(to), disk: &host.throttle, sent_bytes: 0 }
+        let link = host.snapshots.pace_to(to.node(), to.region() == host.settings.region);
+        Outlet { stream, link, disk: &host.throttle, sent_bytes: 0 }
     }
 
     /// How much to send at once.

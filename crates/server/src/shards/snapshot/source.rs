@@ -39,7 +39,7 @@ pub async fn serve(host: Arc<Host>, request: Request, stream: Stream) {
 
 async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usize> {
     let mut moment = Moment::wait_for(host, &request).await?;
-    let outlet = Outlet::new(host, request.to.node(), stream);
+    let outlet = Outlet::new(host, request.to, stream);
     let mut source = Source { host, request: &request, outlet, hasher: Box::new(Xxh3::new()) };
     let mut position = match request.resume.clone() {
         Some(position) if source.send_changes(&position, &moment).await? => {

@@ -100,8 +100,12 @@ impl Snapshots {
         replicas.get(&offer.shard).filter(|(id, _)| *id == offer.to)?.1.upgrade()
     }
 
-    pub(super) fn pace_to(&self, node: NodeId) -> Arc<LinkPace> {
-        self.paces.lock().entry(node).or_default().clone()
+    pub(super) fn pace_to(&self, node: NodeId, is_within_region: bool) -> Arc<LinkPace> {
+        self.paces
+            .lock()
+            .entry(node)
+            .or_insert_with(|| LinkPace::new(is_within_region).into())
+            .clone()
     }
 
     /// The index of the copy that the last process was making for the offer's receiver.
