@@ -111,7 +111,7 @@ fn a_key_whose_expiry_panics_stays_and_holds_up_no_other() {
     let names = ["a", "expiry:panic", "z"];
     for name in names {
         let effects = run(&mut executor, &command(&["SET", name, "v", "PX", "5"]), &cells).1;
-        cells.extend(effects.into_iter().map(|(cell, value)| (cell, value.unwrap())));
+        cells.extend(effects.into_iter().filter_map(|(cell, value)| Some((cell, value?))));
     }
     let keys = names.map(|name| Key::user(name.as_bytes()));
     assert!(is_internal_error(&executor.expire(&keys[1], &cells).unwrap_err()));
