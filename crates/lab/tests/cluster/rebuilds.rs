@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use onetrip_lab::{Fault, UpOptions};
+use rand::distr::{Alphanumeric, SampleString};
 
 use crate::harness::{TestCluster, eventually, is_unsettled};
 use crate::load::Ending;
@@ -18,16 +19,27 @@ fn total(cluster: &TestCluster, node: &str, counter: &str) -> u64 {
     lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()).sum()
 }
 
+/// A value that links do not compress, so that their counters show who has sent it.
+fn random_value() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), VALUE_BYTES)
+}
+
+fn plain_value() -> String {
+    "v".repeat(VALUE_BYTES)
+}
+
 /// False unless every write was acknowledged. All the keys are in one shard.
-fn write(cluster: &TestCluster, keys: std::ops::Range<usize>) -> bool {
-    let (mut client, value) = (cluster.client("us-east-1"), "v".repeat(VALUE_BYTES));
-    keys.clone().for_each(|key| client.send(&["SET", &format!("{{one shard}}{key}"), &value]));
+fn write(cluster: &TestCluster, keys: std::ops::Range<usize>, value: fn() -> String) -> bool {
+    let mut client = cluster.client("us-east-1");
+    keys.clone().for_each(|key| client.send(&["SET", &format!("{{one shard}}{key}"), &value()]));
     keys.map(|_| client.receive().unwrap()).filter(is_unsettled).count() == 0
 }
 
-fn fill(cluster: &TestCluster, bytes: u64) {
+fn fill(cluster: &TestCluster, bytes: u64, value: fn() -> String) {
     for first in (0..bytes as usize / VALUE_BYTES).step_by(32) {
-        eventually("the keys are written", || write(cluster, first..first + 32).then_some(()));
+        eventually("the keys are written", || {
+            write(cluster, first..first + 32, value).then_some(())
+        });
     }
 }
 
@@ -53,10 +65,10 @@ fn a_rebuild_sends_each_snapshot_once_however_much_is_logged_meanwhile() {
         let options = options.set("leader_regions", "us-east").set("election_timeout_ms", 5000);
         UpOptions { topology: Some("three-regions".into()), ..options.set("snapshot_mb_per_s", 1) }
     });
-    fill(&cluster, 8 << 20);
+    fill(&cluster, 8 << 20, plain_value);
     cluster.apply(Fault::wipe(["eu-1"]));
     beside(
-        |_| _ = write(&cluster, 0..16),
+        |_| _ = write(&cluster, 0..16, plain_value),
         || {
             cluster.apply(Fault::start(["eu-1"]));
             cluster.wait_until("eu-1 has every shard again", |status| status.is_whole());
@@ -83,7 +95,7 @@ fn a_new_node_is_filled_by_its_neighbour() {
             ..options.set("election_timeout_ms", 5000)
         }
     });
-    fill(&cluster, BYTES);
+    fill(&cluster, BYTES, random_value);
     cluster.assert_settles();
     cluster.apply(Fault::Add { region: "eu".into() });
     change(&cluster, &["replace", "eu-1", "--with", "eu-2", "--peer", &cluster.node("eu-2").peer]);
@@ -114,7 +126,7 @@ fn rebuild_through(fault: impl FnOnce(&TestCluster)) -> u64 {
         cluster.insist("eu-1", &["MSET", &key(turn + 30, 0), "stays", &key(turn + 30, 1), "goes"]);
         cluster.insist("eu-1", &["DEL", &key(turn, 1)]);
     };
-    fill(&cluster, COPIED_BYTES);
+    fill(&cluster, COPIED_BYTES, random_value);
     cluster.assert_settles();
     cluster.apply(Fault::wipe(["asia-1"]));
     beside(change_keys, || {
