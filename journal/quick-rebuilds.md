@@ -1,0 +1,65 @@
+# Copying a cold store quickly, from nearby, and without starting again
+
+## The problem
+
+A node of the studio holds 190 GB. 0.1.0 copied it from each shard's leader at 64 MB/s at most, and
+moved one shard at a time. With the limit raised, a cold store still gave 85 MB/s, since RocksDB
+reads each large value by itself. Any election began a copy again. And a slow copy kept all the log
+and all the overwritten values of its time, which once filled a leader's disk.
+
+## What we measured
+
+Three regions with their delays on one machine, 32 shards, 1.6 million keys of 730 bytes loaded in
+random order (1.2 GB), 3,000 writes a second at first, and the stores dropped from the page cache
+every two seconds. Rates had their defaults. When idle, the one disk read 1.9 GB/s and wrote 850
+MB/s. Other work kept the machine's load between 45 and 130, so each figure is one rough run. The
+runs marked with a star had a higher priority than that work, and 0.1.0's did not, which flatters
+the gain.
+
+| Build | `verify` | Rebuild, 1.2 GB | Add a node, 0.6 GB |
+|---|---|---|---|
+| 0.1.0 | 36.9 s | 25.1 s | 49.9 s, from another region |
+| Reading ahead, pulling, adaptive rates, 8 moves at once (*) | 6.2 s | 10.3 s | 8.2 s, from the neighbour |
+| Also flushes side by side, the whole write limit, and more joins at once (*) | | 8.3 s | 17.8 s: see the wrong guesses |
+| Also prompt acknowledgements (*) | | **5.7 s**, 420 MB/s at length | **4.1 s** |
+
+Two or three seconds of each time are the node's start and the changes of voters. We could not
+separate the gains within a row, except that `verify` shows reading ahead alone. We have not run a real
+long link, values that compress, or the full size.
+
+We have not shown that players' p99 rises by 10 ms at most. In the last run, writes to cold keys had
+a median of 73.4 ms and a p99 of 211 alone, 74.7 and 290 during the rebuild, and 73.2 and 205 while
+the node was added. All the nodes shared the one disk.
+
+## The walk
+
+| Option | Outcome |
+|---|---|
+| Walk the names, and fetch values by `MultiGet` | Not built. RocksDB's source shows that it still makes one read for each value, unless it has io_uring. |
+| Buffers of our own for each file | Not built. It saves system calls, but a reused file descriptor would give wrong bytes. |
+| **Hints to the kernel for each file** | Chosen. Every file is sorted, so a walk is many sequential reads, and a wrong hint is harmless. |
+
+## Resuming
+
+Keeping the source's frozen cells for a while would survive only a broken connection. Installing
+cells of mixed ages and replaying the log over them would leave a replica that is wrong for a time.
+**We bring the copied part up to date instead**: the log names the keys that have changed, and the
+source sends those again. Any replica can do that. Doing it every two seconds also bounds the log
+and the garbage that a copy holds, so the turns for large shards and the 64 allowances on a full
+disk could go. We did not repeat the run on a disk of 1 GB.
+
+## Filling
+
+Ingesting table files would skip the write buffer, but would put large values inline, to be
+rewritten later. We kept the write buffer. One flush thread took 3.3 s of processor time for 1.3 GB,
+and zstd adds to that, so up to four flushes now run side by side during a copy.
+
+## Wrong guesses
+
+- Keeping a broken copy's log for five more seconds failed an existing test, since followers kept it
+  five seconds longer than the leader. The leader now tells them when it needs nothing.
+- In a model of a link with a round trip of 150 ms, our first pace kept a queue of over 10 ms for
+  1.7% of the time. Growing more slowly near the last full rate made that 0.9%, at 81% of the link.
+- One copy within a region stayed at 39 MB/s, below the least rate for the disk, so the link's pace
+  had backed off. We put that down to delayed acknowledgements. The receiver now acknowledges at
+  once, and a link within a region gets at least 256 MB/s.
