@@ -99,6 +99,8 @@ repository.
   saved little time.
 - [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library
   repeats pipelines over the Redis port.
+- [workers-own-sessions](workers-own-sessions.md): one owner for a shard's replica and sessions, and
+  what 256 shards cost.
 - [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of

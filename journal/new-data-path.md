@@ -267,8 +267,8 @@ Each new rule gets a scenario and a deliberate break. The old breaks must still 
    script still has its own timer.
 8. **A line stays in order across threads.** A connection's commands reach a worker in the order
    sent, also while either moves to another thread. A command that is behind a transaction in its
-   [line](order-within-a-tag.md) must wait for it. Today the driver asks about that under locks. So
-   each gateway thread counts its connections' unanswered commands by line, and decides by itself.
+   [line](order-within-a-tag.md) must wait for it. Every command passes through one dispatcher,
+   which [asks the workers](workers-own-sessions.md) what a transaction must wait for.
 9. **A record goes only when the committed log has made it needless.** A batch of the stream goes
    only when all its records have, or their copies are synced. A record is loaded only into the
    replica that made it, with its own term, whichever worker has the shard now. A gap in the stream
@@ -357,6 +357,10 @@ time and latency together, and also the highest rate that is held with none refu
 | Relays or erasure coding | Every region stores every value, so four crossings remain. |
 
 ## What each step gained
+
+**Step 1.** Its gain by itself was not established, and it may have cost time. 256 shards took 19%
+more a write than 32 at 40,000 writes/s, and 2.8 times as much when idle, so step 14 keeps the
+default. See [workers-own-sessions](workers-own-sessions.md).
 
 **Steps 10 and 11, and the links' half of 3.** References saved about 730 bytes a write, and fewer
 entries 124 bytes and 3% of the time. JSON values send 980 bytes, for 12% more time. Clients send no
