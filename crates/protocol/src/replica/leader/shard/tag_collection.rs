@@ -47,6 +47,9 @@ pub struct TagCollector {
     unread_from: Option<Cell>,
     /// Those marks were not in memory, and are being fetched for the next tick.
     are_marks_warming: bool,
+    /// What followed the tag in the name of the last cell that a search found. Players' keys are
+    /// named alike, so the cache can often show that a tag is in use, and spare the search.
+    usual_name: Cell,
 }
 
 impl TagCollector {
@@ -59,6 +62,7 @@ impl TagCollector {
             paused: VecDeque::new(),
             unread_from: Some(MARKS.0.to_vec()),
             are_marks_warming: false,
+            usual_name: vec![0],
         }
     }
 
@@ -135,7 +139,11 @@ impl TagCollector {
         }
         for (search, may_read_disk) in checks {
             cx.store.allow_disk_reads(may_read_disk);
-            let finding = search.run(&tail.over(cx.store));
+            let usual_cell = [&tag_cell(&search.tag)[..], &self.usual_name].concat();
+            let finding = match tail.in_memory(&usual_cell).flatten() {
+                Some(_) => Finding::Done(None),
+                None => search.run(&tail.over(cx.store)),
+            };
             if let Err(Cold(id)) = warming.check(cx) {
                 cx.out.tasks.push(Task::Warm(Warm { id, work: WarmWork::Tag(search.clone()) }));
                 self.warming.push(search);
@@ -144,6 +152,10 @@ impl TagCollector {
             let tag = search.tag;
             let home = match finding {
                 Finding::Done(home) => home,
+                Finding::InUse(name) => {
+                    self.usual_name = name;
+                    None
+                }
                 Finding::Paused(cell) => {
                     self.paused.push_back(TagSearch { tag, reached: Some(cell) });
                     continue;
@@ -188,6 +200,8 @@ pub struct TagSearch {
 pub enum Finding {
     /// It met many deleted cells, which must not hold the thread. It is to go on from here.
     Paused(Cell),
+    /// The tag has a cell besides its home. This follows the tag in that cell's name.
+    InUse(Cell),
     /// The tag's home, if it has that and nothing else.
     Done(Option<Region>),
 }
@@ -202,15 +216,32 @@ impl TagSearch {
         let home_cell = tag_cell(&self.tag);
         let until = [&home_cell[..], &[u8::MAX]].concat();
         let mut home = self.reached.as_ref().and_then(|_| cells.get(&home_cell)?.first().copied());
-        let mut paused_at = None;
+        let mut stopped = None;
         let from = self.reached.as_ref().unwrap_or(&home_cell);
         cells.scan_resumably(from, &until, &mut |cell, value| {
             match value {
-                Some(value) => home = value.first().copied().filter(|_| cell == home_cell),
-                None => paused_at = home.map(|_| cell.to_vec()),
+                Some(value) if cell == home_cell => home = value.first().copied(),
+                Some(_) => stopped = Some(Finding::InUse(cell[home_cell.len()..].to_vec())),
+                None => stopped = home.map(|_| Finding::Paused(cell.to_vec())),
             }
-            value.is_some() && home.is_some()
+            stopped.is_none() && home.is_some()
         });
-        paused_at.map_or(Finding::Done(home), Finding::Paused)
+        stopped.unwrap_or(Finding::Done(home))
     }
+}
+
+#[test]
+fn only_empty_tags_lose_their_homes_though_all_had_keys_of_the_same_names() {
+    use crate::replica::leader::testing::{Leading, at, id, request};
+    let mut shard = Leading::serving();
+    let writes = ["a", "b", "c"].map(|tag| format!("MSET {{{tag}}}bag 1 {{{tag}}}gold 1"));
+    let deletions = ["DEL {a}gold", "DEL {b}gold", "DEL {c}bag {c}gold"].map(String::from);
+    for (seq, line) in (1..).zip(writes.iter().chain(&deletions)) {
+        shard.write(request(id(1, seq), line));
+    }
+    let Leading { mut host, mut leader } = shard;
+    host.now = at(host.core.settings.hold_timeout_us);
+    host.step(|core, cx| leader.shard.collect_empty_tags(core, cx, true));
+    let has_home = |tag: &[u8; 1]| leader.shard.tail.over(&host.disk).get(&tag_cell(tag)).is_some();
+    assert_eq!([b"a", b"b", b"c"].map(has_home), [true, true, false]);
 }
