@@ -90,6 +90,7 @@ repository.
 - [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
 - [big-data](big-data.md): more data than memory, at light load and at the peak.
 - [cache-misses](cache-misses.md): what the leaders' caches keep, and where their memory comes from.
+- [leader-and-store](leader-and-store.md): caching what is absent, and compressing the store.
 
 ## Threads and the network
 
