@@ -362,7 +362,7 @@ time and latency together, and also the highest rate that is held with none refu
 more a write than 32 at 40,000 writes/s, and 2.8 times as much when idle, so step 14 keeps the
 default. See [workers-own-sessions](workers-own-sessions.md).
 
-**Steps 10 and 11, and the links' half of 3.** References saved about 730 bytes a write, and fewer
+**Steps 10 and 11, and the links' half of 3.** References saved an estimated 730 bytes, and fewer
 entries 124 bytes and 3% of the time. JSON values send 980 bytes, for 12% more time. Clients send no
 `Hurry`, since it would come too late. See [entries-between-regions](entries-between-regions.md).
 
