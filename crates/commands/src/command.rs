@@ -241,7 +241,8 @@ impl Command {
         keys.dedup();
         limits::check("the number of keys", keys.len(), limits::REQUEST_KEYS)?;
         keys.extend(token);
-        Ok(Command { keys, read_only, program: program.into() })
+        // `Bytes` would make a second allocation to remember a `Vec`'s spare room.
+        Ok(Command { keys, read_only, program: program.into_boxed_slice().into() })
     }
 }
 

@@ -59,6 +59,11 @@ impl Op {
         hash_words(xxh3_64_with_seed(&[verb as u8], hash), sha.as_deref().into_iter().chain(args))
     }
 
+    /// Gives back the list that it was parsed from, so that its memory can be used again.
+    pub fn into_words(self) -> Vec<Bytes> {
+        if let Form::Call { argv, .. } = self.0 { argv } else { Vec::new() }
+    }
+
     pub fn writes(&self) -> bool {
         matches!(self.0, Form::Call { spec, .. } if spec.writes)
     }

@@ -14,6 +14,7 @@ use onetrip_protocol::client::Failure;
 use onetrip_protocol::dispatcher::{Dispatcher, Submission};
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_protocol::settings::{ClientSettings, LiveSettings, TICK_US};
 use onetrip_protocol::worker::{News, Order};
 use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
@@ -210,6 +211,8 @@ impl Shards {
     }
 
     fn answer(&self, time: ClusterTime, done: &mut Vec<(Waiter, Result<Completion, Failure>)>) {
+        // Their network threads had them last.
+        done.iter().for_each(|(waiter, _)| prefetch_value(&*waiter.recipient));
         for (waiter, result) in done.drain(..) {
             let outcome = result.map_err(Into::into);
             let took_us = time.now.mono_us.saturating_sub(waiter.began_us);

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
@@ -161,6 +162,9 @@ impl Connection {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        // Hundreds of other connections have had turns since this one's last.
+        prefetch_value(self);
+        self.session.prefetch();
         if self.session.is_revoked() && !self.session.end_as_revoked() {
             return Poll::Ready(Ok(()));
         }

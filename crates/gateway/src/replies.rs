@@ -12,6 +12,7 @@ use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_driver::Pending;
 use onetrip_driver::{Error, Outcome, Recipient};
 use onetrip_pacing::Wait;
+use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_services::TopicKind;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
@@ -151,6 +152,13 @@ impl Replies {
             inbox,
             arrived: Vec::new(),
         }
+    }
+
+    /// Starts to fetch the memory that a turn uses: the inbox, and both ends of the queue.
+    pub fn prefetch(&self) {
+        prefetch_value(&*self.inbox);
+        let ends = self.slots.iter().take(2).chain(self.slots.back());
+        ends.for_each(prefetch_value);
     }
 
     pub fn push(&mut self, reply: Reply, version: Version) {

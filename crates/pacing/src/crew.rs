@@ -19,6 +19,9 @@ use crate::thread_times::thread_cpu_time;
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// Each review moves a job's share by this part of the way to what was just measured.
 const SHARE_MOVES_BY: f32 = 1.0 / 3.0;
+/// A job's share is of processor time, since more threads only waste a machine that is full. But at
+/// least this part of its time by the clock counts, so that a thread which never rests gets help.
+const LEAST_COUNTED: f32 = 0.8;
 /// See [`Member::set_apart`].
 const APART_FOR: Duration = Duration::from_secs(3);
 /// Scripts recurse on the thread's own stack.
@@ -212,9 +215,8 @@ impl Member {
         let before = std::mem::replace(&mut self.ran, thread_cpu_time());
         let ran = self.ran - before;
         let took = jobs.iter().map(|&(_, took)| took).sum::<Duration>();
-        // Waking the thread counts too. So does time that others took from it in mid-round, since
-        // its jobs queue all the same, and the next core may be free.
-        let scale = ran.div_duration_f32(took.max(Duration::from_nanos(1))).max(1.0);
+        // Waking the thread counts too.
+        let scale = ran.div_duration_f32(took.max(Duration::from_nanos(1))).max(LEAST_COUNTED);
         let state = &mut *self.crew.state.lock();
         state.waiting[self.number] = self.affinity.waiting;
         jobs.iter().for_each(|&(job, took)| state.jobs[job].took += took.mul_f32(scale));

@@ -7,9 +7,15 @@ const MAX_BYTES: usize = 1 << 10;
 /// Starts to fetch the beginning of `items`, and does not wait for it.
 #[inline]
 pub fn prefetch<T>(items: &[T]) {
-    let start = items.as_ptr().cast::<u8>();
+    prefetch_value(items);
+}
+
+/// The same for any value, though not for what it points to.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
     let skew = start.addr() % LINE_BYTES;
-    for offset in (0..skew + size_of_val(items).min(MAX_BYTES)).step_by(LINE_BYTES) {
+    for offset in (0..skew + size_of_val(value).min(MAX_BYTES)).step_by(LINE_BYTES) {
         prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));
     }
 }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsStream;
 
@@ -24,8 +24,8 @@ const TLS_RECORD_BYTES: usize = 16 << 10;
 pub enum Socket {
     /// Without TLS.
     Plain(TcpStream),
-    /// With TLS, after the handshake.
-    Tls(Box<TlsStream<TcpStream>>),
+    /// With TLS, after the handshake. Only links between nodes use the buffer.
+    Tls(Box<TlsStream<BufReader<TcpStream>>>),
 }
 
 impl Socket {
@@ -57,7 +57,7 @@ impl Socket {
     pub(crate) fn tcp(&self) -> &TcpStream {
         match self {
             Socket::Plain(tcp) => tcp,
-            Socket::Tls(tls) => tls.get_ref().0,
+            Socket::Tls(tls) => tls.get_ref().0.get_ref(),
         }
     }
 

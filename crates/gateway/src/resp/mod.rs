@@ -9,4 +9,4 @@ mod tests;
 
 pub use encode::{Version, encode, encode_push};
 pub use error::ProtocolError;
-pub use parse::{Parsed, Parser, RequestLimit};
+pub use parse::{Parsed, Parser, RequestLimit, reuse_words};

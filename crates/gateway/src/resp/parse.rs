@@ -4,6 +4,8 @@
 //! between calls, and allocates for what has arrived rather than for what a header announces. One
 //! call does a bounded amount of work, so that its caller can take turns with other connections.
 
+use std::cell::Cell;
+
 use bytes::{Buf, Bytes, BytesMut};
 use onetrip_commands::parse_integer;
 
@@ -20,6 +22,17 @@ const MAX_ANNOUNCED_WORDS: i64 = i32::MAX as i64;
 const WORD_OVERHEAD_BYTES: usize = 8;
 /// The headers and words that one call takes: about as much work as starting a command.
 const PIECES_A_CALL: usize = 64;
+/// Room for this many words is made before they have arrived.
+const USUAL_WORDS: usize = 16;
+
+thread_local!(static SPARE_WORDS: Cell<Vec<Bytes>> = const { Cell::new(Vec::new()) });
+
+/// Keeps a command's list of words for the next command on this thread.
+pub fn reuse_words(mut words: Vec<Bytes>) {
+    words.clear();
+    words.shrink_to(USUAL_WORDS);
+    SPARE_WORDS.set(words);
+}
 
 /// How large a request may be.
 #[derive(Clone, Copy)]
@@ -111,7 +124,8 @@ impl Parser {
                     return Ok(None);
                 };
                 (self.words_left, self.skipping, self.request_bytes) = (count, false, 0);
-                self.words.reserve_exact(count.min(16));
+                self.words = SPARE_WORDS.take();
+                self.words.reserve_exact(count.min(USUAL_WORDS));
                 if self.exceeds(count * WORD_OVERHEAD_BYTES, limit) {
                     return Ok(Some(Parsed::TooLarge));
                 }

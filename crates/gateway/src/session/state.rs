@@ -19,7 +19,7 @@ use super::pubsub::Subscriber;
 use super::stale_reads::StaleMode;
 use crate::limiters::Limiters;
 use crate::replies::{Purpose, Replies};
-use crate::resp::{RequestLimit, Version};
+use crate::resp::{RequestLimit, Version, reuse_words};
 use crate::shared::Shared;
 use crate::users::Login;
 
@@ -118,6 +118,10 @@ impl Session {
         }
     }
 
+    pub fn prefetch(&self) {
+        self.replies.prefetch();
+    }
+
     pub fn wants_commands(&self) -> bool {
         // Half of what the client takes for one shard, so that a deep pipeline is slowed down
         // before it, or anybody else, is refused.
@@ -189,6 +193,7 @@ impl Session {
             return self.gather(op, once);
         }
         self.submit(Command::single(&op, once.as_ref(), moment())?, Purpose::Answer);
+        reuse_words(op.into_words());
         Ok(())
     }
 
