@@ -7,6 +7,7 @@
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
@@ -18,6 +19,15 @@ use crate::thread_times::{ThreadClock, ThreadTimes};
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A thread claims a core from this share of one, and gives it back below half of that.
 const BUSY_SHARE: f32 = 0.125;
+
+static CLAIMS_CORES: AtomicBool = AtomicBool::new(false);
+
+/// Lets this process's busy threads claim cores, which halved the median latency on machines with a
+/// node each. Call it only on such a machine. Where a whole lab shares one, a thread that cannot
+/// move waits behind the proxies and the generator: see `journal/pacing-once.md`.
+pub fn keep_threads_to_cores() {
+    CLAIMS_CORES.store(true, Relaxed);
+}
 
 /// The placement of the thread that made it.
 pub struct Affinity {
@@ -51,7 +61,7 @@ impl Affinity {
         self.waiting = recent.waited.div_duration_f32(over);
         // Another program may be bound to the same core, or the host may be withholding it.
         let is_crowded = recent.waited > recent.ran;
-        if self.claim.is_none() && share >= BUSY_SHARE {
+        if self.claim.is_none() && share >= BUSY_SHARE && CLAIMS_CORES.load(Relaxed) {
             self.claim = claim_a_core();
         } else if self.claim.is_some() && (is_crowded || share < BUSY_SHARE / 2.0) {
             self.claim = None;
@@ -102,6 +112,7 @@ mod tests {
 
     #[test]
     fn a_thread_that_goes_idle_gives_its_core_back() {
+        keep_threads_to_cores();
         let check = || {
             let (everywhere, idle) = (own_cores(), ThreadTimes::default());
             let mut affinity = Affinity::of_this_thread();

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::affinity::{Affinity, run_on_any_core};
-use crate::packing::Packing;
+use crate::packing::{Packing, by_thread};
 use crate::thread_times::thread_cpu_time;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
@@ -21,7 +21,11 @@ const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const SHARE_MOVES_BY: f32 = 1.0 / 3.0;
 /// A job's share is of processor time, since more threads only waste a machine that is full. But at
 /// least this part of its time by the clock counts, so that a thread which never rests gets help.
-const LEAST_COUNTED: f32 = 0.8;
+const LEAST_COUNTED: f32 = 0.9;
+/// A thread that runs for this share of its time cannot show how much more its jobs would take.
+const SATURATED_SHARE: f32 = 0.95;
+/// They are taken to need this many times as much, so that a surge is met in one step.
+const SURGE_FACTOR: f32 = 2.5;
 /// See [`Member::set_apart`].
 const APART_FOR: Duration = Duration::from_secs(3);
 /// Scripts recurse on the thread's own stack.
@@ -135,9 +139,15 @@ impl Crew {
 
     fn review(self: &Arc<Crew>, state: &mut State, now: Instant) -> Load {
         let elapsed = now - std::mem::replace(&mut state.reviewed, now);
-        for job in &mut state.jobs {
-            let measured = std::mem::take(&mut job.took).div_duration_f32(elapsed);
+        let present = Vec::from_iter(self.thread_of.iter().map(|thread| thread.load(Relaxed)));
+        let measure = |job: &mut Job| std::mem::take(&mut job.took).div_duration_f32(elapsed);
+        let measured = Vec::from_iter(state.jobs.iter_mut().map(measure));
+        let loads = by_thread(&measured, &present);
+        for ((job, measured), &thread) in state.jobs.iter_mut().zip(measured).zip(&present) {
             job.share += (measured - job.share) * SHARE_MOVES_BY;
+            if let (2.., SATURATED_SHARE..) = loads[thread] {
+                job.share = measured * SURGE_FACTOR;
+            }
         }
         let size = self.size();
         let load = Load {
@@ -147,7 +157,6 @@ impl Crew {
         };
         let weight = |job: &Job| if job.apart_until > Some(now) { 1.0 } else { job.share };
         let shares = Vec::from_iter(state.jobs.iter().map(weight));
-        let present = Vec::from_iter(self.thread_of.iter().map(|thread| thread.load(Relaxed)));
         let packing = state.packing.as_mut();
         if let Some(plan) = packing.and_then(|it| it.review(elapsed, &shares, &present)) {
             self.follow(state, &plan);

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 /// A thread's queue grows quickly once it runs for more than this share of its time.
-const FULL_SHARE: f32 = 0.7;
-/// Jobs are spread so that no thread has more than this, which leaves room for their ups and downs.
-const PLANNED_SHARE: f32 = 0.55;
+const FULL_SHARE: f32 = 0.82;
+/// About this much of a thread goes on waking to cold caches, whichever jobs it has. A plan leaves
+/// that out, or jobs that had once been spread would look too large ever to share a thread again.
+const WAKING_SHARE: f32 = 0.15;
+/// Jobs are spread so that no thread has more than this besides, which leaves room for their ups
+/// and downs.
+const PLANNED_SHARE: f32 = 0.54;
 /// A thread is given up once it has been needless for this long.
 const NEEDLESS_FOR: Duration = Duration::from_secs(1);
 
@@ -23,9 +27,14 @@ impl Packing {
         shares: &[f32],
         present: &[usize],
     ) -> Option<Vec<usize>> {
+        let loads = by_thread(shares, present);
+        let own_part = |(share, &thread): (&f32, &usize)| {
+            share * (1.0 - (WAKING_SHARE / loads[thread].1).min(1.0 / 3.0))
+        };
+        let own = Vec::from_iter(shares.iter().zip(present).map(own_part));
         let plan = (1..=shares.len())
-            .map(|threads| spread(shares, threads))
-            .find(|plan| fits(shares, plan, PLANNED_SHARE))?;
+            .map(|threads| spread(&own, threads))
+            .find(|plan| fits(&own, plan, PLANNED_SHARE))?;
         let is_smaller = plan.iter().max() < present.iter().max();
         self.needless_for = if is_smaller { self.needless_for + elapsed } else { Duration::ZERO };
         (self.needless_for >= NEEDLESS_FOR || !fits(shares, present, FULL_SHARE)).then(|| {
@@ -50,11 +59,16 @@ fn spread(shares: &[f32], threads: usize) -> Vec<usize> {
 
 /// A thread with one job fits, however large that is.
 fn fits(shares: &[f32], plan: &[usize], most: f32) -> bool {
+    by_thread(shares, plan).iter().all(|&(jobs, load)| jobs == 1 || load <= most)
+}
+
+/// How many jobs each thread has, and their shares together.
+pub fn by_thread(shares: &[f32], plan: &[usize]) -> Vec<(usize, f32)> {
     let mut threads = vec![(0, 0.0); shares.len()];
     for (&thread, share) in plan.iter().zip(shares) {
         threads[thread] = (threads[thread].0 + 1, threads[thread].1 + share);
     }
-    threads.iter().all(|&(jobs, load)| jobs == 1 || load <= most)
+    threads
 }
 
 #[cfg(test)]
@@ -79,9 +93,14 @@ mod tests {
     #[test]
     fn threads_are_added_at_once_and_given_up_slowly() {
         let (light, heavy) = ([10, 10, 10, 10], [40, 30, 20, 10]);
-        let plans = plans_after(&[(50, light), (1, heavy), (50, [16; 4]), (5, light), (9, light)]);
+        let plans = plans_after(&[(50, light), (1, heavy), (50, [24; 4]), (5, light), (9, light)]);
         let (one, two) = ([0, 0, 0, 0], [0, 1, 1, 0]);
         assert_eq!(plans, [one, two, two, two, one]);
+    }
+
+    #[test]
+    fn jobs_that_a_burst_has_spread_share_threads_again() {
+        assert_eq!(plans_after(&[(1, [90; 4]), (11, [38; 4])]), [[0, 1, 2, 3], [0, 1, 0, 1]]);
     }
 
     #[test]

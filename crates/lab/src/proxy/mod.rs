@@ -41,8 +41,9 @@ pub struct ProxyConfig {
 }
 
 /// How many threads each proxy gets when `nodes` of them share this machine with their servers.
+/// Each wakes thousands of times a second ahead of the servers, however little it carries.
 pub(crate) fn threads_for(nodes: usize) -> usize {
-    (crate::process::cores() / (3 * nodes)).clamp(1, 4)
+    (crate::process::cores() / (6 * nodes)).clamp(1, 4)
 }
 
 /// Finds the region of whoever dialed the second address from the first, for protocols that have

@@ -22,6 +22,8 @@ const LEAST_DEFAULT_LOG_BYTES: u64 = 256 << 20;
 pub struct Resources {
     pub workers: usize,
     pub io_threads: usize,
+    /// No other bootstrap node is on this machine.
+    pub is_alone: bool,
     /// How many shards a node has while its region has the nodes that the config lists.
     pub own_shards: usize,
     /// The whole budget. The shares below add up to far less, because they count bytes of data: a
@@ -92,9 +94,11 @@ impl Resources {
             if disk.log_bytes < LEAST_DEFAULT_LOG_BYTES { 0 } else { 8 * disk.log_bytes };
         let link_bytes = (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);
         let tail_bytes_per_shard = (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB);
+        let cores_an_io_thread = if sharing == 1 { 2 } else { sharing + 2 };
         Resources {
             workers,
-            io_threads: config.io_threads.unwrap_or((cores / (sharing + 2)).clamp(1, 16)),
+            io_threads: config.io_threads.unwrap_or((cores / cores_an_io_thread).clamp(1, 16)),
+            is_alone: sharing == 1,
             own_shards,
             memory_bytes,
             ceiling_bytes,

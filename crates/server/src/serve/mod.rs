@@ -154,6 +154,9 @@ async fn start_node(
     let resources = Resources::of_this_machine(&config);
     announce(&config, &resources);
     heap::fit_to(resources.memory_bytes);
+    if resources.is_alone {
+        onetrip_pacing::keep_threads_to_cores();
+    }
     let (id, learned_map) = match config.bootstrap_id().or(saved_id) {
         Some(id) => (id, None),
         None => {

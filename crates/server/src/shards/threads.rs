@@ -45,12 +45,13 @@ fn run(host: &Host, workers: &[Mutex<Worker>], mut member: Member) {
             has_more |= workers[*job].lock().work(&mut executor);
             let before = std::mem::replace(&mut now, Instant::now());
             *took = now - before;
-            // Costly requests get only a share of a thread, so they would never fill this one.
-            if *took > COSTLY_FROM
-                && !(executor.has_time_for_heavy() && executor.has_time_for_long())
-            {
-                member.set_apart(*job);
-            }
+        }
+        // Costly requests get only a share of a thread, so they would never fill this one.
+        if let Some(&(slowest, took)) = jobs.iter().max_by_key(|(_, took)| took)
+            && took > COSTLY_FROM
+            && !(executor.has_time_for_heavy() && executor.has_time_for_long())
+        {
+            member.set_apart(slowest);
         }
         pacer.end_work();
         executor.end_round();
