@@ -108,6 +108,7 @@ repository.
   them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
+  **Replaced** by pacing-once.
 - [links-and-gateway](links-and-gateway.md): idle links, TLS and the gateway. Its pacing was
   **replaced**.
 - [server-structure](server-structure.md): how the server's files were untangled, and what is still

@@ -62,7 +62,8 @@ sent in order, within a window that halves when one does not run.
 
 A read that is pipelined before a write of the same key is logged, since a repeat of it could
 otherwise see that write. A gateway's own session logs such a read too, but there the plain answer
-may still win the race. A forwarded one waits for the logged copy.
+may still win the race. A forwarded one waited for the logged copy, until that [turned out to stall
+busy connections](pacing-once.md#four-connections-a-region).
 
 The measurements are in [data-path.md](data-path.md).
 
