@@ -99,9 +99,9 @@ impl Paired {
         self.wires.lock().drain(..CONNECTIONS).collect()
     }
 
-    fn send(&self, message: &str) {
+    fn send(&self, message: impl AsRef<[u8]>) {
         assert!(self.nodes[0].endpoint.is_paired_with(1));
-        self.nodes[0].endpoint.send_to_node(1, &Batch::of(0, &message));
+        self.nodes[0].endpoint.send_to_node(1, &Batch::of(0, message.as_ref()));
     }
 }
 
@@ -111,6 +111,13 @@ async fn eventually(mut holds: impl FnMut() -> bool) {
         assert!(began.elapsed() < Duration::from_secs(60), "it never came true");
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+/// Other bytes would be compressed, and so never fill a wire.
+fn incompressible(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand::fill(&mut bytes[..]);
+    bytes
 }
 
 fn carried_bytes(wires: &[Arc<Wire>]) -> usize {
@@ -133,9 +140,10 @@ async fn a_healthy_link_stays_on_its_first_connection() {
 async fn a_spare_takes_over_while_the_first_connection_is_backlogged() {
     let paired = Paired::start().await;
     let wires = paired.next_link().await;
-    let (spares, message) = (&wires[1..], "long".repeat(8 << 10));
+    let spares = &wires[1..];
     wires[0].is_narrow.store(true, Relaxed);
     let is_carried_by_a_spare = || {
+        let message = incompressible(32 << 10);
         paired.send(&message);
         carried_bytes(spares) > message.len()
     };
@@ -158,13 +166,13 @@ async fn the_link_ends_at_both_nodes_when_any_of_its_connections_does() {
 async fn a_link_is_congested_while_its_bytes_wait_and_only_then() {
     let paired = Paired::start().await;
     let wires = paired.next_link().await;
-    let is_congested_after = |message: &str| {
+    let is_congested_after = |message: &[u8]| {
         paired.send(message);
         paired.nodes[0].endpoint.is_congested(1)
     };
-    assert!(!is_congested_after("short"));
+    assert!(!is_congested_after(b"short"));
     wires.iter().for_each(|wire| wire.is_narrow.store(true, Relaxed));
-    eventually(|| is_congested_after(&"long".repeat(32 << 10))).await;
+    eventually(|| is_congested_after(&incompressible(128 << 10))).await;
     wires.iter().for_each(|wire| wire.is_narrow.store(false, Relaxed));
-    eventually(|| !is_congested_after("short")).await;
+    eventually(|| !is_congested_after(b"short")).await;
 }
