@@ -84,6 +84,7 @@ repository.
 ## Storage
 
 - [write-ahead-log](write-ahead-log.md): the guards that we put around raft-engine.
+- [stream-of-records](stream-of-records.md): one batch of witness records a round, for all shards.
 - [damaged-files-and-slow-restarts](damaged-files-and-slow-restarts.md): cut files and power cuts.
 - [formats](formats.md): pinned bytes, and data that each release wrote.
 - [store-tuning](store-tuning.md): what RocksDB costs, and its options.

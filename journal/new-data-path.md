@@ -373,3 +373,8 @@ were not built, since a round has too few messages for runs. See
 - **Steps 2 and 4, and the store** ([entry](leader-and-store.md)). Leaders' reads of RocksDB fell by
   2 to 3.5 µs, inserts by 1.3 and flushes by 1. JSON takes 55% of the space in the store. The
   changes to commands and the fetching ahead were lost in the noise. All three budgets were missed.
+
+
+**Step 8.** The stream of records saved about 7 µs a write with 32 shards, and 10 to 14 with 256. It
+saved no bytes of disk. Lingering records are moved to their own shard's batches, the arena stays,
+and rule 4 proved needless. Step 13 was not tried. See [stream-of-records](stream-of-records.md).
