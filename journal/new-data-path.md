@@ -378,3 +378,8 @@ were not built, since a round has too few messages for runs. See
 **Step 8.** The stream of records saved about 7 µs a write with 32 shards, and 10 to 14 with 256. It
 saved no bytes of disk. Lingering records are moved to their own shard's batches, the arena stays,
 and rule 4 proved needless. Step 13 was not tried. See [stream-of-records](stream-of-records.md).
+
+**Steps 5, 6 and 12.** One pacer and threads by load saved 12 to 16% in two noisy pairs of runs.
+Network and shard threads remain two kinds, and the budgets for them and for TLS were missed. The
+tail with four connections came from forwarded reads, and is gone. See
+[pacing-once](pacing-once.md).

@@ -14,7 +14,7 @@ six shard threads ran for a tenth of their time.
 - **Write first, and read last.** Workers and the log then run while the network threads sleep, and
   what was read in one round leaves at the start of the next.
 - **Threads by load.** Tokio runtimes and workers are jobs, which move whole between threads. A
-  thread is added when one runs for 82% of its time, and given up after a needless second. This
+  thread is added when one runs for 76% of its time, and given up after a needless second. This
   replaces [lending](extra-threads.md). A worker with costly scripts gets a thread to itself.
 - **No rounds on a quiet node.** Below 15% of a core, each runtime waits for its own sockets.
 - **Links skip rounds by the node's rate of writes**, beyond 12,000 a second, and no longer by how
@@ -39,6 +39,31 @@ They are single runs, or settings switched every 3 s within one run. Latencies a
 region's, in ms over the floor, and p99 is that of the median second. The host was slow that day:
 0.1.0 did not hold 100,000 writes/s, which it had done before.
 
+The new program in this table has the whole new data path, and not only this change. **It was also
+built incrementally, which leaves small functions uninlined, and 0.1.0 was not.** So the ratios
+understate it by an unknown amount.
+
+| Writes/s and seconds | Program | µs a write | p50 | p99 | Fast | Memory, GB |
+|---|---|---|---|---|---|---|
+| 100,000 for 24 | 0.1.0 | 206 | 47 | 176 | 92.6% | 14.6 |
+| | New, twice, the second time under `perf` | 185, 181 | 17, 26 | 70, 110 | 98.2%, 97.8% | 14.9, 14.5 |
+| 70,000 for 9 | 0.1.0, half an hour apart | 250, 261 | 6.6, 9.1 | 16, 29 | 98.6%, 98.1% | 11.3, 10.6 |
+| | New, beside the second of those | 193 | 8.0 | 16 | 98.9% | 11.8 |
+| | New, with TLS and a password | 228 | 6.9 | 14 | 98.8% | 11.7 |
+
+Each program ran with its own lab, and the new lab has one thread for each proxy in place of two.
+200,000 writes/s were not tried, since 100,000 already kept the machine 72% busy.
+
+At 100,000 writes/s the network threads took about 48 µs a write, against 69 in 0.1.0, where they
+also ran the client's sessions. The plan's budget was 28. Sends take 13 µs, receives 4.6 and the
+rest of the kernel 2.7, nearly all for Redis connections that carry about two requests a packet. The
+other 27 are a flat profile, whose tallest entry is 1 µs. Holding a reply for a round, until its
+neighbours are ready, might save 2 µs and was not built.
+
+TLS cost 18% in that one pair of runs, where 10% is the target. Links now read 32 KiB at a time
+beneath it. The cipher takes only about 3 µs, and most of the rest is rustls's copies, allocations
+and cold state for each small record.
+
 ### What each choice gained by itself
 
 These were switched within runs at 70,000 writes/s, on a quiet machine, twice each. The time is that
@@ -48,7 +73,7 @@ group is what the others differ from.
 | Setting | µs a write | p50 | p99 | Verdict |
 |---|---|---|---|---|
 | Threads kept to cores, and split at 70% | 196, 187 | 6.4 to 7.5 | 12 to 27 | |
-| Split at 90% | 178, 176 | 6.8 to 8.6 | 16 to 32 | **82%.** At 90%, a network thread that also waited for its core was never split, and the run collapsed. |
+| Split at 90% | 178, 176 | 6.8 to 8.6 | 16 to 32 | **76%, which was not itself measured.** At 90% a saturated network thread was never split, and the run collapsed. At 82% one stayed at rounds of 2 ms. |
 | Not kept to cores | 214, 201 | 5.1 to 6.8 | 8 to 16 | **Kept to cores only on a machine with one node**, where [it halved the median](pacing.md#cores-of-their-own). |
 | Slices of 100 µs, by `sched_setattr` | 195, 187 | 6.8 to 9.7 | 12 to 22 | Dropped. |
 | The wait for a core counts three times | 185, 185 | 7.7 to 9.4 | 15 to 20 | Dropped. |
@@ -101,6 +126,12 @@ milliseconds a second that all five nodes' threads spent in such rounds.
 So the tail is mostly the wait for a core, and only less work cures it. No function stood out in the
 long rounds. Both versions fall off a cliff when the machine is about four fifths busy. We take that
 for late writes conflicting, and then costing more by the ordered path.
+
+Both runs at 100,000 writes/s also began with eight seconds at a median of up to 90 ms, between two
+dips in the fast share. In two earlier runs, asia or eu ended up leading some shards. We suppose that
+a leading node calls itself full, and hands shards to a third region for ten seconds.
+`serve/sampler.rs` measures its shard threads against `workers`, though twice as many may run. That
+was neither confirmed nor changed.
 
 ## Four connections a region
 

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 /// A thread's queue grows quickly once it runs for more than this share of its time.
-const FULL_SHARE: f32 = 0.82;
+const FULL_SHARE: f32 = 0.76;
 /// About this much of a thread goes on waking to cold caches, whichever jobs it has. A plan leaves
 /// that out, or jobs that had once been spread would look too large ever to share a thread again.
 const WAKING_SHARE: f32 = 0.15;
 /// Jobs are spread so that no thread has more than this besides, which leaves room for their ups
 /// and downs.
-const PLANNED_SHARE: f32 = 0.54;
+const PLANNED_SHARE: f32 = 0.5;
 /// A thread is given up once it has been needless for this long.
 const NEEDLESS_FOR: Duration = Duration::from_secs(1);
 
@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn jobs_that_a_burst_has_spread_share_threads_again() {
-        assert_eq!(plans_after(&[(1, [90; 4]), (11, [38; 4])]), [[0, 1, 2, 3], [0, 1, 0, 1]]);
+        assert_eq!(plans_after(&[(1, [90; 4]), (11, [36; 4])]), [[0, 1, 2, 3], [0, 1, 0, 1]]);
     }
 
     #[test]
