@@ -10,6 +10,10 @@ differed by 10% in time, and their latencies mean nothing. So times are given as
 profile, scaled to a write of 200 µs. Symbols were grouped by their names, so copying, the allocator
 and generic code are not in them, and "coding" includes that of entries and of the catalog.
 
+The program of 0.2.0 was built whole, and the others incrementally, which leaves many small
+functions without inlining. So the times of the table's first row cannot be compared exactly with
+the rest, and the true gain may be larger.
+
 ## What each change gained
 
 | Change | Bytes between regions | Client, µs | Coding, µs | Frames and links, µs |
