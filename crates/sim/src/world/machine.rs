@@ -329,6 +329,7 @@ impl Machine {
             }
             let has_caught_up = |process: &Process| {
                 process.node.phase() == Phase::Running
+                    && !process.node.is_disk_trusted()
                     && holdings.iter().all(|holding| !holding.is_doubted)
                     && lsn > self.lost_lsn
             };

@@ -57,6 +57,11 @@ impl Node {
         self.dates.operator_ms = Some(offset_ms(date_ms, now_us));
     }
 
+    /// Whether the operator has answered for the disk in this run.
+    pub fn is_disk_trusted(&self) -> bool {
+        self.is_disk_trusted
+    }
+
     /// Whether the disk cannot be an old copy, however recent. Peers cannot vouch for that.
     pub fn is_disk_current(&self) -> bool {
         self.fresh || self.is_disk_trusted
