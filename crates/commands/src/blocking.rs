@@ -39,6 +39,10 @@ pub fn found_nothing(reply: &Bytes) -> bool {
     reply.len() == 1 && matches!(Reply::decode(reply), Reply::Nil | Reply::NilArray)
 }
 
+/// What a token keeps once its wait has ended with no element. It differs from [`found_nothing`],
+/// since a pop that is answered so has not looked at its keys.
+pub const ENDED: Reply = Reply::Array(Vec::new());
+
 impl BlockingPop {
     /// `op` must [block](Op::blocks). The error is the reply to send.
     pub fn new(op: Op) -> Result<BlockingPop, Reply> {

@@ -99,6 +99,25 @@ fn a_wait_that_has_ended_takes_nothing() {
 }
 
 #[test]
+fn a_repeat_of_a_wait_that_has_ended_keeps_no_other_waiter_asleep() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let pop = ["ONCE", "brief", "BLPOP", "q", "3"];
+    assert_eq!(cluster.insist(node, &pop), Value::Nil);
+    let mut repeater = cluster.client(node);
+    repeater.send(&pop);
+    repeater.flush().unwrap();
+    let_news_spread(&cluster, node, "q");
+    let mut waiter = cluster.client(node);
+    waiter.send(&["BLPOP", "q", "0"]);
+    waiter.flush().unwrap();
+    let_news_spread(&cluster, node, "q");
+    cluster.insist(node, &["ONCE", "jobs", "RPUSH", "q", "a"]);
+    assert_eq!(answer(&mut waiter), r#"["q", "a"]"#);
+    assert_eq!(repeater.receive().unwrap(), Value::Nil);
+}
+
+#[test]
 fn each_element_goes_to_one_caller_while_leaders_die() {
     const JOBS: i64 = 60;
     let cluster = &TestCluster::on("three-regions");

@@ -52,17 +52,22 @@ impl<P: Copy + Ord> Queue<P> {
 
     /// A pop that is under way may have taken its element already, so a new element needs another.
     /// And one that has ended may have taken none of this key's, so the rest need theirs still.
-    pub fn wants_pop(&self) -> bool {
-        !self.idle.is_empty() && (self.new_elements > 0 || self.popping < self.length)
+    fn wanted_pops(&self) -> usize {
+        self.new_elements.max(self.length.saturating_sub(self.popping))
     }
 
-    /// Takes the first waiter that `is_fit`, if a pop is wanted.
-    pub fn begin_pop(&mut self, is_fit: impl Fn(&P) -> bool) -> Option<P> {
-        let place = self.wants_pop().then(|| self.idle.iter().copied().find(is_fit))??;
-        self.idle.remove(&place);
-        self.popping += 1;
-        self.new_elements = self.new_elements.saturating_sub(1);
-        Some(place)
+    pub fn wants_pop(&self) -> bool {
+        !self.idle.is_empty() && self.wanted_pops() > 0
+    }
+
+    /// Takes the first waiters that are fit, one for each pop that is wanted.
+    pub fn begin_pops(&mut self, is_fit: impl FnMut(&P) -> bool) -> Vec<P> {
+        let fit = self.idle.iter().copied().filter(is_fit);
+        let places = Vec::from_iter(fit.take(self.wanted_pops()));
+        places.iter().for_each(|place| _ = self.idle.remove(place));
+        self.popping += places.len();
+        self.new_elements = self.new_elements.saturating_sub(places.len());
+        places
     }
 
     pub fn end_pop(&mut self) {
@@ -81,7 +86,7 @@ mod tests {
     }
 
     fn pops(queue: &mut Queue<u8>) -> Vec<u8> {
-        std::iter::from_fn(|| queue.begin_pop(|_| true)).collect()
+        queue.begin_pops(|_| true)
     }
 
     #[test]
@@ -108,6 +113,17 @@ mod tests {
         queue.end_pop();
         queue.note_found(0, queue.changes());
         assert!(pops(&mut queue).is_empty());
+    }
+
+    #[test]
+    fn the_waiters_of_a_silent_node_are_passed_over_only_once() {
+        let (mut queue, mut looks) = (queue_of(&[1, 2, 3, 4, 5, 6]), 0);
+        queue.note_change(3);
+        let begun = queue.begin_pops(|&place| {
+            looks += 1;
+            place > 2
+        });
+        assert_eq!((begun, looks), (vec![3, 4, 5], 5));
     }
 
     #[test]

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -31,9 +30,17 @@ type Place = ((u64, u64), WaiterId);
 pub struct Queues {
     node: Arc<Node>,
     state: Mutex<State>,
-    /// By shard, how many queues it has. Other shards' entries are not looked at.
-    counts: Vec<AtomicUsize>,
+    /// By shard. Workers lock only these, since `state` is held for long when many wait.
+    watches: Vec<Mutex<Watch>>,
     has_work: Notify,
+}
+
+#[derive(Default)]
+struct Watch {
+    /// Those that have a queue.
+    sources: HashSet<Source>,
+    /// Their lengths that the log has shown and their queues have yet to learn, oldest first.
+    lengths: Vec<(Source, usize)>,
 }
 
 #[derive(Default)]
@@ -47,19 +54,23 @@ struct State {
 
 impl Queues {
     pub fn new(node: Arc<Node>) -> Queues {
-        let counts = (0..node.client.map().shards()).map(|_| AtomicUsize::new(0)).collect();
-        Queues { node, state: Mutex::default(), counts, has_work: Notify::new() }
+        let watches = (0..node.client.map().shards()).map(|_| Mutex::default()).collect();
+        Queues { node, state: Mutex::default(), watches, has_work: Notify::new() }
     }
 
     fn shard_of(&self, source: &Source) -> ShardId {
-        source.key.shard(self.counts.len() as u16)
+        source.key.shard(self.watches.len() as u16)
+    }
+
+    fn watch_of(&self, source: &Source) -> &Mutex<Watch> {
+        &self.watches[usize::from(self.shard_of(source))]
     }
 
     pub fn handle_wait(self: &Arc<Self>, line: &Arc<Line>, number: u64, wait: Wait) {
         let (state, id) = (&mut *self.state.lock(), (line.id, number));
         let (queue, _) = state.queues.entry(wait.source.clone()).or_insert_with(|| {
             // From now on the log is watched. A read finds what came before.
-            self.counts[usize::from(self.shard_of(&wait.source))].fetch_add(1, SeqCst);
+            self.watch_of(&wait.source).lock().sources.insert(wait.source.clone());
             let stream = StreamId::fresh();
             tokio::spawn(self.clone().read_length(wait.source.clone(), stream));
             (Queue::new(), stream)
@@ -82,12 +93,22 @@ impl Queues {
 
     /// Runs on a worker's thread, so it only takes notes.
     pub fn note_entries<'a>(&self, shard: ShardId, entries: impl Iterator<Item = &'a [u8]>) {
-        if self.counts[usize::from(shard)].load(SeqCst) == 0 {
+        let Watch { sources, lengths } = &mut *self.watches[usize::from(shard)].lock();
+        if sources.is_empty() {
             return;
         }
-        for (source, length) in entries.flat_map(entry::effects).flat_map(Source::lengths) {
-            let state = &mut *self.state.lock();
-            if let Some((queue, _)) = state.queues.get_mut(&source) {
+        let shown = entries.flat_map(entry::effects).flat_map(Source::lengths);
+        lengths.extend(shown.filter(|(source, _)| sources.contains(source)));
+        if !lengths.is_empty() {
+            self.has_work.notify_one();
+        }
+    }
+
+    fn learn_lengths(&self, state: &mut State) {
+        for watch in &self.watches {
+            let lengths = std::mem::take(&mut watch.lock().lengths);
+            for (source, length) in lengths {
+                let Some((queue, _)) = state.queues.get_mut(&source) else { continue };
                 queue.note_change(length);
                 self.review(state, &source);
             }
@@ -99,6 +120,7 @@ impl Queues {
         loop {
             _ = timeout(TICK, self.has_work.notified()).await;
             let state = &mut *self.state.lock();
+            self.learn_lengths(state);
             if !state.queues.is_empty() && checked_lead.elapsed() >= TICK / 2 {
                 checked_lead = Instant::now();
                 self.send_away_unless_leading(state);
@@ -113,7 +135,8 @@ impl Queues {
     fn send_away_unless_leading(&self, state: &mut State) {
         let leaders = self.node.host.leaders();
         let leads = |shard: ShardId| leaders.get(&shard) == Some(&self.node.identity.node);
-        if (0..).zip(&self.counts).all(|(shard, count)| count.load(SeqCst) == 0 || leads(shard)) {
+        if (0..).zip(&self.watches).all(|(shard, it)| leads(shard) || it.lock().sources.is_empty())
+        {
             return;
         }
         let mut leaving = Vec::new();
@@ -130,7 +153,7 @@ impl Queues {
 
     fn begin_pops(self: &Arc<Self>, state: &mut State, source: Source) {
         let Some((queue, stream)) = state.queues.get_mut(&source) else { return };
-        while let Some((_, id)) = queue.begin_pop(|(_, id)| state.waiters[id].0.is_responsive()) {
+        for (_, id) in queue.begin_pops(|(_, id)| state.waiters[id].0.is_responsive()) {
             let pending = self.submit(*stream, &state.waiters[&id]);
             tokio::spawn(self.clone().finish_pop(source.clone(), id, queue.changes(), pending));
         }
@@ -211,7 +234,10 @@ impl Queues {
         let (queue, _) = &state.queues[source];
         if queue.is_unused() {
             state.queues.remove(source);
-            self.counts[usize::from(self.shard_of(source))].fetch_sub(1, SeqCst);
+            let mut watch = self.watch_of(source).lock();
+            watch.sources.remove(source);
+            // A later queue would take these for newer than what it reads.
+            watch.lengths.retain(|(other, _)| other != source);
         } else if queue.wants_pop() {
             state.hungry.insert(source.clone());
             self.has_work.notify_one();

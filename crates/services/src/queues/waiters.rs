@@ -34,6 +34,10 @@ pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
     Some(outcome.ok()?.reply).filter(|reply| *reply != Gate::refusal())
 }
 
+fn has_ended(reply: &Bytes) -> bool {
+    *reply == blocking::ENDED.encode()
+}
+
 /// The blocking pops of this node's connections.
 pub struct Waiters {
     node: Arc<Node>,
@@ -115,20 +119,21 @@ impl Waiters {
     }
 
     async fn run(self: &Arc<Self>, mut call: Call, sent: Instant) {
-        let (closing, failure) = match self.wait(&mut call, sent).await {
+        let failure = match self.wait(&mut call, sent).await {
             Ok(answer) => return self.answer(call, answer).await,
-            Err(Interruption::TimedOut) => (Reply::NilArray, None),
+            Err(Interruption::TimedOut) => None,
             Err(Interruption::Failed(why)) if call.may_be_repeated => {
                 return self.answer(call, Err(Error::Unknown(why))).await;
             }
-            Err(Interruption::Failed(why)) => (Reply::Nil, Some(Error::TryAgain(why))),
+            Err(Interruption::Failed(why)) => Some(Error::TryAgain(why)),
         };
         // This uses up the token, unless a pop has. Either way it gives the one reply that counts.
-        let close = self.insist(call.attempt.refused_with(&closing).expect("it has a token"));
+        let close =
+            self.insist(call.attempt.refused_with(&blocking::ENDED).expect("it has a token"));
         tokio::pin!(close);
         match timeout(self.node.client.request_timeout(), &mut close).await {
             Ok(Some(reply)) => {
-                let failure = failure.filter(|_| blocking::found_nothing(&reply));
+                let failure = failure.filter(|_| has_ended(&reply));
                 self.answer(call, failure.map_or(Ok(reply), Err)).await
             }
             late => {
@@ -213,6 +218,7 @@ impl Waiters {
     }
 
     async fn answer(&self, call: Call, answer: Result<Bytes, Error>) {
+        let answer = answer.map(|it| if has_ended(&it) { Reply::NilArray.encode() } else { it });
         if let Err(Ok(reply)) = call.caller.send(answer)
             && !call.may_be_repeated
         {
