@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::prefetch::prefetch_value;
+use onetrip_services::MAX_SUBSCRIBER_BYTES;
 use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
@@ -20,7 +21,7 @@ use crate::budget::BufferShare;
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::limiters::{Limiter, Limiters};
 use crate::resp::{Parsed, Parser};
-use crate::session::{MAX_SUBSCRIBER_BYTES, Session};
+use crate::session::Session;
 use crate::shared::Shared;
 use crate::shedding::Backlog;
 use crate::users::Login;

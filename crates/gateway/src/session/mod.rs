@@ -34,7 +34,6 @@ use tokio::time::timeout;
 
 use self::batch::{invites_repeat, not_begun};
 use self::block::Block;
-pub use self::pubsub::MAX_SUBSCRIBER_BYTES;
 pub use self::state::Session;
 use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
 use self::verbs::{InBlock, Verb, wrong_arity};
@@ -116,6 +115,7 @@ impl Session {
                 Purpose::Confirm(_) if reply.is_error() => Some(reply),
                 Purpose::Confirm(confirmation) => {
                     self.confirm(*confirmation, version, output);
+                    self.write_messages(cx, output, end_bytes);
                     None
                 }
                 Purpose::Publish(publication) => Some(self.publish(*publication)),

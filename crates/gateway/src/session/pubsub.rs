@@ -19,14 +19,17 @@ use super::verbs::{Verb, unknown_subcommand};
 use crate::replies::{Confirmation, Purpose};
 use crate::resp::{self, Version};
 
-/// A subscriber is disconnected once its subscriptions and unread messages take this much.
-pub const MAX_SUBSCRIBER_BYTES: usize = 32 << 20;
-/// What its subscriptions alone may take.
+/// What one connection's subscriptions may take.
 const MAX_TOPICS_BYTES: usize = 16 << 20;
 /// About what a subscription takes beyond its name.
 const TOPIC_OVERHEAD_BYTES: usize = 128;
 /// Each is tried on every message, in a time that grows with its length.
 const PATTERN_BYTES: usize = 512;
+/// What all the cluster's patterns may weigh. Trying them on a message then takes about 1 ms of a
+/// thread that also carries writes.
+const PATTERNS_WEIGHT: usize = 256 << 10;
+/// Read-only users add none beyond this.
+const READERS_PATTERNS_WEIGHT: usize = PATTERNS_WEIGHT / 4;
 
 /// A connection's subscriptions. They end with it.
 pub(super) struct Subscriber {
@@ -42,6 +45,11 @@ pub(super) struct Subscriber {
 impl Subscriber {
     pub fn held_bytes(&self) -> usize {
         self.wanted_bytes + self.mailbox.held_bytes()
+    }
+
+    /// PUBLISH counts a subscription before it is confirmed, so its messages are kept until then.
+    fn awaits_confirmation(&self, topic: &Topic) -> bool {
+        !self.confirmed.contains(topic) && self.wanted[topic.kind as usize].contains(&topic.name)
     }
 
     fn topics(&self, kind: TopicKind) -> Vec<Topic> {
@@ -130,6 +138,18 @@ impl Session {
             _ => ("the channel's size in bytes", limits::KEY_BYTES),
         };
         names.iter().try_for_each(|name| limits::check(what, name.len(), limit))?;
+        let pubsub = &self.shared.services.pubsub;
+        if pubsub.is_congested() {
+            let names = names.to_vec();
+            return self.after_room(move |session| session.subscribe(kind, &names));
+        }
+        if kind == TopicKind::Pattern {
+            let limit = if self.may_write() { PATTERNS_WEIGHT } else { READERS_PATTERNS_WEIGHT };
+            let [before, after] = [&[], names].map(|it| pubsub.weight_of_patterns_with(it));
+            if after > before {
+                limits::check("the weight of all the cluster's patterns", after, limit)?;
+            }
+        }
         let subscriber = self.subscriber()?;
         let new = names.iter().filter(|name| !subscriber.wanted[kind as usize].contains(*name));
         let bytes = subscriber.wanted_bytes + new.map(topic_bytes).sum::<usize>();
@@ -156,7 +176,8 @@ impl Session {
         } else {
             names.iter().map(topic).collect()
         };
-        subscriber.pubsub.unsubscribe(&subscriber.mailbox, &topics);
+        let held = topics.iter().filter(|it| subscriber.wanted[kind as usize].contains(&it.name));
+        subscriber.pubsub.unsubscribe(&subscriber.mailbox, &Vec::from_iter(held.cloned()));
         let change = |it: &Topic| (Some(it.name.clone()), subscriber.set_wanted(it, false));
         let mut changes: Vec<_> = topics.iter().map(change).collect();
         if changes.is_empty() {
@@ -189,7 +210,8 @@ impl Session {
     /// Appends the messages that have come, until `out` has `end_bytes`.
     pub(super) fn write_messages(&mut self, cx: &Context, out: &mut Vec<u8>, end_bytes: usize) {
         let Some(subscriber) = &self.subscriber else { return };
-        while let Some(Delivery { topic, channel, payload }) = subscriber.mailbox.pop(cx) {
+        let is_due = |topic: &Topic| !subscriber.awaits_confirmation(topic);
+        while let Some(Delivery { topic, channel, payload }) = subscriber.mailbox.pop(cx, is_due) {
             if subscriber.confirmed.contains(&topic) {
                 let pattern = (topic.kind == TopicKind::Pattern).then_some(topic.name);
                 let parts = pattern.into_iter().chain([channel, payload]).map(Reply::Bulk);
@@ -214,15 +236,20 @@ impl Session {
                 Some(_) => {}
             }
         }
-        let pubsub = &self.shared.services.pubsub;
-        if pubsub.is_congested() {
-            let pubsub = pubsub.clone();
-            let room = async move { pubsub.wait_for_room().await };
-            return self.after(room, |session, ()| session.publish_in_turn(publication));
+        if self.shared.services.pubsub.is_congested() {
+            return self.after_room(|session| session.publish_in_turn(publication));
         }
         self.time_of_sending(true)?;
         self.replies.push_for(Purpose::Publish(Box::new(publication)), Reply::OK, self.version);
         Ok(())
+    }
+
+    fn after_room(
+        &mut self,
+        then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
+    ) -> Handled {
+        let pubsub = self.shared.services.pubsub.clone();
+        self.after(async move { pubsub.wait_for_room().await }, |session, ()| then(session))
     }
 
     pub(super) fn publish(&self, publication: Publication) -> Reply {

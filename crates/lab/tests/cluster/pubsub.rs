@@ -99,3 +99,29 @@ fn a_subscriber_that_does_not_read_is_dropped_and_the_others_go_on() {
     }
     wait_for_subscribers(&cluster, node, "NUMSUB video", r#"["video", 1]"#);
 }
+
+#[test]
+fn a_message_that_was_counted_is_delivered_behind_the_confirmation() {
+    let cluster = TestCluster::on("three-regions");
+    let node = &cluster.names()[0];
+    let (mut listener, mut publisher) = (cluster.client(node), cluster.client(node));
+    listener.send(&["SUBSCRIBE", "chat"]);
+    listener.flush().unwrap();
+    while publisher.call(&["PUBLISH", "chat", "first"]).unwrap() != Value::Int(1) {}
+    assert_eq!(listener.receive().unwrap().to_string(), r#"["subscribe", "chat", 1]"#);
+    cluster.insist(node, &["PUBLISH", "chat", "second"]);
+    assert_eq!(next_payload(&mut listener), "first");
+}
+
+#[test]
+fn all_connections_together_hold_only_so_many_costly_patterns() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let command = |number: u32| format!("PSUBSCRIBE *[{number:0500}]");
+    let holders = Vec::from_iter((0..16).map(|it| subscriber(&cluster, node, &command(it))));
+    let refusal = cluster.insist(node, &Vec::from_iter(command(16).split(' '))).to_string();
+    assert!(refusal.contains("all the cluster's patterns"), "{refusal}");
+    subscriber(&cluster, node, &command(0));
+    drop(holders);
+    subscriber(&cluster, node, &command(16));
+}

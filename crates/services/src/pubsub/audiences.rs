@@ -31,9 +31,20 @@ impl Audience {
     }
 }
 
-/// By kind and name. Invariant: no audience is empty.
+/// What follows a pattern's first `*` is tried at each byte of a channel, which has about so many.
+const WEIGHT_BEHIND_A_STAR: usize = 32;
+
+fn weight(pattern: &Bytes) -> usize {
+    let tail = pattern.splitn(2, |&byte| byte == b'*').nth(1).map_or(0, <[u8]>::len);
+    pattern.len() - tail + tail * WEIGHT_BEHIND_A_STAR
+}
+
 #[derive(Default)]
-pub struct Audiences([HashMap<Bytes, Audience>; TopicKind::ALL.len()]);
+pub struct Audiences {
+    /// By kind and name. Invariant: no audience is empty.
+    by_kind: [HashMap<Bytes, Audience>; TopicKind::ALL.len()],
+    weight_of_patterns: usize,
+}
 
 impl Audiences {
     /// Adds or removes one of this node's connections. Returns how many of those the topic now has.
@@ -53,26 +64,37 @@ impl Audiences {
     }
 
     pub fn forget(&mut self, node: NodeId) {
-        for by_name in &mut self.0 {
+        for by_name in &mut self.by_kind {
             by_name.retain(|_, audience| {
                 audience.set_count(node, 0);
                 audience.size() > 0
             });
         }
+        self.weight_of_patterns = self.of_kind(TopicKind::Pattern).keys().map(weight).sum();
+    }
+
+    pub fn weight_of_patterns_with(&self, patterns: &[Bytes]) -> usize {
+        let new = patterns.iter().filter(|it| !self.of_kind(TopicKind::Pattern).contains_key(*it));
+        self.weight_of_patterns + new.map(weight).sum::<usize>()
     }
 
     fn change<T>(&mut self, topic: &Topic, change: impl FnOnce(&mut Audience) -> T) -> T {
-        let by_name = &mut self.0[topic.kind as usize];
-        let audience = by_name.entry(topic.name.clone()).or_default();
+        let by_name = &mut self.by_kind[topic.kind as usize];
+        let weight = if topic.kind == TopicKind::Pattern { weight(&topic.name) } else { 0 };
+        let audience = by_name.entry(topic.name.clone()).or_insert_with(|| {
+            self.weight_of_patterns += weight;
+            Audience::default()
+        });
         let result = change(audience);
         if audience.size() == 0 {
             by_name.remove(&topic.name);
+            self.weight_of_patterns -= weight;
         }
         result
     }
 
     pub fn of_kind(&self, kind: TopicKind) -> &HashMap<Bytes, Audience> {
-        &self.0[kind as usize]
+        &self.by_kind[kind as usize]
     }
 
     /// The topics that this node's connections subscribe to, each with their number.

@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 
 use crate::Topic;
 
+/// A subscriber is disconnected once its subscriptions and unread messages take this much.
+pub const MAX_SUBSCRIBER_BYTES: usize = 32 << 20;
+
 /// A message, and the subscription by which it came.
 pub struct Delivery {
     /// The subscription.
@@ -51,15 +54,19 @@ impl Mailbox {
         let (delivery, mut state) = (Delivery { topic, channel, payload }, self.state.lock());
         state.bytes += delivery.bytes();
         state.deliveries.push_back(delivery);
+        // The count stays, so that the connection closes at its next turn.
+        if state.bytes > MAX_SUBSCRIBER_BYTES {
+            state.deliveries.clear();
+        }
         if let Some(waker) = state.waker.take() {
             self.thread.wake(waker);
         }
     }
 
-    /// The oldest message. If there is none, the next one wakes the task.
-    pub fn pop(&self, cx: &Context) -> Option<Delivery> {
+    /// The oldest message, if its topic `is_due`. Otherwise the next one wakes the task.
+    pub fn pop(&self, cx: &Context, is_due: impl Fn(&Topic) -> bool) -> Option<Delivery> {
         let mut state = self.state.lock();
-        let delivery = state.deliveries.pop_front();
+        let delivery = state.deliveries.pop_front_if(|delivery| is_due(&delivery.topic));
         match &delivery {
             Some(delivery) => state.bytes -= delivery.bytes(),
             None => {
@@ -74,4 +81,15 @@ impl Mailbox {
     pub fn held_bytes(&self) -> usize {
         self.state.lock().bytes
     }
+}
+
+#[tokio::test]
+async fn a_mailbox_past_its_limit_keeps_nothing_and_stays_past_it() {
+    let mailbox = Mailbox::new(1, onetrip_transport::IoPool::current().pick().clone());
+    let topic = Topic { kind: crate::TopicKind::Channel, name: "video".into() };
+    let (channel, payload) = (topic.name.clone(), vec![0; 1 << 20].into());
+    let publication = Publication { is_sharded: false, channel, payload };
+    (0..40).for_each(|_| mailbox.push(topic.clone(), &publication));
+    assert!(mailbox.pop(&Context::from_waker(Waker::noop()), |_| true).is_none());
+    assert!(mailbox.held_bytes() > MAX_SUBSCRIBER_BYTES);
 }

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::audiences::Audiences;
-pub use self::mailbox::{Delivery, Mailbox};
+pub use self::mailbox::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox};
 use crate::line::Line;
 use crate::message::{Envelope, Message};
 use crate::node::Node;
@@ -115,9 +115,12 @@ impl PubSub {
         receivers
     }
 
-    /// Whether publishers are ahead of the network, and should [wait](PubSub::wait_for_room).
+    /// Whether this node is ahead of the network. Its connections should then
+    /// [wait](PubSub::wait_for_room) before they publish or subscribe.
     pub fn is_congested(&self) -> bool {
-        self.state.lock().listeners.values().any(|(_, line)| line.is_congested())
+        let state = self.state.lock();
+        state.listeners.values().any(|(_, line)| line.is_congested())
+            || state.informed.values().any(|(line, synced)| *synced > 0 && line.is_congested())
     }
 
     /// A line that makes no progress closes, so this ends.
@@ -138,7 +141,13 @@ impl PubSub {
         self.state.lock().audiences.of_kind(kind).len()
     }
 
-    /// The names of those topics.
+    /// What the cluster's patterns would weigh with these among them. Each is tried on every
+    /// message, in a time that grows with its weight.
+    pub fn weight_of_patterns_with(&self, patterns: &[Bytes]) -> usize {
+        self.state.lock().audiences.weight_of_patterns_with(patterns)
+    }
+
+    /// The names of the topics of that kind that have subscribers in the cluster.
     pub fn names(&self, kind: TopicKind) -> Vec<Bytes> {
         self.state.lock().audiences.of_kind(kind).keys().cloned().collect()
     }
