@@ -7,7 +7,7 @@ use bytes::Bytes;
 use onetrip_commands::log_end;
 use onetrip_protocol::ids::{Index, ShardId, Term};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::view::View;
@@ -21,6 +21,9 @@ pub const LEAST_GAP: Duration = Duration::from_millis(50);
 const UNUSED_AFTER: Duration = Duration::from_secs(5);
 /// A replica that lags by more is not waited for.
 const LONGEST_LAG: Duration = Duration::from_secs(3);
+/// The threads that read can make replies much faster than connections take them. Once this much is
+/// waiting, reads are left to the leaders, which pace large replies.
+const MAX_REPLIES_BYTES: usize = 32 << 20;
 
 /// Who has sent a `Refresh`, and the time in it.
 type Askers = Vec<(Arc<Line>, u64)>;
@@ -30,6 +33,24 @@ pub struct Checkpoints {
     shards: Vec<Shard>,
     askers: Mutex<Askers>,
     is_asked: Notify,
+    room_bytes: Arc<Semaphore>,
+}
+
+/// A reply that takes up room until it is dropped.
+struct Counted {
+    reply: Bytes,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.reply
+    }
+}
+
+fn counted(reply: Bytes, room_bytes: Arc<Semaphore>) -> Option<Bytes> {
+    let _room = room_bytes.try_acquire_many_owned(reply.len().try_into().ok()?).ok()?;
+    Some(Bytes::from_owner(Counted { reply, _room }))
 }
 
 #[derive(Default)]
@@ -42,7 +63,8 @@ struct Shard {
 impl Checkpoints {
     pub fn new(node: Arc<Node>) -> Checkpoints {
         let shards = (0..node.client.map().shards()).map(|_| Shard::default()).collect();
-        Checkpoints { node, shards, askers: Mutex::default(), is_asked: Notify::new() }
+        let room_bytes = Arc::new(Semaphore::new(MAX_REPLIES_BYTES));
+        Checkpoints { node, shards, askers: Mutex::default(), is_asked: Notify::new(), room_bytes }
     }
 
     pub fn handle_refresh(&self, line: &Arc<Line>, asked_us: u64) {
@@ -62,11 +84,20 @@ impl Checkpoints {
 
     pub async fn read(&self, read: StaleRead) -> Option<Bytes> {
         let (view, date_ms) = (self.view(read.shard)?, self.node.client.date_ms());
-        self.on_reader(move |executor| view.read(&read, date_ms, executor)).await?
+        self.reply_by(move |executor| view.read(&read, date_ms, executor)).await
+    }
+
+    /// Runs the job on a thread that reads. `None` also if there is no room for its reply.
+    pub async fn reply_by(
+        &self,
+        job: impl FnOnce(&mut onetrip_commands::Executor) -> Option<Bytes> + Send + 'static,
+    ) -> Option<Bytes> {
+        let room_bytes = self.room_bytes.clone();
+        self.on_reader(move |executor| counted(job(executor)?, room_bytes)).await?
     }
 
     /// `None` if the threads that read have too much to do.
-    pub async fn on_reader<T: Send + 'static>(
+    async fn on_reader<T: Send + 'static>(
         &self,
         job: impl FnOnce(&mut onetrip_commands::Executor) -> T + Send + 'static,
     ) -> Option<T> {
@@ -127,10 +158,36 @@ impl Checkpoints {
             sleep(asked.map_or(Duration::ZERO, |it| LEAST_GAP.saturating_sub(it.elapsed()))).await;
             *asked = Some(Instant::now());
             let after = last.as_ref().map_or(0, |view| view.entry.1);
-            if let Some(checkpoint) = self.node.host.checkpoint(shard, after).await {
+            let Some(checkpoint) = self.node.host.checkpoint(shard, after).await else { continue };
+            if checkpoint.entry.0 > entry.0 {
+                return None;
+            }
+            if is_past_replay(checkpoint.entry, entry, last.as_ref().map(|view| view.entry.0)) {
                 let view = self.on_reader(move |_| View::new(checkpoint, last.as_deref())).await?;
                 *self.shards[usize::from(shard)].view.lock() = Some(Arc::new(view));
             }
         }
     }
+}
+
+/// A new leader replays complete writes in another order than they had, so an entry from before its
+/// barrier may show keys as they never were together. The `log_end` that it tells is past that.
+fn is_past_replay(entry: (Term, Index), log_end: (Term, Index), last_term: Option<Term>) -> bool {
+    last_term == Some(entry.0) || entry.0 == log_end.0 && entry.1 >= log_end.1
+}
+
+#[test]
+fn a_terms_first_checkpoint_has_all_that_its_leader_replayed() {
+    let entries = [(1, 10), (2, 11), (3, 19), (3, 20), (4, 21)];
+    let usable = entries.map(|entry| is_past_replay(entry, (3, 20), Some(1)));
+    assert_eq!(usable, [true, false, false, true, false]);
+}
+
+#[test]
+fn a_reply_takes_room_until_its_last_part_is_dropped() {
+    let room = Arc::new(Semaphore::new(6));
+    let part = counted("gold".into(), room.clone()).unwrap().slice(1..);
+    assert_eq!(counted("gems".into(), room.clone()), None);
+    drop(part);
+    assert_eq!(counted("gems".into(), room).unwrap(), "gems");
 }

@@ -111,7 +111,7 @@ impl StaleReads {
             let evaluate = move |executor: &mut _| {
                 view::execute(&step.on(Vec::new(), date_ms), &BTreeMap::new(), date_ms, executor)
             };
-            match StepReply::decode(&self.checkpoints.on_reader(evaluate).await??)? {
+            match StepReply::decode(&self.checkpoints.reply_by(evaluate).await?)? {
                 StepReply::Evaluated { missing: None, mut replies, .. } => return replies.pop(),
                 StepReply::Evaluated { missing: Some(more), .. } if wanted.add(&more) => {}
                 _ => break,
