@@ -13,7 +13,7 @@ use crate::op::check_script_size;
 use crate::ops::{Answer, Scope, undeclared};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
-use crate::unsupported::{could_not_publish, unknown_in_script};
+use crate::unsupported::{unknown_in_script, without_pubsub};
 use crate::{Reply, blocking, limits, panics, published, token};
 
 /// Its name is looked for among a hundred others, and a script may catch the error and call it
@@ -165,12 +165,10 @@ fn eval<'a>(
     // Each script of a block draws other numbers.
     let seed = scope.moment.seed ^ meter.steps() as u64;
     let mut call = |words: &[&[u8]]| {
-        let named = Spec::named(words[0]);
-        let Some(called) = named.filter(|called| !called.publishes() || program.may_publish) else {
+        let old_error = if program.may_publish { None } else { without_pubsub(words[0]) };
+        let Some(called) = Spec::named(words[0]).filter(|_| old_error.is_none()) else {
             meter.charge(UNKNOWN_COMMAND_STEPS)?;
-            return Err(if named.is_some() { could_not_publish } else { unknown_in_script }(
-                words[0],
-            ));
+            return Err(old_error.unwrap_or_else(|| unknown_in_script(words[0])));
         };
         let args = &words[1..];
         if !called.accepts(args.len()) {

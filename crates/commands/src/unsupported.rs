@@ -58,12 +58,15 @@ pub fn unknown_command(argv: &[impl AsRef<[u8]>]) -> Reply {
     Reply::error(format!("{start}, with args beginning with: {args}"))
 }
 
-/// What releases up to 0.2.0 answered a script that published, and so what its replay must.
-pub fn could_not_publish(name: &[u8]) -> Reply {
-    let quoted = quote(name, QUOTED_BYTES);
-    Reply::error(format!(
+/// What releases up to 0.2.0 answered a script that called a command of pub/sub, and so what its
+/// replay must. `None` for other commands.
+pub fn without_pubsub(name: &[u8]) -> Option<Reply> {
+    let names = "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe \
+        sunsubscribe unsubscribe";
+    let quoted = is_among(names, name).then(|| quote(name, QUOTED_BYTES))?;
+    Some(Reply::error(format!(
         "ERR Unknown Redis command called from script: '{quoted}' (Onetrip does not support pub/sub)"
-    ))
+    )))
 }
 
 /// As [`unknown_command`], for `redis.call`. Redis's own errors do not say which command they mean.

@@ -239,6 +239,24 @@ fn a_script_may_build_a_key_from_what_it_draws() {
 
 /// Such a request may have completed with that error, and others may have followed it.
 #[test]
+fn a_script_of_the_second_release_is_replayed_without_publishing() {
+    for name in ["PUBLISH", "spublish", "PUBSUB"] {
+        let words = ["EVAL", "return redis.pcall(ARGV[1], 'chat', 'hello')", "1", "{a}", name];
+        let mut request = onetrip_commands::Command::parse(&words, Default::default()).unwrap();
+        let old = Reply::error(format!(
+            "ERR Unknown Redis command called from script: '{name}' (Onetrip does not support \
+             pub/sub)"
+        ));
+        assert_ne!(Shard::default().submit(&request), old);
+        // That release set only the flag for built keys.
+        let mut program = request.program.to_vec();
+        program[3] = 2;
+        request.program = program.into();
+        assert_eq!(Shard::default().submit(&request), old);
+    }
+}
+
+#[test]
 fn a_request_of_the_first_release_is_replayed_without_building_keys() {
     let mut shard = Shard::default();
     let words = ["EVAL", "return redis.call('INCR', '{a}n')", "1", "{a}"];
