@@ -75,7 +75,12 @@ func (c *conn) Read(into []byte) (int, error) {
 				return 0, err
 			}
 			commands = append(commands, command)
-			c.isSetUp = c.isSetUp || !slices.Contains(greetings, command.name())
+			name := command.name()
+			c.isSetUp = c.isSetUp || !slices.Contains(greetings, name)
+			// A later socket must not bring back an age that the caller has given up.
+			if name == "READONLY" || name == "READWRITE" || name == "RESET" {
+				c.greeting = slices.DeleteFunc(c.greeting, func(f frame) bool { return f.name() == "READONLY" })
+			}
 		}
 		if err := c.run(newBatch(&c.conversation, commands)); err != nil {
 			return 0, err

@@ -1,0 +1,47 @@
+package onetrip
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestALaterSocketIsNotStaleAfterReadWrite(t *testing.T) {
+	heard := make(chan string, 100)
+	c := newConn(time.Minute, func(context.Context) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go func() {
+			for reader := bufio.NewReader(theirs); ; {
+				request, err := appendFrame(nil, reader)
+				if err != nil {
+					return
+				}
+				heard <- request.name()
+				theirs.Write([]byte("+OK\r\n"))
+			}
+		}()
+		return ours, nil
+	})
+	defer c.Close()
+	call := func(words ...any) (names []string) {
+		c.Write(command(words...))
+		c.Read(make([]byte, 100))
+		for len(heard) > 0 {
+			names = append(names, <-heard)
+		}
+		return names
+	}
+	call("READONLY", 1000)
+	c.hangUp()
+	if names := call("GET", "gold"); !slices.Equal(names, []string{"READONLY", "BATCH", "GET"}) {
+		t.Fatal(names)
+	}
+	call("READWRITE")
+	c.hangUp()
+	if names := call("GET", "gold"); !slices.Equal(names, []string{"BATCH", "GET"}) {
+		t.Fatal(names)
+	}
+}
