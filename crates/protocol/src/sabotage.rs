@@ -38,6 +38,8 @@ breaks! {
     ConflictNeedNotCommit,
     /// The leader allows the fast path before its barrier is committed.
     FastBeforeBarrier,
+    /// A new leader tells where its log ends before it has replayed the complete writes.
+    LogEndBeforeBarrier,
     /// While a tag's quorum is changing, the new quorum alone is enough.
     NewQuorumAlone,
     /// While a home's witnesses are changing, the new ones alone are enough.

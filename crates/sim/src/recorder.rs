@@ -1,7 +1,7 @@
 //! Sends operations through the gateways, and keeps the [`History`] of their answers.
 
 use onetrip_commands::restore::{Gate, GateState};
-use onetrip_commands::{Command, Key, Moment, Reply};
+use onetrip_commands::{Command, Key, Moment, Reply, log_end};
 use onetrip_protocol::client::{Completion, Failure};
 
 use crate::check::{Promise, Violation};
@@ -132,6 +132,11 @@ impl Recorder {
     ) {
         let command = Gate::new(0, world.map.shards()).change(from, to);
         self.submit(world, command, caller, None);
+    }
+
+    /// Asks where shard 0's log ends, as a node does for stale reads. Returns the ticket.
+    pub fn ask_log_end(&mut self, world: &mut World, caller: Caller) -> usize {
+        self.submit(world, log_end::command(0, world.map.shards()), caller, None)
     }
 
     fn submit(

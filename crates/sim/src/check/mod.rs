@@ -23,6 +23,9 @@ pub enum Promise {
     RefusalIsFinal,
     /// A write takes effect before whatever is sent after its deadline, or never.
     Deadline,
+    /// The log, up to the end that a leader tells, has every write that was acknowledged before it
+    /// was asked.
+    BoundedAge,
     ReplicasAgree,
     /// A write that could have been acknowledged is replayed with the same reply and effects.
     ReplayAgrees,

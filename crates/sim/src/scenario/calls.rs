@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use onetrip_commands::restore::{Gate, GateState, RESTORING};
-use onetrip_commands::{Key, Reply, slot_of_tag};
+use onetrip_commands::{Key, Reply, log_end, slot_of_tag};
 use onetrip_protocol::client::{Completion, Failure, Path};
+use onetrip_protocol::ids::Index;
 
 use super::words::Words;
-use crate::check::Violation;
-use crate::history::{Action, KeyId, KeyKind, KeySpec, OpId, Seen, Step};
+use crate::check::{Promise, Violation};
+use crate::history::{Action, KeyId, KeyKind, KeySpec, Moment, OpId, Seen, Step};
 use crate::recorder::{Caller, Recorder};
 use crate::redis::Form;
 use crate::world::World;
@@ -20,6 +21,8 @@ pub struct Calls {
     values: BTreeMap<OpId, String>,
     /// By ticket.
     lines: Vec<String>,
+    /// By ticket, when the log's end was asked for, and the answer.
+    log_ends: BTreeMap<usize, (Moment, Option<Index>)>,
 }
 
 /// The key that a story's name stands for. Neighbouring letters have slots in the same range, but
@@ -51,6 +54,12 @@ impl Calls {
             let (at, caller) = (usize::from(verb == "open-gate"), Caller { gateway, stream: 0 });
             self.lines.push(words.line.into());
             return self.recorder.change_gate(world, states[at], states[at + 1], caller);
+        }
+        if verb == "ask-log-end" {
+            self.lines.push(words.line.into());
+            let ticket = self.recorder.ask_log_end(world, Caller { gateway, stream: 0 });
+            self.log_ends.insert(ticket, (self.recorder.history.next_moment(), None));
+            return;
         }
         let stream = if verb == "aside" { 2 } else { 1 };
         verb = if verb == "aside" { words.word() } else { verb };
@@ -120,7 +129,13 @@ impl Calls {
     ) -> Result<String, Violation> {
         self.recorder.record(world, ticket, result)?;
         let Some(send) = self.recorder.calls[ticket].send else {
-            let is_ok = result.as_ref().is_ok_and(|done| Reply::decode(&done.reply) == Reply::OK);
+            let is_ok = result.as_ref().is_ok_and(|done| match self.log_ends.get_mut(&ticket) {
+                Some((_, end)) => {
+                    *end = log_end::from_reply(&done.reply).map(|(_, index)| index);
+                    end.is_some()
+                }
+                None => Reply::decode(&done.reply) == Reply::OK,
+            });
             return Ok(format!(
                 "{} -> {}",
                 self.lines[ticket],
@@ -140,6 +155,25 @@ impl Calls {
             Err(Failure::Unknown(why)) => format!("UNKNOWN {why}"),
         };
         Ok(format!("{} -> {answer}", self.lines[ticket]))
+    }
+
+    /// Holds each end that was told against the settled log. The story must write each key once.
+    pub fn check_log_ends(&self, world: &World) -> Result<(), Violation> {
+        let history = &self.recorder.history;
+        for (asked, end) in self.log_ends.values().filter_map(|&(at, end)| Some((at, end?))) {
+            let (leader, _) = world.leader(0).expect("the cluster has settled");
+            let files = &world.machines[leader as usize].disk.replicas[&0];
+            for send in &history.sends {
+                let name = &history.keys[history.operations[send.operation].steps[0].key].name;
+                if send.acknowledgement().is_some_and(|(answer, _)| answer.at < asked)
+                    && files.first_change_of(&Key::user(name.as_bytes())).is_none_or(|it| it > end)
+                {
+                    let what = format!("the log was said to end at {end}, without {name}");
+                    return Err(Promise::BoundedAge.broken(what));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The last value that each of the first `keys` was seen to have.

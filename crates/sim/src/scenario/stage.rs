@@ -371,7 +371,7 @@ impl<'a> Stage<'a> {
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|line| self.print(line));
-        verdict
+        verdict.and_then(|()| self.calls.check_log_ends(&self.world))
     }
 
     fn print(&mut self, line: String) {

@@ -5,7 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use onetrip_commands::{Key, key_of_cell};
 use onetrip_protocol::codec;
+use onetrip_protocol::entry;
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::node::{DiskId, Record, StopNote};
 use onetrip_protocol::replica::raft::{Entry, HardState};
@@ -178,6 +180,13 @@ impl ReplicaFiles {
             records: self.records.iter().cloned().collect(),
             streamed: Vec::new(),
         }
+    }
+
+    pub fn first_change_of(&self, key: &Key) -> Option<Index> {
+        let is_of_key = |(cell, _)| key_of_cell(cell).as_ref() == Some(key);
+        let log = self.log.0.lock();
+        let first = log.iter().find(|it| entry::effects(entry::data_of(it)).any(is_of_key));
+        first.map(|entry| entry.index)
     }
 
     /// The term and the index of the last entry on the disk.

@@ -84,7 +84,7 @@ impl Pipeline<'_, '_> {
     /// Names an entry that is behind every complete write, for reads of bounded age. Until the
     /// barrier, some complete writes may be in no entry.
     fn tell_log_end(&self) -> Result<Bytes, Blocker> {
-        if !self.phase.has_logged_barrier() {
+        if !self.phase.has_logged_barrier() && !broken(Break::LogEndBeforeBarrier) {
             return Err(Blocker::Barrier);
         }
         Ok(log_end::reply((self.core.term(), self.shard.tail.end_index(self.core))))
