@@ -66,3 +66,30 @@ also compiling. The leaders, the pusher and the publisher were in us-east. Times
   0.45 s. Refreshing every 50 ms took it to 0.85 cores, which is more than was expected.
 - One connection published 327,000 messages of 100 B a second across an ocean, or 3,900 of 100 kB.
   One read 92,000 stale values of 750 B a second.
+
+## Review
+
+A reviewer who had not written the code read it, and tried it on five regions on a shared machine.
+
+| Found | How it showed | Fix |
+|---|---|---|
+| A pop whose wait had ended was answered with nil from its token, and the leader took that for an empty list. | After a repeat of a timed-out `ONCE t BLPOP`, the next waiter slept while the list had an element. A timeout that races with a push could do the same. | The token keeps an empty array, which the gateway turns into nil. |
+| A message that came between `SUBSCRIBE` and its confirmation was dropped. | `PUBLISH` answered 1, and nothing arrived. redis-py does not wait for the confirmation. | It stays in the mailbox until then. |
+| Patterns were limited only for each connection. | With 26,000 of 500 bytes, one `PUBLISH` held a network thread for 4 s. | The cluster's patterns have one limit. The worst set that we found now costs 3.7 ms. An index by prefix would not help against patterns that begin with `*`. |
+| Nothing paced the replies of stale reads. | Four connections that pipelined `GET` of 1 MiB and read nothing took a node with the default `memory_mb` to 3.2 GB. | Replies on their way may take 32 MiB. The peak is then 0.9 GB. With `memory_mb` at 1,000 it was 0.2 GB before and after. |
+| A checkpoint could be made halfway through a new leader's replay, and show a later write without an earlier one on another tag. | By reading. | A term's first checkpoint is at or after the end that its leader told. |
+| Workers took the lock of all queues for each key that a write changed. That lock was held while a silent node's waiters were passed over anew for each element. | By reading. | Workers lock only their shard's list of watched keys, and the waiters are passed over once. |
+| A mailbox could grow without bound until its connection's next turn. Changes of subscriptions could fill a line until it closed. | By reading. | A mailbox empties itself at the limit. `SUBSCRIBE` waits for room, and an `UNSUBSCRIBE` that changes nothing sends nothing. |
+| A script of 0.2.0 that called `PUBSUB` or `SUBSCRIBE` was replayed with another error than it first got. | By reading. | All nine commands keep their old error there. |
+| The Go package sent `READONLY ms` again on a new socket, even after `READWRITE`. | By reading. | It forgets the age. |
+
+The break `LogEndBeforeBarrier` is caught by a scenario. `onetrip-lab check` now has a team that waits
+for jobs, and two that read with `READONLY ms`. Its waiters all use `ONCE`, since an element that is
+put back has no place in its model. It would not notice a waiter that is served late.
+
+100 waiters in five regions, most with timeouts of 50 to 400 ms on two shards, got each of 614 elements
+once.
+
+Two costs remain. Stale reads may keep eight threads busy, at a lower priority than writes, whoever
+sends them. And while a node is down, the others encode all their subscriptions for it about three
+times a second.

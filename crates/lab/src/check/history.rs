@@ -90,6 +90,16 @@ impl Request {
         self.attempts[0].span.from
     }
 
+    /// How much earlier than its send it may have seen its keys.
+    pub fn allowed_age(&self) -> Time {
+        if let Op::Stale { age_ms, .. } = self.op { age_ms * 1000 } else { 0 }
+    }
+
+    /// It takes effect no earlier than this.
+    pub fn earliest(&self) -> Time {
+        self.sent().saturating_sub(self.allowed_age())
+    }
+
     /// The first answer, and when it came.
     pub fn answer(&self) -> Option<(&Answer, Time)> {
         self.attempts.iter().find_map(|attempt| match &attempt.outcome {

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// zero.
 pub const OVERDRAFT: i64 = 100;
 
+/// How long a blocking pop waits.
+pub const WAIT_SECONDS: u64 = 1;
+
 /// Moves gold unless the payer is short. Answers whether it did, and both balances.
 const PAY: &str = "local amount = tonumber(ARGV[1]) local from = tonumber(redis.call('GET', \
     KEYS[1]) or '0') if from - amount < -tonumber(ARGV[2]) then return {0, from, \
@@ -92,6 +95,18 @@ pub enum Op {
     },
     /// Removes a job wherever it is in the queue.
     Cancel(u8, String),
+    /// Waits for the first job of the first of these queues that has one.
+    AwaitJob(Vec<u8>),
+    /// A `Forward` that waits.
+    AwaitForward {
+        from: u8,
+        to: u8,
+    },
+    /// A read that may be this old. Its connection can be used for no other kind afterwards.
+    Stale {
+        age_ms: u64,
+        read: Box<Op>,
+    },
     Multi(Vec<Op>),
     /// A transaction after a WATCH of `slot` and a read of it that gave `seen`.
     Watched {
@@ -104,10 +119,14 @@ pub enum Op {
 impl Op {
     pub fn is_read(&self) -> bool {
         match self {
-            Op::Get(_) | Op::GetMany(_) | Op::Inventory | Op::Jobs(_) => true,
+            Op::Get(_) | Op::GetMany(_) | Op::Inventory | Op::Jobs(_) | Op::Stale { .. } => true,
             Op::Multi(body) => body.iter().all(Op::is_read),
             _ => false,
         }
+    }
+
+    pub fn blocks(&self) -> bool {
+        matches!(self, Op::AwaitJob(_) | Op::AwaitForward { .. })
     }
 
     /// The keys that it names, in the order in which its command lists them.
@@ -127,7 +146,11 @@ impl Op {
             Op::Jobs(queue) | Op::Enqueue(queue, _) | Op::Dequeue(queue) | Op::Cancel(queue, _) => {
                 vec![Slot::Queue(*queue)]
             }
-            Op::Forward { from, to } => vec![Slot::Queue(*from), Slot::Queue(*to)],
+            Op::Forward { from, to } | Op::AwaitForward { from, to } => {
+                vec![Slot::Queue(*from), Slot::Queue(*to)]
+            }
+            Op::AwaitJob(queues) => queues.iter().copied().map(Slot::Queue).collect(),
+            Op::Stale { read, .. } => read.slots(),
             Op::Multi(body) => body.iter().flat_map(Op::slots).collect(),
             Op::Watched { slot, body, .. } => {
                 body.iter().flat_map(Op::slots).chain([*slot]).collect()
@@ -142,6 +165,9 @@ impl Op {
             Op::Multi(body) | Op::Watched { body, .. } => {
                 let queued = body.iter().map(|op| op.command(keys));
                 [words(["MULTI"])].into_iter().chain(queued).chain([words(["EXEC"])]).collect()
+            }
+            Op::Stale { age_ms, read } => {
+                vec![words(["READONLY", &age_ms.to_string()]), read.command(keys)]
             }
             _ => vec![self.command(keys)],
         };
@@ -182,7 +208,13 @@ impl Op {
             Op::Dequeue(_) => (words(["LPOP"]), vec![]),
             Op::Forward { .. } => (words(["LMOVE"]), words(["LEFT", "RIGHT"])),
             Op::Cancel(_, job) => (words(["LREM"]), words(["0", job])),
-            Op::Multi(_) | Op::Watched { .. } => unreachable!("transactions do not nest"),
+            Op::AwaitJob(_) => (words(["BLPOP"]), vec![WAIT_SECONDS.to_string()]),
+            Op::AwaitForward { .. } => {
+                (words(["BLMOVE"]), words(["LEFT", "RIGHT", &WAIT_SECONDS.to_string()]))
+            }
+            Op::Multi(_) | Op::Watched { .. } | Op::Stale { .. } => {
+                unreachable!("these do not nest")
+            }
         };
         [before, names, after].concat()
     }

@@ -47,7 +47,8 @@ impl<'a> Caller<'a> {
     pub fn pipeline(&mut self, active: &ActiveGroup, ops: Vec<Op>) {
         let mut requests = requests(ops);
         for request in requests.iter_mut().filter(|request| !request.op.is_read()) {
-            if self.rng.random_bool(0.3) || !active.allow_doubt() {
+            // Without a token, a job that is taken for a caller who has left is pushed back.
+            if request.op.blocks() || self.rng.random_bool(0.3) || !active.allow_doubt() {
                 request.token = Some(format!("{}:{}", active.keys.group, active.unique()));
             }
         }
@@ -230,6 +231,10 @@ fn outcome(op: &Op, replies: io::Result<Vec<Value>>) -> Outcome {
         .expect("a request has a command");
     match answer(reply) {
         Some(answer) if *op == Op::Inventory => Outcome::Answered(sorted_by_field(answer)),
+        // The queue's name comes first.
+        Some(Answer::List(items)) if op.blocks() && items.len() == 2 => {
+            Outcome::Answered(items[1].clone())
+        }
         Some(answer) => Outcome::Answered(answer),
         None if reply.is_error("TRYAGAIN") => Outcome::Refused(reply.to_string()),
         None if reply.is_error("UNKNOWN") => Outcome::Unknown(reply.to_string()),

@@ -164,7 +164,8 @@ impl Clients {
             earlier_group: None,
             rng: StdRng::from_rng(&mut rng),
         };
-        let teams = mix.into_iter().cycle().take(teams).chain([Laggard, Postman, Couriers, Savers]);
+        let others = [Laggard, Postman, Couriers, Savers, Workers, Friends, Friends];
+        let teams = mix.into_iter().cycle().take(teams).chain(others);
         let teams = teams.enumerate().map(team_state).collect();
         Clients { teams, background_rate, rng }
     }

@@ -1,5 +1,8 @@
 //! Who plays: the kinds of team, and what each member does on its turn.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use rand::prelude::*;
 
 use super::ActiveGroup;
@@ -33,6 +36,10 @@ pub enum Team {
     /// One client pipelines a slow save and a write to a lock under the same tag. Two others, in
     /// other regions, keep looking for a lock that has changed before its save.
     Savers,
+    /// One client fills two queues in different shards, and three in other regions wait for jobs.
+    Workers,
+    /// A player who trades across shards, and two elsewhere who look on with `READONLY ms`.
+    Friends,
 }
 
 impl Team {
@@ -40,8 +47,8 @@ impl Team {
         match self {
             Team::Solo | Team::Laggard | Team::Postman => 1,
             Team::Spectated | Team::Merchant => 2,
-            Team::Neighbours | Team::Couriers | Team::Savers => 3,
-            Team::Traders => 4,
+            Team::Neighbours | Team::Couriers | Team::Savers | Team::Friends => 3,
+            Team::Traders | Team::Workers => 4,
             Team::Rivals => 5,
             Team::Guild => 6,
         }
@@ -56,6 +63,8 @@ impl Team {
                 | Team::Laggard
                 | Team::Couriers
                 | Team::Savers
+                | Team::Workers
+                | Team::Friends
         )
     }
 
@@ -70,7 +79,7 @@ impl Team {
 
     /// Reads of every key that this team may write.
     pub fn audit(self) -> Vec<Op> {
-        if matches!(self, Team::Postman | Team::Couriers) {
+        if matches!(self, Team::Postman | Team::Couriers | Team::Workers) {
             return vec![Op::Jobs(0), Op::Jobs(1)];
         }
         let singles = [Slot::Counter, Slot::Diary, Slot::Lease, Slot::Item].map(Op::Get);
@@ -118,6 +127,32 @@ impl Team {
                 caller.pipeline(active, reads);
                 caller.think(30);
             }
+            (Team::Workers, 0) => {
+                let (queue, jobs) = (caller.rng.random_range(0..2), caller.rng.random_range(1..3));
+                caller.pipeline(
+                    active,
+                    (0..jobs).map(|_| Op::Enqueue(queue, active.unique())).collect(),
+                );
+                caller.think(1500);
+            }
+            (Team::Workers, _) => {
+                let from = caller.rng.random_range(0..2);
+                let wait = match caller.rng.random_range(0..5) {
+                    0 => Op::AwaitForward { from, to: 1 - from },
+                    1 | 2 => Op::AwaitJob(vec![from, 1 - from]),
+                    _ => Op::AwaitJob(vec![from]),
+                };
+                caller.pipeline(active, vec![wait]);
+            }
+            (Team::Friends, 0) => {
+                let rng = &mut caller.rng;
+                let op =
+                    about(any(&[Topic::Wallets, Topic::Notes, Topic::Diary], rng), active, rng);
+                caller.pipeline(active, vec![op]);
+                // A read of several shards stays in its region only if its keys have had a rest.
+                caller.think(500);
+            }
+            (Team::Friends, _) => look_on(if member == 1 { 1000 } else { 3000 }, caller, active),
             (Team::Traders, _) => trade(member, caller, active),
             (Team::Guild, 0) => caller.pipeline(active, vec![Op::GetMany(self.wallets())]),
             (Team::Guild, _) => {
@@ -191,6 +226,17 @@ fn save_and_unlock(caller: &mut Caller, active: &ActiveGroup) {
     };
     caller.pipeline(active, vec![save, Op::Add(lock, 1)]);
     caller.think(100);
+}
+
+fn look_on(age_ms: u64, caller: &mut Caller, active: &ActiveGroup) {
+    let read = Box::new(match caller.rng.random_range(0..4) {
+        0 => Op::GetMany(Team::Friends.wallets()),
+        1 => Op::GetMany(NOTES.into()),
+        _ => Op::Get(Slot::Diary),
+    });
+    caller.pipeline(active, vec![Op::Stale { age_ms, read }]);
+    // The search for an order takes each of these to be open for its whole age.
+    sleep(Duration::from_millis(age_ms / 3));
 }
 
 fn contend(caller: &mut Caller, active: &ActiveGroup) {

@@ -48,10 +48,10 @@ fn operations(group: &Group, pipelines: bool, deadlines: bool) -> Vec<Operation<
     let operation = |(number, request): (usize, &&Request)| {
         let (answer, until) =
             request.answer().map_or((None, NEVER), |(answer, at)| (Some(answer.clone()), at));
-        let span = Span { from: request.sent(), until };
+        let span = Span { from: request.earliest(), until };
         let is_later = |other: &Request| {
             pipelines && must_precede(&group.keys, request, other)
-                || deadlines && request.is_in_doubt() && other.sent() > request.deadline()
+                || deadlines && request.is_in_doubt() && other.earliest() > request.deadline()
         };
         let later = (0..requests.len()).filter(|&other| is_later(requests[other])).collect();
         let op = Arc::new(Step { number, op: request.op.clone(), span, answer, later });

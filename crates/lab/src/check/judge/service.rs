@@ -4,6 +4,7 @@ use super::{Promise, Violation};
 use crate::check::history::{
     Attempt, Group, History, Outcome, Request, SECOND, Span, Time, Timeline,
 };
+use crate::check::op::WAIT_SECONDS;
 
 /// No key stays locked for more than 5 s. The rest is for the waiting request's own round trips.
 const LONGEST_WAIT: Time = 6 * SECOND;
@@ -18,7 +19,8 @@ pub fn check(group: &Group, timeline: &Timeline) -> Vec<Violation> {
             let what = format!("a region that could reach no majority answered: {request}");
             violations.push(Violation::in_group(Promise::NeedsMajority, group, what));
         }
-        if timeline.calms.iter().any(|calm| calm.overlap(waited(request)) > LONGEST_WAIT) {
+        let longest = LONGEST_WAIT + if request.op.blocks() { WAIT_SECONDS * SECOND } else { 0 };
+        if timeline.calms.iter().any(|calm| calm.overlap(waited(request)) > longest) {
             let what = format!("a request was stuck although every shard served: {request}");
             violations.push(Violation::in_group(Promise::Progress, group, what));
         }
@@ -72,8 +74,9 @@ pub fn check_outages(history: &History) -> Vec<Violation> {
 fn answered_in_silence(request: &Request, timeline: &Timeline) -> bool {
     request.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Answered(_))).any(
         |attempt| {
+            let from = attempt.span.from.saturating_sub(request.allowed_age());
             timeline.silences.iter().any(|(regions, span)| {
-                regions.contains(&attempt.region) && span.contains(attempt.span)
+                regions.contains(&attempt.region) && span.contains(Span { from, ..attempt.span })
             })
         },
     )

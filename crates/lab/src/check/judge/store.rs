@@ -99,7 +99,9 @@ impl Store {
                 Answer::Int(self.queue(*queue).len() as i64)
             }
             Op::Dequeue(queue) => text(self.queue(*queue).pop_front()),
-            Op::Forward { from, to } => {
+            Op::AwaitJob(queues) => text(queues.iter().find_map(|&it| self.queue(it).pop_front())),
+            Op::Stale { read, .. } => self.run(read, span),
+            Op::Forward { from, to } | Op::AwaitForward { from, to } => {
                 let job = self.queue(*from).pop_front();
                 self.queue(*to).extend(job.clone());
                 text(job)

@@ -211,6 +211,32 @@ fn a_job_is_neither_lost_nor_doubled_on_its_way_between_queues() {
 }
 
 #[test]
+fn a_job_goes_to_one_waiter() {
+    let served = |first, second| {
+        broken(&history([
+            (ms(0, 9), Op::AwaitJob(vec![0]), first),
+            (ms(1, 9), Op::AwaitJob(vec![1, 0]), second),
+            (ms(2, 3), Op::Enqueue(0, "a".into()), int(1)),
+            (ms(10, 11), Op::Jobs(0), list(&[])),
+        ]))
+    };
+    assert_eq!(served(NIL, text("a")), []);
+    assert_eq!(served(NIL, NIL), [Linearizable]);
+    assert_eq!(served(text("a"), text("a")), [Linearizable]);
+}
+
+#[test]
+fn a_stale_read_may_miss_only_the_writes_of_its_age() {
+    let miss = |age_ms| {
+        let read = Op::Stale { age_ms, read: Op::Get(Slot::Counter).into() };
+        let write = (ms(0, 100), Op::Add(Slot::Counter, 1), int(1));
+        broken(&history([write, (ms(1000, 1001), read, NIL)]))
+    };
+    assert_eq!(miss(950), []);
+    assert_eq!(miss(850), [Linearizable]);
+}
+
+#[test]
 fn only_one_buyer_gets_the_item() {
     let claim = |owner: &str, buyer| Op::Claim { owner: owner.into(), buyer, seller: 0 };
     let race = |second| {
