@@ -331,9 +331,11 @@ impl Replica {
     }
 
     /// False for a message that concerns neither Raft nor the leader, so that
-    /// [`Replica::handle_client`] leaves nothing for [`Replica::flush`] to do.
-    pub fn needs_flush_after<B>(message: &ToReplica<B>) -> bool {
+    /// [`Replica::handle_client`] leaves nothing for [`Replica::flush`] to do. A record concerns
+    /// Raft only while an append waits for one.
+    pub fn needs_flush_after<B>(&self, message: &ToReplica<B>) -> bool {
         !matches!(message, ToReplica::Write { execute: None, .. } | ToReplica::Probe { .. })
+            || self.held.has_appends()
     }
 
     /// The witness's part in a write. A refusal is not sent: the write then completes by the

@@ -100,7 +100,7 @@ impl<T> Worker<T> {
         from: ClientId,
         message: ToReplica<impl AsRef<[u8]>>,
     ) {
-        let needs_flush = Replica::needs_flush_after(&message);
+        let needs_flush = self.replica(shard).is_some_and(|it| it.needs_flush_after(&message));
         let call = |it: &mut Replica, cx: &mut Context| it.handle_client(cx, from, message);
         match needs_flush {
             true => self.step(host, shard, call),

@@ -66,6 +66,11 @@ impl Held {
         });
     }
 
+    /// Whether an append waits for a record.
+    pub fn has_appends(&self) -> bool {
+        !self.appends.is_empty()
+    }
+
     /// When the leader is to be asked, if no record comes before.
     pub fn due_us(&self) -> Option<u64> {
         let (first, last) = (self.appends.first()?, self.appends.last()?);
