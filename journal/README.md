@@ -95,8 +95,8 @@ repository.
 
 ## Threads and the network
 
-- [new-data-path](new-data-path.md): the roofline, and a plan to halve what a write costs. **Not
-  built yet.**
+- [new-data-path](new-data-path.md): the roofline, and a plan to halve what a write costs, with
+  each step's gain.
 - [client-and-wire](client-and-wire.md): scripts as hashes, fewer probes, and why a leaner client
   saved little time.
 - [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library

@@ -1,9 +1,9 @@
 # A new data path: the plan
 
-**None of this is built yet.** It is a plan from which several people can work at once. Figures are
-*measured* on 0.1.0 (063d21b) or on throw-away prototypes of it, or else called *estimates*. The
-code that is described is that of 0.2.0. Whoever lands a step adds its measured gain to
-[the last section](#what-each-step-gained), and corrects whatever here turned out wrong.
+This is the plan from which 0.3.0 was built, as it was written beforehand. Figures are *measured* on
+0.1.0 (063d21b) or on throw-away prototypes of it, or else called *estimates*. The code that is
+described is that of 0.2.0. [A later section](#what-each-step-gained) says what was built, and what
+it gained.
 
 ## The problem
 
@@ -383,3 +383,34 @@ and rule 4 proved needless. Step 13 was not tried. See [stream-of-records](strea
 Network and shard threads remain two kinds, and the budgets for them and for TLS were missed. The
 tail with four connections came from forwarded reads, and is gone. See
 [pacing-once](pacing-once.md).
+
+## Review
+
+This covers the workers, the dispatcher, the client, the wire and the pacer. No wrong answer, lost
+write or hang was found. All runs were on a crowded machine.
+
+| What was tried | What happened |
+|---|---|
+| Connections pipelined reads, scripts, `ONCE`, transactions and long `ECHO`s, cut at random bytes. Each reply was compared with a model, up to the connection's first error. There were two nodes a region, bursts of load, and 52 pauses, kills and hung disks. | All 331,576 replies were right, 67,821 of them on two cores. The only errors were closed connections. |
+| A busy node was stopped for 13 s, with writes under way, in its sockets, and on connections that it had yet to accept. | None of 360 overwrote a later write. Nor did any after a region was cut off for 30 s. |
+| `onetrip-lab check` with two nodes a region, and 3,900 new schedules. | Every promise held. |
+| The tests of pacing, transport, the driver, the gateway and the server's shards ran 45 times each, partly on two cores. | None failed. |
+| The dispatcher was made to send commands without a known date. | The rewritten test of a gateway's wrong clock failed, as it should. |
+
+The break `PassedOnIsNotWatched` had no scenario, and now has one. A plain command between two
+trades usually joins their attempt, so the story uses one that waits for its stamp.
+
+**Refusals at 8,000 writes/s with JSON did not recur.** They had been seen once. In three runs
+beside 0.2.0, on 32, 8 and 6 shared cores, neither version refused anything. The medians over the
+floor were 70, 84 and 80 ms, against 40, 41 and 106.
+
+**But loading JSON in bulk takes about half as much processor time again as in 0.2.0.** Preloading
+60,000 players took 16.8 s of it against 11.5, while random values took 12.2 in both. Side by side
+on six starved cores it took 35 s, against 23 with `compress_links = false` and 22 in 0.2.0. So the
+cause is the links' compression. In two of four other starved pairs the load all but stopped, at a
+tenth of 0.2.0's progress or less. That may be what caused the refusals. A node could stop
+compressing while it is short of cores, which would cost traffic just at the peak. It was not tried.
+
+**One race was found by reading, and not seen in 16 tries.** When rounds end, a network thread may
+begin to wait for a reactor just before that is given to another thread. Its own reactor then goes
+unserved until a task runs on the first, which the gateway's pulse sees to within 100 ms.
