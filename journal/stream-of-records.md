@@ -106,3 +106,29 @@ written, but each record now names its shard and replica in 9 or 10 bytes.
 Step 13 was not tried, though the log takes over 5 µs. A flat log would leave the first row and
 part of the second, so it could save an estimated 3 to 5 µs. Every guard against damage would have
 to be built and tested anew for that, beside a reader of the old files.
+
+## Review
+
+The review also covered [entries that refer to records](entries-between-regions.md). It found no way
+to lose or double a write.
+
+**The two changes did not fit together in one place.** A record no longer flushed its replica, but
+only a flush releases an append that waits for a record. So an entry that had overtaken its record
+waited for the next tick or message. A record now flushes its replica while an append is held.
+
+**Three checks needed mending.**
+
+- The simulator called an old disk sound once its log had caught up, though a node rightly still
+  gives up one that the operator has trusted. The first mend also exempted fresh disks. The one that
+  was kept exempts only trusted ones, as the node's own rule does.
+- Nothing caught the break `ProbeConfirmsLaterReads` any more, since the timing of its scenario had
+  shifted. The scenario now rules that timing out.
+- No scenario caught `PassedOnIsNotWatched`, so one was added.
+
+| What was tried | Outcome |
+|---|---|
+| Five real nodes under 50 pipelined writers, with the log stalled five times for 2 to 9 s. Three times all were then killed, and started with another number of workers (4, 1, 7, 3). Twice two were killed, once while a third's disk hung. | All 130,362 acknowledged appends were in their places, once each. 54,563 of them had been acknowledged during the stalls. |
+| `onetrip-lab check` for 100 s, with only stalls, kills and hung disks | Every promise held. |
+| 5,000 uneven writes of JSON a second, while two witnesses lost 80% of their time for 12 s | Four records were missed in all, and no answer was wrong. |
+| 6,200 schedules with `--harsh --forgetful` | None failed. Seed 581 had once failed to settle on an unfinished build, and that could not be reproduced. The windows that a flush skips are an unlikely cause, since every tick looks at all of them. |
+| The processor time of 200 schedules, side by side with the simulator from before the new data path | It rose from 19.7 to 23.4 s. |
