@@ -370,10 +370,11 @@ entries 124 bytes and 3% of the time. JSON values send 980 bytes, for 12% more t
 The time fell by only about 3 µs, since it is spent waiting for memory and not on objects. Sections
 were not built, since a round has too few messages for runs. See
 [client-and-wire](client-and-wire.md).
-- **Steps 2 and 4, and the store** ([entry](leader-and-store.md)). Leaders' reads of RocksDB fell by
-  2 to 3.5 µs, inserts by 1.3 and flushes by 1. JSON takes 55% of the space in the store. The
-  changes to commands and the fetching ahead were lost in the noise. All three budgets were missed.
 
+**Steps 2 and 4, and the store.** Leaders' reads of RocksDB fell by 2 to 3.5 µs, inserts by 1.3 and
+flushes by 1. JSON takes 55% of the space in the store. The changes to commands and the fetching
+ahead were lost in the noise. All three budgets were missed. See
+[leader-and-store](leader-and-store.md).
 
 **Step 8.** The stream of records saved about 7 µs a write with 32 shards, and 10 to 14 with 256. It
 saved no bytes of disk. Lingering records are moved to their own shard's batches, the arena stays,
