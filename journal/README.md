@@ -105,6 +105,8 @@ repository.
   what 256 shards cost.
 - [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
+- [profile-guided-build](profile-guided-build.md): the steps for a build guided by a profile. Its gain
+  is **not measured**.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
   them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
