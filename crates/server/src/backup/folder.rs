@@ -99,10 +99,12 @@ impl Unfinished {
     /// Estimates the size of all the cells from that of those `read` so far. The nodes know only
     /// the size on their disks, where cells are compressed.
     pub fn expected_bytes(&self, read: u64) -> u64 {
+        /// The first pages may have passed next to nothing on the disk.
+        const LIKELY_MAX_RATIO: f64 = 4.0;
         let left: u64 = self.unread.iter().flatten().map(|unread| unread.disk_bytes).sum();
         let passed = self.disk_bytes.saturating_sub(left);
         let ratio = if passed == 0 { 1.0 } else { read as f64 / passed as f64 };
-        read.saturating_add((left as f64 * ratio) as u64)
+        read.saturating_add((left as f64 * ratio.min(LIKELY_MAX_RATIO)) as u64)
     }
 }
 
