@@ -35,3 +35,9 @@ One run on a crowded machine, with one node, three workers and two million keys:
 Other writes had a median of 1.1 ms and a p99 of 17 ms before the expiry, and 1.3 to 1.4 ms and 12
 to 15 ms during it. But only 490,000 keys had gone after 22 s, where the old sweep took a minute or
 more for all. We did not measure a full scan.
+
+## Review
+
+DBSIZE matched a full scan after mixed commands, a flush under load, restores from eight shards into
+three, a restore over a busy cluster followed by a crash, and upgrades from crashed nodes of 0.1.0 and
+0.2.0. When 20,000 keys expired at once, it went on counting some of them for about a second.

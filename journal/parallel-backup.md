@@ -85,3 +85,9 @@ What each change gained by itself, with the 761 MB of the first table:
   written to files first.
 - Holding `idna_adapter` at 1.1 keeps ICU out of the build. But that `cargo update` also moved
   `bindgen` to another `syn`, which builds RocksDB again.
+
+## Review
+
+We ran two tools on one folder five times, once with a crash of the node. Each time one succeeded,
+and the backup was whole. The other usually said that a part was missing, since the first had deleted
+it, though the real reason was that another run had finished.

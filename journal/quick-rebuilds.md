@@ -63,3 +63,11 @@ and zstd adds to that, so up to four flushes now run side by side during a copy.
 - One copy within a region stayed at 39 MB/s, below the least rate for the disk, so the link's pace
   had backed off. We put that down to delayed acknowledgements. The receiver now acknowledges at
   once, and a link within a region gets at least 256 MB/s.
+
+## Review
+
+We twice rebuilt a node of five under mixed commands, with transactions, tokens and expiry, and
+restarted the receiver, the source or the leader every few seconds. The copies resumed 25 times, none
+began anew for want of log, and `verify` agreed. The rebuild that once never ended, with 16,000 writes
+a second offered, was whole after 81 s with 32 snapshots for 32 shards. We found no fault. We did not
+cut the power during a copy, or resume one after `trust-disks` had given up committed entries.
