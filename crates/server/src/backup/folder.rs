@@ -235,7 +235,7 @@ impl Folder {
     /// Notes a backup that has no parts yet. The first is created as the manifest will be, so a
     /// store that cannot do that fails now and not at the end.
     pub fn begin(&self, backup: &Unfinished) -> Result<()> {
-        ensure!(self.get(MANIFEST)?.is_none(), "another run has finished a backup in {self}");
+        self.check_is_unfinished()?;
         let mode = self.get(UNFINISHED)?.map_or(PutMode::Create, |_| PutMode::Overwrite);
         self.put_as(UNFINISHED, encode(backup), mode)
     }
@@ -243,9 +243,16 @@ impl Folder {
     /// Makes the backup whole. Of two runs that write to one folder, only the first succeeds.
     pub fn finish(&self, manifest: &Manifest) -> Result<()> {
         if let Some((_, fault)) = self.faults(manifest)?.first() {
+            // The run that finishes first deletes the other's parts.
+            self.check_is_unfinished()?;
             bail!("{fault}");
         }
         self.put_as(MANIFEST, encode(manifest), PutMode::Create)
+    }
+
+    fn check_is_unfinished(&self) -> Result<()> {
+        ensure!(self.get(MANIFEST)?.is_none(), "another run has finished a backup in {self}");
+        Ok(())
     }
 
     fn put_as(&self, name: &str, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
@@ -300,6 +307,19 @@ impl Folder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_slower_of_two_runs_is_not_told_that_a_part_is_missing() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        let (indexes, histories, config) = (vec![1], vec![0], Default::default());
+        let summary = Summary { cluster: 1, shards: 1, taken_ms: 0, indexes, histories, config };
+        let slower = Manifest { summary, parts: vec![vec![Part::of(b"cells", 9)]] };
+        let failure = || folder.finish(&slower).unwrap_err().to_string();
+        assert!(failure().ends_with("is missing"));
+        folder.finish(&Manifest { parts: vec![Vec::new()], ..slower.clone() }).unwrap();
+        assert!(failure().starts_with("another run has finished"));
+    }
 
     #[test]
     fn every_flipped_bit_and_every_lost_end_of_a_manifest_is_refused() {
