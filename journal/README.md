@@ -129,7 +129,8 @@ repository.
 - [fault-check](fault-check.md): judging a real cluster under faults, with every run.
 - [promises-list](promises-list.md): all that is promised, and how each promise is checked from outside.
 - [reproducers](reproducers.md): the cases that first showed those bugs, all run again.
-- [promise-checks](promise-checks.md): every run of an outside checker against that list.
+- [promise-checks](promise-checks.md): every run of an outside checker against that list, up to 0.2.0.
+- [promises-of-0.3.0](promises-of-0.3.0.md): those runs for 0.3.0, with a check of its new promises.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
 - [cost-of-the-fixes](cost-of-the-fixes.md): b542b10 measured against the code with its bugs fixed.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.

@@ -7,7 +7,8 @@ runs. The failed ones are here too.
 
 All ran on 32 cores that were shared with other work, the first of them on 2 January 2027 at load
 averages of 50 to 235. They say much about answers, and little about time limits. The newest runs
-are [those of 0.2.0](#release-020-on-a208580).
+here are [those of 0.2.0](#release-020-on-a208580). Those of 0.3.0 have [their own
+entry](promises-of-0.3.0.md).
 
 ## Faults under load
 
