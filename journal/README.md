@@ -105,8 +105,8 @@ repository.
   what 256 shards cost.
 - [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
-- [profile-guided-build](profile-guided-build.md): the steps for a build guided by a profile. Its gain
-  is **not measured**.
+- [profile-guided-build](profile-guided-build.md): a build guided by a profile takes 18% less
+  processor time. The release build does not use one.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
   them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
@@ -145,6 +145,7 @@ repository.
 
 [docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
+- [cost-of-0.3.0](cost-of-0.3.0.md): two comparisons of 0.1.0 with 0.3.0, on one machine.
 - [cost-of-0.2.0](cost-of-0.2.0.md): two comparisons of 0.1.0 with 0.2.0, on one machine.
 - [data-path](data-path.md): forwarding, tokens and pacing together, on up to forty machines.
 - [data-path-baseline](data-path-baseline.md): the same workload before those three changes.

@@ -1,7 +1,8 @@
 # A build guided by a profile
 
-**The gain has not been measured.** The one attempt failed while it built, so the release build is
-unchanged. This entry keeps what the next attempt needs.
+**A guided build took 18% less processor time for a write**, 121.4 against 147.3 µs at 70,000 writes
+a second. Latency did not change. The release build is still a plain one, since a guided one needs
+[a profile and its upkeep](#a-profile-kept-in-the-repository).
 
 ## The problem
 
@@ -9,7 +10,39 @@ unchanged. This entry keeps what the next attempt needs.
 [wake to cold caches](pacing-once.md#wrong-guesses). No single function is worth tuning, but a compiler
 that knows the hot paths can inline and lay out all of them at once.
 
-## The attempt
+## What it gained
+
+We built 290d274b's code both ways, and trained on 12 seconds each at 20,000 and 40,000 writes a
+second. Then each server ran `scripts/bench-in-ram 70000 12` three times, in turn, with the plain one
+first and with the same lab. The machine was a fresh virtual one with 32 AMD EPYC cores. A cell has
+the three runs in order, and none was left out. Latencies are over the floor, in the worst region.
+
+| | Plain | Guided |
+|---|---|---|
+| Servers' processor time for a write, in µs | 146.1, 152.6, 147.3 | 124.3, 121.4, 116.2 |
+| p50, in ms | 5.8, 4.6, 4.6 | 5.2, 4.9, 4.6 |
+| p99 in the median second, in ms | 9.6, 8.0, 7.7 | 8.6, 8.2, 7.5 |
+| p99 over the run, in ms | 19.9, 8.2, 8.0 | 9.0, 8.4, 7.7 |
+| Writes a second | 70,025; 69,815; 70,174 | 70,133; 70,083; 70,099 |
+| Requests refused | 0, 0, 0 | 0, 0, 0 |
+| Wrong answers | 0, 0, 0 | 0, 0, 0 |
+| Writes on the fast path, in % | 98.87, 98.88, 98.89 | 98.90, 98.86, 98.88 |
+| Bytes between regions for a write | 2,528; 2,531; 2,530 | 2,524; 2,530; 2,528 |
+| Bytes to disk for a write | 7,163; 6,538; 8,892 | 8,976; 8,648; 8,606 |
+| Processor time of the whole machine, in s | 453, 464, 450 | 403, 409, 388 |
+| Time that its cores waited for the host's, in s | 41.8, 26.3, 1.4 | 29.0, 3.8, 0.3 |
+
+The ranges of processor time lie far apart. The host withheld less from the guided runs, but the
+gain was no smaller in the last pair, from which it withheld almost nothing. The median of bytes to
+disk is higher for the guided build, though within the plain one's range. We did not look into that.
+
+The training and the test had the same workload, so this is the best case. No other was timed.
+
+The profile takes 3.2 MB after gzip. The compiler warned of no function that was missing from it or
+had changed. The plain build took 561 s, beside an instrumented one of 423 s. Training took 77 s,
+and the guided build 265 s more.
+
+## The attempt that failed
 
 The plan was three alternate runs each of a plain and a guided build of 290d274b's code, at
 `scripts/bench-in-ram 70000 12`, on a fresh machine with 32 cores. The plain and the instrumented
@@ -32,7 +65,8 @@ cause was almost surely that I had not installed libclang, which RocksDB's bindi
 
 ## The steps
 
-These have never run to their end. Use a checkout that you can throw away.
+The measured builds took these steps, but with the plain one in a checkout of its own. Use a checkout
+that you can throw away.
 
 ```bash
 source scripts/install.sh && need_build_tools
@@ -93,8 +127,12 @@ The kernel and the libraries in C and C++, such as RocksDB, gain nothing from ru
 
 ## Does a full leader hand shards to a third region?
 
-[pacing-once](pacing-once.md#where-the-tail-comes-from) supposes so, and these runs were to count the
-handoffs. There is no count. What follows is from reading the code.
+[pacing-once](pacing-once.md#where-the-tail-comes-from) supposes so. In the six runs above, we read
+every node's metrics and log each second, and **no shard went to a third region**. Each run had 16
+handoffs, all from us-east to us-west in the first three seconds of load. Both nodes then called
+themselves full for several seconds. No node called itself slow.
+That was at 70,000 writes a second, and the dips were seen at 100,000, where we have no count. What
+follows is from reading the code.
 
 **Being full does not by itself do that.** Outside the code that sets it, `Load::Full` differs from
 `Load::Busy` in two places. In `placement/costs.rs` it keeps a node from *taking* another's shards,
