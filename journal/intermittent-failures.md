@@ -308,3 +308,12 @@ has always let the last ones end as `UNKNOWN`. Since writes have deadlines, they
 instead, and the failure listed four. The log does not show whether the last of those was the good
 client's, so its failures are now labelled. The test accepts that one refusal for the hog alone, and
 requires that some script has met its limit. A second reader found it as strict as before.
+
+## A pipeline on a starved machine, in 0.3.0
+
+`a_thousand_pipelined_increments_come_back_in_order` failed once in four rounds of all tests. Its
+seventeenth reply was no number. A cold build, the simulator and the outside checks were running
+too, at load averages of up to 510. The nodes' logs show missed heartbeats, stalled nodes and
+elections for about ten seconds, which is the time that a request has. So we take it for a timeout,
+though the test does not print the reply. It then passed 150 times, thirty at once, and was left as
+it is.

@@ -415,3 +415,11 @@ compressing while it is short of cores, which would cost traffic just at the pea
 **One race was found by reading, and not seen in 16 tries.** When rounds end, a network thread may
 begin to wait for a reactor just before that is given to another thread. Its own reactor then goes
 unserved until a task runs on the first, which the gateway's pulse sees to within 100 ms.
+
+## A mistake of method
+
+Most steps were profiled in incremental builds, which leave small functions uninlined across crates.
+That made their profiles flatter than the real program's, and hid gains from comparisons with 0.1.0.
+One such run, with the whole lab on two cores at 2,000 writes/s, had a median of 1,757 ms over the
+floor. A plain release build then gave 9 ms, and 0.1.0 without link-time optimisation 38 ms beside
+it. [cost-of-0.3.0](cost-of-0.3.0.md) has the figures to go by.
