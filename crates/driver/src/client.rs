@@ -11,6 +11,7 @@ use onetrip_protocol::dispatcher::shard_of;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::LiveSettings;
+use onetrip_protocol::version::ActiveVersion;
 use onetrip_transport::{Endpoint, IoThread};
 
 use crate::shards::Shards;
@@ -20,6 +21,7 @@ use crate::{ClientSettings, Clock, Intake, Outcomes, Pending, Recipient, Stats, 
 #[derive(Clone)]
 pub struct Client {
     shards: Arc<Shards>,
+    version: ActiveVersion,
     max_pending: (usize, usize),
     /// Makes the stream of a command that is given none.
     fresh_stream: fn() -> StreamId,
@@ -56,6 +58,7 @@ impl Client {
     ) -> Client {
         Client {
             shards: Shards::start(host.clone(), workers, clock, map, &settings),
+            version: settings.version.clone(),
             max_pending: (settings.max_pending, settings.max_pending_bytes),
             fresh_stream: StreamId::fresh,
         }
@@ -85,6 +88,11 @@ impl Client {
     /// The newest cluster map that the client has seen.
     pub fn map(&self) -> Arc<ClusterMap> {
         self.shards.map()
+    }
+
+    /// The cluster's active version.
+    pub fn version(&self) -> &ActiveVersion {
+        &self.version
     }
 
     /// Takes a newer cluster map.

@@ -16,6 +16,7 @@
 //! crate compare the folders with each other.
 
 mod sampler;
+mod vocabulary;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -23,6 +24,8 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+pub use self::vocabulary::Vocabulary;
 
 /// The version of the protocol between nodes. All others cover something that is stored.
 pub const WIRE: &str = "wire";
@@ -161,6 +164,11 @@ pub fn current() -> PathBuf {
 /// Each release's number and folder.
 pub fn releases() -> Vec<(String, PathBuf)> {
     files(&current().with_file_name("released"))
+}
+
+/// The folder of the release that this one can run beside.
+pub fn previous_release() -> PathBuf {
+    current().with_file_name("released").join("0.3.0")
 }
 
 /// The names and paths in a folder, sorted.

@@ -4,16 +4,18 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use onetrip_pins::{
-    Lines, covered_by, current, difference, files, is_stored, read, releases, words,
+    Lines, covered_by, current, difference, files, is_stored, previous_release, read, releases,
+    words,
 };
 
 /// Sources whose types are written only as JSON or TOML, or only by tests.
-const NOT_PINNED: [&str; 9] = [
+const NOT_PINNED: [&str; 10] = [
     "lab/",
     "model/",
     "sim/",
     "client/",
     "protocol/src/settings.rs",
+    "protocol/src/version.rs",
     "server/src/admin/",
     "server/src/cli/",
     "server/src/config/",
@@ -48,6 +50,20 @@ fn a_released_form_changes_only_with_its_versions() {
             );
         }
     });
+}
+
+/// Until the active version is raised, nodes send and store exactly what that release does.
+#[test]
+fn the_previous_releases_forms_are_only_added_to() {
+    for (group, file) in files(&previous_release()) {
+        let (old, new) = (read(&file), read(&current().join(&group)));
+        assert!(
+            old.is_subset(&new) || group == "versions.txt",
+            "{group} has changed a form that the previous release must still read. Leave that as \
+             it was, and add a variant or a root for the new form.\n{}",
+            difference(&old, &new)
+        );
+    }
 }
 
 /// Bytes that still decode may have come to mean something else.

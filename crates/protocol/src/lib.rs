@@ -28,6 +28,7 @@
 //! - [`lineage`] tells the log from one that grew after the disks went back to earlier copies.
 //! - [`health`], [`geography`] and [`assignment`] decide where leaders and witnesses go.
 //! - [`calendar`] gives the date that a majority agrees on, by which keys expire.
+//! - [`version`] says which release's forms may be sent and stored.
 //! - [`sabotage`] breaks each safety rule on purpose, to show that the checks would notice.
 //!
 //! An `assert!` states an invariant of our own, and stays on in release builds. What a client sends
@@ -65,4 +66,5 @@ pub mod state;
 mod token_headers;
 pub mod tokens;
 pub mod transaction;
+pub mod version;
 pub mod worker;

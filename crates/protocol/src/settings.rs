@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
 use crate::ids::Regions;
+use crate::version::{ActiveVersion, Version};
 
 /// How writes complete, so that designs can be compared on one build.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +60,8 @@ pub(crate) const FULL_MESSAGE_BYTES: usize = 256 << 10;
 /// The settings of one replica. Sizes are for one shard.
 #[derive(Clone, Debug)]
 pub struct ReplicaSettings {
+    /// Which forms may be sent and stored.
+    pub version: ActiveVersion,
     /// How many regions the cluster has, and so how many voters a shard.
     pub regions: usize,
     /// How writes complete.
@@ -140,6 +143,7 @@ impl ReplicaSettings {
     /// The usual settings for a cluster of so many regions.
     pub fn new(regions: usize) -> ReplicaSettings {
         ReplicaSettings {
+            version: ActiveVersion::new(Version::NEWEST),
             regions,
             write_path: WritePath::Best,
             leader_regions: Regions::NONE,
@@ -171,6 +175,8 @@ impl ReplicaSettings {
 /// The settings of one client. Bounds are for one shard.
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
+    /// Which forms may be sent and stored.
+    pub version: ActiveVersion,
     /// How writes complete.
     pub write_path: WritePath,
     /// A request with no answer from the leader is sent again after this, then ever more slowly.
@@ -223,6 +229,7 @@ impl ClientSettings {
 impl Default for ClientSettings {
     fn default() -> ClientSettings {
         ClientSettings {
+            version: ActiveVersion::new(Version::NEWEST),
             write_path: WritePath::Best,
             retry_after_us: 700_000,
             give_up_after_us: REQUEST_TIMEOUT_US,

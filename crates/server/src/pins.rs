@@ -3,7 +3,7 @@
 use onetrip_pins::{BACKUP, CURSOR, DATA, NODE_FILE, Pins, WIRE};
 
 use crate::backup::{self, file, folder};
-use crate::config::{ClusterConfig, ClusterSettings, Config};
+use crate::config::{ClusterConfig, ClusterSettings, Config, Versions};
 use crate::feed::{Cursor, Place, Progress};
 use crate::node::{NodeCall, NodeMessage};
 use crate::shards::chunks::{self, Chunk};
@@ -77,8 +77,11 @@ fn pins_cluster_config() {
     let mut config = Config::parse(&file).unwrap().seed();
     config.set(ClusterSettings { once_ttl_s: 1, ..config.settings.clone() }, 0);
     pins.bytes("ClusterConfig", "one-user", config.encode().0);
+    let finalized = ClusterConfig { versions: Versions::NEWEST, ..config.clone() };
+    pins.bytes("ClusterConfig", "finalized", finalized.encode().0);
     pins.reads("ClusterConfig", |text| {
-        serde_json::from_slice::<ClusterConfig>(text).is_ok_and(|read| read == config)
+        let read = serde_json::from_slice::<ClusterConfig>(text);
+        read.is_ok_and(|read| ClusterConfig { versions: config.versions, ..read } == config)
     });
     pins.check();
 }

@@ -48,6 +48,9 @@ struct Arguments {
     /// Adds lists to those commands, and queues that must neither lose nor double a job.
     #[arg(long, global = true, requires = "assorted")]
     lists: bool,
+    /// When the active version is raised. By default, each seed draws that.
+    #[arg(long, global = true)]
+    finalized: Option<schedule::Finalized>,
 }
 
 #[derive(Subcommand)]
@@ -123,6 +126,7 @@ fn main() -> ExitCode {
         meddling,
         assorted,
         lists,
+        finalized: arguments.finalized,
         ..Options::default()
     };
     let passed = match arguments.command {

@@ -5,7 +5,7 @@
 //! [`Disk::remove`]. To install a snapshot, its host fills new cells from [`Disk::stage`], and then
 //! saves a record that names them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use onetrip_protocol::replica::raft::Entry;
 use onetrip_protocol::replica::{ApplyBatch, LogReader, Saved, Store as _, StreamBatch};
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::SavedTokens;
+use onetrip_protocol::version::{ActiveVersion, Version};
 
 use crate::alarm::Alarm;
 use crate::background::BackgroundThread;
@@ -32,6 +33,8 @@ use crate::{
 /// An open data folder. Any thread may use it, and a call waits for the disk only if it says that
 /// it blocks.
 pub struct Disk {
+    dir: PathBuf,
+    version: ActiveVersion,
     log: Log,
     store: Arc<Store>,
     alarm: Arc<Alarm>,
@@ -112,12 +115,12 @@ impl Disk {
         folder::sync(dir)?;
         // Nothing above stores anything in a new form, so a crash until now leaves a folder that
         // the earlier program can still use.
-        if format != Some(folder::FORMAT_VERSION) {
-            folder::mark_current(dir)?;
-        }
+        folder::require(dir, settings.version.get())?;
         let _delete_schedulers =
             ["log", "store"].map(|part| delete_scheduler::start(dir.join(part)));
         Ok(Arc::new(Disk {
+            dir: dir.into(),
+            version: settings.version.clone(),
             log,
             store,
             alarm,
@@ -126,6 +129,16 @@ impl Disk {
             _store_threads,
             _delete_schedulers,
         }))
+    }
+
+    /// Which forms may be stored.
+    pub fn version(&self) -> &ActiveVersion {
+        &self.version
+    }
+
+    /// Durably marks the folder, so that programs before `version` refuse it.
+    pub fn require_version(&self, version: Version) -> Result<(), StorageError> {
+        folder::require(&self.dir, version)
     }
 
     /// The log sequence number (LSN). It rises with every synced batch, and is saved in it. Zero

@@ -4,16 +4,25 @@ use std::fs;
 use std::io;
 use std::path::Path;
 
+use onetrip_protocol::version::Version;
+
 use crate::StorageError;
 use crate::durable::{replace_file, sync_dir};
 
 /// Covers the layout of the log, the store, and what the protocol and the commands put in them.
-pub const FORMAT_VERSION: u32 = 12;
+pub const FORMAT_VERSION: u32 = format_of(Version::NEWEST);
 /// Everything that was stored in this format, or in a later one, is still read as it is.
 const OLDEST_READ: u32 = 10;
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "onetrip data format ";
 const DAMAGED_FILE: &str = "DAMAGED";
+
+const fn format_of(version: Version) -> u32 {
+    match version {
+        Version::V0_3 => 12,
+        Version::V0_4 => 13,
+    }
+}
 
 /// The folder's format, or `None` if it was never completely made. Refuses one that is damaged, or
 /// in a format that this program cannot read.
@@ -52,9 +61,12 @@ pub fn sync(dir: &Path) -> Result<(), StorageError> {
     sync_dir(dir).map_err(|error| StorageError::io(&format!("fsync of {}", dir.display()), &error))
 }
 
-/// Marks the folder as completely made, and as one that only programs of this format may use.
-pub fn mark_current(dir: &Path) -> Result<(), StorageError> {
-    let text = format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n").repeat(2);
+/// Marks the folder as completely made, and as one that no program before `version` may use.
+pub fn require(dir: &Path, version: Version) -> Result<(), StorageError> {
+    if format(dir)? >= Some(format_of(version)) {
+        return Ok(());
+    }
+    let text = format!("{FORMAT_PREFIX}{}\n", format_of(version)).repeat(2);
     // The folder itself may be new.
     sync_dir(&dir.join(".."))
         .and_then(|()| replace_file(&dir.join(FORMAT_FILE), text.as_bytes()))

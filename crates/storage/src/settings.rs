@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
+use onetrip_protocol::version::{ActiveVersion, Version};
 
 const MIB: usize = 1 << 20;
 
 /// The settings of a [`crate::Disk`].
 #[derive(Clone, Debug)]
 pub struct DiskSettings {
+    /// Which forms may be stored.
+    pub version: ActiveVersion,
     /// Everything that the store keeps in memory: write buffers, cached blocks, indexes and
     /// filters.
     pub memory_bytes: usize,
@@ -37,6 +40,7 @@ impl DiskSettings {
     pub fn new(memory_bytes: usize) -> DiskSettings {
         let most_open_files = getrlimit(Resource::RLIMIT_NOFILE).map_or(1024, |(soft, _)| soft);
         DiskSettings {
+            version: ActiveVersion::new(Version::NEWEST),
             memory_bytes,
             // Room for two write buffers' entries, their witness records, and the retained log.
             log_bytes: 8 * write_buffer_bytes(memory_bytes).max(32 * MIB) as u64,

@@ -5,18 +5,20 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
+use onetrip_protocol::version::Version;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
-use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello};
+use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello, wire_version};
 use crate::link::Writer;
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
@@ -38,6 +40,8 @@ pub struct Dialer {
     region: Option<Region>,
     tls: Option<ClientTls>,
     never_compresses: bool,
+    /// The oldest wire version that a peer may have as its newest. All clones share it.
+    pub(crate) required_version: Arc<AtomicU8>,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) receipts: Arc<Receipts>,
     /// The most that waits on a log link. Other lanes get a part of it.
@@ -79,6 +83,7 @@ impl Dialer {
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
             never_compresses: security.never_compresses,
+            required_version: Arc::new(wire_version(Version::OLDEST).into()),
             traffic: Arc::default(),
             receipts: Arc::default(),
             queue_bytes: DEFAULT_QUEUE_BYTES,
@@ -142,8 +147,10 @@ impl Dialer {
         let mut tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         socket::tune(&tcp);
         let handshake = async {
-            tcp.write_all(&Preamble { version: WIRE_VERSION, lane, region: self.region }.encode())
-                .await?;
+            let version = self.required_version.load(Ordering::Acquire);
+            let preamble =
+                Preamble { version, newest_version: WIRE_VERSION, lane, region: self.region };
+            tcp.write_all(&preamble.encode()).await?;
             let socket = match &self.tls {
                 Some(tls) => tls.connect(tcp).await?,
                 None => Socket::Plain(tcp),

@@ -6,6 +6,7 @@
 //! [`Handler`].
 
 use std::pin::Pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -13,9 +14,11 @@ use foldhash::HashMap;
 use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::{ClusterMap, Member};
+use onetrip_protocol::version::Version;
 use parking_lot::RwLock;
 
 use crate::dial::Route;
+use crate::hello::wire_version;
 use crate::{
     Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, NodeIdentity, Receipts, Refusal,
     Security, Stream, TrafficReport,
@@ -181,6 +184,11 @@ impl Endpoint {
             shares_shards: partners.contains(&member.id),
         };
         self.set_peers(&map.present().map(peer).collect::<Vec<_>>());
+    }
+
+    /// From now on no connection is made, in either direction, with a program before `version`.
+    pub fn require_version(&self, version: Version) {
+        self.0.dialer.required_version.fetch_max(wire_version(version), Ordering::AcqRel);
     }
 
     /// Replaces the list of (node, boot) pairs from which only node messages are accepted.

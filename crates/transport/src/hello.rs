@@ -7,22 +7,32 @@
 use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::Receipt;
+use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Refusal, Secret};
 
 /// Raised whenever nodes of two builds could misread each other.
-pub const WIRE_VERSION: u8 = 15;
+pub const WIRE_VERSION: u8 = wire_version(Version::NEWEST);
 pub(crate) const ADMIN_LANE: u8 = 5;
 pub(crate) const SERVICES_LANE: u8 = 6;
 /// Nobody is trusted with more memory than this before saying who they are.
 pub(crate) const MAX_HELLO_BYTES: usize = 4096;
 
+pub(crate) const fn wire_version(version: Version) -> u8 {
+    match version {
+        Version::V0_3 => 15,
+        Version::V0_4 => 16,
+    }
+}
+
 /// The first bytes that a dialer sends, outside TLS.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Preamble {
-    /// The dialer's [`WIRE_VERSION`].
+    /// The wire version that the node must be able to read.
     pub version: u8,
+    /// The dialer's [`WIRE_VERSION`], or zero from a program that speaks only `version`.
+    pub newest_version: u8,
     /// A [`Lane`], 5 for an admin call, or 6 for the services.
     pub lane: u8,
     /// The dialer's region, if it knows it. Nothing vouches for this, so it serves only for
@@ -36,15 +46,30 @@ impl Preamble {
 
     /// Its form on the wire.
     pub fn encode(self) -> [u8; Preamble::BYTES] {
-        [b'1', b'T', b'R', b'P', self.version, self.lane, self.region.unwrap_or(u8::MAX), 0]
+        let region = self.region.unwrap_or(u8::MAX);
+        [b'1', b'T', b'R', b'P', self.version, self.lane, region, self.newest_version]
     }
 
     /// Fails unless the bytes begin as every version's preamble does.
     pub fn decode(bytes: [u8; Preamble::BYTES]) -> Result<Preamble, Error> {
-        let [b'1', b'T', b'R', b'P', version, lane, region, _] = bytes else {
+        let [b'1', b'T', b'R', b'P', version, lane, region, newest_version] = bytes else {
             return Err(Error::NotOnetrip);
         };
-        Ok(Preamble { version, lane, region: (region != u8::MAX).then_some(region) })
+        Ok(Preamble {
+            version,
+            newest_version,
+            lane,
+            region: (region != u8::MAX).then_some(region),
+        })
+    }
+
+    /// Fails unless the dialer speaks some wire version from `required` up to ours.
+    pub(crate) fn check_version(self, required: u8) -> Result<(), Refusal> {
+        let offered = self.newest_version.max(self.version);
+        match self.version <= WIRE_VERSION && offered >= required {
+            true => Ok(()),
+            false => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
+        }
     }
 
     pub(crate) fn message_lane(self) -> Option<Lane> {

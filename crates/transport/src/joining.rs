@@ -7,16 +7,17 @@ use std::sync::Arc;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::Region;
 use onetrip_protocol::message::Lane;
+use onetrip_protocol::version::Version;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
-use crate::hello::{Answer, Hello};
+use crate::hello::{Answer, Hello, wire_version};
 use crate::listen::{HANDSHAKE_TIMEOUT, greet};
 use crate::{
     Error, IoPool, Link, NODE_CHANNEL, NodeIdentity, Security, SocketLimits, Unauthenticated,
-    UnauthenticatedPermit, WIRE_VERSION, Welcome, accept_next, connection,
+    UnauthenticatedPermit, Welcome, accept_next, connection,
 };
 
 /// Takes the control links of any member, for whichever node they are meant, and gives `receive`
@@ -52,7 +53,7 @@ async fn receive_control_link(
     let greeting =
         permit.unless_evicted(timeout(HANDSHAKE_TIMEOUT, greet(tcp, &security, Arc::default())));
     let (mut stream, greeting) = greeting.await.ok_or(Error::TimedOut)???;
-    if greeting.preamble.version != WIRE_VERSION
+    if greeting.preamble.check_version(wire_version(Version::OLDEST)).is_err()
         || greeting.preamble.message_lane() != Some(Lane::Control)
     {
         return Ok(());

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,8 +21,8 @@ use crate::hello::{ADMIN_LANE, Answer, Hello, MAX_HELLO_BYTES, SERVICES_LANE};
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
     Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, LogLimiter, NODE_CHANNEL, Preamble,
-    Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, WIRE_VERSION, Welcome,
-    accept_next, connection, prepare_listener,
+    Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, Welcome, accept_next,
+    connection, prepare_listener,
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -141,9 +142,10 @@ async fn handshake(
 ) -> Result<(Stream, Purpose), Error> {
     let (mut stream, Greeting { preamble, hello }) =
         greet(tcp, &endpoint.0.security, endpoint.dialer().traffic).await?;
-    let purpose = match preamble.version {
-        WIRE_VERSION => admit(endpoint, preamble, codec::decode(&hello)?),
-        offered => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
+    let required = endpoint.0.dialer.required_version.load(Ordering::Acquire);
+    let purpose = match preamble.check_version(required) {
+        Ok(()) => admit(endpoint, preamble, codec::decode(&hello)?),
+        Err(refusal) => Err(refusal),
     };
     let node = purpose.as_ref().ok().and_then(Purpose::node);
     let receipt = node.and_then(|node| endpoint.receipts().for_peer(node));

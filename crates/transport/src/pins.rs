@@ -10,7 +10,11 @@ use crate::{Addressee, Batch, NODE_CHANNEL, Preamble};
 #[test]
 fn pins_links() {
     let mut pins = Pins::new("links", &[WIRE]);
-    pins.bytes("Preamble", "plain", Preamble { version: 1, lane: 2, region: Some(3) }.encode());
+    pins.bytes(
+        "Preamble",
+        "plain",
+        Preamble { version: 1, newest_version: 0, lane: 2, region: Some(3) }.encode(),
+    );
     let lanes = [Lane::Client, Lane::Control, Lane::Log, Lane::Recovery, Lane::Snapshot];
     pins.bytes("lanes", "all", [&lanes.map(|lane| lane as u8)[..], &[ADMIN_LANE]].concat());
     pins.sent::<Hello>("Hello");

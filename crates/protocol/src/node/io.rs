@@ -10,10 +10,13 @@ use super::machine::StopNote;
 use super::map::{ClusterId, ClusterMap, ConfigText};
 use crate::health::NodeHealth;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
+use crate::version::{ActiveVersion, Version};
 
 /// What a node is told when it starts.
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
+    /// Which forms may be sent and stored.
+    pub version: ActiveVersion,
     /// This node.
     pub id: NodeId,
     /// Its region.
@@ -53,6 +56,7 @@ impl NodeSettings {
     /// The usual settings, for a node with nothing on its disk.
     pub fn new(id: NodeId, region: Region, bootstrap_config: BootstrapConfig) -> NodeSettings {
         NodeSettings {
+            version: ActiveVersion::new(Version::NEWEST),
             id,
             region,
             bootstrap_config,

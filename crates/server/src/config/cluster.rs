@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::ids::Region;
-use onetrip_protocol::node::ConfigText;
+use onetrip_protocol::node::{ClusterMap, ConfigText};
 use onetrip_protocol::settings::{ClientSettings, LiveSettings, WritePath};
 use onetrip_transport::{PasswordHash, User};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use serde_json::{Map, Value};
 use super::Config;
 use super::file::comma_list;
 use super::validate::check_range;
+use super::versions::Versions;
 
 /// Longer than it takes every node to hear of a change, or to stop serving for want of it.
 const SPREADING_MS: u64 = 60_000;
@@ -47,6 +48,9 @@ pub struct ClusterConfig {
     /// stored by a repeat, which may come after the change. So new tokens get the former life.
     pub former_once_ttl: Option<FormerTtl>,
     pub former_request_timeout: Option<FormerTtl>,
+    /// Left out until it rises, so that the text is what the oldest version would write.
+    #[serde(skip_serializing_if = "Versions::are_oldest")]
+    pub versions: Versions,
 }
 
 /// The value that a setting had before it was lowered, while sends from then may still go by it.
@@ -143,6 +147,11 @@ impl ClusterConfig {
     pub fn decode(text: &ConfigText) -> Option<ClusterConfig> {
         let decode = || serde_json::from_str(&text.0).expect("only nodes write it");
         (!text.0.is_empty()).then(decode)
+    }
+
+    /// A node that has no map must assume the oldest.
+    pub fn versions_in(map: Option<&ClusterMap>) -> Versions {
+        map.and_then(|map| ClusterConfig::decode(&map.config)).unwrap_or_default().versions
     }
 
     pub fn encode(&self) -> ConfigText {

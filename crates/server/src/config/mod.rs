@@ -11,6 +11,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 mod validate;
+mod versions;
 
 use std::path::Path;
 
@@ -20,6 +21,7 @@ pub use file::{BootstrapNode, Config, LogFormat, default_shards};
 pub use resources::Resources;
 pub use settings::RetentionSettings;
 pub use validate::{check_address, check_name};
+pub use versions::Versions;
 
 /// The region of a node whose file names none.
 const LONE_REGION: &str = "local";

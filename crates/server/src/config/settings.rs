@@ -7,7 +7,7 @@ use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::NodeSettings;
 use onetrip_protocol::settings::{ClientSettings, ReplicaSettings};
 
-use super::{Config, Resources};
+use super::{ClusterConfig, Config, Resources, Versions};
 
 #[derive(Clone, Copy)]
 pub struct RetentionSettings {
@@ -19,7 +19,7 @@ impl Config {
     pub fn node_settings(&self, id: NodeId) -> NodeSettings {
         let defaults = NodeSettings::new(id, self.region(), self.bootstrap_config());
         NodeSettings {
-            first_config: self.seed().encode(),
+            first_config: ClusterConfig { versions: Versions::NEWEST, ..self.seed() }.encode(),
             moves_at_once: self.moves_at_once,
             bootstrap_before_ms: self.bootstrap_before_ms(),
             listen_us: if self.is_standalone { 0 } else { defaults.listen_us },

@@ -9,12 +9,13 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use onetrip_commands::{Command, Reply};
-use onetrip_driver::Client;
+use onetrip_driver::{Client, ClientSettings};
 use onetrip_gateway::Directory;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, Phase, Vitals};
+use onetrip_protocol::version::ActiveVersion;
 use onetrip_storage::Disk;
 use onetrip_transport::{Batch, Endpoint, NODE_CHANNEL};
 use tokio::sync::{mpsc, watch};
@@ -31,6 +32,7 @@ use crate::shards::Shards;
 pub struct Server {
     pub config: Config,
     pub in_force: InForce,
+    pub version: ActiveVersion,
     pub resources: Resources,
     pub id: NodeId,
     pub disk: Arc<Disk>,
@@ -68,6 +70,7 @@ impl Server {
         let (polls, recent) = Default::default();
         Server {
             in_force: InForce::new(&config),
+            version: disk.version().clone(),
             config,
             resources,
             id,
@@ -169,7 +172,8 @@ impl Server {
     pub fn take_map(&self, map: &Arc<ClusterMap>) {
         self.endpoint.set_map(map);
         self.take_cluster_config(map);
-        self.shards.start_client(map, self.config.client_settings(&self.resources));
+        let settings = self.config.client_settings(&self.resources);
+        self.shards.start_client(map, ClientSettings { version: self.version.clone(), ..settings });
         self.follow_settings();
     }
 }

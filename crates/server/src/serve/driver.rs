@@ -21,6 +21,7 @@ use super::fail_stop::FailStop;
 use super::folder::DataFolder;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
+use crate::config::ClusterConfig;
 use crate::node::{Event, NodeMessage, NodeState, Server, clock_problem};
 use crate::shards::ReplicaStatus;
 
@@ -191,7 +192,12 @@ impl Driver {
                 self.server.send(to, &NodeMessage::Heartbeat(Box::new(heartbeat)))
             }
             Action::Save(record) => {
+                // Whoever hears that this node has the map relies on its refusing older programs.
+                let versions = ClusterConfig::versions_in(record.map());
+                self.server.endpoint.require_version(versions.required);
+                self.server.disk.require_version(versions.required)?;
                 self.node_file.save(record)?;
+                self.server.version.raise_to(versions.active);
                 // A new map may name nodes that the next actions send to.
                 self.publish();
             }

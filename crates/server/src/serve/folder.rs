@@ -17,6 +17,7 @@ use anyhow::{Context, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::{Record, RecordV4, StopNote};
+use onetrip_protocol::version::Version;
 use onetrip_storage::durable::{replace_file, seal, sync_dir, unseal};
 use serde::{Deserialize, Serialize};
 
@@ -24,10 +25,17 @@ use crate::config::Config;
 
 const NODE_FILE: &str = "node";
 const NODE_DRAFT: &str = "node.new";
-pub const NODE_FILE_VERSION: u8 = 5;
+pub const NODE_FILE_VERSION: u8 = node_file_version(Version::NEWEST);
 const SET_ASIDE: &str = "set-aside";
 /// A disk that fails this often without once catching up needs an operator.
 const MOST_COPIES_ASIDE: usize = 8;
+
+const fn node_file_version(version: Version) -> u8 {
+    match version {
+        Version::V0_3 => 5,
+        Version::V0_4 => 6,
+    }
+}
 
 /// The parts of a config that can't change once there is data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,14 +138,14 @@ impl DataFolder {
         };
         let Some([version, body @ ..]) = unseal(&bytes) else { return Ok(Found::Damaged) };
         let (found, id, record): (Identity, NodeId, Record) = match *version {
-            NODE_FILE_VERSION => codec::decode(body)?,
+            5..=NODE_FILE_VERSION => codec::decode(body)?,
             4 => {
                 let (found, id, record): (_, _, RecordV4) = codec::decode(body)?;
                 (found, id, record.into())
             }
             _ => bail!(
                 "{self} has a node file of version {version}, but this program understands only \
-                 4 and {NODE_FILE_VERSION}; nothing was changed. Run the version of onetrip that \
+                 4 to {NODE_FILE_VERSION}; nothing was changed. Run the version of onetrip that \
                  wrote it, or take a backup with that version and restore it into a new cluster"
             ),
         };
@@ -174,8 +182,9 @@ impl DataFolder {
         Ok(())
     }
 
-    pub fn save(&self, id: NodeId, record: &Record) -> io::Result<()> {
-        let mut bytes = vec![NODE_FILE_VERSION];
+    /// Programs before `required` will refuse the file.
+    pub fn save(&self, id: NodeId, record: &Record, required: Version) -> io::Result<()> {
+        let mut bytes = vec![node_file_version(required)];
         codec::encode_into(&(&self.identity, id, record), &mut bytes);
         replace_file(&self.path.join(NODE_FILE), &seal(bytes))
     }
@@ -297,8 +306,10 @@ mod tests {
         let mut pins = onetrip_pins::Pins::new("node-file", &[onetrip_pins::NODE_FILE]);
         for (label, (identity, id, record)) in pins.samples::<(Identity, NodeId, Record)>() {
             folder.identity = identity;
-            folder.save(id, &record).unwrap();
+            folder.save(id, &record, Version::V0_3).unwrap();
             pins.bytes(NODE_FILE, &label, fs::read(&file).unwrap());
+            folder.save(id, &record, Version::V0_4).unwrap();
+            pins.bytes(NODE_FILE, &format!("{label}-0.4"), fs::read(&file).unwrap());
         }
         pins.reads(NODE_FILE, |bytes| {
             fs::write(&file, bytes).unwrap();

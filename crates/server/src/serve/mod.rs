@@ -33,6 +33,8 @@ use anyhow::Context;
 use onetrip_gateway::{Gateway, serve_while_starting};
 use onetrip_protocol::ids::ReplicaId;
 use onetrip_protocol::node::{DiskId, Node, NodeSettings, Phase, Record};
+use onetrip_protocol::settings::ReplicaSettings;
+use onetrip_protocol::version::ActiveVersion;
 use onetrip_storage::{Disk, StorageError};
 use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
@@ -43,7 +45,7 @@ use self::fail_stop::FailStop;
 use self::folder::{DataFolder, Found};
 use self::joining::Unlisted;
 use crate::admin::{AdminCommands, Unformed};
-use crate::config::{Config, Resources};
+use crate::config::{ClusterConfig, Config, Resources};
 use crate::feed::Feed;
 use crate::node::Server;
 use crate::shards::{Shards, ShardsSettings, Stop};
@@ -151,7 +153,9 @@ async fn start_node(
         Found::Damaged => fail_stop.set_aside("the node file is damaged"),
     };
     config.check_users(saved.as_ref().and_then(Record::map))?;
-    let resources = Resources::of_this_machine(&config);
+    let versions = ClusterConfig::versions_in(saved.as_ref().and_then(Record::map));
+    let mut resources = Resources::of_this_machine(&config);
+    resources.disk.version = ActiveVersion::new(versions.active);
     announce(&config, &resources);
     heap::fit_to(resources.memory_bytes);
     if resources.is_alone {
@@ -166,6 +170,7 @@ async fn start_node(
 
     let disk = open_disk(&resources, &folder, &fail_stop);
     let settings = NodeSettings {
+        version: disk.version().clone(),
         has_lost_data: !folder.copies_aside()?.is_empty(),
         shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
         stop_note: folder.load_stop_note()?,
@@ -184,6 +189,7 @@ async fn start_node(
         NodeIdentity { cluster, node: id, region: config.region(), boot: node.boot().id };
     let pool = IoPool::start(resources.io_threads, config.batch_interval())?;
     let endpoint = Endpoint::new(identity, security.clone(), pool, resources.link_bytes);
+    endpoint.require_version(versions.required);
     let told = reverts::heed_peers(&endpoint, disk.clone(), fail_stop.clone());
     if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.
@@ -284,7 +290,10 @@ fn start_shards(
         shards: config.shards(),
         workers: resources.workers,
         own_shards: resources.own_shards,
-        replica: config.replica_settings(resources),
+        replica: ReplicaSettings {
+            version: disk.version().clone(),
+            ..config.replica_settings(resources)
+        },
         ceiling_bytes: resources.ceiling_bytes,
         inbox_bytes: resources.inbox_bytes,
         note_places: config.note_places(),

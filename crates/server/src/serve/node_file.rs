@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::fail_stop::FailStop;
 use super::folder::DataFolder;
+use crate::config::ClusterConfig;
 
 pub struct NodeFileWriter {
     shared: Arc<Shared>,
@@ -28,8 +29,9 @@ impl Shared {
     fn save_newest(&self) -> Result<(), StorageError> {
         let folder = self.folder.lock();
         let Some(record) = self.unsaved.lock().take() else { return Ok(()) };
+        let required = ClusterConfig::versions_in(record.map()).required;
         // On failure it is put back, so that no caller takes it for saved.
-        folder.save(self.id, &record).map_err(|error| {
+        folder.save(self.id, &record, required).map_err(|error| {
             self.unsaved.lock().get_or_insert(record);
             StorageError::Io(format!("saving the node file: {error}"))
         })

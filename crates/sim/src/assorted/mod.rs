@@ -30,7 +30,7 @@ const MAX_BLOCKS: usize = 400;
 pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     let mut dice = Dice::new(seed);
     let is_focused = dice.chance(0.7);
-    let setup = draw_setup(&mut dice, options.harsh, is_focused);
+    let mut setup = draw_setup(&mut dice, options.harsh, is_focused);
     executor.simulate_load(setup.hardships.busy_threads.then(|| dice.bits()));
     let start_us = setup.listen_us + setup.replica.election_timeout_us * 3;
     let first_fault_us = start_us + dice.between(500_000..=1_500_000);
@@ -43,6 +43,7 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     let has_room = !setup.hardships.mixed_settings && setup.replica.tail_bytes > 1 << 20;
     let lines = Lines::new(dice.fork(), has_room, options.lists);
     let mut callers = Callers::new(dice.fork(), lines, setup.gateways.len());
+    setup.finalized_us = options.draw_finalized_us(seed, first_fault_us..=heal_us);
     let mut world = World::new(&setup, dice.fork(), executor, options.traced);
     world.env.note(format_args!("{setup:?}"));
     let verdict = panics::catch(options.traced, || {

@@ -35,6 +35,8 @@ pub enum Promise {
     Settles,
     /// While a minority stays dead, hung or partly cut off, the other regions are served.
     Progress,
+    /// Until the active version is raised, the previous release can read all that is written.
+    OldFormsOnly,
     /// No assertion fails, in the protocol or in its dealings with the host.
     NoPanic,
 }

@@ -50,6 +50,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("more_nodes_beside_n0", _) => {
                 setup.bootstrap_nodes.extend(vec![0; words.number(value) as usize])
             }
+            ("version", "0.3") => setup.finalized_us = u64::MAX,
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,
@@ -119,6 +120,7 @@ impl<'a> Stage<'a> {
                 self.elect(0)?;
                 self.run(3_000_000, |_| false)?;
             }
+            "finalize" => self.world.env.finalized_us = self.world.env.now_us,
             "wait" => {
                 let time = words.word();
                 self.run(words.duration_us(time), |_| false)?;

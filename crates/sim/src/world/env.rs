@@ -88,6 +88,8 @@ pub struct Env<'a> {
     pub has_had_leader: bool,
     /// The operator's last request for a cluster.
     pub bootstrap_request: BootstrapRequest,
+    /// When the active version is raised. Zero for a cluster that begins with the newest.
+    pub finalized_us: u64,
     pub notices: Vec<Notice>,
     pub replays: Replays,
     pub coverage: Coverage,
@@ -104,6 +106,7 @@ impl<'a> Env<'a> {
             weather: setup.weather,
             has_had_leader: false,
             bootstrap_request: BootstrapRequest::default(),
+            finalized_us: setup.finalized_us,
             load: 0.0,
             share_across_shards: 0.0,
             now_us: 0,
@@ -145,6 +148,7 @@ impl<'a> Env<'a> {
     pub fn send(&mut self, from: Host, to: Host, message: Message) {
         let kind = message.kind();
         self.coverage.count_message(kind);
+        self.check_form_of_message(from, &message);
         if let Some(fingerprint) = &mut self.fingerprint {
             fingerprint.note_message(self.now_us, from, to, &message);
         }

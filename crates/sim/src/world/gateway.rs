@@ -7,6 +7,7 @@ use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::transaction::Token;
+use onetrip_protocol::version::ActiveVersion;
 use onetrip_protocol::worker::{News, Order, Worker};
 
 use super::clock::{Clock, EPOCH_MS};
@@ -34,6 +35,7 @@ pub struct Gateway {
     dispatcher: Dispatcher<Ticket>,
     threads: Vec<Thread>,
     map_version: u64,
+    version: ActiveVersion,
     /// Shifts which of its region's gateways it takes for each shard's owner. Gateways need not
     /// agree.
     owner_shift: usize,
@@ -68,6 +70,7 @@ impl Gateway {
             dispatcher: Dispatcher::new(0, region, map, env.setup.client.clone()),
             threads: Vec::new(),
             map_version: 0,
+            version: ActiveVersion::new(env.version_known_to(Host::Gateway(number))),
             owner_shift: 0,
         };
         gateway.restart(env, map);
@@ -81,7 +84,8 @@ impl Gateway {
         self.hear_date(env.now_us, Some(EPOCH_MS + env.now_us / 1000));
         self.client = env.dice.bits() / Host::MAX as u64 * Host::MAX as u64 + self.number as u64;
         self.map_version = map.version;
-        let settings = env.setup.client_settings(&mut env.dice);
+        let mut settings = env.setup.client_settings(&mut env.dice);
+        settings.version = self.version.clone();
         self.timeout_us = settings.give_up_after_us;
         self.dispatcher = Dispatcher::new(self.client, self.region, map, settings);
         let thread = |_| {
@@ -165,6 +169,7 @@ impl Gateway {
 
     pub fn tick(&mut self, env: &mut Env, map: Option<&ClusterMap>) {
         self.plan(env, env.now_us + TICK_US * 1000 / self.clock.speed, None);
+        self.version.raise_to(env.version_known_to(Host::Gateway(self.number)));
         if let Some(map) = map.filter(|map| map.version > self.map_version) {
             self.map_version = map.version;
             self.dispatcher.reroute(|shard, route| route.owners = map.owners(shard).to_vec());

@@ -13,6 +13,7 @@ use onetrip_protocol::node::{
 use onetrip_protocol::replica::{LastChange, Replica, Status};
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::state::{STATE_CELL, State};
+use onetrip_protocol::version::{ActiveVersion, Version};
 use onetrip_protocol::worker::{Host as _, Worker};
 
 use super::clock::Clock;
@@ -76,6 +77,7 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub told: Told,
+    pub version: ActiveVersion,
     pub worker: Worker<Ticket>,
     /// It has exactly the replicas that the worker runs.
     pub(super) hosted: BTreeMap<ShardId, Hosted>,
@@ -129,7 +131,9 @@ impl Machine {
         self.life += 1;
         self.clock.started_us = env.now_us;
         let mut actions = Vec::new();
+        let version = ActiveVersion::new(Version::OLDEST);
         let settings = NodeSettings {
+            version: version.clone(),
             shards_on_disk: self.disk.replicas.keys().copied().collect(),
             stop_note: self.disk.stop_note.clone(),
             ..env.setup.node_settings(self.id, self.region)
@@ -151,6 +155,7 @@ impl Machine {
                 &mut actions,
             ),
             told: Told::new(random[1]),
+            version,
             worker,
             hosted: BTreeMap::new(),
             round_ends_us: None,
@@ -415,6 +420,9 @@ impl Machine {
     }
 
     fn act(&mut self, env: &mut Env, actions: Vec<Action>) {
+        if let Some(process) = self.process.as_ref().filter(|it| it.node.map().is_some()) {
+            process.version.raise_to(env.version_known_to(Host::Node(self.id)));
+        }
         for action in actions {
             let Some(process) = &mut self.process else { return };
             let is_rare = matches!(action, Action::Run | Action::Bootstrap(_) | Action::Join(_))
@@ -434,6 +442,7 @@ impl Machine {
                 }
                 Action::SaveInBackground(_) if env.now_us < self.log_stalled_until_us => {}
                 Action::Save(record) | Action::SaveInBackground(record) => {
+                    env.check_form(Host::Node(self.id), |old| old.check(&record));
                     self.disk.record = Some(record);
                     self.disk.heard.clone_from(&process.heard);
                 }

@@ -16,6 +16,7 @@ mod replays;
 mod reverting;
 mod round;
 mod store;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -2,6 +2,7 @@ use onetrip_commands::Command;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, RequestId, SessionId};
 use onetrip_protocol::message::{Lane, Read, Request, ToReplica};
+use onetrip_protocol::version::Version;
 use onetrip_transport::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -41,20 +42,39 @@ async fn a_node_of_another_cluster_is_refused() {
     assert_eq!(outcome(member(&open), &node, lane).await, Ok(()));
 }
 
+/// The node's refusal of a dialer with these wire versions.
+async fn refusal_of(node: &TestNode, version: u8, newest_version: u8) -> Option<Refusal> {
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, target) = (relay.local_addr().unwrap().to_string(), node.address.clone());
+    tokio::spawn(async move {
+        let (mut dialer, mut bytes) = (relay.accept().await?.0, [0; Preamble::BYTES]);
+        dialer.read_exact(&mut bytes).await?;
+        let preamble = Preamble { version, newest_version, ..Preamble::decode(bytes).unwrap() };
+        let mut node = tokio::net::TcpStream::connect(target).await?;
+        node.write_all(&preamble.encode()).await?;
+        tokio::io::copy_bidirectional(&mut dialer, &mut node).await
+    });
+    let dialer = Dialer::member(None, None, 0, &Security::default());
+    match dialer.open(&address, None, ADMIN_LANE).await {
+        Ok(_) => None,
+        Err(Error::Refused(refusal)) => Some(refusal),
+        Err(error) => panic!("{error}"),
+    }
+}
+
 #[tokio::test]
-async fn an_unknown_wire_version_is_refused() {
+async fn a_dialer_is_refused_unless_it_speaks_the_required_wire_version() {
     let node = TestNode::start(0, Security::default());
-    let mut tcp = tokio::net::TcpStream::connect(&node.address).await.unwrap();
-    let empty_hello = [0; 8];
-    tcp.write_all(
-        &[Preamble { version: 99, lane: 1, region: None }.encode(), empty_hello].concat(),
-    )
-    .await
-    .unwrap();
-    let mut answer = Vec::new();
-    tcp.read_to_end(&mut answer).await.unwrap();
-    let answer: Result<Welcome, Refusal> = codec::decode(&answer[8..]).unwrap();
-    assert_eq!(answer.unwrap_err(), Refusal::UnknownVersion { offered: 99, speaks: WIRE_VERSION });
+    let unknown = |offered| Some(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION });
+    let previous = WIRE_VERSION - 1;
+    assert_eq!(refusal_of(&node, 99, 99).await, unknown(99));
+    assert_eq!(refusal_of(&node, previous - 1, 0).await, unknown(previous - 1));
+    assert_eq!(refusal_of(&node, previous, 0).await, None);
+    assert_eq!(refusal_of(&node, WIRE_VERSION, WIRE_VERSION + 1).await, None);
+
+    node.endpoint.require_version(Version::NEWEST);
+    assert_eq!(refusal_of(&node, previous, 0).await, unknown(previous));
+    assert_eq!(refusal_of(&node, previous, WIRE_VERSION).await, None, "an empty node may join");
 }
 
 #[tokio::test]
@@ -74,7 +94,8 @@ async fn a_dialer_without_a_certificate_gets_no_further_than_tls() {
     let (node_tls, clients_tls) = tls(&authority, &authority);
     let node = TestNode::start(0, Security { tls: Some(node_tls), ..Security::default() });
     let mut tcp = tokio::net::TcpStream::connect(&node.address).await.unwrap();
-    let preamble = Preamble { version: WIRE_VERSION, lane: ADMIN_LANE, region: None };
+    let preamble =
+        Preamble { version: WIRE_VERSION, newest_version: 0, lane: ADMIN_LANE, region: None };
     tcp.write_all(&preamble.encode()).await.unwrap();
     let error = clients_tls.connect(tcp).await.unwrap().read_u8().await.unwrap_err();
     assert!(error.to_string().contains("CertificateRequired"), "{error}");

@@ -1,0 +1,68 @@
+//! The cluster's active version, which says what a node may send and store.
+//!
+//! A program can run beside those of the release before it, and can be replaced by one of them. So
+//! it writes only that release's forms, and gives every command that release's result, until the
+//! operator raises the active version. That is done only once every node runs the new program, and
+//! has marked its folder and its links so that the old program is refused.
+//!
+//! Nodes hear of the raise at different times, and one with an empty disk knows nothing of it until
+//! it has the cluster map. So only writers ask for the active version. Readers accept every form.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+/// The releases that share their forms and their commands' results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Version {
+    /// That of a cluster which release 0.3.0, or an earlier one, has created.
+    #[serde(rename = "0.3")]
+    V0_3,
+    /// That of release 0.4.0.
+    #[serde(rename = "0.4")]
+    V0_4,
+}
+
+impl Version {
+    /// The oldest that this program can write.
+    pub const OLDEST: Version = Version::V0_3;
+    /// This program's own, with which a new cluster begins.
+    pub const NEWEST: Version = Version::V0_4;
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// The active version, as one process knows it. All the parts of that process hold clones of one.
+///
+/// It only rises. Another thread may raise it at any moment, so ask once for each thing written.
+#[derive(Clone, Debug)]
+pub struct ActiveVersion(Arc<AtomicU8>);
+
+impl ActiveVersion {
+    /// One that is shared with nothing yet.
+    pub fn new(version: Version) -> ActiveVersion {
+        ActiveVersion(Arc::new(AtomicU8::new(version as u8)))
+    }
+
+    /// Whether the forms that came with `version` may be sent and stored.
+    #[inline]
+    pub fn has(&self, version: Version) -> bool {
+        self.0.load(Ordering::Acquire) >= version as u8
+    }
+
+    /// What it is now.
+    pub fn get(&self) -> Version {
+        if self.has(Version::NEWEST) { Version::NEWEST } else { Version::OLDEST }
+    }
+
+    /// Only the host calls this, once it has saved a cluster map that says so.
+    pub fn raise_to(&self, version: Version) {
+        self.0.fetch_max(version as u8, Ordering::AcqRel);
+    }
+}
