@@ -32,6 +32,8 @@ enum Cli {
     BenchMerge(bench::MergeArgs),
     /// Creates players in bulk, for `bench --preloaded`
     Preload(bench::PreloadArgs),
+    /// Waits until several machines have all run this, and prints the Unix time when the last did
+    Rendezvous(bench::RendezvousArgs),
     /// Prints a cluster file that describes real machines
     ClusterFile(bench::ClusterFileArgs),
     /// Runs benchmarks that start their own clusters, and prints their figures beside the targets
@@ -57,6 +59,7 @@ fn run(cli: Cli) -> Result<()> {
         Cli::Bench(args) => args.run(),
         Cli::BenchMerge(args) => args.run(),
         Cli::Preload(args) => args.run(),
+        Cli::Rendezvous(args) => args.run(),
         Cli::ClusterFile(args) => args.run(),
         Cli::Experiment(args) => args.run(),
         Cli::Plot(args) => args.run(),

@@ -32,6 +32,10 @@ impl<B: AsRef<[u8]>> Frame<B> {
         }
     }
 
+    pub fn items(&self) -> Option<&[Frame<B>]> {
+        if let Frame::Array(items) = self { Some(items) } else { None }
+    }
+
     pub fn is_ok(&self) -> bool {
         self.bytes() == Some(b"OK")
     }

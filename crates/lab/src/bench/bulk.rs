@@ -19,6 +19,8 @@ use crate::{process, progress};
 /// How many jobs may be in flight on one connection: at first, and at most.
 const FIRST_WINDOW: usize = 256;
 const MOST_WINDOW: usize = 2048;
+/// A job counts for one more each time that it has this many bytes.
+const JOB_BYTES: usize = 2048;
 /// The window grows until replies take this much longer than the quickest did. Replies come in
 /// order, so most of that is spent behind the slowest shard.
 const QUEUE: Duration = Duration::from_millis(400);
@@ -36,13 +38,13 @@ struct Window {
 
 impl Window {
     /// In one round trip the window can double, or lose a quarter.
-    fn note_done(&mut self, took: Duration) {
+    fn note_done(&mut self, took: Duration, weight: f64) {
         self.quickest = self.quickest.min(took);
-        self.change(if took < self.quickest + QUEUE { 1.0 } else { -0.25 });
+        self.change(weight * if took < self.quickest + QUEUE { 1.0 } else { -0.25 });
     }
 
-    fn note_refused(&mut self) {
-        self.change(-0.5);
+    fn note_refused(&mut self, weight: f64) {
+        self.change(weight * -0.5);
     }
 
     fn change(&mut self, by: f64) {
@@ -52,7 +54,7 @@ impl Window {
 
 /// Runs every job, through the first of `addresses` that works. A job is `commands` commands that
 /// are safe to repeat, and is repeated until none of them says TRYAGAIN or UNKNOWN.
-fn pipeline<J>(
+pub(super) fn pipeline<J>(
     addresses: &[SocketAddr],
     mut jobs: impl Iterator<Item = J>,
     commands: usize,
@@ -64,6 +66,8 @@ fn pipeline<J>(
     let (mut last_success, mut trouble) = (Instant::now(), String::new());
     let mut addresses = addresses.iter().cycle();
     let (mut connection, mut encoded) = (None, Vec::new());
+    // All jobs are about as large as the last.
+    let weight = |encoded: &[u8]| (1 + encoded.len() / JOB_BYTES) as f64;
     while !(in_flight.is_empty() && again.is_empty()) {
         ensure!(!process::interrupted(), "interrupted");
         ensure!(
@@ -79,7 +83,7 @@ fn pipeline<J>(
             std::thread::sleep(Duration::from_millis(if connection.is_some() { 0 } else { 50 }));
             continue;
         };
-        while in_flight.len() < window.jobs as usize
+        while in_flight.len() as f64 * weight(&encoded) < window.jobs
             && let Some(job) = again.pop_front().or_else(|| jobs.next())
         {
             encoded.clear();
@@ -100,12 +104,12 @@ fn pipeline<J>(
             replies.iter().find(|reply| reply.is_error("TRYAGAIN") || reply.is_error("UNKNOWN"))
         {
             trouble = refusal.to_string();
-            window.note_refused();
+            window.note_refused(weight(&encoded));
             again.push_back(job);
             std::thread::sleep(Duration::from_millis(if in_flight.is_empty() { 20 } else { 0 }));
         } else {
             last_success = Instant::now();
-            window.note_done(last_success - sent);
+            window.note_done(last_success - sent, weight(&encoded));
             done(job, &replies)?;
             if again.is_empty() {
                 again.extend(jobs.next());
@@ -116,23 +120,27 @@ fn pipeline<J>(
 }
 
 /// One connection's share of the players that a region's gateways serve.
-struct Lane {
-    region: usize,
+pub(super) struct Lane {
+    pub region: usize,
     number: usize,
     of: usize,
     /// Its own gateway, then all others.
-    addresses: Vec<SocketAddr>,
+    pub addresses: Vec<SocketAddr>,
 }
 
 impl Lane {
     /// Lanes are a multiple of the gateways, so a player meets the same gateway as in the run.
-    fn serves(&self, id: PlayerId) -> bool {
+    pub fn serves(&self, id: PlayerId) -> bool {
         id.index as usize % self.of == self.number
     }
 }
 
 /// Runs `work` on a thread for each lane of each region, sized for about `jobs` jobs in all.
-fn in_lanes(plan: &Plan, jobs: u64, work: impl Fn(&Lane) -> Result<()> + Sync) -> Result<()> {
+pub(super) fn in_lanes(
+    plan: &Plan,
+    jobs: u64,
+    work: impl Fn(&Lane) -> Result<()> + Sync,
+) -> Result<()> {
     let per_gateway =
         (jobs as usize / (4 * FIRST_WINDOW * plan.cluster.nodes.len())).clamp(1, LANES_PER_GATEWAY);
     let lanes = plan.gateways.iter().enumerate().flat_map(|(region, own)| {

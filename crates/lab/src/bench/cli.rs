@@ -1,14 +1,12 @@
-//! The commands around the generator: `bench`, `bench-merge`, `preload` and `cluster-file`.
+//! The commands around the generator: `bench`, `bench-merge` and `cluster-file`.
 
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 
-use super::options::{Load, Share, Values};
-use super::plan::Plan;
+use super::options::{Load, Share};
 use super::windows::WindowReport;
-use super::{Outcome, Report, Span, bulk, market};
+use super::{Outcome, Report, Span, market};
 use crate::cluster::{Cluster, Node};
 use crate::topology::Topology;
 
@@ -134,53 +132,6 @@ impl MergeArgs {
             note_share(merged.share);
         }
         self.output.print(&merged)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct PreloadArgs {
-    #[arg(long, value_name = "FILE")]
-    cluster: PathBuf,
-    /// What `bench --preloaded` will call these players. Running it again adds only those missing
-    #[arg(long)]
-    name: String,
-    /// Each has three keys and 1.5 kB of data
-    #[arg(long, value_name = "N")]
-    players: u32,
-    /// What their sessions and inventories hold
-    #[arg(long, value_enum, default_value_t)]
-    values: Values,
-    /// Creates only these regions' players [default: all]
-    #[arg(long, value_delimiter = ',')]
-    regions: Vec<String>,
-    /// Creates only the I-th of N equal parts of them, counting from 1
-    #[arg(long, value_name = "I/N", default_value = "1/1")]
-    part: super::options::Part,
-}
-
-impl PreloadArgs {
-    pub fn run(self) -> Result<()> {
-        let load = Load {
-            players: Some(self.players),
-            preloaded: Some(self.name),
-            roam_every: 0,
-            values: self.values,
-            ..Load::reference(1, 1)
-        };
-        let share = Share { regions: self.regions, part: self.part, ..Share::default() };
-        let plan = Plan::new(Cluster::load(&self.cluster)?, load, &share)?;
-        let began = Instant::now();
-        bulk::create_players(&plan, &bulk::load_scripts(&plan)?, false)?;
-        let (players, seconds) = (
-            plan.populations().map(|population| population.len()).sum::<usize>(),
-            began.elapsed().as_secs_f64(),
-        );
-        println!(
-            "{players} players, {} keys, in {seconds:.0} s ({:.0} players/s)",
-            3 * players,
-            players as f64 / seconds
-        );
-        Ok(())
     }
 }
 

@@ -22,8 +22,10 @@ mod outcome;
 mod plan;
 mod player;
 mod plot;
+mod preload;
 mod recorder;
 pub mod render;
+mod rendezvous;
 mod report;
 mod shape;
 mod slots;
@@ -36,11 +38,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-pub use cli::{BenchArgs, ClusterFileArgs, MergeArgs, PreloadArgs};
+pub use cli::{BenchArgs, ClusterFileArgs, MergeArgs};
 pub use monitor::{Sample, fast_share, rise};
 pub use options::{Load, Mix, Routing, Share, UnevenShares, Values};
 pub use outcome::Outcome;
+pub use preload::PreloadArgs;
 pub use recorder::Window;
+pub use rendezvous::RendezvousArgs;
 pub use report::{FAILED_MS, Latency, Report};
 pub use shape::{Shape, Span};
 pub use tally::{Failure, Series};

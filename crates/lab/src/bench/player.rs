@@ -45,6 +45,16 @@ impl PlayerId {
         self.key("inventory")
     }
 
+    pub fn save_key(&self, number: u32) -> String {
+        self.key(&format!("save:{number}"))
+    }
+
+    /// What `preload` puts under that key.
+    pub fn save(&self, number: u32, form: Values) -> Vec<u8> {
+        let stamp = Stamp { run: self.space, version: number };
+        self.value::<RECORD_BYTES>(stamp, Salt::Save, form).into()
+    }
+
     /// The stamp, then content that follows from it, so that it can be checked without a copy.
     pub fn value<const N: usize>(&self, stamp: Stamp, salt: Salt, form: Values) -> [u8; N] {
         let stamp = u64::from(stamp.run) << 32 | u64::from(stamp.version);
@@ -84,6 +94,7 @@ pub(super) enum Salt {
     Session,
     Gear,
     Item,
+    Save,
 }
 
 impl Stamp {

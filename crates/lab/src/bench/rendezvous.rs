@@ -1,0 +1,65 @@
+//! `rendezvous`, by which the machines of a trial wait for each other, through the cluster itself.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+
+use super::bulk;
+use crate::process::wait_for;
+use crate::resp::{self, Value};
+
+const POLL_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct RendezvousArgs {
+    /// Any node's Redis address
+    #[arg(long, value_name = "HOST:PORT")]
+    at: String,
+    /// The key in which arrivals are noted. It serves once
+    #[arg(long)]
+    key: String,
+    /// How many must arrive
+    #[arg(long, value_name = "N")]
+    parties: usize,
+    /// The name under which this one arrives [default: it only waits]
+    #[arg(long, value_name = "NAME")]
+    party: Option<String>,
+    /// Fails if they have not all arrived after this long
+    #[arg(long, value_name = "SECONDS")]
+    wait: u32,
+}
+
+impl RendezvousArgs {
+    pub fn run(self) -> Result<()> {
+        let addresses = self.at.to_socket_addrs();
+        let addresses: Vec<_> =
+            addresses.with_context(|| format!("cannot resolve {}", self.at))?.collect();
+        if let Some(party) = &self.party {
+            let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().to_string();
+            call(&addresses, &["HSETNX", &self.key, party, &now])?;
+        }
+        let mut times: Vec<i64> = Vec::new();
+        let last = wait_for(Duration::from_secs(self.wait.into()), || {
+            std::thread::sleep(POLL_EVERY);
+            let reply = call(&addresses, &["HVALS", &self.key])?;
+            let items = reply.items().with_context(|| format!("{}: {reply}", self.key))?;
+            times = items.iter().filter_map(Value::int).collect();
+            Ok(times.iter().max().copied().filter(|_| times.len() >= self.parties))
+        })?;
+        let too_few = || format!("only {} of {} have arrived", times.len(), self.parties);
+        println!("{}", last.with_context(too_few)?);
+        Ok(())
+    }
+}
+
+/// Repeats the command until it is answered.
+fn call(addresses: &[SocketAddr], command: &[&str]) -> Result<Value> {
+    let mut answer = None;
+    let encode = |_: &(), out: &mut Vec<u8>| resp::encode(out, command);
+    bulk::pipeline(addresses, std::iter::once(()), 1, encode, |(), replies| {
+        answer = replies.first().cloned();
+        Ok(())
+    })?;
+    Ok(answer.expect("the one job is done"))
+}
