@@ -93,6 +93,11 @@ impl Marks {
         true
     }
 
+    /// Its marks of those nodes alone.
+    pub fn of(&self, nodes: impl Iterator<Item = NodeId>) -> Marks {
+        Marks(nodes.filter_map(|node| Some((node, self.0.get(&node)?.clone()))).collect())
+    }
+
     /// Takes what a peer knows of the nodes other than `own`. True if any of it was news.
     pub fn merge(&mut self, theirs: &Marks, own: NodeId) -> bool {
         let mut is_news = false;

@@ -244,7 +244,8 @@ pub struct Heartbeat {
     /// The shards that it is a voter of, or was when it last ran. Only for receivers that are in
     /// its region, or are starting or stopping.
     pub(super) voter_of: Vec<ShardId>,
-    /// How far it knows the other nodes' logs to have got.
+    /// How far it knows the other nodes' logs to have got. A receiver that is starting is told of
+    /// all of them, and any other of a few at a time.
     pub(super) marks: Marks,
 }
 

@@ -9,6 +9,8 @@ use super::Node;
 use crate::ids::NodeId;
 use crate::node::map::{ClusterMap, Member};
 
+const NODES_A_TURN: usize = 8;
+
 impl Node {
     /// The nodes that the host must be able to send to. This one may be among them.
     pub fn contacts(&self) -> Vec<&Member> {
@@ -41,11 +43,24 @@ impl Node {
         }
     }
 
-    /// It has said that its map is older, or it is silent, perhaps for want of an address.
+    /// It has said that its map is older, or it is silent, perhaps for want of an address. Many may
+    /// be silent at once, so they take turns.
     pub(super) fn may_need(&self, now_us: u64, node: NodeId, map: &ClusterMap) -> bool {
         let peer = self.peers.get(&node);
         let silent_since_us = peer.map_or(self.started_us, |peer| peer.heard_us);
+        if now_us >= silent_since_us + self.settings.down_after_us {
+            return self.in_turn(0).any(|id| id == node);
+        }
         peer.is_some_and(|peer| peer.map_version.is_none_or(|version| version < map.version))
-            || now_us >= silent_since_us + self.settings.down_after_us
+    }
+
+    /// A few of the nodes, and others for each sender, broadcast and `offset`.
+    ///
+    /// If each heartbeat told of all nodes, a node's traffic would grow with the square of their
+    /// number. It hears from every peer, so it still hears of each node several times in a round.
+    pub(super) fn in_turn(&self, offset: NodeId) -> impl Iterator<Item = NodeId> {
+        let nodes = self.map().map_or(0, |map| map.nodes.len());
+        let turn = usize::from(self.settings.id) + usize::from(offset) + self.broadcasts;
+        (turn * NODES_A_TURN..).take(NODES_A_TURN.min(nodes)).map(move |it| (it % nodes) as NodeId)
     }
 }

@@ -144,6 +144,7 @@ impl Node {
             STARTING_HEARTBEAT_US
         };
         self.next_heartbeat_us = now_us + interval_us;
+        self.broadcasts += 1;
         self.judge_health(now_us);
         self.has_news = false;
         self.distances.hear_own(now_us, self.settings.region);
@@ -183,7 +184,10 @@ impl Node {
             formed: self.record.formed.as_ref().filter(is_needed).cloned().map(Box::new),
             rtts_us: self.distances.own_us(self.regions()),
             voter_of: if wants_voters { self.record.voter_of.clone() } else { Vec::new() },
-            marks: self.record.marks.clone(),
+            marks: match peer.is_some_and(|peer| peer.phase != Phase::Running) {
+                true => self.record.marks.clone(),
+                false => self.record.marks.of(self.in_turn(to)),
+            },
         };
         out.push(Action::Send(to, heartbeat));
     }

@@ -80,6 +80,8 @@ pub struct Node {
     /// When the first bootstrap node was last found to have a new disk.
     first_node_since_us: u64,
     next_heartbeat_us: u64,
+    /// How often it has sent a heartbeat to every peer.
+    broadcasts: usize,
     /// Peers have yet to hear of a change. They are told at the next tick from `next_news_us` on.
     has_news: bool,
     next_news_us: u64,
@@ -137,6 +139,7 @@ impl Node {
             dates: Dates::new(),
             first_node_since_us: 0,
             next_heartbeat_us: now_us,
+            broadcasts: 0,
             has_news: false,
             next_news_us: now_us,
             marks_unsaved: false,

@@ -178,3 +178,21 @@ fn a_stranger_at_a_removed_nodes_address_proves_nothing() {
     world.step(2, |node, _, out| node.handle_stranger(0, out));
     assert!(!world.hosts[2].refused);
 }
+
+#[test]
+fn a_heartbeat_hardly_grows_with_the_cluster_even_while_a_region_is_down() {
+    let mean_bytes = |nodes_per_region: usize| {
+        let mut world = World::running(5, nodes_per_region, 1);
+        (0..nodes_per_region).for_each(|number| world.kill(5 * number));
+        world.run_ms(3000);
+        let mut sizes = Vec::new();
+        for _ in 0..100 {
+            world.run_ms(STEP_US / 1000);
+            let new = world.in_flight.iter().filter(|(.., it)| it.sent_us == world.now_us);
+            sizes.extend(new.map(|(.., heartbeat)| crate::codec::encode(heartbeat).len()));
+        }
+        sizes.iter().sum::<usize>() / sizes.len()
+    };
+    let (small, large) = (mean_bytes(2), mean_bytes(8));
+    assert!(large < small * 5 / 4, "{small} bytes among 10 nodes, and {large} among 40");
+}

@@ -171,6 +171,19 @@ fn a_peer_behind_a_cut_link_learns_of_the_disk_from_the_others() {
 }
 
 #[test]
+fn a_large_cluster_soon_learns_of_a_disk_that_one_node_hears() {
+    let mut world = World::running(5, 6, 1);
+    world.cut = (1..30).map(|other| (4, other)).collect();
+    let copy = world.copy_then_write(4);
+    world.run_ms(1500);
+    let old = Boot { id: 0, disk: world.node(4).boot().disk, lsn: copy.lsn };
+    for host in world.hosts.iter().filter(|host| host.region != 4) {
+        let marks = &host.disk.record.as_ref().unwrap().marks;
+        assert_ne!(marks.opinion(4, old), crate::node::disks::Opinion::Vouch);
+    }
+}
+
+#[test]
 fn a_wiped_peer_does_not_vouch_however_often_it_is_asked() {
     let mut world = World::running(3, 1, 1);
     let copy = world.copy_then_write(2);
