@@ -179,10 +179,11 @@ impl Flusher {
             let new_files = db.property("rocksdb.num-files-at-level0");
             db.io_priority.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
             if bytes > 0 {
-                collector.restore_cutoff(db)?;
                 self.flush(db)?;
             }
-            collector.reconsider(db)?;
+            collector.steer_sweep(db)?;
+            let is_being_filled = self.filled_at.lock().is_some();
+            collector.place_values(db, is_being_filled)?;
             let mut filled_at = self.filled_at.lock();
             if filled_at.take_if(|at| at.elapsed() > self.flush_after).is_some() {
                 set_write_buffers(db, WRITE_BUFFERS)?;

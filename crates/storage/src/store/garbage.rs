@@ -1,91 +1,81 @@
-//! Decides when compactions copy live values out of old blob files.
+//! Bounds the space that overwritten and discarded values take in blob files.
 //!
-//! That frees the space of overwritten values, but was a fifth of all that a busy node wrote, and
-//! the longer it waits the less is left to copy. So a store lets some garbage lie, and only then
-//! collects.
+//! RocksDB frees that *garbage* only by copying the live values out of its oldest files. In a large
+//! store those belong to players who are away, so it must copy nearly everything to reach what the
+//! active ones have overwritten. We therefore make little garbage, and collect it in rare sweeps.
 //!
-//! RocksDB collects from the oldest files only, as far as an *age cutoff*, and starts a compaction
-//! for that only if those files have enough garbage. Overwritten values do lie in the oldest files.
-//! Discarded cells may lie in any, and on a quiet store clean files before them would keep them for
-//! ever. So after a discard the cutoff is raised step by step, whenever RocksDB has nothing to do.
+//! Once a store is seen to be overwritten, large values stay in the tables until they reach the
+//! last level. Most die on the way, where compactions drop them at no cost. A store that is only
+//! being loaded puts them in blob files at once, and so writes each a single time.
 //!
-//! Each flush makes a blob file, however small, and each file is kept open. So once there are too
-//! many, values are copied out of the oldest though they have no garbage, which merges them.
+//! A sweep also merges small files. Each flush may make one, and each is kept open.
+
+use std::fs;
 
 use parking_lot::Mutex;
 
 use super::database::Database;
-use super::tuning::GARBAGE_WORTH_A_COMPACTION;
 use crate::{DiskSettings, StorageError};
 
-/// RocksDB's default cutoff is a quarter of the files.
-const USUAL_QUARTERS: u8 = 1;
-const ALL_QUARTERS: u8 = 4;
+/// Each of these is a part of the live data. With this much garbage, a store counts as overwritten.
+const OVERWRITTEN_PARTS: u64 = 100;
+/// With this much a sweep begins.
+const TOLERATED_PARTS: u64 = 7;
+/// A sweep copies this much at a time. The old files stay until all of it has been copied.
+const STEP_PARTS: u64 = 10;
 
-/// One blob file for this much is never too many. Merged ones are up to four times as large.
-const BYTES_PER_FILE: u64 = 64 << 20;
-/// Merging goes table by table and a quarter at a time, so it leaves about four for each table.
-const FILES_PER_TABLE: u64 = 8;
+/// One blob file for this much is never too many.
+pub const BYTES_PER_FILE: u64 = 64 << 20;
+/// A sweep goes table by table, so each of its steps leaves a file for each.
+const FILES_PER_TABLE: u64 = 2 * STEP_PARTS;
 const LEVELS: u32 = 7;
 
 pub struct Collector {
-    tolerated_bytes: u64,
+    /// In a small store, amounts go by this instead.
+    buffer_bytes: u64,
     spare_files: u64,
-    state: Mutex<State>,
-}
-
-struct State {
-    is_collecting: bool,
-    is_merging: bool,
-    /// Cells were discarded, and no cutoff has yet taken in all the files.
-    seeks_discarded: bool,
-    /// The age cutoff, in quarters of the files.
-    quarters: u8,
+    /// The share of the blob files, from the oldest on, that is being swept.
+    cutoff: Mutex<f64>,
+    /// The first level whose large values go to blob files.
+    blob_level: Mutex<u32>,
 }
 
 impl Collector {
-    /// The store opens with collection off.
     pub fn new(settings: &DiskSettings) -> Collector {
-        let state = State {
-            is_collecting: false,
-            is_merging: false,
-            seeks_discarded: false,
-            quarters: USUAL_QUARTERS,
-        };
         Collector {
-            tolerated_bytes: 8 * settings.write_buffer_bytes() as u64,
+            buffer_bytes: settings.write_buffer_bytes() as u64,
             spare_files: settings.spare_blob_files,
-            state: state.into(),
+            cutoff: Mutex::new(0.0),
+            blob_level: Mutex::new(0),
         }
     }
 
-    /// Call now and then. Garbage comes to light only in compactions.
-    pub fn reconsider(&self, db: &Database) -> Result<(), StorageError> {
-        let should = db.property("rocksdb.live-blob-file-garbage-size") > self.tolerated_bytes;
-        self.switch(db, Some(should))
+    /// Decides where the next flushes put large values. Garbage comes to light only in compactions,
+    /// so call this after each flush.
+    pub fn place_values(&self, db: &Database, is_being_filled: bool) -> Result<(), StorageError> {
+        let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
+        let is_overwritten = garbage_bytes > self.buffer_bytes.max(live_bytes / OVERWRITTEN_PARTS);
+        let level = if is_overwritten && !is_being_filled { LEVELS - 1 } else { 0 };
+        if std::mem::replace(&mut *self.blob_level.lock(), level) == level {
+            return Ok(());
+        }
+        db.set_option("blob_file_starting_level", &level.to_string())
     }
 
-    /// Call about once a second, since merging does not end by itself. Collecting does, and goes on
-    /// until then.
-    pub fn reconsider_merging(&self, db: &Database) -> Result<(), StorageError> {
-        self.switch(db, None)
-    }
-
-    fn switch(&self, db: &Database, should_collect: Option<bool>) -> Result<(), StorageError> {
-        let mut state = self.state.lock();
-        let was_on = state.is_collecting || state.is_merging;
-        state.is_collecting = should_collect.unwrap_or(state.is_collecting);
-        let most_files = self.most_files(db) * if state.is_merging { 3 } else { 4 } / 4;
-        let should_merge = db.property("rocksdb.num-blob-files") > most_files;
-        if std::mem::replace(&mut state.is_merging, should_merge) != should_merge {
-            let share = if should_merge { 0.0 } else { GARBAGE_WORTH_A_COMPACTION };
-            db.set_option("blob_garbage_collection_force_threshold", &share.to_string())?;
+    /// Begins, steers or ends a sweep. Call it about once a second, since none ends by itself.
+    pub fn steer_sweep(&self, db: &Database) -> Result<(), StorageError> {
+        let mut cutoff = self.cutoff.lock();
+        let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
+        // A sweep that has begun goes on to well below the bounds.
+        let bound = |most: u64| if *cutoff > 0.0 { most * 3 / 4 } else { most };
+        let tolerated_bytes = u64::max(2 * self.buffer_bytes, live_bytes / TOLERATED_PARTS);
+        let is_due = garbage_bytes > bound(tolerated_bytes)
+            || db.property("rocksdb.num-blob-files") > bound(self.most_files(db));
+        let wanted = if is_due { share_of_oldest_files(db, live_bytes / STEP_PARTS) } else { 0.0 };
+        if std::mem::replace(&mut *cutoff, wanted) == wanted {
+            return Ok(());
         }
-        let is_on = state.is_collecting || state.is_merging;
-        if is_on != was_on {
-            db.set_option("enable_blob_garbage_collection", &is_on.to_string())?;
-        }
-        Ok(())
+        db.set_option("blob_garbage_collection_age_cutoff", &wanted.to_string())
     }
 
     fn most_files(&self, db: &Database) -> u64 {
@@ -94,41 +84,31 @@ impl Collector {
             + db.property("rocksdb.live-blob-file-size") / BYTES_PER_FILE
             + (0..LEVELS).map(at_level).sum::<u64>() * FILES_PER_TABLE
     }
-
-    /// Call once discarded cells have been compacted, which makes garbage of their values.
-    pub fn note_discarded(&self, db: &Database) -> Result<(), StorageError> {
-        self.state.lock().seeks_discarded = true;
-        self.reconsider(db)
-    }
-
-    /// Call about once a second.
-    pub fn raise_cutoff_if_stuck(&self, db: &Database) -> Result<(), StorageError> {
-        let mut state = self.state.lock();
-        let is_compacting = || {
-            db.property("rocksdb.compaction-pending") > 0
-                || db.property("rocksdb.num-running-compactions") > 0
-        };
-        if !state.seeks_discarded || state.is_collecting && is_compacting() {
-            return Ok(());
-        }
-        state.seeks_discarded = state.is_collecting && state.quarters < ALL_QUARTERS;
-        let quarters = if state.seeks_discarded { state.quarters + 1 } else { USUAL_QUARTERS };
-        state.set_cutoff(db, quarters)
-    }
-
-    /// Call before a flush. The compactions that it brings on would copy every value within the
-    /// cutoff, however little garbage lies beside it.
-    pub fn restore_cutoff(&self, db: &Database) -> Result<(), StorageError> {
-        self.state.lock().set_cutoff(db, USUAL_QUARTERS)
-    }
 }
 
-impl State {
-    fn set_cutoff(&mut self, db: &Database, quarters: u8) -> Result<(), StorageError> {
-        if std::mem::replace(&mut self.quarters, quarters) == quarters {
-            return Ok(());
-        }
-        let cutoff = f64::from(quarters) / f64::from(ALL_QUARTERS);
-        db.set_option("blob_garbage_collection_age_cutoff", &cutoff.to_string())
-    }
+fn garbage_and_live_bytes(db: &Database) -> (u64, u64) {
+    let garbage_bytes = db.property("rocksdb.live-blob-file-garbage-size");
+    let all_bytes =
+        db.property("rocksdb.live-sst-files-size") + db.property("rocksdb.live-blob-file-size");
+    (garbage_bytes, all_bytes.saturating_sub(garbage_bytes))
+}
+
+/// What share of the blob files, from the oldest on, it takes to hold more than `bytes`. RocksDB
+/// goes by their number, and their sizes differ a hundredfold.
+fn share_of_oldest_files(db: &Database, bytes: u64) -> f64 {
+    let size_by_number = |file: fs::DirEntry| {
+        let number: u64 = file.file_name().to_str()?.strip_suffix(".blob")?.parse().ok()?;
+        Some((number, file.metadata().ok()?.len()))
+    };
+    let listed = fs::read_dir(db.rocks.path()).into_iter().flatten().flatten();
+    let mut files: Vec<_> = listed.filter_map(size_by_number).collect();
+    files.sort_unstable();
+    let mut held_bytes = 0;
+    let within = files.iter().take_while(|(_, size)| {
+        held_bytes += size;
+        held_bytes <= bytes
+    });
+    // RocksDB rounds down.
+    let count = within.count() as f64 + 1.5;
+    (count / db.property("rocksdb.num-blob-files") as f64).min(1.0)
 }

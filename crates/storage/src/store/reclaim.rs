@@ -98,8 +98,6 @@ impl Reclaimer {
         // A tombstone may have reached the last level already, beside what a frozen copy then still
         // needed.
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
-        // The last process may have stopped between compacting some cells and collecting them.
-        collector.note_discarded(db)?;
         while let Some(due) = self.wait_for_enough(db) {
             match due {
                 Due::Discarded(ranges) => {
@@ -109,7 +107,6 @@ impl Reclaimer {
                             Some(until.prefix()),
                             &options,
                         );
-                        collector.note_discarded(db)?;
                     }
                 }
                 Due::Slow(ranges) => {
@@ -122,11 +119,9 @@ impl Reclaimer {
                     state.slow_ranges.retain(|range| !ranges.contains(range));
                     state.paused_until = Some(Instant::now() + began.elapsed() * PAUSE_FACTOR);
                 }
-                Due::Recheck => {
-                    collector.reconsider_merging(db)?;
-                    collector.raise_cutoff_if_stuck(db)?;
-                }
+                Due::Recheck => {}
             }
+            collector.steer_sweep(db)?;
         }
         Ok(())
     }

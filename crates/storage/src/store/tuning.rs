@@ -9,15 +9,13 @@ use rust_rocksdb::{
     WriteBufferManager, WriteOptions,
 };
 
+use super::garbage;
 use super::io_priority::IoPriority;
 use crate::{DiskSettings, StorageError};
 
 const MIB: u64 = 1 << 20;
 /// Compaction has fallen behind once this many flushed files wait for it.
 pub const MANY_NEW_FILES: u64 = 14;
-/// As a share of the oldest blob files. It is below a half, which is what a node is left with when
-/// its region doubles.
-pub const GARBAGE_WORTH_A_COMPACTION: f64 = 0.35;
 /// A ninth of a share. Flushing is little work, but comes all at once.
 const FLUSH_NICER_BY: i32 = 10;
 /// A value of this size goes to a blob file.
@@ -39,7 +37,7 @@ pub fn options(
     let mut options = Options::default().get_options_from_string(level)?;
     set_memory(&mut options, settings, cache);
     set_compaction(&mut options, settings)?;
-    set_blobs(&mut options, cache);
+    set_blobs(&mut options, settings, cache);
     options.set_block_based_table_factory(&table_options(cache));
     // Each is turned off while the values do not compress: see [`super::compression`].
     options.set_compression_type(DBCompressionType::Lz4);
@@ -107,10 +105,14 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
 /// Large values go to files of their own. Compaction then moves mostly keys, and the tables that
 /// hold wallets and headers stay small enough to be cached. Items stay inline, so a hash reads in
 /// few blocks.
-fn set_blobs(options: &mut Options, cache: &Cache) {
+fn set_blobs(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(MIN_BLOB_BYTES as u64);
-    options.set_blob_gc_force_threshold(GARBAGE_WORTH_A_COMPACTION);
+    options.set_blob_file_size(garbage::BYTES_PER_FILE.max(settings.write_buffer_bytes() as u64));
+    // Whatever the collector puts within the cutoff is copied at once.
+    options.set_enable_blob_gc(true);
+    options.set_blob_gc_age_cutoff(0.0);
+    options.set_blob_gc_force_threshold(0.0);
     options.set_blob_cache(cache);
     // A compaction that collects garbage takes each file's values in order. Without this, it waits
     // for the disk once for each value, and new files pile up meanwhile.

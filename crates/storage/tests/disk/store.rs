@@ -230,6 +230,29 @@ fn space_that_had_not_come_back_does_so_after_a_restart() {
 }
 
 #[test]
+fn a_store_whose_newest_cells_are_overwritten_stays_near_its_size() {
+    const CELLS: u32 = 60_000;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let cells = found(&disk, 0);
+    let mut index = 0;
+    let mut write = |numbers: std::ops::Range<u32>| {
+        let value = || Some((0..1000).map(|_| rand::random::<u8>()).collect());
+        let packs = numbers.map(|it| (cell(it * 7919 % CELLS).0.to_vec(), value())).collect();
+        index += 1;
+        disk.apply_batch(cells, ApplyBatch { packs, ..apply_batch(index) }, watch().0);
+        drop(freeze(&disk, cells));
+        disk.flush().unwrap();
+    };
+    (0..CELLS).step_by(1500).for_each(|first| write(first..first + 1500));
+    let live_bytes = u64::from(CELLS) * 1060;
+    // Each flush has some values that stay, as of players who then leave.
+    (0..32).map(|turn| CELLS - 1500 - 10 * turn).for_each(|first| write(first..first + 1500));
+    wait_until_store_is_below(&disk, live_bytes * 14 / 10);
+    assert_eq!(count(&disk, cells), 1 + CELLS as usize);
+}
+
+#[test]
 fn small_blob_files_are_merged_though_they_hold_no_garbage() {
     const FLUSHES: u32 = 200;
     let dir = tempfile::tempdir().unwrap();
