@@ -26,7 +26,7 @@ pub struct DiskSettings {
     pub store_threads: usize,
     /// The most that flushes and compactions write together.
     pub store_bytes_per_s: usize,
-    /// The same while a snapshot is being received.
+    /// The same while a snapshot is being received, or the store has fallen behind.
     pub filling_bytes_per_s: usize,
     /// Small blob files are merged beyond about this many. Each may take two open files.
     pub spare_blob_files: u64,

@@ -7,6 +7,7 @@ use rust_rocksdb::{DB, WriteBatch, WriteOptions};
 use super::compression::Compression;
 use super::id::CellsId;
 use super::io_priority::IoPriority;
+use super::write_limit::WriteLimit;
 use crate::StorageError;
 use crate::alarm::Alarm;
 
@@ -14,11 +15,18 @@ pub struct Database {
     pub rocks: DB,
     pub write_options: WriteOptions,
     pub io_priority: Arc<IoPriority>,
+    pub write_limit: WriteLimit,
     pub alarm: Arc<Alarm>,
     pub compression: Compression,
 }
 
 impl Database {
+    /// Says whether flushes or compactions have fallen behind, and so may not be held back.
+    pub fn set_behind(&self, is_behind: bool) {
+        self.io_priority.set_behind(is_behind);
+        self.write_limit.set_behind(is_behind);
+    }
+
     pub fn property(&self, name: &str) -> u64 {
         self.rocks.property_int_value(name).ok().flatten().unwrap_or(0)
     }

@@ -110,7 +110,7 @@ impl Flusher {
             self.due.notify_one();
         }
         if self.is_behind(unflushed.bytes) {
-            db.io_priority.set_behind(true);
+            db.set_behind(true);
         }
     }
 
@@ -177,7 +177,7 @@ impl Flusher {
             let bytes = unflushed.bytes;
             drop(unflushed);
             let new_files = db.property("rocksdb.num-files-at-level0");
-            db.io_priority.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
+            db.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
             if bytes > 0 {
                 self.flush(db)?;
             }

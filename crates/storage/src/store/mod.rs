@@ -82,7 +82,6 @@ pub(crate) struct Store {
     flusher: Flusher,
     reclaimer: Reclaimer,
     collector: Collector,
-    write_limit: WriteLimit,
     unused: AtomicU64,
     /// The staged cells that an earlier process left, with their notes.
     unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
@@ -112,7 +111,14 @@ impl Store {
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
         let compression = Compression::default();
         Ok(Arc::new(Store {
-            db: Arc::new(Database { rocks, write_options, io_priority, alarm, compression }),
+            db: Arc::new(Database {
+                rocks,
+                write_options,
+                io_priority,
+                write_limit,
+                alarm,
+                compression,
+            }),
             page_cache: match settings.tries_page_cache {
                 true => PageCache::probe(&dir.join("CURRENT")),
                 false => PageCache::Unusable,
@@ -121,7 +127,6 @@ impl Store {
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
             collector: Collector::new(settings),
-            write_limit,
             unused: AtomicU64::new(0),
             unfinished: Mutex::default(),
             bytes_written,
@@ -186,8 +191,11 @@ impl Store {
         self.db.io_priority.urgent_during(|| self.flusher.flush(&self.db))
     }
 
+    /// After a bulk load, a write may wait for seconds on flushes that are advancing. That does not
+    /// count: no request waits for the store, and every other replica has the same backlog.
     pub fn stuck_for(&self) -> Duration {
-        self.queues.iter().map(|queue| queue.stopwatch.running_for()).max().unwrap_or_default()
+        let waits = self.queues.iter().map(|queue| queue.stopwatch.running_for());
+        waits.max().unwrap_or_default().min(self.db.write_limit.idle_for())
     }
 
     pub fn report(&self, stats: &mut DiskStats) {

@@ -31,7 +31,7 @@ impl Staged {
     }
 
     pub(super) fn reopen(cells: CellsId, store: Arc<Store>) -> Staged {
-        store.write_limit.note_filling(1);
+        store.db.write_limit.note_filling(1);
         Staged { cells, store, state: Mutex::default(), kept: false }
     }
 
@@ -126,7 +126,7 @@ impl Staged {
 
 impl Drop for Staged {
     fn drop(&mut self) {
-        self.store.write_limit.note_filling(-1);
+        self.store.db.write_limit.note_filling(-1);
         if !self.kept {
             self.store.discard(self.cells);
         }

@@ -404,3 +404,28 @@ fn staged_cells_outlive_a_restart_only_while_they_have_a_note() {
     });
     assert_eq!(names, b"bd");
 }
+
+/// A node whose disk counts as stuck hands off all its shards.
+#[test]
+fn a_store_that_waits_for_flushes_which_advance_is_not_stuck() {
+    let (dir, limit) = (tempfile::tempdir().unwrap(), 2 << 20);
+    let slow = DiskSettings { store_bytes_per_s: limit, filling_bytes_per_s: limit, ..settings() };
+    let disk = Disk::open(dir.path(), slow, Arc::new(|error| panic!("{error}"))).unwrap();
+    let (cells, mut state) = (found(&disk, 0), vec![0; 1 << 20]);
+    for index in 1..60 {
+        SmallRng::seed_from_u64(index).fill_bytes(&mut state);
+        let batch = ApplyBatch { state: state.clone().into(), ..apply_batch(index) };
+        let ((watcher, heard), began) = (watch(), Instant::now());
+        disk.apply_batch(cells, batch, watcher);
+        while heard.recv_timeout(Duration::from_millis(20)).is_err() {
+            let (waited, stuck) = (began.elapsed(), disk.stuck_for());
+            if heard.recv_timeout(Duration::from_millis(20)).is_ok() {
+                break;
+            }
+            if waited > Duration::from_millis(300) && stuck < waited / 2 {
+                return;
+            }
+        }
+    }
+    panic!("each long wait for a flush counted as being stuck");
+}
