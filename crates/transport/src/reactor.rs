@@ -108,6 +108,9 @@ impl Reactor {
     }
 
     /// Returns once a task has run or has been given something to write.
+    ///
+    /// A thread may begin to wait just as the reactor is given to another, and it then has other
+    /// reactors to serve. So as soon as two threads wait for one reactor, both return.
     pub fn wait_for_work(&self) {
         let mut has_waited = false;
         self.runtime.block_on(poll_fn(|cx| {
@@ -116,8 +119,25 @@ impl Reactor {
             let waker = (is_idle && !has_waited).then(|| cx.waker().clone());
             has_waited = true;
             IDLE.set(waker.clone());
-            writers.idle = waker;
-            if writers.idle.is_some() { Poll::Pending } else { Poll::Ready(()) }
+            let earlier = std::mem::replace(&mut writers.idle, waker);
+            if writers.idle.is_none() {
+                return Poll::Ready(());
+            }
+            earlier.into_iter().for_each(Waker::wake);
+            Poll::Pending
         }));
     }
+}
+
+#[test]
+fn a_thread_that_has_lost_its_reactor_does_not_go_on_waiting_for_it() {
+    let reactor = Arc::new(Reactor::new(Arc::default()).unwrap());
+    let (tell, returned) = std::sync::mpsc::channel();
+    for (reactor, tell) in std::iter::repeat_n((reactor, tell), 2) {
+        std::thread::spawn(move || {
+            reactor.wait_for_work();
+            tell.send(())
+        });
+    }
+    (0..2).for_each(|_| returned.recv_timeout(std::time::Duration::from_secs(60)).unwrap());
 }
