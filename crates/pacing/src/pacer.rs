@@ -12,7 +12,7 @@
 //! each thread is woken as soon as it has input.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,9 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::crew::Load;
 use crate::tempo::{Activity, Tempo};
+
+/// A node is short of cores while its network threads wait for one in this share of their time.
+const STARVED_SHARE: f32 = 0.4;
 
 /// There is one for each node. The default one never has rounds.
 #[derive(Default)]
@@ -29,6 +32,7 @@ pub struct Pacer {
     /// The tempo's, for those who need no lock otherwise.
     link_interval_us: AtomicU64,
     link_writes: AtomicU32,
+    is_short_of_cores: AtomicBool,
     wake_log: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
@@ -63,8 +67,14 @@ impl Pacer {
         !self.state.lock().tempo.round.is_zero()
     }
 
+    /// Whether the node should do without work that only saves traffic.
+    pub fn is_short_of_cores(&self) -> bool {
+        self.is_short_of_cores.load(Relaxed)
+    }
+
     /// Takes the network threads' load.
     pub fn review(&self, load: Load) {
+        self.is_short_of_cores.store(load.waiting >= STARVED_SHARE, Relaxed);
         let mut state = self.state.lock();
         let link_writes = self.link_writes.swap(0, Relaxed);
         let activity = Activity { link_writes, ..std::mem::take(&mut state.activity) };

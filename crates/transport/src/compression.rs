@@ -26,6 +26,9 @@ const COMPRESSED: u8 = 7;
 const FRAME_BYTES: std::ops::RangeInclusive<usize> = 256..=2 << 20;
 /// For that same reason, no more than about this much of a backlog is compressed.
 const BYTES_AT_ONCE: usize = 4 << 20;
+/// A node that is short of cores sends a larger backlog plain. A bulk load would otherwise keep the
+/// network threads from the heartbeats.
+const BYTES_AT_ONCE_WITHOUT_CORES: usize = 64 << 10;
 /// How far back the stream looks, as a power of two. Each end takes about 8 times that in memory.
 const WINDOW_LOG: u32 = 15;
 /// The gain is judged each time that this much has been compressed.
@@ -36,6 +39,7 @@ const LONGEST_REST: usize = 128;
 /// The sending end. It takes no memory until it has a frame to compress.
 #[derive(Default)]
 pub(crate) struct Compressor {
+    pub is_short_of_cores: bool,
     stream: Option<CCtx<'static>>,
     /// The size of the present sample, before and after.
     sample: (usize, usize),
@@ -47,7 +51,8 @@ pub(crate) struct Compressor {
 impl Compressor {
     /// Takes whole frames with their headers, which must then be sent in the order of the calls.
     pub fn compress(&mut self, frames: &mut Vec<u8>) {
-        if self.rest_bytes > 0 || frames.len() < *FRAME_BYTES.start() {
+        let is_too_costly = self.is_short_of_cores && frames.len() > BYTES_AT_ONCE_WITHOUT_CORES;
+        if self.rest_bytes > 0 || is_too_costly || frames.len() < *FRAME_BYTES.start() {
             self.rest_bytes = self.rest_bytes.saturating_sub(frames.len());
             return;
         }
@@ -200,6 +205,17 @@ mod tests {
         assert!(sizes(text, 200).iter().all(|&bytes| bytes < 250));
         assert!(sizes(noise, 20_000).into_iter().filter(is_plain).count() > 19_500);
         assert!(sizes(text, 5_000)[4_500..].iter().all(|&bytes| bytes < 250));
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_cores_compresses_no_backlog() {
+        let (mut ends, rng) = (Ends::default(), &mut StdRng::seed_from_u64(4));
+        let backlog = Vec::from_iter((0..100).map(|_| text(rng, 1_000)));
+        ends.0.is_short_of_cores = true;
+        assert_eq!(ends.carry(&backlog), 100 * (HEADER_BYTES + 1_000));
+        assert!(ends.carry(&backlog[..10]) < 2_500);
+        ends.0.is_short_of_cores = false;
+        assert!(ends.carry(&backlog) < 25_000);
     }
 
     #[test]

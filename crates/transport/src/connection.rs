@@ -189,7 +189,12 @@ impl Connection {
             return Ok(false);
         }
         self.output.write_headers();
-        self.compressor.iter_mut().for_each(|it| it.compress(&mut self.output.bytes));
+        if let Some(compressor) = &mut self.compressor {
+            // If TCP is behind too, it is the network that is short.
+            compressor.is_short_of_cores =
+                writer.thread.is_short_of_cores() && self.looks_with_unsent < CONGESTED_AFTER_LOOKS;
+            compressor.compress(&mut self.output.bytes);
+        }
         self.put_receipt_first();
         self.write_output(cx)?;
         Ok(true)

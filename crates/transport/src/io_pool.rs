@@ -109,6 +109,10 @@ impl IoThread {
         is_allowed
     }
 
+    pub(crate) fn is_short_of_cores(&self) -> bool {
+        self.reactor.is_some_and(|reactor| reactor.pacer.is_short_of_cores())
+    }
+
     /// Wakes a task of this thread when it is time to write replies. It is cheap from any thread.
     pub fn wake(&self, task: Waker) {
         self.wake_for(Output::Replies, task);
