@@ -77,6 +77,8 @@ repository.
 - [change-feed](change-feed.md): reading changes from the shards' logs.
 - [backup](backup.md): a backup that is consistent across shards.
 - [parallel-backup](parallel-backup.md): folders and S3, using every node, and resuming.
+- [restore-points](restore-points.md): restoring to a time or a few players, and salvage.
+- [diagnostics](diagnostics.md): finding slow scripts and hot keys, and a disk that fills.
 - [restoring-in-place](restoring-in-place.md): what a restore deletes, and keeping users out from
   the start.
 - [choosing-a-node](choosing-a-node.md): which node the operator's tool believes.

@@ -77,6 +77,11 @@ impl Flush {
         Flush { number: *number, cursor: cursor.to_vec() }
     }
 
+    /// Whether its cursor has yet to move.
+    pub fn is_new(&self) -> bool {
+        self.cursor == [layout::TAGS]
+    }
+
     fn effect(&self) -> (Cell, Option<Bytes>) {
         (FLUSH_CELL.to_vec(), Some([&self.number[..], &self.cursor].concat().into()))
     }
@@ -102,6 +107,18 @@ impl Flush {
         key.user_name().is_some()
             && header_cell >= &self.cursor[..]
             && get(&mark_cell(header_cell)).is_none_or(|mark| mark.as_ref() != self.number)
+    }
+
+    /// As [`Flush::covers`], where reading may fail.
+    pub fn try_covers<V: AsRef<[u8]>, E>(
+        &self,
+        cell: &[u8],
+        get: impl FnOnce(&[u8]) -> Result<Option<V>, E>,
+    ) -> Result<bool, E> {
+        let mut failure = None;
+        let covers =
+            self.covers(cell, |mark| get(mark).map_err(|error| failure = Some(error)).ok()?);
+        failure.map_or(Ok(covers), Err)
     }
 
     /// Deletes and marks the flushed ones among `keys`. It sets `more` if it stopped at `limit` of

@@ -172,6 +172,17 @@ pub fn records(pack: &[u8]) -> impl Iterator<Item = Option<(TokenId, &[u8])>> {
     })
 }
 
+/// The records of a pack whose lives are longer than `age_ms`.
+pub fn outliving(pack: &[u8], age_ms: u64) -> Vec<u8> {
+    let (pack, mut kept) = (Bytes::copy_from_slice(pack), Vec::new());
+    for (id, header) in records(&pack).flatten() {
+        if life_ms(&pack.slice_ref(header)).is_none_or(|life_ms| life_ms > age_ms) {
+            push_record(&mut kept, id, header);
+        }
+    }
+    kept
+}
+
 /// Tells a repeat from another command that was sent under the same token by mistake.
 pub(crate) fn fingerprint(program: &Program) -> [u8; 8] {
     program.sent_hash.map_or_else(|| text_fingerprint(program), u64::to_le_bytes)

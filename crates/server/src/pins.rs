@@ -32,6 +32,7 @@ fn pins_node_messages() {
     pins.sent::<backup::Request>("backup::Request");
     pins.sent::<backup::Plan>("backup::Plan");
     pins.sent::<backup::Sources>("backup::Sources");
+    pins.sent::<backup::changes::ChangesPage>("backup::ChangesPage");
     pins.sent::<backup::Begun>("backup::Begun");
     pins.sent::<backup::Readiness>("backup::Readiness");
     pins.check();
@@ -93,5 +94,17 @@ fn pins_cursor() {
     let cursor = Cursor::new(0xfeed, places);
     pins.bytes("cursor", "two-shards", cursor.to_string());
     pins.reads("cursor", |text| Cursor::parse(text).unwrap() == cursor);
+    pins.check();
+}
+
+#[test]
+fn pins_restore_points() {
+    let mut pins = Pins::new("restore-points", &[BACKUP]);
+    pins.stored::<backup::changes::EntryChanges>("EntryChanges");
+    pins.stored::<backup::points::Frames>("Frames");
+    for (label, point) in pins.samples::<backup::points::Point>() {
+        pins.bytes("point", &label, folder::encode(&point));
+    }
+    pins.reads("point", |bytes| folder::decode::<backup::points::Point>(bytes).is_ok());
     pins.check();
 }

@@ -216,10 +216,7 @@ impl Disk {
         let saved = Saved {
             state: view.get(STATE_CELL),
             tokens: SavedTokens::read(&view, rand::random()),
-            hard_state: record.hard_state(),
-            log: record.entries.span().first_and_last(),
-            records: self.log.witness_batches(&record).map_err(raise)?,
-            streamed: self.log.take_streamed(shard, &record).map_err(raise)?,
+            ..self.log.saved(shard, &record).map_err(raise)?
         };
         Ok(Some(SavedReplica {
             id: record.id,

@@ -92,6 +92,11 @@ pub struct Restored;
 /// A cell's name, and its value unless it is deleted.
 type Effect<'a> = (&'a [u8], Option<&'a [u8]>);
 
+/// Whether an effect on this cell shows that a restore follows.
+pub fn is_restore(cell: &[u8]) -> bool {
+    matches!(Note::of_cell(cell), Some(Note::Restore))
+}
+
 /// Visits the changes of users' keys among the effects of whole requests, in order.
 pub fn read<'a>(
     effects: impl IntoIterator<Item = Effect<'a>>,

@@ -10,8 +10,8 @@
 //! part's length and checksum, so its own checksum stands for the whole backup. A part's name has
 //! its checksum too, so no run can overwrite a part that another run has listed.
 //!
-//! Readers ignore other files and other fields. So the changes that follow the manifest's place in
-//! the feed can be kept beside `parts/`, and the folder remains a backup of this format.
+//! Readers ignore other files and other fields. So [later moments](super::points) are kept beside
+//! `parts/`, and the folder remains a backup of this format.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -247,7 +247,12 @@ impl Folder {
             self.check_is_unfinished()?;
             bail!("{fault}");
         }
-        self.put_as(MANIFEST, encode(manifest), PutMode::Create)
+        self.create(MANIFEST, encode(manifest))
+    }
+
+    /// As [`Folder::put`], but it fails if the file exists.
+    pub fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.put_as(name, bytes, PutMode::Create)
     }
 
     fn check_is_unfinished(&self) -> Result<()> {
@@ -270,7 +275,7 @@ impl Folder {
 
     /// Describes each part that is missing or has the wrong length, without reading any.
     pub fn faults(&self, manifest: &Manifest) -> Result<Vec<(ShardId, String)>> {
-        let lengths = self.part_lengths()?;
+        let lengths = self.lengths(PARTS)?;
         let fault = |(shard, name, part): (ShardId, String, Part)| match lengths.get(&name) {
             None => Some((shard, format!("{self}{name} is missing"))),
             Some(&bytes) if bytes == part.bytes => None,
@@ -284,7 +289,7 @@ impl Folder {
 
     /// Deletes the parts that an interrupted run has left, and that `manifest` does not list.
     pub fn delete_other_parts(&self, manifest: &Manifest) -> Result<()> {
-        let mut others = self.part_lengths()?;
+        let mut others = self.lengths(PARTS)?;
         manifest.named_parts().for_each(|(_, name, _)| _ = others.remove(&name));
         self.delete(others.into_keys().collect())
     }
@@ -295,12 +300,13 @@ impl Folder {
         self.runtime.block_on(delete).with_context(|| format!("cannot delete files in {self}"))
     }
 
-    fn part_lengths(&self) -> Result<BTreeMap<String, u64>> {
+    /// Of all the files under `prefix`, by name.
+    pub fn lengths(&self, prefix: &str) -> Result<BTreeMap<String, u64>> {
         let list = async {
-            let files = self.store.list(Some(&PARTS.into()));
+            let files = self.store.list(Some(&prefix.into()));
             files.map_ok(|file| (file.location.to_string(), file.size)).try_collect().await
         };
-        self.runtime.block_on(list).with_context(|| format!("cannot list {self}{PARTS}"))
+        self.runtime.block_on(list).with_context(|| format!("cannot list {self}{prefix}"))
     }
 }
 

@@ -23,12 +23,20 @@
 //! - [`take`] and [`load`]: what the node at `--at` does for the operator's tool.
 //! - [`uploads`]: requests of a restore that arrive in parts.
 //! - [`mod@file`] and [`folder`]: the two forms in which a backup is stored.
+//! - [`points`], [`changes`] and [`overlay`]: the later moments that a folder can hold.
+//! - [`age`]: when the newest backup was taken.
 
+pub mod age;
+pub mod changes;
 pub mod file;
 pub mod folder;
 mod load;
+pub mod overlay;
+pub mod points;
 mod take;
 mod uploads;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 pub use load::{Begun, OVERTAKEN, Readiness};
@@ -39,7 +47,7 @@ use serde::{Deserialize, Serialize};
 pub use take::{Plan, Source, Sources};
 pub use uploads::{PART_BYTES, Uploads};
 
-use crate::feed::Feed;
+use crate::feed::{Feed, Place};
 use crate::node::Server;
 use crate::shards::{BackupQuestion, ReadPage};
 
@@ -75,11 +83,15 @@ pub enum Request {
     Owners,
     /// Notes that the parts of the backup with these bits are written, and answers all such bits.
     NoteWritten { id: u64, bits: Bytes },
+    /// Answers a [`changes::ChangesPage`].
+    ReadChanges { shard: ShardId, after: Place, through: Place },
+    /// A backup of that moment is whole.
+    NoteTaken { taken_ms: u64 },
 }
 
 pub async fn answer(
     server: &Server,
-    feed: &Feed,
+    feed: &Arc<Feed>,
     uploads: &Uploads,
     request: &[u8],
 ) -> anyhow::Result<Bytes> {
@@ -98,6 +110,10 @@ pub async fn answer(
         Request::Drop { backup } => {
             codec::encode(&take::tell_all(server, BackupQuestion::Drop { backup }).await)
         }
+        Request::ReadChanges { shard, after, through } => {
+            codec::encode(&changes::read(feed, shard, after, through).await?)
+        }
+        Request::NoteTaken { taken_ms } => codec::encode(&age::note(server, taken_ms).await?),
         Request::Prepare => codec::encode(&load::prepare(server).await?),
         Request::BeginRestore { file, replaces } => {
             codec::encode(&load::begin(server, file, replaces).await?)

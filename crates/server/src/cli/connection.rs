@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use onetrip_protocol::codec;
+use onetrip_resp::Value;
 use onetrip_transport::{ClientTls, MaybeTls};
 use serde::de::DeserializeOwned;
 
@@ -197,9 +198,45 @@ impl Connection {
         read().with_context(|| format!("lost the connection to {}", self.address))
     }
 
+    /// Sends ordinary commands, and returns the reply to the last. Any reply that is an error
+    /// fails them all.
+    pub fn run(&mut self, commands: &[Vec<Vec<u8>>]) -> anyhow::Result<Value> {
+        let (mut request, mut input, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        commands.iter().for_each(|command| onetrip_resp::encode(&mut request, command));
+        let mut exchange = || {
+            // KEYS takes up to a minute to give up.
+            self.send(&request, 2 * CHANGE_WITHIN)?;
+            while replies.len() < commands.len() {
+                let read = self.stream.fill_buf()?.len();
+                input.extend_from_slice(self.stream.buffer());
+                self.stream.consume(read);
+                let mut rest = &input[..];
+                while let Some((reply, bytes)) = onetrip_resp::parse(rest)? {
+                    replies.push(reply);
+                    rest = &rest[bytes..];
+                }
+                input.drain(..input.len() - rest.len());
+                if read == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            Ok(())
+        };
+        exchange().map_err(|error| self.explain(error, 2 * CHANGE_WITHIN))?;
+        if let Some(Value::Error(text)) = replies.iter().find(|reply| reply.is_error("")) {
+            self.judge(b'-', text.clone())?;
+        }
+        Ok(replies.pop().unwrap_or(Value::Nil))
+    }
+
     /// The text of a status, integer or bulk reply. Of an array, the items are left to be read.
     fn call(&mut self, args: &[impl AsRef<[u8]>], within: Duration) -> anyhow::Result<Vec<u8>> {
-        let (kind, text) = self.exchange(args, within).map_err(|error| match error.kind() {
+        let (kind, text) = self.exchange(args, within).map_err(|it| self.explain(it, within))?;
+        self.judge(kind, text)
+    }
+
+    fn explain(&self, error: io::Error, within: Duration) -> anyhow::Error {
+        match error.kind() {
             io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
                 anyhow::anyhow!(
                     "{} did not answer within {within:?}; try another node",
@@ -207,7 +244,11 @@ impl Connection {
                 )
             }
             _ => anyhow::anyhow!("lost the connection to {}: {error}", self.address),
-        })?;
+        }
+    }
+
+    /// `kind` is the first byte of a reply.
+    fn judge(&self, kind: u8, text: Vec<u8>) -> anyhow::Result<Vec<u8>> {
         let why = match kind {
             b'+' | b':' | b'$' | b'*' => return Ok(text),
             b'-' if text.starts_with(b"TRYAGAIN") || text.starts_with(b"UNKNOWN") => {
@@ -224,18 +265,20 @@ impl Connection {
         Err(Rejection(why).into())
     }
 
+    fn send(&mut self, request: &[u8], within: Duration) -> io::Result<()> {
+        self.stream.get_ref().socket().set_read_timeout(Some(within))?;
+        self.stream.get_ref().socket().set_write_timeout(Some(within))?;
+        self.stream.get_mut().write_all(request)
+    }
+
     fn exchange(
         &mut self,
         args: &[impl AsRef<[u8]>],
         within: Duration,
     ) -> io::Result<(u8, Vec<u8>)> {
-        let mut request = format!("*{}\r\n", args.len()).into_bytes();
-        for word in args.iter().map(AsRef::as_ref) {
-            request.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
-        }
-        self.stream.get_ref().socket().set_read_timeout(Some(within))?;
-        self.stream.get_ref().socket().set_write_timeout(Some(within))?;
-        self.stream.get_mut().write_all(&request)?;
+        let mut request = Vec::new();
+        onetrip_resp::encode(&mut request, args);
+        self.send(&request, within)?;
         let mut reply = (&mut self.stream).take(MOST_REPLY_BYTES);
         let mut line = Vec::new();
         reply.read_until(b'\n', &mut line)?;

@@ -1,6 +1,6 @@
 //! The command line.
 //!
-//! `serve` runs a node, and `init` and `password` work offline. Every other command chooses a
+//! `serve` runs a node, and `init`, `password` and `salvage` work offline. Every other command chooses a
 //! node, and sends `ONETRIP` or `FEED` commands to its Redis port, so the operator's machine needs
 //! no access to the peer ports.
 
@@ -18,11 +18,14 @@ mod node;
 mod password;
 mod progress;
 mod restore;
+mod salvage;
 mod settings;
+mod signals;
 mod starting;
 mod status;
 mod stored;
 mod threads;
+mod times;
 mod verify;
 
 use std::path::PathBuf;
@@ -78,6 +81,9 @@ enum Command {
     /// Checks a backup, and then writes it into a cluster, which serves nobody meanwhile. Empty
     /// nodes need no `bootstrap` first
     Restore(restore::Args),
+    /// Makes a backup from the data folders of stopped nodes, when no majority is left, and says
+    /// what may be missing. It changes nothing in them
+    Salvage(salvage::Args),
     /// Prints committed changes as lines of JSON, from a place that it keeps in a file or is given.
     /// Exits 3 if it cannot go on from there without missing changes
     Feed(feed::Args),
@@ -105,6 +111,7 @@ impl Cli {
             Command::Config(args) => settings::config(args).map(|()| 0),
             Command::Backup(args) => backup::run(args).map(|()| 0),
             Command::Restore(args) => restore::run(args).map(|()| 0),
+            Command::Salvage(args) => salvage::run(args).map(|()| 0),
             Command::Feed(args) => feed::run(args),
         };
         let outcome = outcome.and_then(|code| printing::check().map(|()| code));

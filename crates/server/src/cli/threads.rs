@@ -34,3 +34,11 @@ pub fn with_chore<T>(mut chore: impl FnMut() + Send, work: impl FnOnce() -> T) -
         work()
     })
 }
+
+/// Gives each item a thread of its own, and returns the results in order.
+pub fn map_at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.iter().map(|item| scope.spawn(|| work(item))));
+        threads.into_iter().map(|it| it.join().expect("a panic ends the process")).collect()
+    })
+}

@@ -42,6 +42,11 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// For use within a node, so it names no cluster.
+    pub(super) fn in_one_shard(shard: ShardId, place: Place) -> Cursor {
+        Cursor { cluster: 0, first_shard: shard, places: vec![place] }
+    }
+
     /// `places` has one for every shard.
     pub fn new(cluster: u64, places: Vec<Place>) -> Cursor {
         assert!(!places.is_empty());

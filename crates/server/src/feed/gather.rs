@@ -17,7 +17,7 @@ use onetrip_protocol::node::{ClusterMap, Member};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::page::{Page, Progress};
+use super::page::{Form, Page, Progress};
 use super::{Cursor, Feed, GAP, Place};
 use crate::node::{NodeCall, NodeState, PageRequest, Server, Wanted};
 
@@ -61,7 +61,7 @@ pub async fn gather(
     feed: &Arc<Feed>,
     cursor: &mut Cursor,
     until: Option<&Cursor>,
-    count: usize,
+    (form, count): (Form, usize),
 ) -> Result<Gathered, Reply> {
     let (began, node_state) = (Instant::now(), feed.server.node_state());
     let map = node_state.map.as_ref().expect("the gateway starts once there is a map");
@@ -109,7 +109,7 @@ pub async fn gather(
                 PageRequest { wanted, bytes: share(PAGE_BYTES), count: share(count) },
             );
             calls.spawn(async move {
-                let page = timeout(ANSWER_WITHIN, ask(&feed, node, request))
+                let page = timeout(ANSWER_WITHIN, ask(&feed, node, request, form))
                     .await
                     .ok()
                     .and_then(Result::ok);
@@ -213,9 +213,9 @@ fn restored() -> Reply {
     ))
 }
 
-async fn ask(feed: &Arc<Feed>, node: NodeId, request: PageRequest) -> Result<Page> {
+async fn ask(feed: &Arc<Feed>, node: NodeId, request: PageRequest, form: Form) -> Result<Page> {
     if node == feed.server.id {
-        return Ok(request.answer(feed).await);
+        return Ok(request.answer(feed, form).await);
     }
     let idle = {
         let mut all = feed.connections.lock();
@@ -226,7 +226,11 @@ async fn ask(feed: &Arc<Feed>, node: NodeId, request: PageRequest) -> Result<Pag
         Some(stream) => stream,
         None => feed.server.endpoint.open_calls(node).await?,
     };
-    stream.send(&codec::encode(&NodeCall::ReadFeed(request))).await?;
+    let call = match form {
+        Form::Feed => NodeCall::ReadFeed(request),
+        Form::Backup => NodeCall::ReadChanges(request),
+    };
+    stream.send(&codec::encode(&call)).await?;
     let answer = stream.recv().await?;
     feed.connections.lock().push((node, Instant::now(), stream));
     Ok(Page::decode(answer)?)

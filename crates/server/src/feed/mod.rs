@@ -29,6 +29,8 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use cursor::{Cursor, GAP, PREFIX as CURSOR_PREFIX, Place, beyond_the_log};
 use onetrip_commands::{Reply, parse_integer};
+use onetrip_protocol::ids::ShardId;
+pub use page::Form;
 #[cfg(test)]
 pub use page::Progress;
 pub use shared::Feed;
@@ -68,6 +70,23 @@ pub async fn answer(feed: &Arc<Feed>, args: &[Bytes]) -> Result<Vec<Bytes>, Repl
         }
     }
     Ok(vec![out.into()])
+}
+
+/// One page of a shard's entries in the [form of a backup](Form::Backup), and the last one's place.
+pub async fn read_for_backup(
+    feed: &Arc<Feed>,
+    shard: ShardId,
+    after: Place,
+    through: Place,
+) -> Result<(Bytes, Place), Reply> {
+    if shard >= feed.server.config.shards() || through.index <= after.index {
+        return Err(Reply::error(beyond_the_log(shard)));
+    }
+    let [mut cursor, until] = [after, through].map(|place| Cursor::in_one_shard(shard, place));
+    let _permit = feed.readers.acquire().await.expect("it is never closed");
+    let wanted = (Form::Backup, u32::MAX as usize);
+    let mut gathered = gather::gather(feed, &mut cursor, Some(&until), wanted).await?;
+    Ok((gathered.changes.pop().unwrap_or_default(), cursor.place(shard).unwrap_or(after)))
 }
 
 struct ReadOptions {
@@ -112,7 +131,8 @@ async fn read(
         let (asked, start) = (Instant::now(), cursor.clone());
         let Gathered { mut changes, count, has_more, unreachable, ahead_in } = {
             let _permit = feed.readers.acquire().await.expect("it is never closed");
-            gather::gather(feed, &mut cursor, options.until.as_ref(), options.count).await?
+            gather::gather(feed, &mut cursor, options.until.as_ref(), (Form::Feed, options.count))
+                .await?
         };
         if !ahead_in.is_empty() && (count == 0 || !has_checked) {
             // The check can take seconds, and any number of readers may be waiting for one. So they

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use onetrip_commands::changes::{self, Change};
-use onetrip_protocol::ids::Index;
+use onetrip_commands::changes::{self, Change, Restored};
+use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::lineage::{self, Lineage};
 use onetrip_protocol::replica::Store;
 use onetrip_protocol::{codec, entry};
@@ -19,10 +19,48 @@ use tokio::sync::oneshot;
 
 use super::encode::{self, Position};
 use super::{Feed, Place};
+use crate::backup::changes::EntryChanges;
 use crate::node::{PageRequest, Wanted};
 
 /// Each may be a read of its own, of all that the log was given with it.
 const MOST_ENTRIES_FROM_DISK: Index = 256;
+
+/// How a page gives the changes.
+#[derive(Clone, Copy)]
+pub enum Form {
+    /// Of users' keys, in the Redis protocol.
+    Feed,
+    /// As encoded [`EntryChanges`], each of which counts as one change.
+    Backup,
+}
+
+impl Form {
+    /// Appends the changes in one entry, and says how many they are.
+    fn add(
+        self,
+        (shard, index): (ShardId, Index),
+        data: &Bytes,
+        out: &mut Vec<u8>,
+    ) -> Result<usize, Restored> {
+        match self {
+            Form::Feed => {
+                let mut position = Position { shard, index, number: 0 };
+                changes::read(entry::effects(data), &mut |key: &[u8], change: Change| {
+                    encode::change(position, key, change, out);
+                    position.number += 1;
+                })?;
+                Ok(position.number as usize)
+            }
+            Form::Backup if entry::effects(data).any(|(cell, _)| changes::is_restore(cell)) => {
+                Err(Restored)
+            }
+            Form::Backup => {
+                codec::encode_into(&EntryChanges::of(data), out);
+                Ok(1)
+            }
+        }
+    }
+}
 
 pub struct Page {
     /// One for each that was wanted.
@@ -68,7 +106,7 @@ pub enum Progress {
 type Found = Result<(Vec<Bytes>, Index), Progress>;
 
 impl PageRequest {
-    pub async fn answer(self, feed: &Feed) -> Page {
+    pub async fn answer(self, feed: &Feed, form: Form) -> Page {
         let server = &feed.server;
         let share_bytes = (self.bytes / self.wanted.len().max(1)).max(1);
         let ask = |wanted: &Wanted| {
@@ -116,14 +154,14 @@ impl PageRequest {
             found.push(finding.await.unwrap_or(Err(Progress::Unable)));
         }
         if found.iter().flatten().all(|(data, _)| data.is_empty()) {
-            return self.fill(found, &lineages);
+            return self.fill(form, found, &lineages);
         }
         let (done, page) = oneshot::channel();
-        feed.threads.run(move |_| _ = done.send(self.fill(found, &lineages)));
+        feed.threads.run(move |_| _ = done.send(self.fill(form, found, &lineages)));
         page.await.expect("a panic ends the process")
     }
 
-    fn fill(&self, found: Vec<Found>, lineages: &[Lineage]) -> Page {
+    fn fill(&self, form: Form, found: Vec<Found>, lineages: &[Lineage]) -> Page {
         let data_bytes: usize =
             found.iter().flatten().flat_map(|(data, _)| data).map(Bytes::len).sum();
         let (mut out, mut count) = (Vec::with_capacity(data_bytes.min(self.bytes) * 5 / 4), 0);
@@ -139,16 +177,12 @@ impl PageRequest {
                 if out.len() >= self.bytes || count >= self.count {
                     break;
                 }
-                let (start, mut position) = (out.len(), Position { shard, index, number: 0 });
-                let mut add = |key: &[u8], change: Change| {
-                    encode::change(position, key, change, &mut out);
-                    position.number += 1;
-                };
-                if changes::read(entry::effects(&data), &mut add).is_err() {
+                let start = out.len();
+                let Ok(added) = form.add((shard, index), &data, &mut out) else {
                     out.truncate(start);
                     return Progress::Restored;
-                }
-                count += position.number as usize;
+                };
+                count += added;
                 reached = Place { index, history: lineage::next_id(reached.history, index, &data) };
             }
             // A wrong id leads only to wrong ones, so this checks the cursor's own too.

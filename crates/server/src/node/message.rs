@@ -35,6 +35,8 @@ pub enum NodeCall {
         node: String,
         change: String,
     },
+    /// As `ReadFeed`, but for the changes of cells that a backup keeps.
+    ReadChanges(PageRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
 use onetrip_transport::{BoxFuture, Frame, Handler, Refusal, Stream};
 
-use crate::feed::Feed;
+use crate::feed::{Feed, Form};
 use crate::node::{Event, NodeCall, NodeMessage, Server};
 
 pub struct Dispatcher {
@@ -64,7 +64,10 @@ impl Handler for Dispatcher {
             match codec::decode(&request) {
                 Ok(NodeCall::Map) => codec::encode(&server.node_state().map),
                 Ok(NodeCall::ReadPage(page)) => server.shards.read_backup(page).await,
-                Ok(NodeCall::ReadFeed(request)) => request.answer(&feed).await.encode(),
+                Ok(NodeCall::ReadFeed(request)) => request.answer(&feed, Form::Feed).await.encode(),
+                Ok(NodeCall::ReadChanges(request)) => {
+                    request.answer(&feed, Form::Backup).await.encode()
+                }
                 Ok(NodeCall::ChangeConfig { node, change }) => {
                     let outcome = crate::admin::change_for_node(server, &node, &change).await;
                     codec::encode(&outcome.map_err(|error| format!("{error:#}")))

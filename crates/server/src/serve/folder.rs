@@ -38,7 +38,7 @@ const fn node_file_version(version: Version) -> u8 {
 }
 
 /// The parts of a config that can't change once there is data.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Identity {
     name: String,
     region: String,
@@ -132,6 +132,13 @@ impl DataFolder {
 
     /// Fails if the folder belongs to another node, or to a cluster of another shape.
     pub fn load(&self) -> anyhow::Result<Found> {
+        self.read(|found, record| self.check_identity(found, record))
+    }
+
+    fn read(
+        &self,
+        check: impl FnOnce(&Identity, &Record) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Found> {
         let bytes = match fs::read(self.path.join(NODE_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Nothing),
             bytes => bytes.with_context(|| format!("cannot read the node file in {self}"))?,
@@ -149,6 +156,19 @@ impl DataFolder {
                  wrote it, or take a backup with that version and restore it into a new cluster"
             ),
         };
+        check(&found, &record).map(|()| Found::Saved(id, Box::new(record)))
+    }
+
+    /// For a tool that has no config. It keeps any node from starting on the folder meanwhile.
+    pub(super) fn read_stopped(path: &Path) -> anyhow::Result<(File, Found)> {
+        let (identity, handle) = (Identity::default(), File::open(path)?);
+        let folder = DataFolder { path: path.into(), identity, handle };
+        ensure!(!folder.is_in_use(), "its node is running; stop it first");
+        let found = folder.read(|_, _| Ok(()))?;
+        Ok((folder.handle, found))
+    }
+
+    fn check_identity(&self, found: &Identity, record: &Record) -> anyhow::Result<()> {
         let wanted = &self.identity;
         ensure!(
             found.name == wanted.name,
@@ -164,7 +184,7 @@ impl DataFolder {
             self.check_same("`shards`", &found.shards, &wanted.shards)?;
             self.check_same("[[nodes]]", &found.bootstrap_nodes, &wanted.bootstrap_nodes)?;
         }
-        Ok(Found::Saved(id, Box::new(record)))
+        Ok(())
     }
 
     fn check_same<T: PartialEq + std::fmt::Debug>(

@@ -22,8 +22,10 @@ mod reverts;
 mod sampler;
 mod services;
 mod shutdown;
+mod stopped;
 
 pub(crate) use self::folder::NODE_FILE_VERSION;
+pub use self::stopped::StoppedNode;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};

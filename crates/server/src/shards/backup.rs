@@ -160,10 +160,10 @@ impl Shards {
             let flush = cells.get(FLUSH_CELL)?.as_deref().map(Flush::decode);
             let mut failure = None;
             let next = cells.read(&from, PAGE_BYTES, |name, value| {
-                let get =
-                    |mark: &[u8]| cells.get(mark).map_err(|error| failure = Some(error)).ok()?;
-                if !flush.as_ref().is_some_and(|flush| flush.covers(name, get)) {
-                    chunk.push(name, value);
+                match flush.as_ref().map(|flush| flush.try_covers(name, |mark| cells.get(mark))) {
+                    Some(Err(error)) => failure = Some(error),
+                    Some(Ok(true)) => {}
+                    _ => chunk.push(name, value),
                 }
             })?;
             failure.map_or(Ok(()), Err)?;

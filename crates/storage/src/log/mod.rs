@@ -39,8 +39,8 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use onetrip_protocol::ids::{Index, ShardId, Term};
-use onetrip_protocol::replica::LogReader;
 use onetrip_protocol::replica::raft::Entry;
+use onetrip_protocol::replica::{LogReader, Saved};
 use parking_lot::{Condvar, Mutex};
 use raft_engine::{Config, ReadableSize};
 
@@ -83,6 +83,17 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    /// The log's part of what a replica starts from.
+    pub fn saved(&self, shard: ShardId, record: &ReplicaRecord) -> Result<Saved, StorageError> {
+        Ok(Saved {
+            hard_state: record.hard_state(),
+            log: record.entries.span().first_and_last(),
+            records: self.witness_batches(record)?,
+            streamed: self.take_streamed(shard, record)?,
+            ..Saved::default()
+        })
+    }
+
     pub fn open(
         dir: &Path,
         must_exist: bool,

@@ -30,10 +30,11 @@ pub fn take(
         attempts += 1;
     }
     release(target, backup.backup);
+    note_taken(target, backup.manifest.summary.taken_ms);
     Ok(backup.manifest)
 }
 
-fn begin(target: &Target) -> Result<Unfinished> {
+pub fn begin(target: &Target) -> Result<Unfinished> {
     // A node that is cut off meanwhile says that it cannot mark the shards, and another may.
     let plan: Plan = target.ask(|node| node.backup(&Request::Begin).map_err(as_passing))?;
     if plan.is_half_restored {
@@ -46,6 +47,11 @@ fn begin(target: &Target) -> Result<Unfinished> {
 /// If this fails, the nodes free the backup's cells when its lease runs out.
 pub fn release(target: &Target, backup: u64) {
     _ = target.ask(|node| node.backup::<()>(&Request::Drop { backup }));
+}
+
+/// If this fails, the alert on the backup's age fires early, and that is all.
+pub fn note_taken(target: &Target, taken_ms: u64) {
+    _ = target.ask(|node| node.backup::<()>(&Request::NoteTaken { taken_ms }));
 }
 
 pub fn now_ms() -> u64 {

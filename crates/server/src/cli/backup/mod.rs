@@ -1,6 +1,7 @@
 //! `onetrip backup`.
 
 mod attempts;
+mod following;
 mod reading;
 mod to_file;
 mod to_folder;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::stat::{Mode, umask};
 use onetrip_storage::durable::{folder_of, sync_dir};
 
+pub use self::to_file::write_new_file;
 use super::connection::Target;
 use crate::backup::folder::Folder;
 
@@ -28,9 +30,13 @@ pub struct Args {
     /// to another file that must not exist yet
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
+    /// Goes on adding the cluster's changes to the folder until SIGINT or SIGTERM, so that it can
+    /// be restored to any time since. If the folder has a backup already, it goes on from there
+    #[arg(long, conflicts_with = "cursor")]
+    follow: bool,
 }
 
-pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
+pub fn run(Args { target, to, cursor: cursor_path, follow }: Args) -> Result<()> {
     let stdout = Path::new("-");
     ensure!(
         cursor_path.as_deref() != Some(stdout),
@@ -42,13 +48,11 @@ pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
         "{} exists already; nothing was changed. To write into that folder, add a final /",
         to.display()
     );
-    for path in [file, cursor_path.as_ref()].into_iter().flatten() {
-        ensure!(
-            path.symlink_metadata().is_err(),
-            "{} exists already; nothing was changed. Choose another name",
-            path.display()
-        );
-    }
+    ensure!(
+        !follow || Folder::is_named_by(&to),
+        "--follow needs a folder; end --to with a /, or give s3://BUCKET/PREFIX/"
+    );
+    [file, cursor_path.as_ref()].into_iter().flatten().try_for_each(|path| check_is_new(path))?;
     if let Some(path) = &cursor_path {
         ensure!(
             Some(full_name(path)?) != full_name(&to).ok(),
@@ -58,6 +62,7 @@ pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
     let summary = match file {
         Some(file) => to_file::run(&target, file)?,
         None if to == stdout => to_file::run_to_stdout(&target)?,
+        None if follow => return for_the_owner_only(|| to_folder::follow(&target, &to)),
         None => for_the_owner_only(|| to_folder::run(&target, &to))?,
     };
     let cursor = summary.cursor().expect("a new backup has its markers");
@@ -74,6 +79,15 @@ pub fn run(Args { target, to, cursor: cursor_path }: Args) -> Result<()> {
         sync_dir(folder_of(&path))
     };
     write().with_context(|| format!("the backup is whole, but cannot write {}", path.display()))
+}
+
+fn check_is_new(path: &Path) -> Result<()> {
+    ensure!(
+        path.symlink_metadata().is_err(),
+        "{} exists already; nothing was changed. Choose another name",
+        path.display()
+    );
+    Ok(())
 }
 
 /// No other user may read the files and folders that `create` makes.

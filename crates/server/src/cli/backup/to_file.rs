@@ -20,23 +20,30 @@ use crate::cli::choosing::as_passing;
 use crate::cli::connection::Target;
 
 pub fn run(target: &Target, to: &Path) -> Result<Summary> {
-    // Under another name until it is whole, so that half a backup is never taken for one.
-    let partial = to.with_added_extension("partial");
-    let file = File::options().write(true).create_new(true).mode(0o600).open(&partial);
-    let mut file = file.with_context(|| {
-        format!("cannot create {}; if an interrupted backup left it, delete it", partial.display())
+    let manifest = write_new_file(to, |mut file| {
+        let taken = take(target, None, |backup| {
+            file.set_len(0)?;
+            file.rewind()?;
+            write(target, backup, file)
+        });
+        taken.context("no backup was made")
     })?;
-    let outcome = take(target, None, |backup| {
-        file.set_len(0)?;
-        file.rewind()?;
-        write(target, backup, &file)
-    });
-    let outcome = outcome.inspect_err(|_| drop(fs::remove_file(&partial)));
-    let manifest = outcome.context("no backup was made")?;
-    fs::rename(&partial, to)?;
-    sync_dir(folder_of(to))?;
     println!("backed up {} to {}", HumanBytes(to.metadata()?.len()), to.display());
     Ok(manifest.summary)
+}
+
+/// The file has another name until `write` has synced it, so half a backup is never taken for one.
+pub fn write_new_file<T>(to: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
+    super::check_is_new(to)?;
+    let partial = to.with_added_extension("partial");
+    let file = File::options().write(true).create_new(true).mode(0o600).open(&partial);
+    let file = file.with_context(|| {
+        format!("cannot create {}; if an interrupted backup left it, delete it", partial.display())
+    })?;
+    let written = write(&file).inspect_err(|_| drop(fs::remove_file(&partial)))?;
+    fs::rename(&partial, to)?;
+    sync_dir(folder_of(to))?;
+    Ok(written)
 }
 
 /// Half a backup lacks its last record, so no restore takes it.

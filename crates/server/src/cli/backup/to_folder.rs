@@ -1,25 +1,77 @@
 //! Writing a backup to a folder, where an interrupted one can be resumed.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use onetrip_protocol::ids::ShardId;
 use onetrip_storage::durable::sync_dir;
 
-use super::attempts::{now_ms, release, take};
+use super::attempts::{note_taken, now_ms, release, take};
+use super::following;
 use super::reading::{self, Sink};
 use crate::backup::file::Summary;
-use crate::backup::folder::{self, Folder, MANIFEST, Part, UNFINISHED, Unfinished, Unread};
+use crate::backup::folder::{
+    self, Folder, MANIFEST, Manifest, Part, UNFINISHED, Unfinished, Unread,
+};
+use crate::backup::points::Points;
 use crate::backup::{Request, Sources};
 use crate::cli::connection::Target;
+use crate::cli::signals::{is_told_to_stop, stop_on_signals};
+use crate::cli::times::show;
 
 pub fn run(target: &Target, path: &Path) -> Result<Summary> {
-    let folder = open(path).with_context(|| format!("cannot use {}", path.display()))?;
-    let earlier = find_unfinished(target, &folder).context("nothing was changed")?;
-    let manifest = take(target, earlier, |backup| write(target, backup, &folder))
+    let folder = open(path)?;
+    take_whole(target, &folder, |backup| write(target, backup, &folder))
+}
+
+/// Takes the backup unless the folder has it, and then adds restore points until a signal comes.
+pub fn follow(target: &Target, path: &Path) -> Result<()> {
+    // A wrong address or password is told at once.
+    target.ask(|_| Ok(()))?;
+    let folder = open(path)?;
+    let base = match folder.load::<Manifest>(MANIFEST)? {
+        Some((manifest, _)) => manifest.summary,
+        None => {
+            take_whole(target, &folder, |backup| write_while_following(target, backup, &folder))?
+        }
+    };
+    stop_on_signals();
+    eprintln!("adding the cluster's changes to {folder}, until SIGINT or SIGTERM");
+    let on_stored = |point: &Summary| note_taken(target, point.taken_ms);
+    let last = following::follow(target, (&folder, &base), is_told_to_stop, on_stored)?;
+    println!("{folder} reaches from {} to {}", show(base.taken_ms), show(last.taken_ms));
+    Ok(())
+}
+
+/// A large backup takes longer than the nodes keep their logs, so its points are added meanwhile.
+fn write_while_following(target: &Target, backup: &mut Unfinished, folder: &Folder) -> Result<()> {
+    let (base, is_written) = (backup.manifest.summary.clone(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        // Whatever makes this fail is met again when the following goes on.
+        scope.spawn(|| {
+            _ = following::follow(target, (folder, &base), || is_written.load(Relaxed), |_| {})
+        });
+        let written = write(target, backup, folder);
+        is_written.store(true, Relaxed);
+        written
+    })
+}
+
+fn take_whole(
+    target: &Target,
+    folder: &Folder,
+    write: impl FnMut(&mut Unfinished) -> Result<()>,
+) -> Result<Summary> {
+    let earlier = find_unfinished(target, folder).context("nothing was changed")?;
+    let manifest = take(target, earlier, write)
         .with_context(|| format!("the backup to {folder} broke off; run it again to resume it"))?;
-    let tidy = || folder.delete_other_parts(&manifest).and(folder.delete(vec![UNFINISHED.into()]));
+    let tidy = || {
+        folder.delete_other_parts(&manifest)?;
+        Points::after(folder, &manifest.summary).delete_others()?;
+        folder.delete(vec![UNFINISHED.into()])
+    };
     if let Err(error) = tidy() {
         eprintln!("note: the backup is whole, but has files that it does not need: {error:#}");
     }
@@ -29,11 +81,14 @@ pub fn run(target: &Target, path: &Path) -> Result<Summary> {
 }
 
 fn open(path: &Path) -> Result<Folder> {
-    if folder::as_url(path).is_none() {
-        std::fs::create_dir_all(path)?;
-        sync_dir(&path.join(".."))?;
-    }
-    Folder::open(path)
+    let open = || {
+        if folder::as_url(path).is_none() {
+            std::fs::create_dir_all(path)?;
+            sync_dir(&path.join(".."))?;
+        }
+        Folder::open(path)
+    };
+    open().with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// Fails unless the folder is empty, or has an unfinished backup of this cluster.

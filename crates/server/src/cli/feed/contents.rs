@@ -8,21 +8,21 @@ use anyhow::{Context, Result, ensure};
 use onetrip_commands::changes::{Change, StoredKeys};
 use onetrip_commands::restore;
 use onetrip_protocol::ids::ShardId;
-use parking_lot::Mutex;
 
 use super::{Output, UNDELIVERED};
 use crate::backup::file::Summary;
 use crate::cli::feed_json::Changes;
-use crate::cli::progress::bytes_bar;
 use crate::cli::stored::{self, CHANGED, Checked};
 use crate::feed::Cursor;
 use crate::feed::encode::{self, Position};
+
+const FLUSH_BYTES: usize = 1 << 20;
 
 /// Where the feed goes on after this backup.
 pub fn cursor_of(path: &Path) -> Result<Cursor> {
     summary(path)?
         .cursor()
-        .with_context(|| format!("{} is from before there was a feed", path.display()))
+        .with_context(|| format!("{} was salvaged, or is older than the feed", path.display()))
 }
 
 pub fn summary(path: &Path) -> Result<Summary> {
@@ -31,25 +31,18 @@ pub fn summary(path: &Path) -> Result<Summary> {
 
 /// Prints the keys that a restore would write, for the shards of `cursor`.
 pub fn print(path: &Path, cursor: &Cursor, out: &mut Output) -> Result<()> {
-    let file = Checked::at(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let file =
+        Checked::first_moment(path).with_context(|| format!("cannot read {}", path.display()))?;
     // Another backup may have taken the name since the cursor was read.
     let own = file.summary.cursor().and_then(|whole| whole.narrowed_to(cursor));
     ensure!(own.as_ref() == Some(cursor), CHANGED);
     let mut printer =
         Printer { cursor, shards: file.summary.shards, read: BTreeMap::new(), encoded: Vec::new() };
     file.reopen()?;
-    let numbers = Mutex::new(0..file.parts.len());
-    let bar = bytes_bar(0, file.parts.iter().map(|(_, part)| part.bytes).sum(), "printing");
-    while let Some((_, part)) = file.read_next(&numbers)? {
-        file.copy(&part, |name, value| {
-            printer.add(name, value);
-            Ok(())
-        })?;
-        printer.flush(out)?;
-        bar.inc(part.len() as u64);
-    }
-    bar.finish_and_clear();
-    file.plan.settled_cells.iter().for_each(|(name, value)| printer.add(name, value));
+    file.read_all("printing", &mut |name, value| {
+        printer.add(name, value);
+        if printer.encoded.len() < FLUSH_BYTES { Ok(()) } else { printer.flush(out) }
+    })?;
     printer.flush(out)
 }
 

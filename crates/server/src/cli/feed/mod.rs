@@ -11,7 +11,6 @@ mod output;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,6 +19,7 @@ use onetrip_storage::durable;
 use self::output::Output;
 use super::choosing::for_up_to;
 use super::connection::{Connection, Target};
+use super::signals::{is_told_to_stop, stop_on_signals};
 use crate::feed::{Cursor, GAP, beyond_the_log};
 
 /// How long the node may wait for changes, and so about how long a signal takes to be noticed.
@@ -34,8 +34,6 @@ const UNDELIVERED: &str = "cannot write the changes";
 const NO_PIPE: &str = "--cursor cannot tell when the reader of a pipe is done with a change. Give \
                        that reader to --exec, write to a file, or use --from and keep the cursor \
                        that is printed after each batch";
-
-static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("start").required(true).multiple(true))]
@@ -151,9 +149,9 @@ fn print_from(
     let mut options = vec!["BLOCK", BLOCK_MS];
     options.extend(until.iter().flat_map(|until| ["UNTIL", until]));
     let (mut saved, mut saved_at, mut moved_at) = (cursor.clone(), Instant::now(), Instant::now());
-    while !IS_TOLD_TO_STOP.load(Relaxed) {
+    while !is_told_to_stop() {
         let (next, lines) = match args.ask(|connection| connection.read_feed(cursor, &options)) {
-            Err(_) if IS_TOLD_TO_STOP.load(Relaxed) => break,
+            Err(_) if is_told_to_stop() => break,
             page => page?,
         };
         out.write_lines(&lines).context(UNDELIVERED)?;
@@ -182,7 +180,7 @@ impl Args {
     /// Rides out elections and restarts.
     fn ask<T>(&self, request: impl FnMut(&mut Connection) -> Result<T>) -> Result<T> {
         let is_early = for_up_to(KEEP_TRYING);
-        let may_go_on = || (self.follow || is_early()) && !IS_TOLD_TO_STOP.load(Relaxed);
+        let may_go_on = || (self.follow || is_early()) && !is_told_to_stop();
         self.target.keep_asking(may_go_on, request)
     }
 
@@ -215,20 +213,6 @@ fn load(path: &Path) -> Result<Option<Cursor>> {
 fn save(path: &Path, cursor: &Cursor) -> Result<()> {
     durable::replace_file(path, format!("{cursor}\n").as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// The first SIGINT or SIGTERM lets the page under way be finished. A second ends the program at
-/// once.
-fn stop_on_signals() {
-    extern "C" fn note(signal: libc::c_int) {
-        IS_TOLD_TO_STOP.store(true, Relaxed);
-        // SAFETY: `signal` may be called in a handler.
-        unsafe { libc::signal(signal, libc::SIG_DFL) };
-    }
-    for signal in [libc::SIGINT, libc::SIGTERM] {
-        // SAFETY: the handler only stores to an atomic and restores the default.
-        unsafe { libc::signal(signal, note as extern "C" fn(libc::c_int) as libc::sighandler_t) };
-    }
 }
 
 #[cfg(test)]

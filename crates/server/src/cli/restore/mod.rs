@@ -1,5 +1,6 @@
 //! `onetrip restore`. It reads the backup twice: to check all of it, and then to write it.
 
+mod matching;
 mod writing;
 
 use std::path::{Path, PathBuf};
@@ -9,11 +10,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
 use onetrip_commands::restore::GateState;
 
+use self::matching::Matches;
 use super::choosing::{KEEP_TRYING, for_up_to};
 use super::connection::{Rejection, Target};
 use super::progress::Notice;
-use super::starting;
 use super::stored::Checked;
+use super::{starting, times};
 use crate::backup::{Begun, Readiness, Request};
 
 /// A replica learns that its gate is open a moment after its leader.
@@ -35,15 +37,34 @@ pub struct Args {
     /// meanwhile
     #[arg(long, conflicts_with = "check")]
     replace: bool,
+    /// Of a folder that `backup --follow` has kept current, takes the last moment up to this time,
+    /// such as 2027-01-08T14:05:00Z. Without it, the very last is taken
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    until: Option<u64>,
+    /// Puts back only the keys that match this pattern, as in SCAN, while the cluster serves. Keys
+    /// that match and that the backup lacks are deleted. It may be given several times
+    #[arg(long = "match", value_name = "PATTERN", conflicts_with = "replace")]
+    patterns: Vec<String>,
     #[command(flatten)]
     confirmation: starting::Confirmation,
 }
 
-pub fn run(Args { target, from, check, replace, confirmation }: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    let Args { target, from, check, replace, until, patterns, confirmation } = args;
     ensure!(from != Path::new("-"), READ_TWICE);
-    let backup = Checked::at(&from).with_context(|| {
+    let backup = Checked::at(&from, until).with_context(|| {
         format!("nothing was changed, because {} cannot be restored", from.display())
     })?;
+    eprintln!("this is the cluster as it was at {}", times::show(backup.summary.taken_ms));
+    if !patterns.is_empty() {
+        backup.reopen().context(READ_TWICE)?;
+        let matches = Matches::find(&backup, &patterns).context("nothing was changed")?;
+        if check {
+            println!("{} is whole, and {} keys match", from.display(), HumanCount(matches.keys()));
+            return Ok(());
+        }
+        return matches.put_back(&target);
+    }
     let contents = format!(
         "{} keys; {} transactions were under way",
         HumanCount(backup.plan.keys),
@@ -191,7 +212,7 @@ mod tests {
             writer.finish().unwrap();
         };
         take(1, Chunk::default());
-        let file = Checked::at(&path).unwrap();
+        let file = Checked::at(&path, None).unwrap();
         let mut chunk = Chunk::default();
         chunk.push(&header_cell(&Key::user(b"newer")), b"");
         take(2, chunk);

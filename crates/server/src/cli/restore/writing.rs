@@ -77,7 +77,7 @@ pub fn write(target: &Target, id: u64, backup: &Checked) -> Result<()> {
     let write_a_part = || {
         let Some((number, part)) = backup.read_next(&left)? else { return Ok(false) };
         let mut requests = Requests::new(&nodes, &send);
-        backup.copy(&part, |name, value| requests.add(name, value))?;
+        backup.copy((number, &part), &mut |name, value| requests.add(name, value))?;
         requests.finish()?;
         bits.lock()[number / 8] |= 1 << (number % 8);
         Ok(true)

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use onetrip_commands::restore::{Survey, shard_of};
 use parking_lot::Mutex;
 
-use super::{CHANGED, Checked, NOT_VALID, Places, note};
+use super::{CHANGED, Checked, NOT_VALID, Places};
 use crate::backup::file::{Reader, Summary};
 use crate::backup::folder::Part;
 use crate::cli::progress::bytes_bar;
@@ -43,7 +43,7 @@ pub fn check(path: &Path) -> Result<Checked> {
         let offset = reader.next_payload_offset();
         let Some(chunk) = reader.next_chunk()? else { break };
         let cells = chunks::parse(&chunk)?;
-        note(&mut survey, &cells)?;
+        cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)?;
         let shard = cells.iter().find_map(|(name, _)| shard_of(name, summary.shards.max(1)));
         parts.push((shard.unwrap_or(0), Part::of(&chunk, chunk.len() as u64)));
         offsets.push(offset);

@@ -5,12 +5,16 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use onetrip_commands::restore::Survey;
+use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 
-use super::{Checked, NOT_VALID, Places, note};
+use super::later::Later;
+use super::{Checked, NOT_VALID, Places, cells_of};
+use crate::backup::file::Summary;
 use crate::backup::folder::{
     Folder, MANIFEST, Manifest, Part, REQUESTS_AT_ONCE, UNFINISHED, decompress,
 };
+use crate::backup::overlay::{AFTER_CELLS, Write};
 use crate::cli::progress::bytes_bar;
 use crate::cli::threads::repeat_on;
 use crate::shards::chunks;
@@ -37,9 +41,57 @@ pub fn read(folder: &Folder, name: &str, part: Part) -> Result<Result<Bytes>> {
     })
 }
 
-pub fn check(folder: Folder) -> Result<Checked> {
+/// A folder's parts, in the order of [`Checked::parts`].
+pub struct Parts {
+    folder: Folder,
+    spans: Vec<Span>,
+    later: Option<Later>,
+}
+
+/// The names of the cells that a part stands for. A shard's spans leave no name out.
+struct Span {
+    name: String,
+    shard: ShardId,
+    from: Vec<u8>,
+    until: Vec<u8>,
+}
+
+impl Span {
+    /// `chunks` are those of its part.
+    fn cells(&self, chunks: &[Vec<u8>], later: Option<&Later>, write: Write) -> Result<()> {
+        let stored = |write: Write| chunks.iter().try_for_each(|chunk| cells_of(chunk, write));
+        match later {
+            Some(later) => later.merge((self.shard, (&self.from, &self.until)), stored, write),
+            None => stored(write),
+        }
+    }
+}
+
+impl Parts {
+    pub fn read(&self, number: usize, part: Part) -> Result<Bytes> {
+        read(&self.folder, &self.spans[number].name, part)?
+    }
+
+    pub fn cells(&self, number: usize, part: &[u8], write: Write) -> Result<()> {
+        let chunks = decompress(part).collect::<Result<Vec<_>>>()?;
+        self.spans[number].cells(&chunks, self.later.as_ref(), write)
+    }
+}
+
+/// The first name after all the cells in these chunks, if they have any.
+fn name_after(chunks: &[Vec<u8>]) -> Result<Option<Vec<u8>>> {
+    let Some(last) = chunks.iter().rfind(|chunk| !chunk.is_empty()) else { return Ok(None) };
+    Ok(chunks::parse(last)?.last().map(|(name, _)| [name, &[0][..]].concat()))
+}
+
+/// `choose` may give a later moment than the backup's own.
+pub fn check(
+    folder: Folder,
+    choose: impl FnOnce(&Folder, &Summary) -> Result<Option<Later>>,
+) -> Result<Checked> {
     let (manifest, checksum) = manifest(&folder)?;
     refuse(folder.faults(&manifest)?.into_iter().map(|(_, fault)| fault).collect())?;
+    let later = choose(&folder, &manifest.summary)?;
 
     let total = manifest.parts.iter().flatten().map(|part| part.cell_bytes).sum();
     let bar = bytes_bar(0, total, "checking");
@@ -47,28 +99,48 @@ pub fn check(folder: Folder) -> Result<Checked> {
     let (surveys, faults) = (Mutex::new(BTreeMap::new()), Mutex::new(Vec::new()));
     repeat_on(REQUESTS_AT_ONCE, || {
         let Some((shard, parts)) = shards.lock().next() else { return Ok(false) };
-        let mut survey = Survey::default();
+        let (mut survey, mut spans) = (Survey::default(), Vec::<Span>::new());
         for (number, part) in parts.iter().enumerate() {
-            match read(&folder, &part.name(shard, number), *part)? {
-                Ok(bytes) => decompress(&bytes)
-                    .try_for_each(|chunk| note(&mut survey, &chunks::parse(&chunk?)?))?,
-                Err(fault) => faults.lock().push(fault.to_string()),
-            }
             bar.inc(part.cell_bytes);
+            let name = part.name(shard, number);
+            let chunks = match read(&folder, &name, *part)? {
+                Ok(bytes) => decompress(&bytes).collect::<Result<Vec<_>>>()?,
+                Err(fault) => {
+                    faults.lock().push(fault.to_string());
+                    continue;
+                }
+            };
+            let from = spans.last().map(|span| span.until.clone()).unwrap_or_default();
+            let until = match number + 1 == parts.len() {
+                true => AFTER_CELLS.to_vec(),
+                false => name_after(&chunks)?.unwrap_or_else(|| from.clone()),
+            };
+            let mut note = |name: &[u8], value: &[u8]| survey.note(name, value).context(NOT_VALID);
+            spans.push_mut(Span { name, shard, from, until }).cells(
+                &chunks,
+                later.as_ref(),
+                &mut note,
+            )?;
         }
-        surveys.lock().insert(shard, survey);
+        surveys.lock().insert(shard, (survey, spans));
         Ok(true)
     })?;
     bar.finish_and_clear();
     refuse(faults.into_inner())?;
 
-    let mut survey = Survey::default();
-    surveys.into_inner().into_values().for_each(|other| survey.merge(other));
+    let (mut survey, mut spans) = (Survey::default(), Vec::new());
+    for (of_shard, its_spans) in surveys.into_inner().into_values() {
+        survey.merge(of_shard);
+        spans.extend(its_spans);
+    }
     let plan = survey.settle().context(NOT_VALID)?;
-    let (names, parts) =
-        manifest.named_parts().map(|(shard, name, part)| (name, (shard, part))).unzip();
-    let places = Places::Folder(folder, names);
-    Ok(Checked { summary: manifest.summary, checksum, plan, parts, places })
+    let parts = manifest.named_parts().map(|(shard, _, part)| (shard, part)).collect();
+    let (summary, checksum) = match &later {
+        Some(later) => (later.summary.clone(), later.checksum),
+        None => (manifest.summary, checksum),
+    };
+    let places = Places::Folder(Box::new(Parts { folder, spans, later }));
+    Ok(Checked { summary, checksum, plan, parts, places })
 }
 
 /// Fails if there are any faults.

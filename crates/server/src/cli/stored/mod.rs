@@ -6,18 +6,22 @@
 
 mod file;
 mod folder;
+mod later;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use onetrip_commands::restore::{Plan, Survey};
+use onetrip_commands::restore::Plan;
 use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 
 use self::file::Records;
+use self::later::Later;
 use crate::backup::file::Summary;
-use crate::backup::folder::{Folder, Part, decompress};
+use crate::backup::folder::{Folder, Part};
+use crate::backup::overlay::Write;
+use crate::cli::progress::bytes_bar;
 use crate::shards::chunks;
 
 pub const CHANGED: &str = "another backup has taken the file's place; put the first one back";
@@ -37,7 +41,7 @@ pub struct Checked {
 /// Where each part is.
 enum Places {
     File(Records),
-    Folder(Folder, Vec<String>),
+    Folder(Box<folder::Parts>),
 }
 
 fn is_folder(path: &Path) -> bool {
@@ -52,13 +56,31 @@ pub fn summary(path: &Path) -> Result<Summary> {
     }
 }
 
-fn note(survey: &mut Survey, cells: &[chunks::NamedValue]) -> Result<()> {
-    cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)
+fn cells_of(chunk: &[u8], write: Write) -> Result<()> {
+    chunks::parse(chunk)?.into_iter().try_for_each(|(name, value)| write(name, value))
 }
 
 impl Checked {
-    pub fn at(path: &Path) -> Result<Checked> {
-        if is_folder(path) { folder::check(Folder::open(path)?) } else { file::check(path) }
+    /// As of its last moment, or of the last by `until_ms`.
+    pub fn at(path: &Path, until_ms: Option<u64>) -> Result<Checked> {
+        if is_folder(path) {
+            return folder::check(Folder::open(path)?, |folder, base| {
+                Later::gather(folder, base, until_ms)
+            });
+        }
+        if let Some(until_ms) = until_ms {
+            later::check_moment(summary(path)?.taken_ms, until_ms)?;
+        }
+        file::check(path)
+    }
+
+    /// As of the moment of its [`summary`].
+    pub fn first_moment(path: &Path) -> Result<Checked> {
+        if is_folder(path) {
+            folder::check(Folder::open(path)?, |_, _| Ok(None))
+        } else {
+            file::check(path)
+        }
     }
 
     /// Must come before the second reading.
@@ -104,9 +126,9 @@ impl Checked {
                 drop(numbers);
                 bytes
             }
-            Places::Folder(folder, names) => {
+            Places::Folder(parts) => {
                 drop(numbers);
-                return Ok(Some((number, folder::read(folder, &names[number], part)??)));
+                return Ok(Some((number, parts.read(number, part)?)));
             }
         };
         ensure!(Part::of(&bytes, part.cell_bytes) == part, CHANGED);
@@ -114,25 +136,31 @@ impl Checked {
     }
 
     /// Gives `write` the cells that a part becomes. Those of [`Plan::settled_cells`] are in none.
-    pub fn copy(
-        &self,
-        part: &[u8],
-        mut write: impl FnMut(&[u8], &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let mut copy_chunk = |chunk: &[u8]| {
+    pub fn copy(&self, (number, part): (usize, &[u8]), write: Write) -> Result<()> {
+        let mut copy = |name: &[u8], value: &[u8]| {
             let mut outcome = Ok(());
-            for (name, value) in chunks::parse(chunk)? {
-                self.plan.copy(name, value, |name, value| {
-                    if outcome.is_ok() {
-                        outcome = write(name, value);
-                    }
-                });
-            }
+            self.plan.copy(name, value, |name, value| {
+                if outcome.is_ok() {
+                    outcome = write(name, value);
+                }
+            });
             outcome
         };
-        match self.places {
-            Places::File(_) => copy_chunk(part),
-            Places::Folder(..) => decompress(part).try_for_each(|chunk| copy_chunk(&chunk?)),
+        match &self.places {
+            Places::File(_) => cells_of(part, &mut copy),
+            Places::Folder(parts) => parts.cells(number, part, &mut copy),
         }
+    }
+
+    /// Gives `write` all the cells that a restore would write. Each key's come together, in order.
+    pub fn read_all(&self, doing: &'static str, write: Write) -> Result<()> {
+        let numbers = Mutex::new(0..self.parts.len());
+        let bar = bytes_bar(0, self.parts.iter().map(|(_, part)| part.bytes).sum(), doing);
+        while let Some((number, part)) = self.read_next(&numbers)? {
+            self.copy((number, &part), write)?;
+            bar.inc(part.len() as u64);
+        }
+        bar.finish_and_clear();
+        self.plan.settled_cells.iter().try_for_each(|(name, value)| write(name, value))
     }
 }

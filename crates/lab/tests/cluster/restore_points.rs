@@ -1,0 +1,200 @@
+//! `backup --follow`, and restoring to a time or only some keys.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Stdio};
+use std::sync::atomic::Ordering::SeqCst;
+
+use onetrip_lab::Fault;
+use onetrip_lab::resp::Value;
+
+use crate::backup::{assert_whole, during_trades, pipeline, words};
+use crate::harness::{TestCluster, eventually, outcome};
+
+/// It is killed if a test fails.
+struct Follower(Child);
+
+impl Follower {
+    /// Returns once it has added a point.
+    fn start(cluster: &TestCluster) -> Follower {
+        let log = cluster.dir().join("follower.log");
+        let before = files(cluster, "points").len();
+        let mut command = cluster.tool(&cluster.names(), &["backup", "--to", "game/", "--follow"]);
+        command.stdout(Stdio::null()).stderr(fs::File::create(&log).unwrap());
+        let follower = Follower(command.spawn().unwrap());
+        eventually("it follows", || {
+            let follows = fs::read_to_string(&log).unwrap().contains("until SIGINT");
+            (follows && files(cluster, "points").len() > before).then_some(())
+        });
+        follower
+    }
+
+    fn stop(mut self) {
+        onetrip_lab::process::signal(&mut self.0, libc::SIGTERM);
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// The points or the parts that follow the backup, in order.
+fn files(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
+    let list = |path: PathBuf| path.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let found = list(cluster.dir().join("game/changes")).flat_map(|base| list(base.join(kind)));
+    let mut found = Vec::from_iter(found.filter(|path| !path.to_string_lossy().contains('#')));
+    found.sort();
+    found
+}
+
+fn now() -> String {
+    let mut date = std::process::Command::new("date");
+    outcome(date.args(["--utc", "+%FT%T.%3NZ"])).unwrap().trim().into()
+}
+
+fn restore(source: &TestCluster, into: &TestCluster, more: &[&str]) -> Result<String, String> {
+    let from = source.dir().join("game");
+    outcome(into.tool(&into.names(), &["restore", "--from", from.to_str().unwrap()]).args(more))
+}
+
+fn run(cluster: &TestCluster, commands: &[&str]) -> Vec<String> {
+    let replies = pipeline(cluster, &cluster.names()[0], commands.iter().map(|it| words(it)));
+    replies.iter().map(Value::to_string).collect()
+}
+
+#[test]
+fn each_point_is_one_moment_though_trades_are_under_way() {
+    let cluster =
+        TestCluster::with(|options| options.set("shards", 8).set("leader_regions", "us-east,asia"));
+    let moments = during_trades(&cluster, &cluster.names(), |counted| {
+        let take = |_| {
+            let (follower, counted_before) = (Follower::start(&cluster), counted.load(SeqCst));
+            follower.stop();
+            (now().into(), counted_before)
+        };
+        (0..3).map(take).collect()
+    });
+    for (until, counted_before) in moments {
+        let restored = TestCluster::on("single-node");
+        restore(&cluster, &restored, &["--until", until.to_str().unwrap()]).unwrap();
+        assert_whole(&restored, counted_before);
+    }
+}
+
+#[test]
+fn a_bad_deploy_is_undone_from_a_follower_that_outlived_its_node() {
+    let cluster = TestCluster::on("three-regions");
+    let nodes = cluster.names();
+    run(&cluster, &["SET kept 1", "SET dropped 1", "HSET items sword 1"]);
+    let follower = Follower::start(&cluster);
+    run(&cluster, &["DEL dropped", "HSET items shield 1", "ONCE early INCR gold"]);
+    cluster.apply(Fault::kill(&nodes[..1]));
+    // The next point may have been marked before those writes.
+    let points = files(&cluster, "points").len();
+    eventually("more points come", || (files(&cluster, "points").len() > points + 1).then_some(()));
+    let good = now();
+    cluster.insist(&nodes[1], &["ONCE", "late", "INCR", "gold"]);
+    cluster.insist(&nodes[1], &["DEL", "items"]);
+    follower.stop();
+
+    let state = ["MGET kept dropped gold", "HLEN items", "ONCE early INCR gold", "GET gold"];
+    let restored = TestCluster::on("single-node");
+    restore(&cluster, &restored, &["--until", &good]).unwrap();
+    assert_eq!(run(&restored, &state), [r#"["1", (nil), "1"]"#, "2", "1", r#""1""#]);
+    assert_eq!(run(&restored, &["ONCE late INCRBY gold 5"]), ["6"], "a later token was kept");
+    let restored = TestCluster::on("single-node");
+    restore(&cluster, &restored, &[]).unwrap();
+    assert_eq!(run(&restored, &state), [r#"["1", (nil), "2"]"#, "0", "1", r#""2""#]);
+}
+
+#[test]
+fn a_point_in_the_middle_of_a_flush_has_only_the_keys_written_since() {
+    let cluster = TestCluster::on("single-node");
+    let fill = |batch| (0..2_000).map(|at| format!(" {{t{batch}}}{at} 1")).collect::<String>();
+    let fills = Vec::from_iter((0..50).map(|batch| format!("MSET{}", fill(batch))));
+    fills.iter().for_each(|fill| assert_eq!(run(&cluster, &[fill]), ["OK"]));
+    let follower = Follower::start(&cluster);
+    run(&cluster, &["FLUSHALL ASYNC", "SET {t49}1999 new"]);
+    follower.stop();
+
+    let restored = TestCluster::on("single-node");
+    restore(&cluster, &restored, &[]).unwrap();
+    assert_eq!(run(&restored, &["KEYS *", "GET {t49}1999"]), [r#"["{t49}1999"]"#, r#""new""#]);
+}
+
+#[test]
+fn a_time_that_the_backup_lacks_and_damaged_changes_are_refused() {
+    let cluster = TestCluster::on("single-node");
+    Follower::start(&cluster).stop();
+    let (whole, follower) = (now(), Follower::start(&cluster));
+    run(&cluster, &["SET gold 1"]);
+    follower.stop();
+    let refusal =
+        |more: &[&str]| restore(&cluster, &cluster, &[&["--replace"], more].concat()).unwrap_err();
+    assert!(refusal(&["--until", "14:05"]).contains("RFC 3339"));
+    assert!(refusal(&["--until", "2001-01-01T00:00:00+02:00"]).contains("its first moment is"));
+    assert!(refusal(&["--until", "2999-01-01T00:00:00Z"]).contains("pass --until 20"));
+    let mut to_file = cluster.tool(&cluster.names(), &["backup", "--to", "file", "--follow"]);
+    assert!(outcome(&mut to_file).unwrap_err().contains("--follow needs a folder"));
+
+    let part = files(&cluster, "parts").pop().unwrap();
+    fs::write(&part, "torn").unwrap();
+    assert!(refusal(&[]).contains(&format!("{} is damaged", part.display())));
+    let points = files(&cluster, "points");
+    let point = &points[points.len() - 2];
+    fs::remove_file(point).unwrap();
+    assert!(refusal(&[]).contains(&format!("{} is missing", point.display())));
+    assert!(
+        restore(&cluster, &cluster, &["--check", "--until", &whole]).unwrap().contains(" 0 keys")
+    );
+    assert_eq!(run(&cluster, &["GET gold"]), [r#""1""#]);
+}
+
+#[test]
+fn one_player_is_put_back_and_the_others_are_left_alone() {
+    let cluster = TestCluster::on("single-node");
+    let long_list =
+        format!("RPUSH {{a}}:log{}", (0..5_000).map(|at| format!(" {at}")).collect::<String>());
+    run(
+        &cluster,
+        &[
+            "SET {a}:gold 10 PXAT 32000000000000",
+            "HSET {a}:items sword 1 shield 2",
+            "PEXPIREAT {a}:items 33000000000000",
+            "SADD {a}:friends b",
+            "ZADD {a}:scores 0.1 x -inf y",
+            "RPUSH {a}:mail 2 4",
+            "LPUSH {a}:mail 1",
+            "LINSERT {a}:mail AFTER 2 3",
+            &long_list,
+            "SET {b}:gold 10",
+        ],
+    );
+    let state = [
+        "GET {a}:gold",
+        "PEXPIRETIME {a}:gold",
+        "HGETALL {a}:items",
+        "PEXPIRETIME {a}:items",
+        "SMEMBERS {a}:friends",
+        "ZRANGE {a}:scores 0 -1 WITHSCORES",
+        "LRANGE {a}:mail 0 -1",
+        "LRANGE {a}:log 0 -1",
+        "EXISTS {a}:loot",
+    ];
+    let before = run(&cluster, &state);
+    outcome(&mut cluster.tool(&cluster.names(), &["backup", "--to", "game"])).unwrap();
+    run(&cluster, &["SET {a}:gold 0", "HSET {a}:items axe 1", "SET {a}:mail 1", "SET {a}:loot 1"]);
+    run(&cluster, &["DEL {a}:scores {a}:friends", "LPOP {a}:log", "MSET {b}:gold 7 {c}:gold 8"]);
+
+    let refusal = restore(&cluster, &cluster, &["--match", "{a}*", "--match", "{c}*"]).unwrap_err();
+    assert!(refusal.contains("no key in the backup matches"), "{refusal}");
+    let checked = restore(&cluster, &cluster, &["--match", "{a}*", "--check"]).unwrap();
+    assert!(checked.contains("6 keys match") && run(&cluster, &["EXISTS {a}:loot"]) == ["1"]);
+    let done = restore(&cluster, &cluster, &["--match", "{a}*"]).unwrap();
+    assert!(done.contains("put back 6 keys, and deleted 1"), "{done}");
+    assert_eq!(run(&cluster, &state), before);
+    assert_eq!(run(&cluster, &["MGET {b}:gold {c}:gold"]), [r#"["7", "8"]"#]);
+}

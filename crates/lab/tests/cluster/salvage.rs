@@ -1,0 +1,71 @@
+//! Making a backup from what is left when a majority of regions is lost.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::SystemTime;
+
+use onetrip_lab::process::binary;
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::backup::{pipeline, words};
+use crate::harness::{TestCluster, outcome};
+
+fn salvage(cluster: &TestCluster, to: &str, nodes: &[&str]) -> Result<String, String> {
+    let mut command = Command::new(binary("onetrip").unwrap());
+    outcome(command.args(["salvage", "--to", to]).args(nodes).current_dir(cluster.dir()))
+}
+
+fn contents(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
+    let inside = path.read_dir().into_iter().flatten().flat_map(|it| contents(&it.unwrap().path()));
+    let own = (path.metadata().unwrap().modified().unwrap(), fs::read(path).unwrap_or_default());
+    inside.chain([(path.into(), own)]).collect()
+}
+
+#[test]
+fn a_minority_gives_its_log_and_the_writes_that_only_its_witnesses_hold() {
+    let cluster = TestCluster::with(|it| it.set("shards", 4).set("leader_regions", "us-east"));
+    let pay = |at: usize| words(&format!("ONCE t{at} INCRBY {{p{}}}:gold 10", at % 8));
+    pipeline(&cluster, "us-west-1", (0..16).map(pay));
+    cluster.assert_settles();
+    cluster.apply(Fault::StallLog);
+    // Half of these are repeats, which witnesses record like any other write.
+    let replies = pipeline(&cluster, "us-west-1", (0..32).map(pay));
+    assert_eq!(replies[31].int(), Some(40));
+    let refusal = salvage(&cluster, "left", &["us-west-1"]).unwrap_err();
+    assert!(refusal.contains("its node is running"), "{refusal}");
+    cluster.apply(Fault::kill(cluster.names()));
+
+    let folder = cluster.node("us-west-1").data;
+    let before = contents(&folder);
+    let report = salvage(&cluster, "left", &["us-west-1", "asia-1"]).unwrap();
+    assert!(report.contains("UNCERTAIN: 4 of 4 shards") && !report.contains("MISSING"), "{report}");
+    assert!(contents(&folder) == before, "the folder has changed");
+    assert!(salvage(&cluster, "left", &["asia-1"]).unwrap_err().contains("exists already"));
+    assert!(salvage(&cluster, "other", &["asia-1/log"]).unwrap_err().contains("no node file"));
+    assert!(!cluster.dir().join("other.partial").exists());
+
+    let (restored, file) = (TestCluster::on("single-node"), cluster.dir().join("left"));
+    let node = &restored.names()[0];
+    outcome(&mut restored.tool(&[node], &["restore", "--from", file.to_str().unwrap()])).unwrap();
+    assert_eq!(pipeline(&restored, node, (0..32).map(pay)), replies);
+    let wallets = pipeline(&restored, node, (0..8).map(|at| words(&format!("GET {{p{at}}}:gold"))));
+    assert!(wallets.iter().all(|wallet| wallet.int() == Some(40)), "{wallets:?}");
+}
+
+#[test]
+fn shards_that_no_folder_holds_are_named() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        nodes_per_region: Some(2),
+        ..options.set("shards", 4)
+    });
+    pipeline(&cluster, "eu-1", (0..100).map(|at| words(&format!("SET k{at} 1"))));
+    cluster.assert_settles();
+    cluster.apply(Fault::kill(cluster.names()));
+    let half = salvage(&cluster, "half", &["eu-1"]).unwrap();
+    assert!(half.contains("MISSING: no folder holds the shards"), "{half}");
+    let all = salvage(&cluster, "all", &["eu-1", "eu-2"]).unwrap();
+    assert!(all.contains("wrote 100 keys") && !all.contains("MISSING"), "{all}");
+}

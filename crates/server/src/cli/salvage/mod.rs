@@ -1,0 +1,160 @@
+//! `onetrip salvage`: makes a backup from the folders of stopped nodes, when no majority is left.
+
+mod replaying;
+mod shard;
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
+use onetrip_protocol::ids::{ShardId, majority};
+use onetrip_protocol::node::ClusterMap;
+use onetrip_storage::StoppedDisk;
+use parking_lot::Mutex;
+
+use self::shard::Findings;
+use super::backup::write_new_file;
+use super::progress::progress_bar;
+use super::stored::Checked;
+use super::threads::repeat_on;
+use super::times::show;
+use crate::backup::file::{Summary, Writer};
+use crate::serve::StoppedNode;
+
+const SHARDS_AT_ONCE: usize = 8;
+const MOST_KEYS_NAMED: usize = 1_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The backup to write, which must not exist yet
+    #[arg(long, value_name = "FILE")]
+    to: PathBuf,
+    /// The data folders of all the nodes that are left. They must be stopped
+    #[arg(value_name = "DATA_DIR", required = true)]
+    folders: Vec<PathBuf>,
+}
+
+struct Survivor {
+    node: StoppedNode,
+    disk: StoppedDisk,
+    /// When its log was last written, by its own clock.
+    written_ms: u64,
+}
+
+impl Survivor {
+    fn open(path: &Path) -> Result<Survivor> {
+        let node = StoppedNode::open(path)?;
+        let mut written_ms = 0;
+        for file in path.join("log").read_dir()? {
+            let written = file?.metadata()?.modified()?.duration_since(UNIX_EPOCH)?;
+            written_ms = written_ms.max(written.as_millis() as u64);
+        }
+        Ok(Survivor { node, disk: StoppedDisk::open(path)?, written_ms })
+    }
+}
+
+pub fn run(Args { to, folders }: Args) -> Result<()> {
+    let beside = onetrip_storage::durable::folder_of(&to).canonicalize().unwrap_or_default();
+    ensure!(
+        !folders.iter().flat_map(|it| it.canonicalize()).any(|it| beside.starts_with(it)),
+        "--to names a file inside a data folder; nothing was changed. Choose another place"
+    );
+    let open = |path: &PathBuf| {
+        let unusable = || format!("no backup was made, since {} cannot be used", path.display());
+        Survivor::open(path).with_context(unusable)
+    };
+    let mut report = Vec::new();
+    write_new_file(&to, |file| {
+        let survivors = folders.iter().map(open).collect::<Result<Vec<_>>>()?;
+        let maps = survivors.iter().map(|survivor| &survivor.node.map);
+        let map = maps.max_by_key(|map| map.version).expect("a folder is required");
+        ensure!(
+            survivors.iter().all(|survivor| survivor.node.map.cluster == map.cluster),
+            "no backup was made, since the folders belong to different clusters"
+        );
+        let findings = write(&survivors, map, file).context("no backup was made")?;
+        report = describe(&survivors, map, &findings);
+        Ok(())
+    })?;
+    let plan = Checked::at(&to, None)?.plan;
+    println!("wrote {} keys to {}", HumanCount(plan.keys), to.display());
+    println!("{} transactions were under way, and were finished or undone", plan.transactions);
+    report.iter().for_each(|line| println!("{line}"));
+    Ok(())
+}
+
+/// Returns what was found of each shard, if anything.
+fn write(survivors: &[Survivor], map: &ClusterMap, file: &File) -> Result<Vec<Option<Findings>>> {
+    let summary = Summary {
+        cluster: map.cluster,
+        shards: map.shards(),
+        taken_ms: survivors.iter().map(|survivor| survivor.written_ms).max().unwrap_or(0),
+        // It is no cut of the logs, so no feed can go on from it.
+        indexes: Vec::new(),
+        histories: Vec::new(),
+        config: map.config.clone(),
+    };
+    let writer = Mutex::new(Writer::new(BufWriter::new(file), &summary)?);
+    let (shards, bar) = (Mutex::new(0..map.shards()), progress_bar(map.shards().into(), "shards"));
+    let findings = Mutex::new(Vec::from_iter((0..map.shards()).map(|_| None)));
+    repeat_on(SHARDS_AT_ONCE, || {
+        let Some(shard) = shards.lock().next() else { return Ok(false) };
+        let found = shard::salvage(survivors, shard, &|chunk| Ok(writer.lock().add(chunk)?));
+        findings.lock()[usize::from(shard)] = found.with_context(|| format!("in shard {shard}"))?;
+        bar.inc(1);
+        Ok(true)
+    })?;
+    bar.finish_and_clear();
+    writer.into_inner().finish()?.into_inner().map_err(|error| error.into_error())?.sync_all()?;
+    Ok(findings.into_inner())
+}
+
+/// Says what is uncertain.
+fn describe(
+    survivors: &[Survivor],
+    map: &ClusterMap,
+    findings: &[Option<Findings>],
+) -> Vec<String> {
+    let found = || findings.iter().flatten();
+    let mut lines =
+        Vec::from_iter(survivors.iter().map(|it| {
+            format!("{} last wrote to its log at {}", it.node.name, show(it.written_ms))
+        }));
+    let uncommitted: u64 = found().map(|shard| shard.uncommitted_entries).sum();
+    let replayed: u64 = found().map(|shard| shard.replayed).sum();
+    lines.push(format!(
+        "it includes {uncommitted} log entries that were not known to be committed, and {replayed} \
+         writes that only witnesses held; some of those may never have been acknowledged"
+    ));
+    let shards_that = |is: &dyn Fn(&Option<Findings>) -> bool| -> Vec<ShardId> {
+        (0..).zip(findings).filter(|(_, found)| is(found)).map(|(shard, _)| shard).collect()
+    };
+    let is_minority = |found: &Findings| found.regions < majority(map.regions.len());
+    let few = shards_that(&|found| found.as_ref().is_some_and(is_minority)).len();
+    lines.push(format!(
+        "UNCERTAIN: {few} of {} shards come from a minority of regions. Acknowledged writes that \
+         had not reached these nodes may be missing: usually the last second's, but all since a \
+         node was cut off or fell behind. A transaction across shards from that time may be torn",
+        map.shards()
+    ));
+    let left_out = Vec::from_iter(found().flat_map(|shard| &shard.unreplayed_keys));
+    if !left_out.is_empty() {
+        lines.push(format!(
+            "UNCERTAIN: witnesses held writes to {} keys that could not be run, and may be missing:",
+            left_out.len()
+        ));
+        let named = left_out.iter().take(MOST_KEYS_NAMED);
+        lines.extend(named.map(|key| format!("  {}", key.escape_ascii())));
+    }
+    let absent = shards_that(&Option::is_none);
+    if !absent.is_empty() {
+        lines.push(format!(
+            "MISSING: no folder holds the shards {absent:?}, so the backup has none of their keys. \
+             If other nodes are left, run this again with their folders too"
+        ));
+    }
+    lines
+}

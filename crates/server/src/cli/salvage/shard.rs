@@ -1,0 +1,158 @@
+//! Puts one shard together from its surviving replicas.
+//!
+//! As a new leader would, it takes the whole of the most recent log, and then runs the writes that
+//! only witnesses hold. Unlike a leader, it may lack the majority that makes that complete.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use onetrip_commands::Cells;
+use onetrip_commands::flush::Flush;
+use onetrip_commands::restore::{FIRST_CELL, GateState};
+use onetrip_protocol::ids::{Index, ShardId, Term};
+use onetrip_protocol::replica::Saved;
+use onetrip_protocol::state::State;
+use onetrip_protocol::{codec, entry};
+use onetrip_storage::{CellsId, StoppedDisk};
+
+use super::{Survivor, replaying};
+use crate::backup::changes::EntryChanges;
+use crate::backup::overlay::{AFTER_CELLS, Overlay};
+use crate::shards::chunks::Chunk;
+
+const CHUNK_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+pub struct Findings {
+    /// How many regions had a replica.
+    pub regions: usize,
+    pub uncommitted_entries: u64,
+    /// How many writes were run from witnesses' records.
+    pub replayed: u64,
+    /// The users' keys of the records that could not be.
+    pub unreplayed_keys: BTreeSet<Vec<u8>>,
+}
+
+struct Replica<'a> {
+    survivor: &'a Survivor,
+    cells: CellsId,
+    saved: Saved,
+    /// The store's.
+    state: State,
+    /// Its last entry.
+    end: (Term, Index),
+}
+
+impl Replica<'_> {
+    /// `None` if the node has no replica of the shard, or one that has yet to be filled.
+    fn load(survivor: &Survivor, shard: ShardId) -> Result<Option<Replica<'_>>> {
+        let Some((cells, saved)) = survivor.disk.load(shard)? else { return Ok(None) };
+        let Some(state) = &saved.state else { return Ok(None) };
+        let state: State = codec::decode(state)?;
+        let end = match saved.log.filter(|&(_, last)| last > state.index) {
+            Some((_, last)) => (survivor.disk.entries((shard, cells), last, last)?[0].term, last),
+            None => (state.term, state.index),
+        };
+        Ok(Some(Replica { survivor, cells, saved, state, end }))
+    }
+}
+
+/// Gives `store` the shard's cells, in chunks. `None` if no survivor has the shard.
+pub(super) fn salvage(
+    survivors: &[Survivor],
+    shard: ShardId,
+    store: &dyn Fn(&[u8]) -> Result<()>,
+) -> Result<Option<Findings>> {
+    let mut replicas = Vec::new();
+    for survivor in survivors {
+        let loaded = Replica::load(survivor, shard);
+        replicas.extend(loaded.with_context(|| format!("cannot read {}", survivor.node.name))?);
+    }
+    let Some(best) = replicas.iter().max_by_key(|replica| replica.end) else { return Ok(None) };
+    let (disk, mut state, last) = (&best.survivor.disk, best.state.clone(), best.end.1);
+    let (overlay, failure) = (Overlay::new()?, RefCell::default());
+    let cells = Layers { disk, cells: best.cells, shard, overlay, failure };
+    while state.index < last {
+        let mut changes = Vec::new();
+        for entry in disk.entries((shard, best.cells), state.index + 1, last)? {
+            let data = entry.data.slice_ref(entry::data_of(&entry));
+            entry::ops(&data).for_each(|op| state.apply(entry.term, entry.index, op));
+            state.index = entry.index;
+            changes.push(EntryChanges::of(&data));
+        }
+        cells.apply(changes)?;
+    }
+    anyhow::ensure!(!GateState::of(&cells).is_incomplete(), "a restore had broken off");
+
+    let committed = replicas.iter().map(|it| it.saved.hard_state.commit.max(it.state.index)).max();
+    let mut findings = Findings {
+        regions: BTreeSet::from_iter(replicas.iter().map(|it| it.survivor.node.region)).len(),
+        uncommitted_entries: last.saturating_sub(committed.unwrap_or(0)),
+        ..Findings::default()
+    };
+    replaying::replay(replicas.iter().map(|it| &it.saved), state, &cells, &mut findings)?;
+    cells.write(store).with_context(|| format!("while reading {}", best.survivor.node.name))?;
+    Ok(Some(findings))
+}
+
+/// A replica's store, with what follows it laid over it.
+pub struct Layers<'a> {
+    disk: &'a StoppedDisk,
+    cells: CellsId,
+    shard: ShardId,
+    overlay: Overlay,
+    /// A read for a command cannot fail, so its error waits here for [`Layers::write`].
+    failure: RefCell<Option<anyhow::Error>>,
+}
+
+impl Layers<'_> {
+    pub fn apply(&self, entries: Vec<EntryChanges>) -> Result<()> {
+        self.overlay.apply(self.shard, entries)
+    }
+
+    fn note<T>(&self, outcome: Result<T>) -> Option<T> {
+        outcome.map_err(|error| _ = self.failure.borrow_mut().get_or_insert(error)).ok()
+    }
+
+    fn write(&self, store: &dyn Fn(&[u8]) -> Result<()>) -> Result<()> {
+        let (flush, mut chunk) = (Flush::under_way(self), Chunk::default());
+        self.scan(FIRST_CELL, AFTER_CELLS, &mut |name, value| {
+            if !flush.as_ref().is_some_and(|flush| flush.covers(name, |mark| self.get(mark))) {
+                chunk.push(name, value);
+            }
+            chunk.bytes.len() < CHUNK_BYTES
+                || self.note(store(&std::mem::take(&mut chunk).bytes)).is_some()
+        });
+        self.failure.take().map_or_else(|| store(&chunk.bytes), Err)
+    }
+}
+
+impl Cells for Layers<'_> {
+    fn get(&self, cell: &[u8]) -> Option<Bytes> {
+        let stored = || self.note(self.disk.get(self.cells, cell).map_err(Into::into))?;
+        self.note(self.overlay.get(self.shard, cell))?.unwrap_or_else(|| stored().map(Bytes::from))
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        if from >= until {
+            return;
+        }
+        let (mut merger, mut has_stopped) = (self.overlay.merger(self.shard, (from, until)), false);
+        let mut write = |name: &[u8], value: &[u8]| {
+            has_stopped = !visit(name, value);
+            anyhow::ensure!(!has_stopped);
+            Ok(())
+        };
+        let mut merged = Ok(());
+        let read = self.disk.scan(self.cells, (from, until), &mut |name, value| {
+            merged = merger.add(name, value, &mut write);
+            merged.is_ok()
+        });
+        let outcome = read.map_err(Into::into).and(merged).and_then(|()| merger.finish(&mut write));
+        if !has_stopped {
+            self.note(outcome);
+        }
+    }
+}
