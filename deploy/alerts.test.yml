@@ -67,6 +67,15 @@ tests:
       - { series: 'onetrip_late_snapshots_total{instance="good", shard="0"}', values: 0x50 }
       - { series: 'onetrip_late_snapshots_total{instance="bad", shard="1"}', values: 0x10 1x40 }
 
+      - { series: 'onetrip_disk_size_bytes{instance="bad"}', values: 100x50 }
+      - { series: 'onetrip_disk_least_free_bytes{instance="bad"}', values: 5x50 }
+      - { series: 'onetrip_disk_free_bytes{instance="bad"}', values: 16x10 14x40 }
+      - { series: 'onetrip_full_shards{instance="bad"}', values: 0x10 2x40 }
+
+      # The test begins in 1970. Each of these crosses its limit after ten minutes.
+      - { series: 'onetrip_backup_timestamp_seconds{instance="good"}', values: -93000+0x50 }
+      - { series: 'onetrip_certificate_end_timestamp_seconds{instance="bad"}', values: 2592600x50 }
+
       # One fsync in two hundred is slow, or one in twenty.
       - { series: 'onetrip_fsync_seconds_bucket{instance="good", le="0.025"}', values: 0+995x50 }
       - { series: 'onetrip_fsync_seconds_bucket{instance="good", le="0.05"}', values: 0+1000x50 }
@@ -96,6 +105,10 @@ tests:
           - { value: 1, labels: '{alertname="OnetripFrequentElections", shard="1"}' }
           - { value: 1, labels: '{alertname="OnetripSnapshotTooLate", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripSlowDisk", instance="bad"}' }
+          - { value: 1, labels: '{alertname="OnetripDiskFilling", instance="bad"}' }
+          - { value: 1, labels: '{alertname="OnetripDisksFull"}' }
+          - { value: 1, labels: '{alertname="OnetripBackupOld"}' }
+          - { value: 1, labels: '{alertname="OnetripCertificateEnding", instance="bad"}' }
 
     alert_rule_test:
       - alertname: OnetripSlowDisk

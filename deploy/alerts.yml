@@ -112,3 +112,30 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and every write that it witnesses waits for it"
+
+      - alert: OnetripDiskFilling
+        expr: >
+          onetrip_disk_free_bytes - onetrip_disk_least_free_bytes < 0.1 * onetrip_disk_size_bytes
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is filling up"
+
+      - alert: OnetripDisksFull
+        expr: max(onetrip_full_shards) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards take only reads and deletions, since their disks are nearly full"
+
+      - alert: OnetripBackupOld
+        expr: time() - max(onetrip_backup_timestamp_seconds) > 26 * 3600
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "No backup has been taken for over a day"
+
+      - alert: OnetripCertificateEnding
+        expr: onetrip_certificate_end_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}"

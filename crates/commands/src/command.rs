@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::key::Space;
 use crate::op::check_script_size;
-use crate::program::{self, Program, kind};
+use crate::program::{self, Call, Program, kind};
 use crate::wire::{Put, Reader};
 use crate::{Key, Op, Reply, late, limits, sha1_hex, token};
 
@@ -165,6 +165,12 @@ impl Command {
         };
         matches!(self.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
             && effects.iter().any(|(cell, _)| is_users(cell))
+    }
+
+    /// Whether it is a user's request that may add to the stored data. Any script that writes may.
+    pub fn may_grow(&self) -> bool {
+        let grows = |call: &Call| matches!(call, Call::Run(spec, _) if spec.may_grow());
+        Program::decode(&self.program).is_some_and(|program| program.calls.iter().any(grows))
     }
 
     /// The time that its client put in it, or zero if it has none.

@@ -25,6 +25,13 @@ pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
     }
 }
 
+/// The tag of every key that matches, if the pattern spells it out before any wildcard.
+pub fn fixed_tag(pattern: &[u8]) -> Option<&[u8]> {
+    let plain = pattern.split(|byte| b"*?[\\".contains(byte)).next()?;
+    let rest = &plain[memchr::memchr(b'{', plain)? + 1..];
+    Some(&rest[..memchr::memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())
+}
+
 /// The rest of the pattern, if its first item matches `byte`.
 fn match_one(pattern: &[u8], byte: u8) -> Option<&[u8]> {
     let (negated, mut class) = match pattern {

@@ -64,6 +64,11 @@ impl Op {
         if let Form::Call { argv, .. } = self.0 { argv } else { Vec::new() }
     }
 
+    /// Its place in [`crate::COMMANDS`], unless it is a [constant](Op::constant).
+    pub fn number(&self) -> Option<usize> {
+        if let Form::Call { spec, .. } = self.0 { Some(spec.verb as usize) } else { None }
+    }
+
     pub fn writes(&self) -> bool {
         matches!(self.0, Form::Call { spec, .. } if spec.writes)
     }

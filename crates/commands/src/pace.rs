@@ -6,8 +6,7 @@
 //! *long*. It is limited by time too, so the leader denies it the fast path, and no successor
 //! needs to run it again.
 //!
-//! This is the one place in the crate that reads a clock, and only in an
-//! [`crate::Executor::paced`].
+//! Only an [`crate::Executor::paced`] reads a clock.
 
 use std::time::{Duration, Instant};
 
@@ -48,7 +47,7 @@ pub struct Pace {
 pub struct Lap {
     /// What the thread can spare for it.
     pub ration: Ration,
-    began: Instant,
+    pub began: Instant,
     brief_repaid_at: Instant,
 }
 

@@ -35,6 +35,8 @@ pub mod kind {
     pub const TOKEN_USED: u8 = 40;
     /// Nothing. See [`crate::log_end`].
     pub const LOG_END: u8 = 41;
+    /// Nothing. It asks for the size of the command's one key.
+    pub const USAGE: u8 = 47;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
     /// The number of a page of [`crate::changes::Pending`].

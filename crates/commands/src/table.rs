@@ -288,6 +288,29 @@ impl Spec {
         self.is_among(Verb::BLPop, Verb::BZMPop)
     }
 
+    pub(crate) fn may_grow(&self) -> bool {
+        use Verb::*;
+        let only_removes = matches!(
+            self.verb,
+            Del | Unlink
+                | GetDel
+                | HDel
+                | SRem
+                | SPop
+                | ZRem
+                | LPop
+                | RPop
+                | LRem
+                | LTrim
+                | LMPop
+                | BLPop
+                | BRPop
+        ) || self.is_among(Expire, PExpireAt)
+            || self.is_among(ZRemRangeByRank, ZMPop)
+            || self.is_among(BLMPop, BZMPop);
+        self.writes && !only_removes && !self.publishes()
+    }
+
     pub(crate) fn publishes(&self) -> bool {
         matches!(self.verb, Verb::Publish | Verb::SPublish)
     }

@@ -129,10 +129,14 @@ impl Connection {
     }
 
     pub async fn run(mut self) -> io::Result<()> {
-        let shared = self.shared.clone();
+        let (shared, card) = (self.shared.clone(), self.session.card());
         // Polled just once, since that takes a shared lock, and a task's waker does not change.
         let mut last_call = pin!(shared.last_call.notified());
-        _ = poll_fn(|cx| Poll::Ready(last_call.as_mut().poll(cx))).await;
+        _ = poll_fn(|cx| {
+            card.wake_when_killed(cx.waker());
+            Poll::Ready(last_call.as_mut().poll(cx))
+        })
+        .await;
         poll_fn(|cx| self.poll(cx)).await?;
         let mut permit = self.permit.take();
         let linger = Box::pin(timeout(LINGER, self.linger()));

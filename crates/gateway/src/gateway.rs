@@ -17,7 +17,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::budget::BufferBudgets;
 use crate::connection::Connection;
-use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::lease::Lease;
@@ -74,7 +73,8 @@ impl Gateway {
             admin,
             directory,
             scripts: Scripts::default(),
-            cursors: Cursors::default(),
+            roster: Default::default(),
+            command_counts: Default::default(),
             key_count: Arc::default(),
             errors: ErrorCounts::default(),
             started: Instant::now(),
@@ -124,8 +124,11 @@ impl Gateway {
 
 async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: IoPool) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
-    let limiters: Vec<_> =
-        pool.threads().iter().map(|it| Limiters::start(it, &shared.client)).collect();
+    let limiters: Vec<_> = pool
+        .threads()
+        .iter()
+        .map(|it| Limiters::start(it, &shared.client, shared.command_counts.add_thread()))
+        .collect();
     let sockets = SocketLimits::of_this_process();
     let max_connections = shared.limits.places();
     if max_connections < shared.limits.max_connections {

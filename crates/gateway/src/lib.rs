@@ -14,6 +14,7 @@
 //! - `shared`: what all connections share, such as `scripts`, `cursors` and the `key_count`.
 //! - `scan`: SCAN and the other commands that walk the shards.
 //! - `room`: bounds what scans and polls gather.
+//! - `roster` and `command_counts`: who is connected, and what they send.
 //! - `flush`: FLUSHDB.
 //! - `arrival`: how long a command may have waited in its socket.
 //! - `starting`: what the port answers before the node has a cluster.
@@ -22,6 +23,7 @@
 
 mod arrival;
 mod budget;
+mod command_counts;
 mod connection;
 mod cursors;
 mod directory;
@@ -36,6 +38,7 @@ mod members;
 mod replies;
 mod resp;
 mod room;
+mod roster;
 mod scan;
 mod scripts;
 mod session;
@@ -44,6 +47,7 @@ mod shedding;
 mod starting;
 mod users;
 
+pub use cursors::Cursors;
 pub use directory::{Directory, RedisAddress};
 pub use gateway::Gateway;
 pub use lease::Lease;

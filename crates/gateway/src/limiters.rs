@@ -8,6 +8,7 @@ use onetrip_transport::{FairnessLimiter, IoThread};
 use parking_lot::Mutex;
 
 use crate::arrival::Pulse;
+use crate::command_counts::ThreadCounts;
 use crate::shedding::{Backlog, Shedder};
 
 /// Connections that have not logged in queue among themselves, so however many they are, they take
@@ -16,19 +17,26 @@ use crate::shedding::{Backlog, Shedder};
 pub struct Limiters {
     pub thread: IoThread,
     pub intake: Arc<Intake>,
+    pub command_counts: ThreadCounts,
     pub users: Arc<Limiter>,
     pub strangers: Arc<Limiter>,
 }
 
 impl Limiters {
-    pub fn start(thread: &IoThread, client: &Client) -> Limiters {
+    pub fn start(thread: &IoThread, client: &Client, command_counts: ThreadCounts) -> Limiters {
         let start = || {
             let (pulse, turns) =
                 (Pulse::start(thread, client.clone()), FairnessLimiter::start(thread));
             Arc::new(Limiter { turns, pulse, shedder: Mutex::default() })
         };
         let intake = client.intake(thread);
-        Limiters { thread: thread.clone(), intake, users: start(), strangers: start() }
+        Limiters {
+            thread: thread.clone(),
+            intake,
+            command_counts,
+            users: start(),
+            strangers: start(),
+        }
     }
 }
 

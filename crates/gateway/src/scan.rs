@@ -5,19 +5,43 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_commands::{Reply, Scan, ScanPage, is_option, limits, parse_cursor, parse_integer};
+use onetrip_commands::{
+    Reply, Scan, ScanPage, glob, is_option, limits, parse_cursor, parse_integer, shard_of_tag,
+    tag_cell,
+};
 use onetrip_driver::Client;
 
+use crate::cursors::Cursors;
 use crate::replies::page;
 use crate::shared::Shared;
 
 /// Every page costs a round trip between regions, so Redis's default of 10 would crawl.
 const DEFAULT_COUNT: u32 = 100;
+/// Whoever asks for a second page probably wants them all, and gets at least this many keys in each.
+const LATER_COUNT: u32 = 1_000;
 /// At the start of a shard, this many are asked at once, in case they hold few keys.
 const SHARDS_AT_ONCE: usize = 64;
 /// Longer than the name of any type.
 const TYPE_BYTES: usize = 32;
 const WALK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Where to look for the keys of a pattern that names their tag.
+struct OneTag {
+    shard: u16,
+    /// The names of all the tag's cells begin with this.
+    first_cell: Bytes,
+}
+
+impl OneTag {
+    fn of(step: &Scan, shards: u16) -> Option<OneTag> {
+        let tag = glob::fixed_tag(step.pattern.as_ref()?)?;
+        Some(OneTag { shard: shard_of_tag(tag, shards), first_cell: tag_cell(tag).into() })
+    }
+
+    fn ends_with(&self, page: &ScanPage) -> bool {
+        page.next.as_ref().is_none_or(|next| !next.starts_with(&self.first_cell))
+    }
+}
 
 /// `args` is the cursor and then the options.
 pub async fn scan(
@@ -31,12 +55,24 @@ pub async fn scan(
     // Before it is copied for each shard.
     step.check_pattern()?;
     let shards = client.map().shards();
-    let Some((first, from)) = shared.cursors.recall(cursor) else {
-        return Err(Reply::error(
-            "ERR invalid cursor: it is too old, or came from another node; start again from 0",
-        ));
+    let from = match shared.admin.cursors().recall(cursor) {
+        Some(from) => Some(from),
+        None => shared.admin.find_cursor(cursor).await,
     };
-    let at_once = if from.is_empty() && step.limit <= 1000 { SHARDS_AT_ONCE } else { 1 };
+    let from = from.ok_or_else(|| {
+        Reply::error(
+            "ERR invalid cursor: it is too old, or its node has restarted; start again from 0",
+        )
+    })?;
+    let tag = OneTag::of(&step, shards);
+    let (first, from) = match &tag {
+        Some(tag) => (tag.shard, from.max(tag.first_cell.clone())),
+        None => (Cursors::shard_of(cursor), from),
+    };
+    if cursor != 0 {
+        step.limit = step.limit.max(LATER_COUNT);
+    }
+    let at_once = if from.is_empty() && step.limit <= LATER_COUNT { SHARDS_AT_ONCE } else { 1 };
     // One page makes a step. The others only save round trips, so nobody is to wait for their room.
     let (room, page_bytes) = (&shared.rooms(may_write).pages, step.page_bytes());
     let _first = room.take(page_bytes, longest_wait(&shared)).await?;
@@ -47,9 +83,10 @@ pub async fn scan(
     let (mut keys, mut cursor) = (Vec::new(), 0);
     for (shard, asked) in (first..shards).take(1 + others).map(ask).collect::<Vec<_>>() {
         let page = page(asked).await?;
-        keys.extend(page.keys.into_iter().map(Reply::Bulk));
+        keys.extend(page.keys.iter().cloned().map(Reply::Bulk));
         cursor = match &page.next {
-            Some(next) => shared.cursors.remember(may_write, shard, next.clone()),
+            _ if tag.as_ref().is_some_and(|tag| tag.ends_with(&page)) => 0,
+            Some(next) => shared.admin.cursors().remember(may_write, shard, next.clone()),
             None => u64::from((shard + 1) % shards),
         };
         if page.next.is_some() || keys.len() >= step.limit as usize {
@@ -137,12 +174,18 @@ async fn walk_all(
     let ask = |shard, from| {
         (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
     };
-    let mut walks: VecDeque<_> =
-        (0..client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect();
+    let tag = OneTag::of(&step, client.map().shards());
+    let mut walks: VecDeque<_> = match &tag {
+        Some(tag) => [ask(tag.shard, tag.first_cell.clone())].into(),
+        None => (0..client.map().shards()).map(|shard| ask(shard, Bytes::new())).collect(),
+    };
     while let Some((shard, asked)) = walks.pop_front() {
         check_time(began, name)?;
         let page = page(asked).await?;
         visit(&page)?;
+        if tag.as_ref().is_some_and(|tag| tag.ends_with(&page)) {
+            break;
+        }
         walks.extend(page.next.map(|next| ask(shard, next)));
     }
     Ok(())

@@ -5,19 +5,22 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_commands::Reply;
+use onetrip_commands::activity::Report;
+use onetrip_commands::{Command, Reply};
 use onetrip_driver::Client;
 use onetrip_services::Services;
 use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::budget::BufferBudgets;
+use crate::command_counts::CommandCounts;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
 use crate::lease::Lease;
 use crate::room::Rooms;
+use crate::roster::Roster;
 use crate::scripts::Scripts;
 use crate::users::Users;
 
@@ -53,7 +56,7 @@ impl Default for Limits {
     }
 }
 
-/// Answers `ONETRIP <subcommand> ...`. Any user may ask for `STATUS`; the rest is for admins.
+/// What the gateway asks of its node. Of `ONETRIP`, all but `STATUS` and `TOP` is for admins.
 pub trait Admin: Send + Sync + 'static {
     /// `args` starts with the subcommand. The future runs on an IO thread, so it must not block,
     /// and it is dropped if the connection breaks.
@@ -65,6 +68,18 @@ pub trait Admin: Send + Sync + 'static {
 
     /// For INFO. It runs on an IO thread too.
     fn memory(&self) -> Memory;
+
+    /// What each node's leaders have been running.
+    fn activity(&self) -> BoxFuture<Vec<Report>>;
+
+    /// Whether the write must be refused, since it may add to disks that are nearly full.
+    fn lacks_room_for(&self, command: &Command) -> bool;
+
+    /// The cursors that this node has given out.
+    fn cursors(&self) -> &Cursors;
+
+    /// Where in its shard another node's cursor goes on from.
+    fn find_cursor(&self, cursor: u64) -> BoxFuture<Option<Bytes>>;
 }
 
 /// The whole node's.
@@ -94,7 +109,8 @@ pub(crate) struct Shared {
     pub admin: Arc<dyn Admin>,
     pub directory: Arc<Directory>,
     pub scripts: Scripts,
-    pub cursors: Cursors,
+    pub roster: Roster,
+    pub command_counts: CommandCounts,
     pub key_count: Arc<KeyCounter>,
     pub errors: ErrorCounts,
     pub started: Instant,

@@ -110,7 +110,7 @@ impl Login {
         }
     }
 
-    fn name(&self) -> Option<&str> {
+    pub fn name(&self) -> Option<&str> {
         self.user.as_ref().map(|user| &*user.name)
     }
 

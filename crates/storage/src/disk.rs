@@ -22,7 +22,7 @@ use onetrip_protocol::version::{ActiveVersion, Version};
 use crate::alarm::Alarm;
 use crate::background::BackgroundThread;
 use crate::log::{Change, Log};
-use crate::space::Space;
+use crate::space::{Fullness, Space, free_and_total_bytes};
 use crate::store::{Store, Threads};
 use crate::watchdog::Probe;
 use crate::{
@@ -85,6 +85,8 @@ impl Disk {
         settings: DiskSettings,
         on_failure: OnFailure,
     ) -> Result<Arc<Disk>, StorageError> {
+        let sizes = std::fs::File::open(dir).ok().and_then(|dir| free_and_total_bytes(&dir));
+        let settings = settings.fitted_to(sizes.map_or(u64::MAX, |(_, total)| total));
         Disk::open_parts(dir, folder::format(dir)?, &settings, on_failure)
             .inspect_err(|error| folder::remember_if_damaged(dir, error))
     }
@@ -118,6 +120,12 @@ impl Disk {
         folder::require(dir, settings.version.get())?;
         let _delete_schedulers =
             ["log", "store"].map(|part| delete_scheduler::start(dir.join(part)));
+        let (log_bytes, measured) = (log.gauge(), store.clone());
+        let space = Space::watch(dir, settings, move || {
+            let mut stats = DiskStats::default();
+            measured.report(&mut stats);
+            log_bytes() + stats.store_bytes
+        });
         Ok(Arc::new(Disk {
             dir: dir.into(),
             version: settings.version.clone(),
@@ -125,7 +133,7 @@ impl Disk {
             store,
             alarm,
             probe: Probe::start(dir),
-            space: Space::watch(dir, settings),
+            space,
             _store_threads,
             _delete_schedulers,
         }))
@@ -367,6 +375,26 @@ impl Disk {
     /// a small store on a large and mostly full disk has room too. It may block.
     pub fn has_room_beside_store(&self) -> bool {
         self.has_room() || self.space.has_room(self.stats().store_bytes)
+    }
+
+    /// How near the disk was to full a moment ago. It never waits for the disk itself.
+    pub fn fullness(&self) -> Fullness {
+        self.space.fullness()
+    }
+
+    /// How much of the file system was free then, if that is known.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.space.free_bytes()
+    }
+
+    /// With less than this free, the disk is nearly full.
+    pub fn least_free_bytes(&self) -> u64 {
+        self.space.least_free_bytes()
+    }
+
+    /// While this is set, the log writes nothing, just as if the disk hung.
+    pub fn hold_writes(&self, is_held: bool) {
+        self.log.hold_writes(is_held);
     }
 
     /// The size of the file system, if it is known.

@@ -39,6 +39,7 @@ pub use folder::{FORMAT_VERSION, format};
 pub use log::{Holds, LogPage, ShardSave};
 pub use scratch::{Pair, Scratch};
 pub use settings::DiskSettings;
+pub use space::Fullness;
 pub use stats::DiskStats;
 pub use stopped::StoppedDisk;
 pub use store::{CellsId, CellsView, Frozen, Progress, Staged, Watcher};

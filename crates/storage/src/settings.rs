@@ -33,6 +33,8 @@ pub struct DiskSettings {
     /// Whether a read that may not wait tries the files, for as long as the kernel has them in
     /// memory.
     pub tries_page_cache: bool,
+    /// The size of the file system, once the disk is open.
+    pub disk_bytes: u64,
 }
 
 impl DiskSettings {
@@ -51,12 +53,19 @@ impl DiskSettings {
             filling_bytes_per_s: 600 * MIB,
             spare_blob_files: (most_open_files / 16).min(1024),
             tries_page_cache: true,
+            disk_bytes: u64::MAX,
         }
     }
 
     /// The store is flushed after this much log, which is therefore about what a restart replays.
     pub(crate) fn write_buffer_bytes(&self) -> usize {
-        write_buffer_bytes(self.memory_bytes)
+        write_buffer_bytes(self.memory_bytes).min(MIB.max((self.disk_bytes / 32) as usize))
+    }
+
+    /// On a small disk, the log and the write buffers must leave most of the room to the data.
+    pub(crate) fn fitted_to(self, disk_bytes: u64) -> DiskSettings {
+        let log_bytes = self.log_bytes.min((disk_bytes / 8).max(16 * MIB as u64));
+        DiskSettings { disk_bytes, log_bytes, ..self }
     }
 }
 

@@ -117,6 +117,11 @@ impl LinkEvents for ControlEvents {
 }
 
 impl Endpoint {
+    /// The node's certificates, if it has any.
+    pub fn tls(&self) -> Option<&crate::NodeTls> {
+        self.0.security.tls.as_ref()
+    }
+
     /// `queue_bytes` is the most that waits on one log link. Other lanes get a part of it.
     pub fn new(
         identity: NodeIdentity,

@@ -33,5 +33,5 @@ pub mod string;
 pub mod timer;
 
 pub use hash::Fields;
-pub use header::{Header, Value};
+pub use header::{Census, Header, Value};
 pub use slot::{Slot, wrong_type};

@@ -76,8 +76,9 @@ impl Session {
         self.dispatch(words)
     }
 
+    /// Also after a CLIENT KILL.
     pub fn is_revoked(&self) -> bool {
-        self.login.as_ref().is_some_and(|login| login.is_revoked())
+        self.card.is_killed() || self.login.as_ref().is_some_and(|login| login.is_revoked())
     }
 
     /// Takes no more commands. True if the connection must first be given the reply that it is

@@ -8,7 +8,7 @@ use onetrip_commands::{Reply, is_option, parse_integer};
 
 use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
-use super::verbs::{unknown_subcommand, wrong_arity};
+use super::verbs::wrong_arity;
 use crate::resp::Version;
 
 /// Slows down guessing.
@@ -56,7 +56,7 @@ impl Session {
         password: Bytes,
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
-        let (shared, address) = (self.shared.clone(), self.address);
+        let (shared, address) = (self.shared.clone(), self.card.address);
         let check = async move {
             let login = shared.users.log_in(&user, &password, address).await;
             if login.is_none() {
@@ -77,6 +77,7 @@ impl Session {
                 session.readers_place = Some(place);
             }
             session.login = Some(login);
+            session.update_card();
             then(session)
         })
     }
@@ -105,6 +106,7 @@ impl Session {
         }
         let greet = move |session: &mut Session| {
             (session.version, session.name) = (version, name);
+            session.update_card();
             session.answer(session.hello_reply())
         };
         match login {
@@ -122,7 +124,7 @@ impl Session {
             ("server", Reply::bulk("redis")),
             ("version", Reply::bulk(REDIS_VERSION)),
             ("proto", Reply::Int(self.version.number().into())),
-            ("id", Reply::Int(self.id as i64)),
+            ("id", Reply::Int(self.card.id as i64)),
             ("mode", Reply::bulk("standalone")),
             ("role", Reply::bulk("master")),
             ("modules", Reply::Array(Vec::new())),
@@ -130,47 +132,10 @@ impl Session {
         Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
     }
 
-    /// An `Err` is a command that Redis would not queue in a block.
-    pub(super) fn client(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
-        Ok(match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
-            (b"ID", []) => Reply::Int(self.id as i64),
-            (b"GETNAME", []) => self.name.clone().into(),
-            (b"SETNAME", [name]) => {
-                checked_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
-            }
-            (b"SETINFO", [field, _])
-                if matches!(&field.to_ascii_uppercase()[..], b"LIB-NAME" | b"LIB-VER") =>
-            {
-                Reply::OK
-            }
-            (b"INFO", []) => {
-                let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
-                Reply::bulk(format!(
-                    "id={} name={name} db=0 resp={}\n",
-                    self.id,
-                    self.version.number()
-                ))
-            }
-            (b"TRACKING" | b"CACHING" | b"TRACKINGINFO" | b"GETREDIR", _) => {
-                let name = String::from_utf8_lossy(&args[0]);
-                return Err(Reply::error(format!(
-                    "ERR unknown subcommand 'CLIENT {name}': Onetrip does not support \
-                     client-side caching"
-                )));
-            }
-            _ => {
-                return Err(unknown_subcommand(
-                    "CLIENT",
-                    &args[0],
-                    "ID, GETNAME, SETNAME, SETINFO and INFO",
-                ));
-            }
-        })
-    }
-
     pub(super) fn reset(&mut self) -> Reply {
         (self.block, self.name, self.version) = (None, None, Version::Resp2);
         self.login = self.shared.users.anonymous();
+        self.update_card();
         self.watches.take();
         self.subscriber = None;
         self.read_write();
@@ -178,7 +143,7 @@ impl Session {
     }
 }
 
-fn checked_name(name: &[u8]) -> Result<Option<Bytes>, Reply> {
+pub(super) fn checked_name(name: &[u8]) -> Result<Option<Bytes>, Reply> {
     if !name.iter().all(u8::is_ascii_graphic) {
         return Err(Reply::error(
             "ERR Client names cannot contain spaces, newlines or special characters.",

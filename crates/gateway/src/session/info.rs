@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::Reply;
+use onetrip_commands::activity::{Load, Report};
 
 use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
@@ -20,28 +21,50 @@ fn names(wanted: &[Bytes], section: &str) -> bool {
 }
 
 fn shows(wanted: &[Bytes], section: &str) -> bool {
-    wanted.is_empty()
-        || [section, "all", "default", "everything"].iter().any(|name| names(wanted, name))
+    let is_default = !section.eq_ignore_ascii_case("commandstats");
+    is_default && (wanted.is_empty() || names(wanted, "default"))
+        || [section, "all", "everything"].iter().any(|name| names(wanted, name))
 }
 
 impl Session {
     /// INFO outside a block, where it can wait for the keys to be counted.
     pub(super) fn info(&mut self, wanted: Vec<Bytes>) -> Handled {
-        if !shows(&wanted, "keyspace") {
-            return self.answer(info(&self.shared, &wanted));
+        let [counts_keys, times_commands] =
+            ["keyspace", "commandstats"].map(|it| shows(&wanted, it));
+        if !counts_keys && !times_commands {
+            return self.answer(info(&self.shared, &wanted, &[]));
         }
         let is_incidental = wanted.is_empty() || names(&wanted, "default");
-        let shared = self.shared.clone();
+        let max_age = if is_incidental { INCIDENTAL_COUNT_AGE } else { Duration::ZERO };
+        let (shared, reports) = (self.shared.clone(), self.poll(self.shared.admin.activity()));
         self.answer_in_turn(async move {
-            let max_age = if is_incidental { INCIDENTAL_COUNT_AGE } else { Duration::ZERO };
-            key_count::refresh(&shared, max_age).await;
-            Ok(info(&shared, &wanted))
+            let count = async {
+                if counts_keys {
+                    key_count::refresh(&shared, max_age).await;
+                }
+            };
+            let time = async { if times_commands { reports.await.ok() } else { None } };
+            let ((), reports) = tokio::join!(count, time);
+            Ok(info(&shared, &wanted, &reports.unwrap_or_default()))
         })
     }
 }
 
+/// The calls are this node's. Their time is the mean of the samples that all leaders have taken.
+fn command_stats(shared: &Shared, reports: &[Report]) -> Vec<String> {
+    let line = |(name, calls): (&str, u64)| {
+        let (run_as, mut load) = (name.replace("evalsha", "eval"), Load::default());
+        let sampled = reports.iter().flat_map(|report| &report.commands);
+        sampled.filter(|(name, _)| *name == run_as).for_each(|(_, part)| load.add(*part));
+        let each_us = if load.runs > 0.0 { 1e6 * load.seconds / load.runs } else { 0.0 };
+        let total_us = each_us * calls as f64;
+        format!("cmdstat_{name}:calls={calls},usec={total_us:.0},usec_per_call={each_us:.2}\r\n")
+    };
+    shared.command_counts.totals().into_iter().map(line).collect()
+}
+
 /// It shows the latest count of the keys, however old.
-pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
+pub fn info(shared: &Shared, wanted: &[Bytes], reports: &[Report]) -> Reply {
     let (gateway, client, map) = (shared.stats(), shared.client.stats(), shared.client.map());
     let (memory, key_count, errors) =
         (shared.admin.memory(), shared.key_count.latest(), shared.errors.totals());
@@ -119,6 +142,7 @@ pub fn info(shared: &Shared, wanted: &[Bytes]) -> Reply {
             ],
         ),
         ("Replication", vec![line("role", &"master"), line("connected_slaves", &0)]),
+        ("Commandstats", command_stats(shared, reports)),
         (
             "Errorstats",
             errors

@@ -10,11 +10,13 @@ mod apart;
 mod batch;
 mod block;
 mod blocking;
+mod clients;
 mod cluster;
 mod describe;
 mod groups;
 mod handshake;
 mod info;
+mod inspecting;
 mod pubsub;
 mod scripting;
 mod stale_reads;
@@ -27,16 +29,20 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes};
+use onetrip_commands::{
+    COMMANDS, Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes,
+};
 use onetrip_services::TopicKind;
-use onetrip_transport::Access;
+use onetrip_transport::{Access, BoxFuture};
 use tokio::time::timeout;
 
 use self::batch::{invites_repeat, not_begun};
 use self::block::Block;
 pub use self::state::Session;
 use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
+pub use self::verbs::VERBS;
 use self::verbs::{InBlock, Verb, wrong_arity};
+use crate::command_counts::CommandNumber;
 use crate::replies::Purpose;
 use crate::resp::{self, Parsed, ProtocolError};
 use crate::{flush, scan};
@@ -181,6 +187,7 @@ impl Session {
             return self.start(Op::parse(words)?, None);
         };
         let about = verb.about();
+        self.count(CommandNumber(COMMANDS.len() + verb as usize));
         self.send_round();
         if verb == Verb::Exec && words.len() > 1 {
             return self.refuse_exec();
@@ -213,6 +220,9 @@ impl Session {
             Verb::Script => return self.script(args),
             Verb::Onetrip => return self.admin(args),
             Verb::Feed => return self.feed(args),
+            Verb::SlowLog => return self.slow_log(&args),
+            Verb::Memory => return self.memory(&args),
+            Verb::Config => self.config(&args)?,
             Verb::Scan => {
                 let (shared, client) = (self.shared.clone(), self.client_of_user());
                 return self.answer_in_turn(scan::scan(shared, client, self.may_write(), args));
@@ -251,7 +261,7 @@ impl Session {
             Verb::Select => handshake::select(&args[0]),
             Verb::Client => self.client(&args)?,
             Verb::Command => describe::command(&args)?,
-            Verb::Info => info::info(&self.shared, &args),
+            Verb::Info => info::info(&self.shared, &args, &[]),
             Verb::Cluster => cluster::cluster(&self.shared, &args)?,
             Verb::ReadOnlyMode => self.read_only(&args)?,
             Verb::ReadWriteMode => self.read_write(),
@@ -302,18 +312,26 @@ impl Session {
     }
 
     fn admin(&mut self, args: Vec<Bytes>) -> Handled {
-        let is_poll = args[0].eq_ignore_ascii_case(b"status");
-        if !is_poll {
-            self.require(Access::Admin, "onetrip")?;
+        if [&b"status"[..], b"top"].iter().any(|name| args[0].eq_ignore_ascii_case(name)) {
+            return self.answer_in_turn(self.poll(self.shared.admin.call(args)));
         }
+        self.require(Access::Admin, "onetrip")?;
         self.is_changing_users = args[0].eq_ignore_ascii_case(b"user");
+        let answer = self.shared.admin.call(args);
+        self.answer_in_turn(async { Ok(answer.await) })
+    }
+
+    /// Runs a question to all nodes, once there is room for their answers.
+    fn poll<T: Send>(
+        &self,
+        ask: BoxFuture<T>,
+    ) -> impl Future<Output = Result<T, Reply>> + Send + use<T> {
         let (shared, may_write) = (self.shared.clone(), self.may_write());
-        self.answer_in_turn(async move {
-            let (polls, longest_wait) =
-                (&shared.rooms(may_write).polls, shared.client.request_timeout());
-            let _room = if is_poll { Some(polls.take(1, longest_wait).await?) } else { None };
-            Ok(shared.admin.call(args).await)
-        })
+        async move {
+            let _room =
+                shared.rooms(may_write).polls.take(1, shared.client.request_timeout()).await?;
+            Ok(ask.await)
+        }
     }
 
     fn feed(&mut self, args: Vec<Bytes>) -> Handled {
@@ -339,6 +357,7 @@ impl Session {
 
     /// Starts a command on data, as soon as its script is at hand if it has one.
     fn start(&mut self, op: Op, once: Option<Once>) -> Handled {
+        op.number().inspect(|&number| self.count(CommandNumber(number)));
         if op.writes() {
             self.require(Access::ReadWrite, "write")?;
         }

@@ -123,7 +123,7 @@ impl Session {
         Ok(self.subscriber.get_or_insert_with(|| {
             Box::new(Subscriber {
                 pubsub: self.shared.services.pubsub.clone(),
-                mailbox: Arc::new(Mailbox::new(self.id, self.replies.thread().clone())),
+                mailbox: Arc::new(Mailbox::new(self.card.id, self.replies.thread().clone())),
                 wanted: Default::default(),
                 wanted_bytes: 0,
                 confirmed: HashSet::new(),

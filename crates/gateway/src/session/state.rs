@@ -9,6 +9,7 @@ use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_driver::{Client, Error, Intake, Recipient, StreamId, moment};
 use onetrip_protocol::deadline;
+use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -17,15 +18,20 @@ use super::batch::Batch;
 use super::block::{Block, Watches};
 use super::pubsub::Subscriber;
 use super::stale_reads::StaleMode;
+use crate::command_counts::{CommandNumber, ThreadCounts};
 use crate::limiters::Limiters;
 use crate::replies::{Purpose, Replies};
 use crate::resp::{RequestLimit, Version, reuse_words};
+use crate::roster::Card;
 use crate::shared::Shared;
 use crate::users::Login;
 
 const COMMANDS_BEFORE_LOGIN: usize = 16;
 
 pub(super) const SHUTTING_DOWN: &str = "this node is shutting down; use another";
+
+const DISKS_ARE_FULL: &str =
+    "this shard's disks are nearly full, so only reads and deletions are served; free some space";
 
 /// The bytes bound the words too.
 const USERS_LIMIT: RequestLimit = RequestLimit { bytes: limits::REQUEST_BYTES, words: usize::MAX };
@@ -43,14 +49,14 @@ pub(super) struct Suspended {
 
 pub struct Session {
     pub(super) shared: Arc<Shared>,
-    pub(super) id: u64,
+    pub(super) card: Arc<Card>,
+    command_counts: ThreadCounts,
     /// Chosen by who has logged in at the first command on data. It then stays, since order is kept
     /// only within a stream.
     stream: Option<StreamId>,
     intake: Arc<Intake>,
     pub(super) replies: Replies,
     pub(super) version: Version,
-    pub(super) address: SocketAddr,
     /// `None` until it has logged in.
     pub(super) login: Option<Arc<Login>>,
     /// The node had its [lease](crate::lease) when the latest command was admitted.
@@ -89,11 +95,11 @@ pub struct Session {
 
 impl Session {
     pub fn new(shared: Arc<Shared>, address: SocketAddr, limiters: &Limiters) -> Session {
-        Session {
+        let session = Session {
+            card: shared.roster.enter(StreamId::fresh().0, address),
+            command_counts: limiters.command_counts.clone(),
             login: shared.users.anonymous(),
             shared,
-            address,
-            id: StreamId::fresh().0,
             stream: None,
             intake: limiters.intake.clone(),
             replies: Replies::new(limiters.thread.clone()),
@@ -115,11 +121,23 @@ impl Session {
             is_shedding: false,
             arrived_after: None,
             now: Instant::now(),
-        }
+        };
+        session.update_card();
+        session
+    }
+
+    pub fn card(&self) -> &Card {
+        &self.card
+    }
+
+    pub(super) fn count(&self, command: CommandNumber) {
+        self.card.note_command(command, self.now);
+        self.command_counts.note(command);
     }
 
     pub fn prefetch(&self) {
         self.replies.prefetch();
+        prefetch_value(&*self.card);
     }
 
     pub fn wants_commands(&self) -> bool {
@@ -205,6 +223,10 @@ impl Session {
     pub(super) fn send(&mut self, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
         match self.time_of_sending(command.read_only) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),
+            Ok(_) if !command.read_only && self.shared.admin.lacks_room_for(&command) => {
+                self.shared.client.note_refused();
+                recipient.complete(ticket, Err(Error::TryAgain(DISKS_ARE_FULL)))
+            }
             Ok(sent) if self.stale_mode.is_some() => {
                 self.send_in_stale_mode(command, sent, (recipient, ticket))
             }
@@ -314,6 +336,12 @@ impl Session {
             block.push(op);
         }
         self.answer(Reply::Status(Bytes::from_static(b"QUEUED")))
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.shared.roster.leave(&self.card);
     }
 }
 

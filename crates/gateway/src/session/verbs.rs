@@ -60,6 +60,9 @@ verbs! {
     FlushAll "flushall", -1, Some(Admin), Refused;
     Onetrip "onetrip", -2, Some(ReadOnly), Refused;
     Feed "feed", -2, Some(ReadOnly), Refused;
+    SlowLog "slowlog", -2, Some(ReadOnly), Refused;
+    Memory "memory", -2, Some(ReadOnly), Refused;
+    Config "config", -2, Some(ReadOnly), Queued;
     Subscribe "subscribe", -2, Some(ReadOnly), Refused;
     PSubscribe "psubscribe", -2, Some(ReadOnly), Refused;
     SSubscribe "ssubscribe", -2, Some(ReadOnly), Refused;

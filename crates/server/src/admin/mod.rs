@@ -3,6 +3,8 @@
 //! | `ONETRIP ...` | What it does |
 //! |---|---|
 //! | `STATUS` | Describes the whole cluster, as JSON. |
+//! | `TOP` | The busiest and largest keys, the slowest scripts and each shard's load, as JSON. |
+//! | `CLEAR-SLOWLOG` | Empties the slow log of every node that is up. |
 //! | `BOOTSTRAP` | Answers OK once this node has a cluster, and TRYAGAIN until then. |
 //! | `BOOTSTRAP RESTORE` | The same, but a cluster that it creates awaits a restore. |
 //! | `BOOTSTRAP [RESTORE] CONFIRM id` | The same, with the id that a refusal has named. |
@@ -22,6 +24,7 @@ mod map;
 mod membership;
 mod starting;
 mod status;
+mod top;
 mod users;
 
 use std::sync::Arc;
@@ -32,19 +35,21 @@ pub use cluster_config::{
     Change, ChangeRequest, MAP_HAS_CHANGED, change_for_node, seed_if_lacking,
 };
 pub use membership::TOO_EARLY;
-use onetrip_commands::Reply;
+use onetrip_commands::activity::Report;
+use onetrip_commands::{Command, Reply};
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
 pub use starting::Unformed;
 #[cfg(test)]
 pub use status::VoterStatus;
 pub use status::{ClusterStatus, NodeStatus, ShardStatus, floor_us};
+pub use top::Top;
 pub use users::{Listed as ListedUser, UserChange};
 
 use crate::backup::Uploads;
 use crate::config::{check_address, check_name};
 use crate::feed::Feed;
-use crate::node::{Answer, Question, Server, Usage, ask_all};
+use crate::node::{Answer, Question, Server, Usage, ask_all, find_cursor};
 
 /// Answers the commands that the gateway passes on: `ONETRIP` and `FEED`.
 #[derive(Clone)]
@@ -72,6 +77,24 @@ impl onetrip_gateway::Admin for AdminCommands {
         Box::pin(async move { crate::feed::answer(&feed, &args).await })
     }
 
+    fn activity(&self) -> BoxFuture<Vec<Report>> {
+        let server = self.server.clone();
+        Box::pin(async move { top::activity(&server).await.into_iter().map(|it| it.1).collect() })
+    }
+
+    fn lacks_room_for(&self, command: &Command) -> bool {
+        self.server.full_disks.refuses(command, self.server.config.shards())
+    }
+
+    fn cursors(&self) -> &onetrip_gateway::Cursors {
+        &self.server.cursors
+    }
+
+    fn find_cursor(&self, cursor: u64) -> BoxFuture<Option<Bytes>> {
+        let server = self.server.clone();
+        Box::pin(async move { find_cursor(&server, cursor).await })
+    }
+
     fn memory(&self) -> onetrip_gateway::Memory {
         let budget_bytes = self.server.resources.ceiling_bytes as u64;
         onetrip_gateway::Memory { resident_bytes: Usage::now().rss_bytes, budget_bytes }
@@ -90,6 +113,11 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
     let (verb, rest) = words.split_first().unwrap_or((&"", &[]));
     match (&*verb.to_ascii_uppercase(), rest) {
         ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
+        ("TOP", []) => json(&Top::gather(server).await),
+        ("CLEAR-SLOWLOG", []) => {
+            ask_all(server, Question::ClearSlowLog).await;
+            Ok(Reply::OK)
+        }
         // This port is served only by a node that has a cluster.
         ("BOOTSTRAP", _) => starting::parse_bootstrap(&args[1..]).map(|_| Reply::OK),
         ("TRUST-DISKS", ["DATE", date_ms, names @ ..]) => {

@@ -87,6 +87,8 @@ pub struct NodeStatus {
     pub waiting_for: Option<String>,
     /// How its config disagrees with the cluster's users or settings.
     pub config_problem: Option<String>,
+    #[serde(default)]
+    pub disk_nearly_full: bool,
     /// How far its wall clock is ahead of the majority's: zero if it is right, and absent if the
     /// node does not know the date.
     pub clock_error_ms: Option<i64>,
@@ -211,8 +213,11 @@ impl ClusterStatus {
         }
         let shards: Vec<_> =
             (0..).zip(by_shard).map(|(shard, all)| ShardStatus::new(map, shard, &all)).collect();
-        let nodes: Vec<_> =
-            map.present().map(|node| NodeStatus::new(map, node, &reports, &shards)).collect();
+        let describe = |node: &Member| NodeStatus {
+            disk_nearly_full: server.full_disks.is_nearly_full(node.id),
+            ..NodeStatus::new(map, node, &reports, &shards)
+        };
+        let nodes: Vec<_> = map.present().map(describe).collect();
         let regions = Regions::all(map.regions.len()).iter();
         let heard: Regions =
             reports.keys().filter_map(|&node| map.node(node)).map(|node| node.region).collect();

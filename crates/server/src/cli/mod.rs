@@ -26,6 +26,7 @@ mod status;
 mod stored;
 mod threads;
 mod times;
+mod top;
 mod verify;
 
 use std::path::PathBuf;
@@ -67,6 +68,8 @@ enum Command {
     TrustDisks(starting::TrustArgs),
     /// Shows nodes, shards, leaders, lag, witness records and the share of each path
     Status(status::Args),
+    /// Shows the busiest and the largest keys, the slowest scripts, and the load of each shard
+    Top(top::Args),
     /// Compares each shard's replicas at one log index. Exits 0 if all are alike, 1 if some differ,
     /// and 2 if not all could be compared
     Verify(verify::Args),
@@ -105,6 +108,7 @@ impl Cli {
             Command::Bootstrap(args) => starting::bootstrap(args).map(|()| 0),
             Command::TrustDisks(args) => starting::trust_disks(args).map(|()| 0),
             Command::Status(args) => status::run(args).map(|()| 0),
+            Command::Top(args) => top::run(args).map(|()| 0),
             Command::Verify(args) => verify::run(args),
             Command::Node(args) => node::run(args).map(|()| 0),
             Command::User(args) => settings::user(args).map(|()| 0),

@@ -97,6 +97,8 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
     text += &table(&header, status.nodes.iter().map(|node| node_row(status, node)));
     for node in &status.nodes {
         let problems = problem(node, status.whole).into_iter().chain(node.config_problem.clone());
+        let problems =
+            problems.chain(node.disk_nearly_full.then(|| "has a disk that is nearly full".into()));
         text.extend(problems.map(|it| format!("\n{} {it}\n", node.name)));
     }
     let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
@@ -166,7 +168,7 @@ fn share(part: u64, rest: u64) -> String {
     }
 }
 
-fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+pub fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let rows: Vec<Vec<String>> =
         [header.iter().map(|&name| name.into()).collect()].into_iter().chain(rows).collect();
     let width = |column: usize| {

@@ -26,12 +26,42 @@ pub fn render(server: &Server, feed: &Feed) -> String {
         node_state: server.node_state(),
         network_threads: server.endpoint.pool().busy_threads(),
         id: server.id,
+        limits: limits(server),
         feed_reach: feed.retention.reach(),
         witness_bytes_per_shard: server.resources.witness_bytes_per_shard,
     }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("writing to memory cannot fail");
     page
+}
+
+/// The gauges of what may run out: each one's name, its help, and its value if it has one.
+fn limits(server: &Server) -> Vec<(&'static str, &'static str, Option<u64>)> {
+    let (disk, tls) = (&server.disk, server.endpoint.tls());
+    vec![
+        ("disk_size_bytes", "The size of the data's file system.", disk.total_bytes()),
+        ("disk_free_bytes", "How much of it is free.", disk.free_bytes()),
+        (
+            "disk_least_free_bytes",
+            "With less free, the disk is nearly full.",
+            Some(disk.least_free_bytes()),
+        ),
+        (
+            "full_shards",
+            "Shards whose growth this node refuses, since their disks are nearly full.",
+            Some(server.full_disks.full_shard_count() as u64),
+        ),
+        (
+            "backup_timestamp_seconds",
+            "The moment of the newest backup that was taken through this node, or 0.",
+            Some(crate::backup::age::newest_ms(disk) / 1000),
+        ),
+        (
+            "certificate_end_timestamp_seconds",
+            "When this node's certificate or its authority's ends.",
+            tls.and_then(|tls| tls.valid_until_s()?.try_into().ok()),
+        ),
+    ]
 }
 
 #[derive(Debug)]
@@ -41,6 +71,7 @@ struct Reading {
     node_state: Arc<NodeState>,
     network_threads: usize,
     id: u16,
+    limits: Vec<(&'static str, &'static str, Option<u64>)>,
     feed_reach: std::time::Duration,
     witness_bytes_per_shard: usize,
 }
@@ -52,6 +83,9 @@ impl Collector for Reading {
         self.waits(&mut out)?;
         self.replicas(&mut out)?;
         self.cluster(&mut out)?;
+        for &(name, help, value) in &self.limits {
+            value.map_or(Ok(()), |value| out.gauge(name, help, value as f64))?;
+        }
         self.machine(&mut out)
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! /             a live page of the whole cluster
 //! /status.json  what the page shows; `onetrip status --json`, but without the names of keys
+//! /top.json     the same for `onetrip top --json`
 //! /metrics      this node, for Prometheus
 //! /healthz      200 while the process works at all
 //! /readyz       200 while this node should be sent clients
@@ -30,7 +31,7 @@ use onetrip_transport::{SocketLimits, Unauthenticated};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
-use crate::admin::ClusterStatus;
+use crate::admin::{ClusterStatus, Top};
 use crate::feed::Feed;
 use crate::node::Server;
 
@@ -38,6 +39,7 @@ const REQUEST_BYTES: usize = 32 << 10;
 const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 /// However many pages are open, the cluster is polled no more often than this.
 const STATUS_LIFE: Duration = Duration::from_millis(500);
+const TOP_LIFE: Duration = Duration::from_secs(2);
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -46,7 +48,27 @@ pub struct Site {
     /// meanwhile.
     server: OnceLock<(Arc<Server>, Arc<Feed>)>,
     why_no_server: &'static str,
-    status: Mutex<Option<(Instant, Bytes)>>,
+    status: Cached,
+    top: Cached,
+}
+
+/// Some JSON, and when it was made.
+#[derive(Default)]
+struct Cached(Mutex<Option<(Instant, Bytes)>>);
+
+impl Cached {
+    async fn get<T: serde::Serialize>(
+        &self,
+        life: Duration,
+        make: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<Bytes> {
+        let mut cached = self.0.lock().await;
+        if let Some((_, json)) = cached.as_ref().filter(|(made, _)| made.elapsed() < life) {
+            return Ok(json.clone());
+        }
+        let json = serde_json::to_vec(&make.await?)?.into();
+        Ok(cached.insert((Instant::now(), json)).1.clone())
+    }
 }
 
 /// Runs on the caller's runtime, away from the threads that carry writes.
@@ -55,7 +77,12 @@ pub fn serve(
     why_no_server: &'static str,
 ) -> io::Result<Arc<Site>> {
     let listener = TcpListener::from_std(listener)?;
-    let site = Arc::new(Site { server: OnceLock::new(), why_no_server, status: Mutex::default() });
+    let site = Arc::new(Site {
+        server: OnceLock::new(),
+        why_no_server,
+        status: Cached::default(),
+        top: Cached::default(),
+    });
     let handle = site.clone();
     // Nobody logs in here, so every connection stays unauthenticated.
     let unauthenticated = Unauthenticated::new(SocketLimits::of_this_process().http);
@@ -93,6 +120,10 @@ impl Site {
     async fn answer(&self, method: &Method, path: &str) -> Response<Full<Bytes>> {
         let unavailable =
             |why: String| (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n").into());
+        let json = |made: anyhow::Result<Bytes>| match made {
+            Ok(json) => (StatusCode::OK, "application/json", json),
+            Err(error) => unavailable(error.to_string()),
+        };
         let (code, kind, body): (_, _, Bytes) = match (path, self.server.get()) {
             _ if method != Method::GET && method != Method::HEAD => {
                 (StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n".into())
@@ -102,10 +133,12 @@ impl Site {
             ("/", _) => {
                 (StatusCode::OK, "text/html; charset=utf-8", include_str!("page.html").into())
             }
-            ("/status.json", Some((server, _))) => match self.status(server).await {
-                Ok(json) => (StatusCode::OK, "application/json", json),
-                Err(error) => unavailable(error.to_string()),
-            },
+            ("/status.json", Some((server, _))) => {
+                json(self.status.get(STATUS_LIFE, status(server)).await)
+            }
+            ("/top.json", Some((server, _))) => json(
+                self.top.get(TOP_LIFE, async { Ok(Top::gather_without_names(server).await) }).await,
+            ),
             ("/metrics", Some((server, feed))) => {
                 (StatusCode::OK, OPEN_METRICS, metrics::render(server, feed).into())
             }
@@ -120,17 +153,13 @@ impl Site {
             .header(CACHE_CONTROL, "no-store");
         response.body(body.into()).expect("the headers are valid")
     }
+}
 
-    async fn status(&self, server: &Server) -> anyhow::Result<Bytes> {
-        let mut cached = self.status.lock().await;
-        if let Some((_, json)) = cached.as_ref().filter(|(made, _)| made.elapsed() < STATUS_LIFE) {
-            return Ok(json.clone());
-        }
-        let mut status = ClusterStatus::gather(server).await?;
-        // This port asks for no password, and keys may name players.
-        status.shards.iter_mut().filter_map(|shard| shard.hot_key.as_mut()).for_each(String::clear);
-        Ok(cached.insert((Instant::now(), serde_json::to_vec(&status)?.into())).1.clone())
-    }
+async fn status(server: &Server) -> anyhow::Result<ClusterStatus> {
+    let mut status = ClusterStatus::gather(server).await?;
+    // This port asks for no password, and keys may name players.
+    status.shards.iter_mut().filter_map(|shard| shard.hot_key.as_mut()).for_each(String::clear);
+    Ok(status)
 }
 
 async fn why_not_ready(server: &Server) -> Option<String> {

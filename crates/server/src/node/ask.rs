@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use onetrip_protocol::ids::NodeId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -40,6 +41,14 @@ impl Question {
                 let own = map.as_ref().and_then(|map| map.node(server.id));
                 Answer::RedisAddress(own.map(|own| server.config.redis_address(&own.address)))
             }
+            Question::Activity => {
+                Answer::Activity(server.shards.activity().report(), server.recent.latencies())
+            }
+            Question::ClearSlowLog => {
+                server.shards.activity().clear_slow_log();
+                Answer::Done
+            }
+            Question::ScanCursor(cursor) => Answer::ScanCursor(server.cursors.recall(cursor)),
             Question::Seed => Answer::Seed(server.config.seed().encode()),
             Question::HasMap(version) => {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
@@ -72,11 +81,34 @@ pub async fn redis_addresses(server: &Server) -> BTreeMap<NodeId, String> {
     ask_all(server, Question::RedisAddress).await.into_iter().filter_map(address).collect()
 }
 
+/// Where in its shard the SCAN with another node's cursor goes on from.
+///
+/// If that node may be down, the shard is begun again, since SCAN may give a key twice.
+pub async fn find_cursor(server: &Server, cursor: u64) -> Option<Bytes> {
+    let node_state = server.node_state();
+    let (near, far): (Vec<_>, Vec<_>) =
+        node_state.map.as_ref()?.present().partition(|node| node.region == server.config.region());
+    let mut is_any_silent = false;
+    for nodes in [near, far] {
+        let up = nodes.iter().map(|node| node.id).filter(|node| node_state.up.contains(node));
+        let questions = up.map(|node| (node, Question::ScanCursor(cursor))).collect();
+        let answers = ask_each(server, questions).await;
+        is_any_silent |= answers.len() < nodes.len();
+        for answer in answers.into_values() {
+            if let Answer::ScanCursor(Some(from)) = answer {
+                return Some(from);
+            }
+        }
+    }
+    is_any_silent.then(Bytes::new)
+}
+
 /// The answers that came in time.
 pub async fn ask_each(
     server: &Server,
-    questions: Vec<(NodeId, Question)>,
+    mut questions: Vec<(NodeId, Question)>,
 ) -> BTreeMap<NodeId, Answer> {
+    questions.retain(|(node, question)| *node == server.id || server.version.has(question.since()));
     let asked = questions.len();
     let (id, (sender, mut receiver)) = (rand::random(), mpsc::channel(asked + 1));
     let _registration = server.polls.register(id, sender);

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use onetrip_commands::activity::Report;
 use onetrip_gateway::RedisAddress;
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::node::{ConfigText, Heartbeat};
+use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
+use super::recent::Latencies;
 use super::report::{DigestReport, NodeReport};
 use crate::feed::Place;
 use crate::shards::{BackupAnswer, BackupQuestion, ReadPage};
@@ -21,6 +25,8 @@ pub enum NodeMessage {
     Serving(RedisAddress),
     /// The change feed may have consumers for this long.
     FeedInUse(Duration),
+    /// The sender's is. See [`super::FullDisks`].
+    DiskNearlyFull,
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.
@@ -68,6 +74,21 @@ pub enum Question {
     RedisAddress,
     /// The id of the newest digests that the node has yet to finish.
     UnfinishedDigests,
+    /// What its leaders have been running, and how long its clients' writes took.
+    Activity,
+    ClearSlowLog,
+    /// Where a SCAN goes on from, if this node gave out that cursor.
+    ScanCursor(u64),
+}
+
+impl Question {
+    /// The first version whose nodes can read it.
+    pub fn since(&self) -> Version {
+        match self {
+            Question::Activity | Question::ClearSlowLog | Question::ScanCursor(_) => Version::V0_4,
+            _ => Version::V0_3,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +106,9 @@ pub enum Answer {
     HasMap(bool),
     RedisAddress(Option<RedisAddress>),
     UnfinishedDigests(Option<u64>),
+    Activity(Report, Latencies),
+    Done,
+    ScanCursor(Option<Bytes>),
 }
 
 /// Asks one node for the changes in some of its shards.

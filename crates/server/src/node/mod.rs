@@ -12,6 +12,7 @@
 
 mod ask;
 mod event;
+mod full_disks;
 mod gates;
 mod in_force;
 mod message;
@@ -22,8 +23,9 @@ mod server;
 mod state;
 mod usage;
 
-pub use ask::{ask_all, ask_each, redis_addresses};
+pub use ask::{ask_all, ask_each, find_cursor, redis_addresses};
 pub use event::Event;
+pub use full_disks::FullDisks;
 pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};
 pub use report::{DigestReport, NodeReport, clock_problem};
 pub use server::Server;

@@ -58,11 +58,16 @@ impl Sum for Requests {
     }
 }
 
+/// For each step, the time at which it ended, and the counts of its histogram.
+pub type Latencies = Vec<(u64, Vec<u64>)>;
+
 struct Sample {
     at: Instant,
     /// Seconds since 1970, by which different nodes' steps are matched.
     wall_s: u64,
     totals: Requests,
+    /// The counts of the histogram of all writes' times.
+    write_latency: Vec<u64>,
 }
 
 /// The gateway's totals, once a second, oldest first.
@@ -74,8 +79,11 @@ impl Recent {
     pub async fn keep_sampling(&self, client: &Client) {
         loop {
             let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            let totals = Requests::of(&client.stats());
-            self.add(Sample { at: Instant::now(), wall_s: wall.as_secs(), totals });
+            let stats = client.stats();
+            let paths = stats.fast_writes.buckets.iter().zip(&stats.ordered_writes.buckets);
+            let write_latency = paths.map(|(fast, ordered)| fast + ordered).collect();
+            let totals = Requests::of(&stats);
+            self.add(Sample { at: Instant::now(), wall_s: wall.as_secs(), totals, write_latency });
             sleep(Duration::from_secs(1) - Duration::from_nanos(wall.subsec_nanos().into())).await;
         }
     }
@@ -98,17 +106,25 @@ impl Recent {
 
     /// Those of each whole step of [`STEP_S`], with the time at which it ended.
     pub fn steps(&self) -> Vec<(u64, Requests)> {
+        self.in_steps(|first, last| last.totals.since(first.totals))
+    }
+
+    /// The same for the writes' times.
+    pub fn latencies(&self) -> Latencies {
+        self.in_steps(|first, last| {
+            let counts = last.write_latency.iter().zip(&first.write_latency);
+            counts.map(|(last, first)| last.saturating_sub(*first)).collect()
+        })
+    }
+
+    fn in_steps<T>(&self, between: impl Fn(&Sample, &Sample) -> T) -> Vec<(u64, T)> {
         let samples = self.0.lock();
-        let mut edges: Vec<_> =
-            samples.iter().map(|sample| (sample.wall_s / STEP_S, sample.totals)).collect();
-        edges.dedup_by_key(|(step, _)| *step);
+        let mut edges = Vec::from_iter(samples.iter());
+        edges.dedup_by_key(|sample| sample.wall_s / STEP_S);
         // Once samples have been dropped, the oldest step lacks its beginning.
-        let is_partial = edges.first().is_some_and(|(_, totals)| *totals != Requests::default());
-        edges
-            .windows(2)
-            .skip(is_partial.into())
-            .map(|pair| (pair[1].0 * STEP_S, pair[1].1.since(pair[0].1)))
-            .collect()
+        let is_partial = edges.first().is_some_and(|first| first.totals != Requests::default());
+        let steps = edges.windows(2).skip(is_partial.into());
+        steps.map(|pair| (pair[1].wall_s / STEP_S * STEP_S, between(pair[0], pair[1]))).collect()
     }
 }
 
@@ -123,7 +139,12 @@ fn old_requests_leave_the_window_and_then_the_history() {
         ..Requests::default()
     };
     for second in 0..=420 {
-        recent.add(Sample { at: at(second), wall_s: 1_000 + second, totals: totals(second) });
+        recent.add(Sample {
+            at: at(second),
+            wall_s: 1_000 + second,
+            totals: totals(second),
+            write_latency: Vec::new(),
+        });
         let window = recent.window(totals(second), at(second));
         assert_eq!(window, totals(second).since(totals(second.saturating_sub(WINDOW_S))));
     }

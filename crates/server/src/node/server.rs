@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Client, ClientSettings};
-use onetrip_gateway::Directory;
+use onetrip_gateway::{Cursors, Directory};
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::message::Lane;
@@ -21,6 +21,7 @@ use onetrip_transport::{Batch, Endpoint, NODE_CHANNEL};
 use tokio::sync::{mpsc, watch};
 
 use super::event::Event;
+use super::full_disks::FullDisks;
 use super::in_force::InForce;
 use super::message::NodeMessage;
 use super::polls::Polls;
@@ -39,6 +40,8 @@ pub struct Server {
     pub endpoint: Endpoint,
     pub shards: Arc<Shards>,
     pub directory: Arc<Directory>,
+    pub cursors: Cursors,
+    pub full_disks: FullDisks,
     pub polls: Polls,
     pub recent: Recent,
     /// Written by the driver alone.
@@ -78,6 +81,8 @@ impl Server {
             endpoint,
             shards,
             directory,
+            cursors: Cursors::default(),
+            full_disks: FullDisks::default(),
             polls,
             recent,
             node_state,

@@ -38,6 +38,7 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::Serving(address)) => {
                 server.directory.announce(from, address, Instant::now())
             }
+            Ok(NodeMessage::DiskNearlyFull) => server.full_disks.hear(from),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),
         }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
+use onetrip_commands::activity::Activity;
 use onetrip_driver::{Client, Clock, Waiter, Workers};
 use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ReplicaId, ShardId};
@@ -93,6 +94,7 @@ pub struct Host {
     pub warmers: Warmers,
     pub cache_budget: CacheBudget,
     pub digests: Arc<Digests>,
+    pub activity: Arc<Activity>,
     pub backups: Backups,
     pub backup_readers: Pool<Background>,
     pub feed_use: FeedUse,

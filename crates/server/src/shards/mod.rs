@@ -57,6 +57,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use onetrip_commands::activity::Activity;
 use onetrip_commands::restore::{GATE_CELL, GateState};
 use onetrip_driver::{Client, ClientSettings, Clock};
 use onetrip_pacing::Crew;
@@ -107,6 +108,11 @@ pub struct Shards {
 }
 
 impl Shards {
+    /// What this node's leaders have been running.
+    pub fn activity(&self) -> &Activity {
+        &self.host.activity
+    }
+
     /// Starts the workers, with no replicas yet.
     pub fn start(
         disk: Arc<Disk>,
@@ -138,6 +144,7 @@ impl Shards {
             malformed: AtomicU64::new(0),
             warmers: Warmers::new(threads),
             digests: Arc::new(Digests::new(settings.shards)),
+            activity: Arc::new(Activity::new(settings.shards)),
             backups: Backups::default(),
             backup_readers: Pool::new("backup", READS_A_NODE),
             services: Default::default(),

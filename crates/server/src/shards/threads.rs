@@ -35,7 +35,8 @@ pub fn start(host: &Arc<Host>) -> Arc<Crew> {
 }
 
 fn run(host: &Host, workers: &[Mutex<Worker>], mut member: Member) {
-    let (pacer, mut executor) = (host.endpoint.pool().pacer(), Executor::paced());
+    let (pacer, mut executor) =
+        (host.endpoint.pool().pacer(), Executor::paced().sampled_into(host.activity.clone()));
     let (mut jobs, mut began) = (Vec::new(), Instant::now());
     while member.take_jobs(&mut jobs) {
         let called = pacer.begin_work().filter(|&called| called > began);

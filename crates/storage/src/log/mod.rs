@@ -139,6 +139,7 @@ impl Log {
             has_work: Condvar::new(),
             has_room: Condvar::new(),
             lsn: AtomicU64::new(catalog.lsn()),
+            is_held: false.into(),
             counters: SyncCounters::default(),
             totals: purging::Totals::default(),
             stopwatch: Stopwatch::default(),
@@ -163,6 +164,16 @@ impl Log {
             writer,
             _purging,
         })
+    }
+
+    pub fn hold_writes(&self, is_held: bool) {
+        self.shared.is_held.store(is_held, Ordering::Relaxed);
+    }
+
+    /// Tells the size of the log's files, on any thread.
+    pub fn gauge(&self) -> impl Fn() -> u64 + Send + 'static {
+        let space = self.shared.space.clone();
+        move || space.used_bytes()
     }
 
     pub fn lsn(&self) -> u64 {

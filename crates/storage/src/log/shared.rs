@@ -1,7 +1,7 @@
 //! What the log's threads share: the engine, and the queue of changes that wait for the writer.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::raft::Entry;
@@ -68,6 +68,8 @@ pub struct Shared {
     pub has_work: Condvar,
     pub has_room: Condvar,
     pub lsn: AtomicU64,
+    /// See [`crate::Disk::hold_writes`].
+    pub is_held: AtomicBool,
     pub counters: SyncCounters,
     pub totals: purging::Totals,
     /// Times each batch.

@@ -115,6 +115,9 @@ impl Writer {
         let (started, lsn) =
             (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark)?);
         self.shared.stopwatch.time(|| {
+            while self.shared.is_held.load(Ordering::Relaxed) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
             self.shared.engine.write(&mut self.batch, true)?;
             self.shared.counters.record(started.elapsed());
             self.watermark.raise(lsn)

@@ -68,6 +68,7 @@ pub struct NodeTls {
 struct Acceptors {
     peer_port: TlsAcceptor,
     redis_port: TlsAcceptor,
+    valid_until_s: Option<i64>,
 }
 
 impl NodeTls {
@@ -82,6 +83,9 @@ impl NodeTls {
         }
         let files = Arc::new([ca, certificate, key].map(PathBuf::from));
         let (roots, chain) = (roots(ca)?, certificates(certificate)?);
+        // While an authority is being changed, the file has the old one too.
+        let authority_ends_s = certificates(ca)?.iter().filter_map(end_s).max();
+        let valid_until_s = chain.iter().filter_map(end_s).chain(authority_ends_s).min();
         let key =
             PrivateKeyDer::from_pem_slice(&read(key)?).map_err(|error| unreadable(key, error))?;
         let verifier =
@@ -101,6 +105,7 @@ impl NodeTls {
         let acceptors = Acceptors {
             peer_port: Arc::new(peer_port).into(),
             redis_port: Arc::new(redis_port).into(),
+            valid_until_s,
         };
         Ok(NodeTls {
             dialing: ClientTls::new(dialing),
@@ -117,6 +122,11 @@ impl NodeTls {
         *self.dialing.config.write() = new.dialing.config();
         *self.acceptors.write() = new.acceptors();
         Ok(())
+    }
+
+    /// When the node's certificate or its authority's ends, in seconds since 1970.
+    pub fn valid_until_s(&self) -> Option<i64> {
+        self.acceptors.read().valid_until_s
     }
 
     fn acceptors(&self) -> Acceptors {
@@ -143,6 +153,11 @@ impl NodeTls {
 )]
 pub(super) fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn end_s(certificate: &CertificateDer) -> Option<i64> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    Some(parsed.validity().not_after.timestamp())
 }
 
 fn client_config() -> ConfigBuilder<ClientConfig, WantsVerifier> {
