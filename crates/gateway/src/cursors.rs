@@ -13,8 +13,8 @@ const SHARD_BITS: u32 = onetrip_commands::SLOTS.ilog2();
 
 /// The cursors that one node has given out.
 ///
-/// Clients keep a cursor in 64 bits, or in 53 if they are JavaScript. Its lowest bits are its shard,
-/// and the rest are random, or zero at the start of a shard.
+/// Clients keep a cursor in 64 bits, or in 53 if they are JavaScript. Its lowest bits are its
+/// shard, and the rest are random, or zero at the start of a shard.
 ///
 /// Users who may not write have a list apart, so that their cursors push out nobody else's.
 #[derive(Default)]

@@ -17,7 +17,8 @@ use crate::shared::Shared;
 
 /// Every page costs a round trip between regions, so Redis's default of 10 would crawl.
 const DEFAULT_COUNT: u32 = 100;
-/// Whoever asks for a second page probably wants them all, and gets at least this many keys in each.
+/// Whoever asks for a second page probably wants them all, and gets at least this many keys in
+/// each.
 const LATER_COUNT: u32 = 1_000;
 /// At the start of a shard, this many are asked at once, in case they hold few keys.
 const SHARDS_AT_ONCE: usize = 64;

@@ -35,6 +35,8 @@ pub const DATA: &str = "data";
 pub const NODE_FILE: &str = "node-file";
 /// The version of a backup.
 pub const BACKUP: &str = "backup";
+/// The version of a backup's restore points.
+pub const RESTORE_POINT: &str = "restore-point";
 /// The version of a feed's cursor.
 pub const CURSOR: &str = "cursor";
 

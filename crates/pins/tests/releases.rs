@@ -33,9 +33,10 @@ fn for_each_group(mut compare: impl FnMut(&Path, &str, &Lines, &Lines)) {
     }
 }
 
-fn number(folder: &Path, version: &str) -> u32 {
+/// `None` for a release from before there was such a format.
+fn number(folder: &Path, version: &str) -> Option<u32> {
     let (lines, start) = (read(&folder.join("versions.txt")), format!("version {version} "));
-    lines.iter().find_map(|line| line.strip_prefix(&start)?.parse().ok()).expect(version)
+    lines.iter().find_map(|line| line.strip_prefix(&start)?.parse().ok())
 }
 
 #[test]

@@ -99,7 +99,7 @@ fn pins_cursor() {
 
 #[test]
 fn pins_restore_points() {
-    let mut pins = Pins::new("restore-points", &[BACKUP]);
+    let mut pins = Pins::new("restore-points", &[onetrip_pins::RESTORE_POINT]);
     pins.stored::<backup::changes::EntryChanges>("EntryChanges");
     pins.stored::<backup::points::Frames>("Frames");
     for (label, point) in pins.samples::<backup::points::Point>() {

@@ -3,13 +3,14 @@
 use std::sync::LazyLock;
 
 /// The version of each format that this program writes.
-pub fn formats() -> [(&'static str, u32); 5] {
+pub fn formats() -> [(&'static str, u32); 6] {
     let cursor = crate::feed::CURSOR_PREFIX.trim_start_matches(char::is_alphabetic);
     [
         ("wire", onetrip_transport::WIRE_VERSION.into()),
         ("data", onetrip_storage::FORMAT_VERSION),
         ("node-file", crate::serve::NODE_FILE_VERSION.into()),
         ("backup", crate::backup::file::VERSION),
+        ("restore-point", crate::backup::points::VERSION),
         ("cursor", cursor.parse().expect("the prefix ends with a number")),
     ]
 }

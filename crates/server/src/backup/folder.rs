@@ -10,8 +10,7 @@
 //! part's length and checksum, so its own checksum stands for the whole backup. A part's name has
 //! its checksum too, so no run can overwrite a part that another run has listed.
 //!
-//! Readers ignore other files and other fields. So [later moments](super::points) are kept beside
-//! `parts/`, and the folder remains a backup of this format.
+//! [Later moments](super::points) may be kept beside `parts/`. Readers ignore any other files.
 
 use std::collections::BTreeMap;
 use std::fmt;

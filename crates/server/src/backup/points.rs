@@ -21,10 +21,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::file::Summary;
 use super::folder::{self, Folder, Part};
 
+/// Covers points and their parts. A program from before these restores the backup itself.
+pub const VERSION: u32 = 1;
 const CHANGES: &str = "changes";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Point {
+    pub version: u32,
     /// From 1. The backup itself counts as 0.
     pub number: u64,
     pub summary: Summary,
@@ -66,6 +69,7 @@ impl Points<'_> {
         let (point, checksum): (Point, _) =
             folder.load(&name)?.with_context(|| format!("{folder}{name} is missing"))?;
         ensure!(point.number == number, "{folder}{name} is damaged");
+        ensure!(point.version == VERSION, "{folder}{name} needs a newer version of onetrip");
         Ok((point, checksum))
     }
 

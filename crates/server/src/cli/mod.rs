@@ -1,8 +1,8 @@
 //! The command line.
 //!
-//! `serve` runs a node, and `init`, `password` and `salvage` work offline. Every other command chooses a
-//! node, and sends `ONETRIP` or `FEED` commands to its Redis port, so the operator's machine needs
-//! no access to the peer ports.
+//! `serve` runs a node, and `init`, `password` and `salvage` work offline. Every other command
+//! chooses a node, and sends `ONETRIP` or `FEED` commands to its Redis port, so the operator's
+//! machine needs no access to the peer ports.
 
 #[macro_use]
 mod printing;

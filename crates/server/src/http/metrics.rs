@@ -58,8 +58,8 @@ fn limits(server: &Server) -> Vec<(&'static str, &'static str, Option<u64>)> {
         ),
         (
             "certificate_end_timestamp_seconds",
-            "When this node's certificate or its authority's ends.",
-            tls.and_then(|tls| tls.valid_until_s()?.try_into().ok()),
+            "When this node's certificate or its authority's ends; without TLS, never.",
+            tls.and_then(|tls| tls.valid_until_s()?.try_into().ok()).or(Some(u64::MAX)),
         ),
     ]
 }

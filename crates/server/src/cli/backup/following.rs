@@ -18,7 +18,7 @@ use crate::backup::Request;
 use crate::backup::changes::ChangesPage;
 use crate::backup::file::Summary;
 use crate::backup::folder::{Folder, Part};
-use crate::backup::points::{Frames, Point, Points};
+use crate::backup::points::{Frames, Point, Points, VERSION};
 use crate::cli::choosing::keep_trying;
 use crate::cli::connection::Target;
 use crate::cli::direct::Direct;
@@ -43,7 +43,7 @@ pub fn follow(
 ) -> Result<Summary> {
     let points = Points::after(folder, base);
     let mut last = match points.last_number()? {
-        0 => Point { number: 0, summary: base.clone(), parts: Vec::new() },
+        0 => Point { version: VERSION, number: 0, summary: base.clone(), parts: Vec::new() },
         number => points.load(number)?.0,
     };
     let (has_failed, stopped_at) = (AtomicBool::new(false), std::sync::OnceLock::new());
@@ -146,7 +146,7 @@ impl Reader<'_> {
         })?;
         let mut packing = packing.into_inner();
         put(packing.close(1))?;
-        let point = Point { number, summary, parts: packing.parts };
+        let point = Point { version: VERSION, number, summary, parts: packing.parts };
         points.add(&point).map(|()| point)
     }
 
