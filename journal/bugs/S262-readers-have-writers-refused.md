@@ -21,7 +21,7 @@ forwarded requests, or its queue of transactions. No message has changed.
 ## The test
 
 `readers_who_fill_a_shards_queue_have_no_writer_refused` with a real node, and
-`a_queue_of_many_readers_closes_the_window_only_to_readers`. The three attacks now have no writer
+`a_user_or_a_connection_that_overloads_a_shard_is_refused_alone`. The three attacks now have no writer
 refused, on one node or through all the nodes of three regions. The slowest write took 1.6 s.
 
 ## The cost

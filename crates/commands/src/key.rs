@@ -55,6 +55,11 @@ impl Key {
         &self.0[self.tag_range()]
     }
 
+    /// The name that it was made of: a user's key, or what follows a hidden key's tag.
+    pub fn name(&self) -> &[u8] {
+        self.user_name().unwrap_or_else(|| &self.0[self.tag_range().end..])
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

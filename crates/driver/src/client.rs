@@ -1,12 +1,11 @@
 //! The handle that callers share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use onetrip_commands::{Command, late};
 use onetrip_protocol::calendar::ClusterTime;
-use onetrip_protocol::client::FIRST_READERS_STREAM;
 use onetrip_protocol::dispatcher::shard_of;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
@@ -15,7 +14,9 @@ use onetrip_protocol::version::ActiveVersion;
 use onetrip_transport::{Endpoint, IoThread};
 
 use crate::shards::Shards;
-use crate::{ClientSettings, Clock, Intake, Outcomes, Pending, Recipient, Stats, Workers};
+use crate::{
+    ClientSettings, Clock, Intake, Outcomes, Pending, Recipient, Stats, StreamId, UserId, Workers,
+};
 
 /// A node's way to all shards. Clone it freely.
 #[derive(Clone)]
@@ -23,44 +24,27 @@ pub struct Client {
     shards: Arc<Shards>,
     version: ActiveVersion,
     max_pending: (usize, usize),
-    /// Makes the stream of a command that is given none.
-    fresh_stream: fn() -> StreamId,
-}
-
-/// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one
-/// stream on one tag take effect in the order in which they were submitted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct StreamId(pub u64);
-
-impl StreamId {
-    /// One that this process has not used before.
-    pub fn fresh() -> StreamId {
-        static NEXT: AtomicU64 = AtomicU64::new(1);
-        StreamId(NEXT.fetch_add(1, Ordering::Relaxed))
-    }
-
-    /// One for a user who may not write. However many commands wait in such streams, none in
-    /// another stream is refused for that.
-    pub fn fresh_for_reader() -> StreamId {
-        StreamId(FIRST_READERS_STREAM + StreamId::fresh().0)
-    }
+    /// Whose the commands are that are given no stream.
+    user: UserId,
 }
 
 impl Client {
     /// A client inside a node, which reaches that node without a socket. The node must pass on each
-    /// change of the map with [`Client::set_map`], and keep the `clock`'s calendar current.
+    /// change of the map with [`Client::set_map`], and keep the `clock`'s calendar current. Under
+    /// overload it takes `refusals_bytes` to remember which commands it has refused.
     pub fn embedded(
         host: &Endpoint,
         workers: Arc<dyn Workers>,
         clock: Arc<Clock>,
         map: Arc<ClusterMap>,
         settings: ClientSettings,
+        refusals_bytes: usize,
     ) -> Client {
         Client {
-            shards: Shards::start(host.clone(), workers, clock, map, &settings),
+            shards: Shards::start(host.clone(), workers, clock, map, &settings, refusals_bytes),
             version: settings.version.clone(),
             max_pending: (settings.max_pending, settings.max_pending_bytes),
-            fresh_stream: StreamId::fresh,
+            user: UserId::NODE,
         }
     }
 
@@ -74,10 +58,9 @@ impl Client {
         self.shards.take_outcomes(time, outcomes);
     }
 
-    /// The same client, but the commands that are given no stream are in
-    /// [readers'](StreamId::fresh_for_reader).
-    pub fn for_reader(&self) -> Client {
-        Client { fresh_stream: StreamId::fresh_for_reader, ..self.clone() }
+    /// The same client, but the commands that are given no stream count as this user's.
+    pub fn of_user(&self, user: UserId) -> Client {
+        Client { user, ..self.clone() }
     }
 
     /// Has a node's client forward nothing to these nodes, and run their shards' commands itself.
@@ -140,14 +123,14 @@ impl Client {
         self.shards.stats()
     }
 
-    /// Counts, in [`Stats::try_again`], a command that the caller refused without submitting it.
-    pub fn note_refused(&self) {
-        self.shards.note_refused();
+    /// Counts, in [`Stats::try_again`], commands that the caller refused without submitting them.
+    pub fn note_refused(&self, count: u64) {
+        self.shards.note_refused(count);
     }
 
     /// Sends a command now, in no order with any other.
     pub fn submit(&self, command: Command) -> Pending {
-        self.submit_on((self.fresh_stream)(), command)
+        self.submit_on(self.user.fresh_stream(), command)
     }
 
     /// Sends a command now, without waiting for the stream's earlier ones.
@@ -157,7 +140,7 @@ impl Client {
 
     /// As [`Client::submit`], for a command whose time counts from `sent`.
     pub fn submit_sent_at(&self, command: Command, sent: Instant) -> Pending {
-        self.submit_on_at((self.fresh_stream)(), command, sent)
+        self.submit_on_at(self.user.fresh_stream(), command, sent)
     }
 
     /// As [`Client::submit_on`], for a command whose time counts from `sent`.
@@ -179,7 +162,7 @@ impl Client {
     ) {
         let shard = shard_of(&command, stream.0, self.shards.count());
         self.shards
-            .submit([self.shards.submission(shard, stream.0, command, sent, recipient, ticket)]);
+            .submit([self.shards.submission(shard, stream, command, sent, recipient, ticket)]);
     }
 
     /// Sends a command that has no keys, such as a step of a scan, to a shard of the caller's
@@ -187,7 +170,7 @@ impl Client {
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new(&self.shards);
-        let (stream, now) = ((self.fresh_stream)().0, Instant::now());
+        let (stream, now) = (self.user.fresh_stream(), Instant::now());
         self.shards.submit([self.shards.submission(
             Some(shard),
             stream,

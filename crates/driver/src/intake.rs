@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Instant;
 
-use onetrip_commands::Command;
+use onetrip_commands::{Command, Key};
 use onetrip_protocol::dispatcher::{Submission, shard_of};
+use onetrip_protocol::ids::ShardId;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
 use crate::shards::Shards;
-use crate::{Recipient, StreamId, Waiter};
+use crate::{Error, Recipient, StreamId, Waiter};
 
 /// The way in for one thread's connections. A stream stays in order only if all its commands go
 /// through the same intake.
@@ -25,6 +26,9 @@ pub struct Intake {
 }
 
 impl Intake {
+    /// The refusal for want of capacity.
+    pub const OVERLOADED: Error = Error::TryAgain("the shard is overloaded");
+
     pub(crate) fn start(shards: Arc<Shards>, thread: &IoThread) -> Arc<Intake> {
         let intake = Arc::new(Intake { shards, gathered: Mutex::default() });
         let (own, mut batch) = (intake.clone(), Vec::new());
@@ -37,16 +41,47 @@ impl Intake {
         intake
     }
 
-    /// As [`Client::submit_to`](crate::Client::submit_to).
+    /// If not, [`Intake::refuses`] need not be asked.
+    pub fn may_refuse(&self) -> bool {
+        self.shards.admission.may_refuse()
+    }
+
+    /// Whether [`Intake::submit`] would refuse a command with this first key and ONCE token. The
+    /// caller then need not make the command.
+    pub fn refuses(&self, stream: StreamId, key: &[u8], token: Option<&[u8]>) -> bool {
+        let shard = Key::user(key).shard(self.shards.count());
+        self.shards.admission.refuses(Some(shard), stream, token.unwrap_or(key))
+    }
+
+    /// A transaction needs a place in its first shard too, or it would never give way to others.
+    fn admits(&self, shard: Option<ShardId>, stream: StreamId, command: &Command) -> bool {
+        let (admission, keys) = (&self.shards.admission, &command.keys);
+        let Some(first) = keys.first().filter(|_| admission.may_refuse()) else { return true };
+        let name = keys.last().filter(|key| key.is_token()).unwrap_or(first).name();
+        let first_shard = shard.or_else(|| Some(first.shard(self.shards.count())));
+        let is_refused = admission.refuses(first_shard, stream, name)
+            || shard.is_none() && admission.refuses(None, stream, name);
+        if !is_refused {
+            admission.admit(shard, name);
+        }
+        !is_refused
+    }
+
+    /// As [`Client::submit_to`](crate::Client::submit_to), but it refuses the command if the
+    /// cluster is short of capacity.
     pub fn submit(
         &self,
-        StreamId(stream): StreamId,
+        stream: StreamId,
         command: Command,
         sent: Instant,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
-        let shard = shard_of(&command, stream, self.shards.count());
+        let shard = shard_of(&command, stream.0, self.shards.count());
+        if !self.admits(shard, stream, &command) {
+            self.shards.note_refused(1);
+            return recipient.complete(ticket, Err(Intake::OVERLOADED));
+        }
         let submission = self.shards.submission(shard, stream, command, sent, recipient, ticket);
         let (batch, task) = &mut *self.gathered.lock();
         batch.push(submission);

@@ -7,6 +7,7 @@
 
 #![warn(missing_docs)]
 
+mod admission;
 mod client;
 mod clock;
 mod error;
@@ -16,8 +17,9 @@ mod live;
 mod outcome;
 mod shards;
 mod stats;
+mod stream;
 
-pub use client::{Client, StreamId};
+pub use client::Client;
 pub use clock::{Clock, moment};
 pub use error::Error;
 pub use intake::Intake;
@@ -26,3 +28,4 @@ pub use onetrip_protocol::settings::ClientSettings;
 pub use outcome::{Outcome, Pending, Recipient};
 pub use shards::{Outcomes, Waiter, Workers};
 pub use stats::{Histogram, Stats};
+pub use stream::{StreamId, UserId};

@@ -20,10 +20,11 @@ use onetrip_protocol::worker::{News, Order};
 use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
 use parking_lot::Mutex;
 
+use crate::admission::Admission;
 use crate::links::Links;
 use crate::live::Live;
 use crate::stats::LiveStats;
-use crate::{Clock, Completion, Error, Recipient, Stats};
+use crate::{Clock, Completion, Recipient, Stats, StreamId};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
@@ -44,6 +45,8 @@ pub struct Waiter {
     recipient: Arc<dyn Recipient>,
     ticket: u64,
     began_us: u64,
+    stream: StreamId,
+    shard: Option<ShardId>,
     read_only: bool,
 }
 
@@ -66,6 +69,7 @@ pub(crate) struct Shards {
     pub clock: Arc<Clock>,
     stats: LiveStats,
     pub live: Live,
+    pub admission: Admission,
 }
 
 /// What decides where each shard's commands go.
@@ -81,6 +85,7 @@ impl Shards {
         clock: Arc<Clock>,
         map: Arc<ClusterMap>,
         settings: &ClientSettings,
+        refusals_bytes: usize,
     ) -> Arc<Shards> {
         let (id, region) = (host.client_id(), host.identity().region);
         let mut dispatcher = Dispatcher::new(id, region, &map, settings.clone());
@@ -94,6 +99,7 @@ impl Shards {
             clock,
             stats: LiveStats::default(),
             live: Live::new(settings),
+            admission: Admission::new(map.shards(), refusals_bytes),
         });
         shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));
         shards.links.host.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
@@ -153,11 +159,11 @@ impl Shards {
     }
 
     /// `shard` is `None` for a command that spans several. The application sent it no earlier than
-    /// `sent`.
+    /// `sent`. It counts as under way from now on, so the result must be submitted.
     pub fn submission(
         &self,
         shard: Option<ShardId>,
-        stream: u64,
+        stream: StreamId,
         command: Command,
         sent: Instant,
         recipient: Arc<dyn Recipient>,
@@ -166,8 +172,10 @@ impl Shards {
         if shard.is_none() {
             self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
         }
-        let token = Waiter { recipient, ticket, began_us: 0, read_only: command.read_only };
-        Submission { shard, stream, command, sent_us: self.clock.signed_us(sent), token }
+        self.admission.begin(shard, stream);
+        let read_only = command.read_only;
+        let token = Waiter { recipient, ticket, began_us: 0, stream, shard, read_only };
+        Submission { shard, stream: stream.0, command, sent_us: self.clock.signed_us(sent), token }
     }
 
     /// Every command passes through here. Its time counts from now.
@@ -190,8 +198,8 @@ impl Shards {
         }
     }
 
-    pub fn note_refused(&self) {
-        self.stats.record(false, 0, &Err(Error::TryAgain("refused by the caller")));
+    pub fn note_refused(&self, count: u64) {
+        self.stats.try_again.fetch_add(count, Ordering::Relaxed);
     }
 
     pub fn stats(&self) -> Stats {
@@ -217,6 +225,8 @@ impl Shards {
             let outcome = result.map_err(Into::into);
             let took_us = time.now.mono_us.saturating_sub(waiter.began_us);
             self.stats.record(waiter.read_only, took_us, &outcome);
+            let took_us = outcome.is_ok().then_some(took_us);
+            self.admission.end(waiter.shard, waiter.stream, waiter.read_only, took_us);
             waiter.recipient.complete(waiter.ticket, outcome);
         }
     }
@@ -229,6 +239,7 @@ impl Shards {
                 || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
         };
         self.dispatch(time, |dispatcher| dispatcher.tick(time, resolves));
+        self.admission.tick(time.now);
         if ticks.is_multiple_of(TICKS_PER_PING) {
             self.links.host.ping_pairs();
         }

@@ -96,7 +96,7 @@ pub(crate) struct LiveStats {
     ordered_writes: LiveHistogram,
     fast_reads: LiveHistogram,
     ordered_reads: LiveHistogram,
-    try_again: AtomicU64,
+    pub try_again: AtomicU64,
     unknown: AtomicU64,
     pub across_shards: AtomicU64,
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use bytes::Buf;
 use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_services::MAX_SUBSCRIBER_BYTES;
 use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
@@ -284,6 +285,13 @@ impl Connection {
             && self.wants_commands()
             && self.parsed_bytes() < end_bytes
         {
+            if self.parser.is_between_requests()
+                && let refused_bytes @ 1.. = self.session.refuse_unparsed(&self.input.bytes)
+            {
+                self.input.bytes.advance(refused_bytes);
+                steps += 1 + refused_bytes / BYTES_A_STEP;
+                continue;
+            }
             let (parsed_bytes, held_bytes) = (self.parsed_bytes(), self.session.held_bytes());
             let parsed = self.parser.next(&mut self.input.bytes, self.session.request_limit());
             if let Ok(Some(Parsed::Command(words))) = &parsed {

@@ -31,6 +31,8 @@ pub enum Purpose {
     OrderedRead(Arc<AtomicBool>),
     /// The bulk string is a part of an answer that is in the Redis protocol already.
     Encoded,
+    /// It is a `TRYAGAIN` that answers so many commands.
+    Refusals(usize),
     /// One key of a WATCH, the `last` of which answers it. `round` tells if it has since been
     /// unwatched.
     Mark {
@@ -197,6 +199,11 @@ impl Replies {
 
     fn move_last_to(&mut self, index: usize) {
         self.bytes -= self.slots.swap_remove_back(index).expect("the place is held").bytes;
+    }
+
+    pub fn push_refusals(&mut self, refusal: Reply, count: usize, version: Version) {
+        let bytes = count * refusal.memory_bytes();
+        self.push_slot(State::Made(refusal), Purpose::Refusals(count), version, bytes);
     }
 
     pub fn push_encoded(&mut self, part: Bytes, version: Version) {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 /// waiting.
 const BEGINS_AFTER: Duration = Duration::from_millis(1500);
 /// From then on input is stale after this long,
-const STALE_AFTER: Duration = Duration::from_millis(100);
+const STALE_AFTER: Duration = Duration::from_millis(60);
 /// until none has been for this long.
 const ENDS_AFTER: Duration = Duration::from_secs(1);
 /// A few connections with endless input are a bulk load. They delay nobody else, and TCP slows them

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
+use onetrip_driver::UserId;
 use onetrip_transport::{Access, LogLimiter, PasswordHash, User};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, Semaphore};
@@ -29,7 +30,8 @@ pub(crate) struct Login {
     /// A fast hash of the password, once it has been seen. Thousands of connections log in at once
     /// after a restart, and the slow hash is only there to protect the files.
     known: OnceLock<[u8; 32]>,
-    /// Shared by the passwords of one user.
+    /// These two are shared by the passwords of one user.
+    id: UserId,
     buffers: Arc<UsersBuffers>,
     is_revoked: AtomicBool,
     revocation: Notify,
@@ -101,7 +103,9 @@ impl Login {
     fn new<'a>(user: Option<User>, mut others: impl Iterator<Item = &'a Arc<Login>>) -> Login {
         let who = |user: &Option<User>| user.as_ref().map(|it| (it.name.clone(), it.access));
         let same = others.find(|other| who(&other.user) == who(&user));
+        let may_write = user.as_ref().is_none_or(|user| user.access >= Access::ReadWrite);
         Login {
+            id: same.map_or_else(|| UserId::fresh(may_write), |other| other.id),
             buffers: same.map(|other| other.buffers.clone()).unwrap_or_default(),
             user,
             known: OnceLock::new(),
@@ -120,6 +124,10 @@ impl Login {
 
     pub fn may_write(&self) -> bool {
         self.access() >= Access::ReadWrite
+    }
+
+    pub fn user_id(&self) -> UserId {
+        self.id
     }
 
     pub fn buffers(&self) -> Option<Arc<UsersBuffers>> {

@@ -18,6 +18,7 @@ mod handshake;
 mod info;
 mod inspecting;
 mod pubsub;
+mod refusing;
 mod scripting;
 mod stale_reads;
 mod state;
@@ -105,6 +106,14 @@ impl Session {
                     let is_behind_failure = has_failed.fetch_or(invites_repeat(&reply), Relaxed);
                     Some(if is_behind_failure { not_begun() } else { reply })
                 }
+                Purpose::Refusals(count) => {
+                    let start = output.len();
+                    resp::encode(&reply, version, output);
+                    let first = start..output.len();
+                    (1..count).for_each(|_| output.extend_from_within(first.clone()));
+                    self.shared.errors.note("TRYAGAIN", count as u64);
+                    None
+                }
                 Purpose::Encoded => {
                     let Reply::Bulk(part) = reply else {
                         unreachable!("it was pushed as a bulk string")
@@ -127,7 +136,7 @@ impl Session {
                 Purpose::Publish(publication) => Some(self.publish(*publication)),
             };
             if let Some(Reply::Error(error)) = &answer {
-                self.shared.errors.note(error);
+                self.shared.errors.note(error, 1);
             }
             if let Some(batch) = &mut self.batch {
                 batch.note_reply(answer.as_ref());
@@ -364,8 +373,8 @@ impl Session {
         // A MULTI is never cut short: it would be refused with EXECABORT, which does not invite a
         // repeat.
         if self.is_shedding && self.block.is_none() {
-            self.shared.client.note_refused();
-            return Err(Reply::error("TRYAGAIN this node's gateway is overloaded"));
+            self.shared.client.note_refused(1);
+            return Err(refusing::GATEWAY_OVERLOADED.into());
         }
         if op.script_sha().is_some() {
             return self.find_script(op, once);

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Outcome, Recipient, StreamId};
+use onetrip_driver::{Client, Outcome, Recipient, UserId};
 use onetrip_transport::Access;
 use tokio::sync::mpsc;
 
@@ -32,7 +32,7 @@ impl Session {
             (b"EXISTS", shas) if (1..=MAX_EXISTS_SCRIPTS).contains(&shas.len()) => {
                 let fetches = shas.iter().map(|sha| Command::fetch_script(sha)).collect();
                 let client = self.shared.client.clone();
-                self.answer_in_turn(exist(client, self.fresh_stream(), fetches))
+                self.answer_in_turn(exist(client, self.user(), fetches))
             }
             _ => Err(unknown_subcommand("SCRIPT", &args[0], "LOAD and EXISTS")),
         }
@@ -90,15 +90,11 @@ impl Session {
     }
 }
 
-async fn exist(
-    client: Client,
-    fresh_stream: fn() -> StreamId,
-    fetches: Vec<Command>,
-) -> Result<Reply, Reply> {
+async fn exist(client: Client, user: UserId, fetches: Vec<Command>) -> Result<Reply, Reply> {
     let (sender, mut findings) = mpsc::unbounded_channel();
     let (finder, mut found) = (Arc::new(Finder(sender)), vec![Reply::Nil; fetches.len()]);
     for (position, fetch) in (0..).zip(fetches) {
-        client.submit_to(fresh_stream(), fetch, Instant::now(), finder.clone(), position);
+        client.submit_to(user.fresh_stream(), fetch, Instant::now(), finder.clone(), position);
     }
     for _ in 0..found.len() {
         let (position, exists) = findings.recv().await.expect("the finder is still here");

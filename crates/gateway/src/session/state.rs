@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Error, Intake, Recipient, StreamId, moment};
+use onetrip_driver::{Client, Error, Intake, Recipient, StreamId, UserId, moment};
 use onetrip_protocol::deadline;
 use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{Access, BoxFuture};
@@ -54,7 +54,7 @@ pub struct Session {
     /// Chosen by who has logged in at the first command on data. It then stays, since order is kept
     /// only within a stream.
     stream: Option<StreamId>,
-    intake: Arc<Intake>,
+    pub(super) intake: Arc<Intake>,
     pub(super) replies: Replies,
     pub(super) version: Version,
     /// `None` until it has logged in.
@@ -224,7 +224,7 @@ impl Session {
         match self.time_of_sending(command.read_only) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),
             Ok(_) if !command.read_only && self.shared.admin.lacks_room_for(&command) => {
-                self.shared.client.note_refused();
+                self.shared.client.note_refused(1);
                 recipient.complete(ticket, Err(Error::TryAgain(DISKS_ARE_FULL)))
             }
             Ok(sent) if self.stale_mode.is_some() => {
@@ -240,8 +240,7 @@ impl Session {
         sent: Instant,
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
-        let fresh = self.fresh_stream();
-        let stream = *self.stream.get_or_insert_with(fresh);
+        let stream = self.stream();
         self.intake.submit(stream, command, sent, recipient, ticket);
     }
 
@@ -251,7 +250,7 @@ impl Session {
             return Err(Error::TryAgain(SHUTTING_DOWN));
         }
         if !self.has_lease {
-            self.shared.client.note_refused();
+            self.shared.client.note_refused(1);
             return Err(Error::TryAgain(OUT_OF_TOUCH));
         }
         let sent = if is_read { Some(self.now) } else { self.arrival_of_write() };
@@ -269,13 +268,18 @@ impl Session {
         self.login.as_ref().is_some_and(|login| login.may_write())
     }
 
-    pub(super) fn fresh_stream(&self) -> fn() -> StreamId {
-        if self.may_write() { StreamId::fresh } else { StreamId::fresh_for_reader }
+    pub(super) fn user(&self) -> UserId {
+        self.login.as_ref().map_or(UserId::NODE, |login| login.user_id())
+    }
+
+    pub(super) fn stream(&mut self) -> StreamId {
+        let stream = self.stream.unwrap_or_else(|| self.user().fresh_stream());
+        *self.stream.insert(stream)
     }
 
     /// For commands that are sent outside the connection's stream.
     pub(super) fn client_of_user(&self) -> Client {
-        if self.may_write() { self.shared.client.clone() } else { self.shared.client.for_reader() }
+        self.shared.client.of_user(self.user())
     }
 
     pub(super) fn answer(&mut self, reply: Reply) -> Handled {

@@ -29,6 +29,17 @@ pub(super) struct Connection<R> {
     unparsed: Vec<u8>,
     /// Each with the time at which it was queued.
     in_flight: VecDeque<(Instant, R)>,
+    /// When the last reply came that was no error.
+    last_served: Option<Instant>,
+}
+
+/// The times of one send of a request.
+#[derive(Clone, Copy)]
+pub(super) struct Timing {
+    pub sent: Instant,
+    /// From then on, its reply did not have to wait for an earlier request to be served.
+    pub unhindered: Instant,
+    pub answered: Instant,
 }
 
 impl<R> Connection<R> {
@@ -44,6 +55,7 @@ impl<R> Connection<R> {
             unsent,
             unparsed,
             in_flight,
+            last_served: None,
         }
     }
 
@@ -103,12 +115,12 @@ impl<R> Connection<R> {
         Ok(())
     }
 
-    /// Handles readiness. `answered` gets each request, its reply, and when that came.
+    /// Handles readiness. `answered` gets each request, its reply, and their times.
     pub fn handle_event(
         &mut self,
         event: &Event,
         scratch: &mut [u8],
-        mut answered: impl FnMut(R, &Frame<&[u8]>, Instant),
+        mut answered: impl FnMut(R, &Frame<&[u8]>, Timing),
     ) -> io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         self.writable |= event.is_writable();
@@ -143,7 +155,12 @@ impl<R> Connection<R> {
                 let unasked = || {
                     io::Error::new(ErrorKind::InvalidData, format!("a reply to nothing: {reply}"))
                 };
-                answered(self.in_flight.pop_front().ok_or_else(unasked)?.1, &reply, now);
+                let (sent, request) = self.in_flight.pop_front().ok_or_else(unasked)?;
+                let unhindered = self.last_served.map_or(sent, |served| served.max(sent));
+                if !matches!(reply, Frame::Error(_)) {
+                    self.last_served = Some(now);
+                }
+                answered(request, &reply, Timing { sent, unhindered, answered: now });
             }
             self.unparsed.drain(..parsed);
         }

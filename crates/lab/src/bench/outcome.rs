@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::monitor::Observed;
 use super::options::Load;
 use super::shape::Span;
-use super::tally::{SLOT_MS, SLOTS_PER_SECOND, Second, Series, Tally};
+use super::tally::{SLOT_MS, SLOTS_PER_SECOND, Second, Sends, Series, Tally};
 use crate::floor::{FloorCheck, RoundTrips};
 use crate::histogram::Histogram;
 use crate::topology::Topology;
@@ -105,6 +105,13 @@ impl Outcome {
     /// The player writes that fell due in these seconds.
     pub fn player_writes(&self, region: usize, seconds: Range<usize>) -> Histogram {
         self.during(region, Series::PlayerWrites, seconds)
+    }
+
+    /// The refused and the repeated sends of these seconds.
+    pub fn sends(&self, region: usize, seconds: Range<usize>) -> Sends {
+        let mut sum = Sends::default();
+        self.seconds(region, seconds).for_each(|second| sum.add(&second.sends));
+        sum
     }
 
     /// Every region's record of these seconds.

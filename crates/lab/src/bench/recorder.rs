@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use super::connection::Timing;
 use super::ledger::{Ledger, Observation, Tick, Verdict};
 use super::plan::Population;
 use super::player::PlayerId;
@@ -123,7 +124,7 @@ impl Recorder {
         &mut self,
         request: &Request,
         reply: &Frame<&[u8]>,
-        now: Instant,
+        Timing { sent, unhindered, answered: now }: Timing,
     ) -> Result<(), Failure> {
         let refused = reply.is_error("TRYAGAIN");
         if let Frame::Error(text) = reply
@@ -132,6 +133,10 @@ impl Recorder {
             self.tally.note_error(&String::from_utf8_lossy(text), 1);
             if refused {
                 self.tally.refusals.record(now - request.due);
+                if let Some(second) = self.second_due(sent) {
+                    second.sends.refused.record(now - sent);
+                    second.sends.refused_unhindered.record(now - unhindered);
+                }
             }
             return Err(if refused { Failure::TryAgain } else { Failure::Unknown });
         }
@@ -149,6 +154,11 @@ impl Recorder {
             self.tally.note_wrong(format!("{what}: {why}"));
         }
         self.time(request, now - request.due);
+        if request.is_repeat()
+            && let Some(second) = self.second_due(sent)
+        {
+            second.sends.served_repeats.record(now - sent);
+        }
         if let Some(offset) = self.window.offset(now).filter(|_| request.series.is_write()) {
             let second = self
                 .tally

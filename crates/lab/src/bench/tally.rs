@@ -116,6 +116,25 @@ pub struct Second {
     pub acknowledged: u64,
     /// One bit for each slot that saw an acknowledgement.
     pub busy_slots: u64,
+    #[serde(default)]
+    pub sends: Sends,
+}
+
+/// How long the sends of one second took that were refused or were repeats.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sends {
+    pub refused: Histogram,
+    /// The same, less the wait for the connection's earlier requests to be served.
+    pub refused_unhindered: Histogram,
+    pub served_repeats: Histogram,
+}
+
+impl Sends {
+    pub fn add(&mut self, other: &Sends) {
+        self.refused.add(&other.refused);
+        self.refused_unhindered.add(&other.refused_unhindered);
+        self.served_repeats.add(&other.served_repeats);
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -194,6 +213,7 @@ impl Tally {
                 ours.lost += theirs.lost;
                 ours.acknowledged += theirs.acknowledged;
                 ours.busy_slots |= theirs.busy_slots;
+                ours.sends.add(&theirs.sends);
             }
         }
         for (&guild, theirs) in &other.banks {

@@ -9,6 +9,7 @@ use super::outcome::Outcome;
 use super::render::{millis, row};
 use super::report::{Latency, OverFloor};
 use super::shape::Span;
+use super::tally::Sends;
 
 /// All but `writes_per_s` are of the requests that fell due in the span.
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,6 +24,32 @@ pub struct WindowReport {
     pub slowest_write_ms: f64,
     /// Player writes, by region.
     pub over_floor_ms: Vec<(String, OverFloor)>,
+    /// The sends that were made in the span, by region.
+    #[serde(default)]
+    pub sends: Vec<SendsReport>,
+}
+
+/// Each is timed from the send, in milliseconds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SendsReport {
+    pub refused_p50: f64,
+    pub refused_p99: f64,
+    /// Less the wait for the connection's earlier requests to be served.
+    pub refused_unhindered_p99: f64,
+    pub served_repeats_p50: f64,
+    pub served_repeats_p99: f64,
+}
+
+impl From<Sends> for SendsReport {
+    fn from(sends: Sends) -> SendsReport {
+        SendsReport {
+            refused_p50: sends.refused.percentile_ms(50.0),
+            refused_p99: sends.refused.percentile_ms(99.0),
+            refused_unhindered_p99: sends.refused_unhindered.percentile_ms(99.0),
+            served_repeats_p50: sends.served_repeats.percentile_ms(50.0),
+            served_repeats_p99: sends.served_repeats.percentile_ms(99.0),
+        }
+    }
 }
 
 impl WindowReport {
@@ -46,6 +73,7 @@ impl WindowReport {
                 .map(|(_, times)| Latency::from(times).max_ms)
                 .fold(0.0, f64::max),
             over_floor_ms: outcome.regions().map(region).collect(),
+            sends: outcome.regions().map(|it| outcome.sends(it, span.seconds()).into()).collect(),
         })
     }
 }
@@ -71,6 +99,17 @@ impl Display for WindowReport {
         };
         line("  player writes over the floor p50", |over| over.p50)?;
         line("  p99 in the median second", |over| over.p99_in_median_second)?;
-        line("  p99 over these seconds", |over| over.p99)
+        line("  p99 over these seconds", |over| over.p99)?;
+        if *refused == 0 {
+            return Ok(());
+        }
+        let mut line = |label: &str, pick: fn(&SendsReport) -> f64| {
+            writeln!(f, "{}", row(label, self.sends.iter().map(|sends| millis(pick(sends)))))
+        };
+        line("  a refused send took p50", |sends| sends.refused_p50)?;
+        line("    p99", |sends| sends.refused_p99)?;
+        line("    p99 after the replies ahead", |sends| sends.refused_unhindered_p99)?;
+        line("  a served repeat took p50", |sends| sends.served_repeats_p50)?;
+        line("    p99", |sends| sends.served_repeats_p99)
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 
 use super::harness::{Harness, STANDARD_RATE, baseline_p99, percentile};
-use crate::bench::{Load, Outcome, Series, rise};
+use crate::bench::{FAILED_MS, Load, Outcome, Series, Span, rise};
 use crate::process;
 
 /// Rates rise by this factor until the cluster stops keeping up.
@@ -80,53 +80,93 @@ pub(super) fn hot_key_limit(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn overload(harness: &mut Harness) -> Result<()> {
-    let first = harness.load(STANDARD_RATE, 10);
-    let players = first.player_count().min(Load::reference(STANDARD_RATE, 0).player_count());
-    let offer = |harness: &mut Harness, rate: u32, seconds: u32| {
-        // The same number of players throughout, or creating them would take longer than the runs.
-        let load = Load { rate, seconds, players: Some(players), ..first.clone() };
-        let test_cluster = harness.start_cluster(&[])?;
-        let Some(count) = harness.args.generator_cores else {
-            return harness.bench("offered", &test_cluster, &load);
-        };
-        // Otherwise, twice the load also takes twice the generator's share of the machine from the
-        // nodes.
-        let cores = process::cores_to_share();
-        ensure!(
-            (1..cores.len()).contains(&count),
-            "--generator-cores must be from 1 to {}",
-            cores.len() - 1
-        );
-        let (for_generator, for_nodes) = cores.split_at(count);
-        for pid in test_cluster.lab.cluster()?.nodes.iter().filter_map(|node| node.pid) {
-            process::confine(pid, for_nodes)?;
-        }
-        process::confine(std::process::id(), for_generator)?;
-        let outcome = harness.bench("offered", &test_cluster, &load);
-        process::confine(std::process::id(), &cores)?;
-        outcome
+/// Runs the load on a fresh cluster.
+fn offer(harness: &mut Harness, label: &str, load: &Load) -> Result<Outcome> {
+    let test_cluster = harness.start_cluster(&[])?;
+    let Some(count) = harness.args.generator_cores else {
+        return harness.bench(label, &test_cluster, load);
     };
+    // Otherwise, twice the load also takes twice the generator's share of the machine from the
+    // nodes.
+    let cores = process::cores_to_share();
+    ensure!(
+        (1..cores.len()).contains(&count),
+        "--generator-cores must be from 1 to {}",
+        cores.len() - 1
+    );
+    let (for_generator, for_nodes) = cores.split_at(count);
+    for pid in test_cluster.lab.cluster()?.nodes.iter().filter_map(|node| node.pid) {
+        process::confine(pid, for_nodes)?;
+    }
+    process::confine(std::process::id(), for_generator)?;
+    let outcome = harness.bench(label, &test_cluster, load);
+    process::confine(std::process::id(), &cores)?;
+    outcome
+}
+
+pub(super) fn overload(harness: &mut Harness) -> Result<()> {
+    const CALM_SECONDS: u32 = 5;
+    let first = harness.load(STANDARD_RATE, 10);
+    // The same number of players throughout, or creating them would take longer than the runs.
+    let players = first.player_count().min(Load::reference(STANDARD_RATE, 0).player_count());
+    let first = Load { players: Some(players), ..first };
     let mut best: f64 = 1.0;
     for rate in rising_rates(first.rate) {
-        let completed = writes_per_second(&offer(harness, rate, first.seconds)?);
+        // Only writes are repeated, so with repeats they would take the reads' share.
+        let load = Load { rate, retry: false, ..first.clone() };
+        let completed = writes_per_second(&offer(harness, "rising", &load)?);
         harness.figure(format!("writes/s completed of {rate} offered"), completed);
         best = best.max(completed);
         if completed < 0.95 * f64::from(rate) {
             break;
         }
     }
-    let rate = (2.0 * best) as u32;
-    let outcome = offer(harness, rate, 2 * first.seconds)?;
+
+    let cold = Load { rate: (2.0 * best) as u32, warmup: 0, ..first.clone() };
+    let outcome = offer(harness, "cold start", &cold)?;
+    judge_excess(harness, "cold start", &outcome, Span { from: 0, to: cold.seconds }, best);
+
+    // At half the best rate, the repeats take twice as long to drain as the surge has lasted.
+    let span = Span { from: CALM_SECONDS, to: CALM_SECONDS + first.seconds };
+    let seconds = span.to + 2 * first.seconds + 3 * CALM_SECONDS;
+    let mut surge = Load { rate: (best / 2.0) as u32, seconds, ..first };
+    (surge.shape.surge, surge.shape.surge_factor) = (Some(span), 4.0);
+    let outcome = offer(harness, "surge", &surge)?;
+    judge_excess(harness, "surge", &outcome, span, best);
+    let has_repeats = |&second: &usize| {
+        outcome.all_regions(second..second + 1).any(|it| it.sends.served_repeats.count() > 0)
+    };
+    let drained = (0..seconds as usize).rfind(has_repeats).map_or(0, |last| last + 1);
+    harness.figure("the second in which the repeats had drained", drained as f64);
+    let calm = CALM_SECONDS as usize;
+    harness.p99_during("p99 before the surge", &outcome, 0..calm);
     harness
-        .figure(
-            format!("writes/s completed of {rate} offered, twice the best"),
-            writes_per_second(&outcome),
-        )
-        .at_least(0.8 * best);
-    harness.figure("TRYAGAIN replies p50, ms", percentile(&outcome.tally.refusals, 50.0));
-    for (failure, &count) in &outcome.tally.failures {
-        harness.figure(format!("requests that failed as {failure:?}"), count as f64);
-    }
+        .p99_during("p99 from 5 s after they had drained", &outcome, drained + calm..usize::MAX)
+        .at_most(|region| baseline_p99(&outcome.player_writes(region, 0..calm)) + 10.0);
     Ok(())
+}
+
+/// Twice the `best` rate was offered in `span`.
+fn judge_excess(harness: &mut Harness, label: &str, outcome: &Outcome, span: Span, best: f64) {
+    let completed = outcome.acknowledged(span.seconds()) as f64 / span.seconds().len() as f64;
+    harness.figure(format!("{label}: writes/s completed"), completed).at_least(0.9 * best);
+    let sends = |region| outcome.drove(region).then(|| outcome.sends(region, span.seconds()));
+    harness.by_region("  a served repeat took p50, ms", |region| {
+        sends(region).map(|sends| percentile(&sends.served_repeats, 50.0))
+    });
+    harness.by_region("  a refusal took p50, ms", |region| {
+        sends(region).map(|sends| percentile(&sends.refused, 50.0))
+    });
+    harness
+        .by_region("  a refusal after the replies ahead of it p99, ms", |region| {
+            sends(region).map(|sends| percentile(&sends.refused_unhindered, 99.0))
+        })
+        .at_most(|_| 100.0);
+    let lost: u64 = outcome.all_regions(0..usize::MAX).map(|second| second.lost).sum();
+    harness.figure("  requests that lost a connection", lost as f64).at_most(|_| 0.0);
+    let samples = &outcome.observed.samples;
+    let again = rise(samples, |node| node.repeated_writes as f64)
+        / rise(samples, |node| node.executed_writes as f64);
+    harness.figure("  writes that reached a leader again, %", 100.0 * again).at_most(|_| 1.0);
+    harness.series("  ", outcome, Series::PlayerWrites, 100.0).at_most(|_| FAILED_MS - 1.0);
 }

@@ -9,6 +9,7 @@ mod differential;
 mod gateway;
 mod library;
 mod monitoring;
+mod overload;
 mod security;
 mod slots;
 mod starvation;

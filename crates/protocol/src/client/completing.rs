@@ -142,8 +142,7 @@ impl<T> ShardClient<T> {
         else {
             return self.begin_term(now, out);
         };
-        // A transferee in another region is at another distance.
-        if view.leader.region() != old.leader.region() {
+        if view.leader != old.leader {
             self.admission.note_new_leader();
         }
         self.progress.matched = view.reindex(&old, self.progress.matched);
@@ -174,7 +173,7 @@ impl<T> ShardClient<T> {
         self.probed = Default::default();
         self.awaiting_order.clear();
         self.held_reply_bytes = 0;
-        self.admission.restart(self.pending.iter().map(|(_, pending)| pending.stream));
+        self.admission.restart(self.pending.len());
         self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
         self.send_again(now, out, |_, _| true);
     }
@@ -211,20 +210,10 @@ impl<T> ShardClient<T> {
         }
         self.held_reply_bytes += result.reply_bytes();
         pending.answer = Some((result, position));
-        // Admission judges overload by how long answers take, so it must not see misleading times.
-        // A new leader may answer from its own witness just as we send again, which would look like
-        // no distance at all. A wait for its recovery or for other shards is long, but ends by
-        // itself.
-        let is_measure = pending.sent_us == pending.began_us
-            && !position.view.is_recovering()
-            && !pending.needs_other_shards;
         if pending.retries > 0 {
             self.admission.note_retry_answered();
         }
-        self.admission.note_answer(
-            pending.stream,
-            is_measure.then(|| now.mono_us.saturating_sub(pending.sent_us)),
-        );
+        self.admission.note_answer();
         let sent_us = (pending.retries == 0).then_some(pending.sent_us);
         self.answers.note(now.mono_us, sent_us, self.settings.retry_after_us);
         self.try_complete(id, out);

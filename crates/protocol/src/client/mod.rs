@@ -253,7 +253,7 @@ impl<T> ShardClient<T> {
         let (pending, bytes) =
             self.readers.against(stream, (self.pending.len(), self.pending_bytes));
         let (pending, bytes) = (pending.div_ceil(self.gateways), bytes / self.gateways);
-        self.admission.refusal(&self.settings, now, stream, pending, bytes)
+        self.admission.refusal(&self.settings, now, pending, bytes)
     }
 
     /// As [`ShardClient::submit`], but never refuses. The caller must bound its requests by itself.
@@ -320,7 +320,7 @@ impl<T> ShardClient<T> {
         let read = Read { session, ticket, began_at, follows, origin, command };
         let request = out.encoder.encode(&read, read.command.program.len());
         let (id, kind) = (Id::Read(ticket), Kind::Read { logged_as: None });
-        self.begin(now, id, (kind, request, &read.command), (footprint, read.follows), waiter);
+        self.begin(now, id, (kind, request), (footprint, read.follows), waiter);
         self.send_request(now, id, out);
         self.probe_for_new_read(out);
     }
@@ -372,7 +372,7 @@ impl<T> ShardClient<T> {
         let is_read = command.read_only;
         let is_unwitnessed = Step::is_unwitnessed(command) || Gate::is_bulk(command);
         let (id, kind) = (Id::Write(seq), Kind::Write { deadline, hint, is_read, is_unwitnessed });
-        self.begin(now, id, (kind, encoded, command), (footprint, request.follows), waiter);
+        self.begin(now, id, (kind, encoded), (footprint, request.follows), waiter);
         self.send_request(now, id, out);
     }
 
@@ -380,7 +380,7 @@ impl<T> ShardClient<T> {
         &mut self,
         now: Now,
         id: Id,
-        (kind, request, command): (Kind, Bytes, &Command),
+        (kind, request): (Kind, Bytes),
         (&Footprint { stream, .. }, follows): (&Footprint, SmallVec<[Seq; 2]>),
         waiter: Waiter<T>,
     ) {
@@ -397,7 +397,7 @@ impl<T> ShardClient<T> {
         let bytes = request.len() + PENDING_OVERHEAD;
         self.pending_bytes += bytes;
         self.readers.add(stream, bytes);
-        self.admission.note_begun(stream);
+        self.admission.note_begun();
         let pending = Pending {
             kind,
             request,
@@ -413,7 +413,6 @@ impl<T> ShardClient<T> {
             sent_us: now.mono_us,
             asked: Regions::NONE,
             retries: 0,
-            needs_other_shards: Step::needs_other_shards(command),
             bytes,
         };
         self.pending.insert(id, pending);
@@ -435,7 +434,7 @@ impl<T> ShardClient<T> {
         self.readers.remove(pending.stream, pending.bytes);
         match &pending.answer {
             Some((result, _)) => self.held_reply_bytes -= result.reply_bytes(),
-            None => self.admission.note_ended_unanswered(pending.stream),
+            None => self.admission.note_ended_unanswered(),
         }
         if self.pending.is_empty() {
             // A leak in the counts would in time refuse every request.

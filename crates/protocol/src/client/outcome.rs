@@ -79,7 +79,7 @@ impl Failure {
 pub enum Refusal {
     /// The leader has lately said that it has no room.
     LogFull,
-    /// The leader's answers have been getting later for a while.
+    /// The leader has answered nothing for seconds.
     Overloaded,
     /// The client has reached its own bound on incomplete requests.
     TooManyWaiting,

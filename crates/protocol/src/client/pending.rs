@@ -54,8 +54,6 @@ pub struct Pending<T> {
     /// When it was last sent.
     pub sent_us: u64,
     pub retries: u32,
-    /// The leader answers it only once other shards have committed something.
-    pub needs_other_shards: bool,
     /// What it counts against the bound on pending bytes.
     pub bytes: usize,
 }

@@ -171,7 +171,7 @@ impl<T> ShardClient<T> {
     /// it every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, now: Now, out: &mut Outbox<T>) {
         self.session.tick();
-        self.admission.tick(now);
+        self.admission.tick();
         self.probe_reserve(out);
         self.tidy();
         if self.view.is_none() && !self.pending.is_empty() {

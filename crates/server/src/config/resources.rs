@@ -39,6 +39,8 @@ pub struct Resources {
     pub outage_log_bytes_per_shard: u64,
     /// Input that waits for the shards' threads.
     pub inbox_bytes: usize,
+    /// The table of commands that were refused for overload.
+    pub refusals_bytes: usize,
     /// The buffers of all Redis connections. Never too small for one request of the largest size.
     pub connection_bytes: usize,
     /// What waits on one link for log entries.
@@ -107,6 +109,7 @@ impl Resources {
             stream_bytes_per_worker: (disk.log_bytes / 8).min(percent(14) as u64) / workers as u64,
             disk,
             inbox_bytes: percent(6).min(1536 * MIB),
+            refusals_bytes: percent(1).min(32 * MIB),
             link_bytes,
             in_flight_bytes_per_shard: (link_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
             connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),

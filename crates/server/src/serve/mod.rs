@@ -299,6 +299,7 @@ fn start_shards(
         },
         ceiling_bytes: resources.ceiling_bytes,
         inbox_bytes: resources.inbox_bytes,
+        refusals_bytes: resources.refusals_bytes,
         note_places: config.note_places(),
         snapshot_bytes_per_s: config.snapshot_mb_per_s << 20,
     };

@@ -168,7 +168,8 @@ impl Shards {
         let workers = self.host.clone();
         let embed = || {
             stand_in::start(self.host.clone());
-            Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings)
+            let bytes = self.host.settings.refusals_bytes;
+            Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings, bytes)
         };
         client.get_or_init(embed).set_map(map.clone());
     }

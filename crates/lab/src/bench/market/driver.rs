@@ -10,7 +10,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 
 use super::{Economy, Options, Outcome, Workload};
-use crate::bench::connection::Connection;
+use crate::bench::connection::{Connection, Timing};
 use crate::bench::{Load, Window};
 use crate::cluster::Cluster;
 use crate::poller::{self, Poller};
@@ -93,9 +93,9 @@ pub fn drive(
         poller.wait(Some(if due < window.end { due } else { poller.woke() + 100 * TICK }))?;
         for event in poller.events() {
             let (connection, mut verdict) = (&mut connections[event.token().0], Ok(()));
-            let mut answered = |request, reply: &Frame<&[u8]>, now| {
+            let mut answered = |request, reply: &Frame<&[u8]>, timing: Timing| {
                 if verdict.is_ok() {
-                    verdict = recorder.answered(&request, reply, now);
+                    verdict = recorder.answered(&request, reply, timing.answered);
                 }
             };
             if connection.handle_event(event, &mut scratch, &mut answered).is_err() {

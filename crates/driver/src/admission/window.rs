@@ -1,0 +1,120 @@
+//! How many of this node's commands one shard may have under way.
+//!
+//! There is no limit until [patience](super::patience) runs out. From then on it is what completes
+//! in a command's usual time and a short queue, so the cluster stays busy, and nothing in it waits
+//! long enough to be sent again. The limit ends once it has refused nothing for a second.
+
+use onetrip_protocol::ids::Now;
+use onetrip_protocol::settings::TICK_US;
+
+use super::delays::{Delays, Period, SPAN_US};
+use super::holders::Holders;
+use super::patience::{Patience, Signs, TOLERATED_QUEUE_US};
+use super::repeats::Seniority;
+use crate::StreamId;
+
+/// The queue to keep. A refusal waits that long too, behind the earlier replies of its connection.
+const QUEUE_US: u64 = 30_000;
+/// Every node gets this many places beyond what its rate needs, so that their shares even out.
+const SPARE_PLACES: u64 = 3;
+/// So few commands are never to blame.
+const LEAST_PLACES: u64 = 16;
+/// A queue that never drained would come to pass for the distance. So for this long in each span,
+/// all nodes leave a quarter of their places empty, as BBR does. The date says when.
+const DRAINS_FOR_MS: u64 = 200;
+const ENDS_AFTER_TICKS: u64 = 1_000_000 / TICK_US;
+
+pub struct Window {
+    pub holders: Holders,
+    pub delays: Delays,
+    /// Delays of up to this are no queue.
+    slack_us: u64,
+    /// In the last period it was neither silent nor had a queue.
+    pub is_calm: bool,
+    state: State,
+}
+
+enum State {
+    Open(Patience),
+    Limited(Limit),
+}
+
+struct Limit {
+    places: u64,
+    is_draining: bool,
+    ticks_since_refusal: u64,
+    seniority: Seniority,
+}
+
+impl Window {
+    pub fn new(slack_us: u64) -> Window {
+        let (holders, delays, patience) = Default::default();
+        Window { holders, delays, slack_us, is_calm: true, state: State::Open(patience) }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        matches!(self.state, State::Limited(_))
+    }
+
+    /// Whether a command must be refused that was first refused so long ago.
+    pub fn refuses(&mut self, stream: StreamId, age_us: u64) -> bool {
+        let State::Limited(limit) = &mut self.state else { return false };
+        let mut places = limit.places - if limit.is_draining { limit.places / 4 } else { 0 };
+        if limit.seniority.has_turn(age_us) {
+            places += places / 2;
+        }
+        let is_refused = !self.holders.has_place(stream, places.max(LEAST_PLACES));
+        if is_refused {
+            limit.ticks_since_refusal = 0;
+        }
+        is_refused
+    }
+
+    pub fn note_admitted(&mut self, age_us: u64) {
+        if let State::Limited(limit) = &mut self.state {
+            limit.seniority.note_admitted(age_us);
+        }
+    }
+
+    pub fn tick(&mut self, now: Now, signs: &mut Signs) {
+        let Window { holders, delays, slack_us, is_calm, state } = self;
+        let period = delays.end_period(now.mono_us, holders.total());
+        if let Some(Period { completed, under_way, queue_us, .. }) = period {
+            *is_calm =
+                under_way == 0 || completed > 0 && queue_us <= TOLERATED_QUEUE_US + *slack_us;
+        }
+        let measured = period.filter(|period| period.completed > 0);
+        let fitting_places =
+            || delays.completed_in(delays.unqueued_us() + *slack_us + QUEUE_US) + SPARE_PLACES;
+        match state {
+            State::Open(patience) => {
+                // Transactions complete in bursts, between which nothing has paused.
+                if let Some(period) = period.filter(|_| *slack_us == 0) {
+                    patience.watch_for_pause(now.mono_us, &period, signs);
+                }
+                if measured.is_some() && patience.runs_out(now.mono_us, delays, *slack_us, signs) {
+                    *state = State::Limited(Limit {
+                        places: fitting_places(),
+                        is_draining: false,
+                        ticks_since_refusal: 0,
+                        seniority: Seniority::new(),
+                    });
+                }
+            }
+            State::Limited(limit) if limit.ticks_since_refusal >= ENDS_AFTER_TICKS => {
+                *state = State::Open(Patience::default());
+            }
+            State::Limited(limit) => {
+                if let Some(Period { queue_us, .. }) = measured {
+                    // With no queue, the cluster could have taken more.
+                    let is_dry = queue_us < *slack_us + QUEUE_US / 2;
+                    let widened = if is_dry { limit.places + limit.places / 8 } else { 0 };
+                    limit.places = fitting_places().max(widened).max(LEAST_PLACES);
+                }
+                limit.is_draining = now.wall_ms % (SPAN_US / 1000) < DRAINS_FOR_MS;
+                limit.ticks_since_refusal += 1;
+                limit.seniority.tick(delays.completed_in(TICK_US));
+            }
+        }
+    }
+}

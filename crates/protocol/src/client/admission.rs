@@ -1,0 +1,142 @@
+//! Decides which requests a session refuses before they are sent, and how many it sends again.
+//!
+//! A write that has reached any witness may be replayed, so it can never be reported as not
+//! applied. A session therefore refuses at once what a full or silent leader would only keep
+//! waiting. A leader that is merely short of capacity is the gateways' concern.
+
+use super::Refusal;
+use crate::ids::Now;
+use crate::settings::{ClientSettings, TICK_US};
+
+const MIN_RETRIES_PER_TICK: usize = 16;
+/// A leader counts as full for this long after it has said so.
+const FULL_FOR_US: u64 = 1_000_000;
+/// Longer than a change of leader takes, during which requests should wait and not fail.
+const SILENT_TICKS: u64 = 3_000_000 / TICK_US;
+/// So many requests may wait even for a silent leader, and find out when it is back.
+const PLACES_IN_SILENCE: usize = 16;
+
+#[derive(Default)]
+pub struct Admission {
+    /// Pending requests with no answer from the leader. Those that wait only for the log are not
+    /// among them, so a stalled log holds up only those who need it.
+    unanswered: usize,
+    /// For how long requests have waited with none answered.
+    silent_ticks: u64,
+    full_until_us: u64,
+    answers_this_tick: usize,
+    /// How many repeated requests have been answered since the last was sent. Those answers make
+    /// the rest of a lost burst look queued, so its next round comes many ticks later, and would
+    /// otherwise be no larger than the first.
+    retries_answered: usize,
+}
+
+impl Admission {
+    /// Why a new request must be refused, if it must. `pending` and `bytes` are of the incomplete
+    /// requests that count against it.
+    pub fn refusal(
+        &self,
+        settings: &ClientSettings,
+        now: Now,
+        pending: usize,
+        bytes: usize,
+    ) -> Option<Refusal> {
+        // A full leader is a reason to refuse only while we have requests pending. With none,
+        // whatever it turned away has since completed, or was an old record that a witness offered.
+        if self.found_full(now) && pending > 0 {
+            Some(Refusal::LogFull)
+        } else if self.silent_ticks > SILENT_TICKS && self.unanswered >= PLACES_IN_SILENCE {
+            Some(Refusal::Overloaded)
+        } else if pending >= settings.max_pending || bytes >= settings.max_pending_bytes {
+            Some(Refusal::TooManyWaiting)
+        } else {
+            None
+        }
+    }
+
+    pub fn note_begun(&mut self) {
+        self.unanswered += 1;
+    }
+
+    pub fn note_ended_unanswered(&mut self) {
+        self.unanswered = self.unanswered.checked_sub(1).expect("a request ends once");
+    }
+
+    pub fn note_answer(&mut self) {
+        self.note_ended_unanswered();
+        self.answers_this_tick += 1;
+        self.silent_ticks = 0;
+    }
+
+    /// So many pending requests are about to go to a new leader.
+    pub fn restart(&mut self, pending: usize) {
+        *self = Admission { unanswered: pending, ..Admission::default() };
+    }
+
+    /// It has yet to be silent.
+    pub fn note_new_leader(&mut self) {
+        self.silent_ticks = 0;
+    }
+
+    pub fn note_full(&mut self, now: Now) {
+        self.full_until_us = now.mono_us + FULL_FOR_US;
+    }
+
+    pub fn found_full(&self, now: Now) -> bool {
+        now.mono_us < self.full_until_us
+    }
+
+    /// The leader has logged something of ours, so it has room again.
+    pub fn note_room(&mut self) {
+        self.full_until_us = 0;
+    }
+
+    /// How many requests may be sent again in this tick. Timeouts often mean overload, which a
+    /// flood of retries would keep up for ever, so retries grow only as fast as the leader answers.
+    pub fn take_retry_budget(&mut self) -> usize {
+        MIN_RETRIES_PER_TICK
+            + 2 * std::mem::take(&mut self.answers_this_tick).max(self.retries_answered)
+    }
+
+    pub fn note_retry_sent(&mut self) {
+        self.retries_answered = 0;
+    }
+
+    pub fn note_retry_answered(&mut self) {
+        self.retries_answered += 1;
+    }
+
+    pub fn tick(&mut self) {
+        self.silent_ticks = if self.unanswered > 0 { self.silent_ticks + 1 } else { 0 };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refuses(admission: &Admission, pending: usize) -> bool {
+        admission.refusal(&ClientSettings::default(), Now::default(), pending, 0).is_some()
+    }
+
+    #[test]
+    fn a_full_log_holds_back_only_a_client_that_is_waiting_for_it() {
+        let mut admission = Admission::default();
+        admission.note_full(Now::default());
+        assert!(refuses(&admission, 1));
+        assert!(!refuses(&admission, 0));
+    }
+
+    #[test]
+    fn only_a_silence_that_outlasts_a_change_of_leader_turns_requests_away() {
+        let mut admission = Admission::default();
+        admission.restart(1000);
+        let mut refuses_after = |us| {
+            (0..us / TICK_US).for_each(|_| admission.tick());
+            refuses(&admission, 1000)
+        };
+        assert_eq!([2_900_000, 200_000].map(&mut refuses_after), [false, true]);
+        admission.note_answer();
+        assert!(!refuses(&admission, 1000));
+    }
+}
