@@ -9,6 +9,7 @@ pub mod check;
 pub mod deadline;
 pub mod direct_acks;
 pub mod forwarding;
+pub mod local_reads;
 pub mod shard;
 pub mod tokens;
 pub mod transaction;
@@ -19,6 +20,7 @@ pub fn all_checks() -> Vec<check::Check> {
         direct_acks::checks(),
         deadline::checks(),
         forwarding::checks(),
+        local_reads::checks(),
         tokens::checks(),
         transaction::checks(),
     ]

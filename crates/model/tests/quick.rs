@@ -1,7 +1,7 @@
 //! The quick checks. `cargo run --release -p onetrip-model` runs the large ones too.
 
 use onetrip_model::check::{Check, Size};
-use onetrip_model::{deadline, direct_acks, forwarding, shard, tokens, transaction};
+use onetrip_model::{deadline, direct_acks, forwarding, local_reads, shard, tokens, transaction};
 
 fn assert_quick_ones_pass(checks: Vec<Check>) {
     for check in checks.into_iter().filter(|check| check.size == Size::Quick) {
@@ -39,4 +39,9 @@ fn deadlines_hold_and_need_each_of_their_rules() {
 #[test]
 fn forwarding_is_safe_and_needs_each_of_its_rules() {
     assert_quick_ones_pass(forwarding::checks());
+}
+
+#[test]
+fn local_reads_are_linearizable_and_need_each_of_their_rules() {
+    assert_quick_ones_pass(local_reads::checks());
 }
