@@ -19,6 +19,7 @@ repository.
 - [homes](homes.md): when a player's home region moves.
 - [stalls](stalls.md): what latency and memory do while the log is stalled.
 - [client-packages](client-packages.md): making stock libraries safe to retry, with `BATCH`.
+- [local-reads](local-reads.md): linearizable reads at home, under leases that every commit waits for.
 - [services](services.md): stale reads, blocking pops and pub/sub, outside the protocol.
 - [tokens](tokens.md): how ONCE tokens are kept cheaply.
 - [wrong-answers-of-tokens](wrong-answers-of-tokens.md): three bugs around ONCE tokens.

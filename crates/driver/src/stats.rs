@@ -17,6 +17,9 @@ pub struct Stats {
     pub fast_reads: Histogram,
     /// Reads that waited for a log entry to commit.
     pub ordered_reads: Histogram,
+    /// Reads that this region's replicas answered under their leases. Other nodes are not told.
+    #[serde(skip)]
+    pub local_reads: Histogram,
     /// Commands that ended with [`Error::TryAgain`].
     pub try_again: u64,
     /// Commands that ended with [`Error::Unknown`].
@@ -30,8 +33,13 @@ pub struct Stats {
 impl Stats {
     /// How many commands have been asked for, however they ended, or have yet to.
     pub fn offered(&self) -> u64 {
-        let completed =
-            [&self.fast_writes, &self.ordered_writes, &self.fast_reads, &self.ordered_reads];
+        let completed = [
+            &self.fast_writes,
+            &self.ordered_writes,
+            &self.fast_reads,
+            &self.ordered_reads,
+            &self.local_reads,
+        ];
         completed.into_iter().map(Histogram::count).sum::<u64>()
             + self.try_again
             + self.unknown
@@ -96,6 +104,7 @@ pub(crate) struct LiveStats {
     ordered_writes: LiveHistogram,
     fast_reads: LiveHistogram,
     ordered_reads: LiveHistogram,
+    local_reads: LiveHistogram,
     pub try_again: AtomicU64,
     unknown: AtomicU64,
     pub across_shards: AtomicU64,
@@ -108,6 +117,7 @@ impl LiveStats {
             (Ok(Path::Ordered), false) => self.ordered_writes.record(took_us),
             (Ok(Path::Fast), true) => self.fast_reads.record(took_us),
             (Ok(Path::Ordered), true) => self.ordered_reads.record(took_us),
+            (Ok(Path::Local), _) => self.local_reads.record(took_us),
             (Err(Error::TryAgain(_)), _) => _ = self.try_again.fetch_add(1, Relaxed),
             (Err(Error::Unknown(_)), _) => _ = self.unknown.fetch_add(1, Relaxed),
         }
@@ -119,6 +129,7 @@ impl LiveStats {
             ordered_writes: self.ordered_writes.read(),
             fast_reads: self.fast_reads.read(),
             ordered_reads: self.ordered_reads.read(),
+            local_reads: self.local_reads.read(),
             try_again: self.try_again.load(Relaxed),
             unknown: self.unknown.load(Relaxed),
             pending: pending as u64,

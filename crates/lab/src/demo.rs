@@ -1,6 +1,7 @@
-//! What `./run` shows: real purchases from each region, timed beside the floor.
+//! What `./run` shows: real purchases and reads from each region, timed beside the floor.
 
-use std::time::Instant;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
@@ -8,9 +9,12 @@ use crate::bench::PURCHASE;
 use crate::cluster::{Cluster, Node};
 use crate::local;
 use crate::resp::Client;
+use crate::status::Status;
 
 const ITEMS: [&str; 4] = ["sword", "shield", "potion", "map"];
 const PRICE: i64 = 10;
+/// About how long the regions take to get their leases once local reads are on, or to lose them.
+const LEASES_WITHIN: Duration = Duration::from_millis(1500);
 
 pub fn show(cluster: &Cluster) -> Result<()> {
     let topology = &cluster.topology;
@@ -44,6 +48,12 @@ pub fn show(cluster: &Cluster) -> Result<()> {
         );
     }
 
+    if gateways.len() > 1
+        && let Err(error) = show_reads(&gateways)
+    {
+        println!("The reads could not be shown: {error:#}");
+    }
+
     println!();
     local::print_addresses(cluster);
     if let (Some(near), Some(far)) = (gateways.first(), gateways.last()) {
@@ -66,7 +76,7 @@ fn shop(node: &Node) -> Result<String> {
     let funded = client.call(&["SET", &wallet, &gold.to_string()])?;
     ensure!(funded.is_ok(), "{funded}");
     // A player logs in some time before shopping; by then the write above has given it a home.
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    std::thread::sleep(Duration::from_millis(500));
     let mut times = String::new();
     for item in ITEMS {
         let sent = Instant::now();
@@ -85,4 +95,50 @@ fn shop(node: &Node) -> Result<String> {
         ensure!(left.int() == Some(gold), "the purchase of a {item} gave {left}, not {gold}");
     }
     Ok(times)
+}
+
+/// Times a read from each region. If local reads are off, it turns them on for a second one.
+fn show_reads(gateways: &[&Node]) -> Result<()> {
+    let time_reads = || gateways.iter().map(|node| time_read(node)).collect::<Result<Vec<_>>>();
+    let status = Status::fetch(&gateways[0].resp)?;
+    let mut columns = vec![(status.local_reads.clone().unwrap_or_default(), time_reads()?)];
+    if !status.has_local_reads() {
+        set_local_reads(gateways[0], "one-clock")?;
+        let times = time_reads();
+        set_local_reads(gateways[0], "off")?;
+        columns.push(("one-clock".into(), times?));
+    }
+    println!(
+        "\nEach player reads the wallet. With the setting `local_reads`, the player's own region"
+    );
+    println!(
+        "answers, and the read is still linearizable. docs/local-reads.md says when to use it.\n"
+    );
+    println!(
+        "{:10}{}",
+        "from",
+        String::from_iter(columns.iter().map(|it| format!("{:>11}", it.0)))
+    );
+    for (row, node) in gateways.iter().enumerate() {
+        let times = columns.iter().map(|(_, times)| format!("{:8.1} ms", times[row]));
+        println!("{:10}{}", node.region, String::from_iter(times));
+    }
+    Ok(())
+}
+
+fn time_read(node: &Node) -> Result<f64> {
+    let mut client = Client::connect(&node.resp)?;
+    client.call(&["PING"])?;
+    let sent = Instant::now();
+    let gold = client.call(&["GET", &format!("{{demo:{}}}:wallet", node.region)])?;
+    ensure!(gold.bytes().is_some(), "a wallet was read as {gold}");
+    Ok(sent.elapsed().as_secs_f64() * 1000.0)
+}
+
+fn set_local_reads(node: &Node, mode: &str) -> Result<()> {
+    let arguments = ["config", "set", "local_reads", mode, "--at", &node.resp];
+    let output = Command::new(crate::process::binary("onetrip")?).args(arguments).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    std::thread::sleep(LEASES_WITHIN);
+    Ok(())
 }

@@ -46,6 +46,12 @@ impl Histogram {
         found.map_or(0.0, |(&micros, _)| micros as f64 / 1000.0)
     }
 
+    /// Zero if there are no records.
+    pub fn mean_ms(&self) -> f64 {
+        let micros: f64 = self.0.iter().map(|(&micros, &count)| (micros * count) as f64).sum();
+        micros / 1000.0 / self.count().max(1) as f64
+    }
+
     pub fn count_within_ms(&self, limit_ms: f64) -> u64 {
         self.0.range(..=(limit_ms * 1000.0) as u64).map(|(_, count)| count).sum()
     }

@@ -15,6 +15,8 @@ pub struct Status {
     /// Every leader is where it should be.
     pub settled: bool,
     pub write_path: String,
+    /// Older servers do not say.
+    pub local_reads: Option<String>,
     /// How long tokens are kept. Older servers do not say.
     pub once_ttl_s: Option<u64>,
     pub nodes: Vec<NodeStatus>,
@@ -74,6 +76,10 @@ impl Status {
             anyhow::Ok(serde_json::from_slice(reply.bytes().with_context(|| reply.to_string())?)?)
         };
         ask().with_context(|| format!("no status from {address}"))
+    }
+
+    pub fn has_local_reads(&self) -> bool {
+        self.local_reads.as_ref().is_some_and(|mode| mode != "off")
     }
 
     pub fn is_up(&self, name: &str) -> bool {

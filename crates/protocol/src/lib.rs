@@ -27,6 +27,7 @@
 //! - [`entry`] lays out a log entry, and [`state`] and [`tokens`] are what the log builds.
 //! - [`lineage`] tells the log from one that grew after the disks went back to earlier copies.
 //! - [`health`], [`geography`] and [`assignment`] decide where leaders and witnesses go.
+//! - [`lease`] explains how a tag's home region answers reads by itself.
 //! - [`calendar`] gives the date that a majority agrees on, by which keys expire.
 //! - [`version`] says which release's forms may be sent and stored.
 //! - [`sabotage`] breaks each safety rule on purpose, to show that the checks would notice.
@@ -50,6 +51,7 @@ pub mod geography;
 pub mod health;
 pub mod ids;
 pub mod inline_bytes;
+pub mod lease;
 pub mod line;
 pub mod lineage;
 pub mod message;

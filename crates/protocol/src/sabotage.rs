@@ -404,6 +404,56 @@ breaks! {
     SnapshotGoesBack,
     /// It is believed though the read before it in its stream must be taken again.
     SnapshotOutlivesFailure,
+    /// A leader commits an entry that a lease holder lacks.
+    CommitIgnoresHolders,
+    /// A client takes such an entry for committed, on the word of a majority.
+    DirectAckIgnoresHolders,
+    /// A write completes by the fast path without the record of a holder that reads its keys.
+    FastWithoutReaders,
+    /// A write of a global tag needs the record of its home's holder alone.
+    GlobalTagHasOneReader,
+    /// A write completes before an earlier flush, or read of its key, that a holder still denies.
+    WriteOvertakesLateRead,
+    /// A read of several shards checks its keys before the holders have what it has seen.
+    PeekIgnoresHolders,
+    /// A new leader does not wait for the holders that its log lists.
+    NewLeaderForgetsHolders,
+    /// A leader stops waiting for a holder whose lease is still running.
+    HolderDroppedEarly,
+    /// A lease is granted before the entry that names its holder is committed.
+    LeaseBeforeNamingCommits,
+    /// A leader grants a lease without asking a majority whether it still leads.
+    LeaseWithoutMajority,
+    /// A lease reaches beyond the committed cutoff, so an overdue write is replayed after a read.
+    LeaseWithoutCutoff,
+    /// A lease is renewed while the log is stalled, so an overdue write commits after a read.
+    LeaseWhileLogLags,
+    /// A write runs so near its deadline that a holder may read without it afterwards.
+    DeadlineIgnoresLeases,
+    /// A decision is staged so near its deadline that a holder may read without its lock.
+    StagedIgnoresLeases,
+    /// A holder reads however old its lease is.
+    LeaseNeverEnds,
+    /// A holder goes by its monotonic clock alone, which stands still in a suspend.
+    LeaseIgnoresSuspend,
+    /// Under `two-clocks`, a holder goes by its own clock alone.
+    NoSecondClock,
+    /// A read is confirmed by a time that the neighbour told before the read had run.
+    OldTimeConfirmsRead,
+    /// A holder reads a tag that is at home elsewhere.
+    LocalReadAwayFromHome,
+    /// A holder reads a key although its witness has a write that its log lacks.
+    LocalReadIgnoresRecords,
+    /// It does so once it has heard that the write is complete.
+    LocalReadLacksCompleteWrite,
+    /// A holder shows a change that is neither committed nor complete.
+    LocalReadShowsUncommitted,
+    /// A holder reads during a flush or a restore.
+    LocalReadIgnoresFlush,
+    /// A local read overtakes a write that was pipelined before it.
+    LocalReadOvertakes,
+    /// A write overtakes a local read that was pipelined before it.
+    WriteOvertakesLocalRead,
 }
 
 #[cfg(debug_assertions)]

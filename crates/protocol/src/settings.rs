@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
 use crate::ids::Regions;
+use crate::lease::LEAST_REQUEST_TIMEOUT_US;
 use crate::version::{ActiveVersion, Version};
 
 /// How writes complete, so that designs can be compared on one build.
@@ -25,12 +26,32 @@ pub enum WritePath {
     Best,
 }
 
+/// Whether a tag's home region answers its reads, under a [lease](crate::lease).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LocalReads {
+    /// Every read goes to the leader, and no clock bears on its answer.
+    ///
+    /// The other two make a read at home take about a millisecond in place of a wide-area round
+    /// trip. They are not the default because a machine that is frozen with its clocks can then
+    /// give a stale answer, and because commits wait for the furthest region. Turn one on where
+    /// players wait for reads and such freezes are ruled out. See `journal/local-reads.md`.
+    #[default]
+    Off,
+    /// A lease must be running by the holder's clock and by that of another node in its region.
+    TwoClocks,
+    /// The holder's own clock is enough.
+    OneClock,
+}
+
 /// The settings that belong to the cluster, and so change while replicas and clients run. Nodes
 /// hear of a change at different times, so nothing that is safe may rely on their being alike.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LiveSettings {
     /// How writes complete.
     pub write_path: WritePath,
+    /// Whether a tag's home region answers its reads.
+    pub local_reads: LocalReads,
     /// Where leaders should be.
     pub leader_regions: Regions,
     /// How long a request may take.
@@ -66,6 +87,8 @@ pub struct ReplicaSettings {
     pub regions: usize,
     /// How writes complete.
     pub write_path: WritePath,
+    /// Whether a tag's home region answers its reads.
+    pub local_reads: LocalReads,
     /// Where leaders should be. Empty means wherever clients are served best.
     pub leader_regions: Regions,
     /// The unit of Raft's timeouts: about how long a follower does without its leader.
@@ -122,8 +145,17 @@ impl ReplicaSettings {
     pub fn follow(&mut self, live: &LiveSettings) {
         self.request_timeout_us = live.request_timeout_us;
         self.write_path = live.write_path;
+        self.local_reads = live.local_reads;
         self.leader_regions = live.leader_regions;
         self.token_life_ms = late::kept_ms(live.longest_once_ttl_ms);
+    }
+
+    /// Whether leases are asked for and granted. In one region, every read is local without them.
+    pub(crate) fn uses_leases(&self) -> bool {
+        self.local_reads != LocalReads::Off
+            && self.version.has(Version::V0_4)
+            && self.regions > 1
+            && self.request_timeout_us >= LEAST_REQUEST_TIMEOUT_US
     }
 
     /// The size of one page of witness records. Recovery must get somewhere however small batches
@@ -146,6 +178,7 @@ impl ReplicaSettings {
             version: ActiveVersion::new(Version::NEWEST),
             regions,
             write_path: WritePath::Best,
+            local_reads: LocalReads::Off,
             leader_regions: Regions::NONE,
             election_timeout_us: 500_000,
             batch_delay_us: 10_000,
@@ -179,6 +212,8 @@ pub struct ClientSettings {
     pub version: ActiveVersion,
     /// How writes complete.
     pub write_path: WritePath,
+    /// Whether a tag's home region answers its reads.
+    pub local_reads: LocalReads,
     /// A request with no answer from the leader is sent again after this, then ever more slowly.
     pub retry_after_us: u64,
     /// The caller is told of failure after this. By then a write has taken effect or never will.
@@ -205,8 +240,14 @@ impl ClientSettings {
     /// Takes up the cluster's settings.
     pub fn follow(&mut self, live: &LiveSettings) {
         self.write_path = live.write_path;
+        self.local_reads = live.local_reads;
         self.give_up_after_us = live.request_timeout_us;
         self.once_ttl_ms = live.longest_once_ttl_ms;
+    }
+
+    /// Whether reads are tried in the client's own region first.
+    pub(crate) fn tries_local_reads(&self) -> bool {
+        self.local_reads != LocalReads::Off && self.version.has(Version::V0_4)
     }
 
     /// The [deadline](crate::deadline) of a command that arrived no earlier than `sent_us`. That
@@ -231,6 +272,7 @@ impl Default for ClientSettings {
         ClientSettings {
             version: ActiveVersion::new(Version::NEWEST),
             write_path: WritePath::Best,
+            local_reads: LocalReads::Off,
             retry_after_us: 700_000,
             give_up_after_us: REQUEST_TIMEOUT_US,
             max_pending: 32_768,

@@ -98,6 +98,8 @@ pub enum LockNews {
     Offered(Vec<Carried>, Receipt),
     /// The lock that was offered with this receipt is committed.
     Confirmed(Receipt),
+    /// An offer from a shard with [lease holders](crate::lease), which may not have the lock yet.
+    OfferedWithHolders(Vec<Carried>, Receipt),
 }
 
 /// A number that no other leader of the same shard uses.

@@ -249,6 +249,11 @@ impl State {
         self.stored_runs += session.stored.runs();
     }
 
+    /// Whether clients take this replica's answers for its region's, with no successor in sight.
+    pub fn counts_alone(&self, id: ReplicaId) -> bool {
+        self.voters.contains(&id) && self.incoming.is_none_or(|it| it.id.region() != id.region())
+    }
+
     /// Says whether the request has run, and with what result.
     pub fn dedup_status(&self, id: RequestId) -> DedupStatus {
         let session = match self.sessions.get(&id.session) {

@@ -38,7 +38,7 @@ stats! {
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers QuorumChanging
     BeforeBarrier ColdRequests MissedRecords RecordsMoved
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired
-    ScriptsHeld ScriptsMissed StoresCompared
+    ScriptsHeld ScriptsMissed StoresCompared LocalReads Freezes
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

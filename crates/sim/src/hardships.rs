@@ -34,6 +34,8 @@ pub struct Hardships {
     /// Tokens last only a little longer than their repeats go on, and some sends are held back
     /// beyond that. The schedule draws it by itself.
     pub outlasted_tokens: bool,
+    /// Home regions read under leases, and players read far more. It is only asked for.
+    pub local_reads: bool,
 }
 
 impl Hardships {
@@ -53,6 +55,7 @@ impl Hardships {
             flushes: false,
             built_keys: false,
             outlasted_tokens: false,
+            local_reads: false,
         }
     }
 
@@ -64,6 +67,12 @@ impl Hardships {
 
     /// Keeps a schedule short, however the dice fall.
     pub fn max_operations(&self) -> usize {
-        if self.is_heavy() { 1_500 } else { 300 }
+        if self.is_heavy() {
+            1_500
+        } else if self.local_reads {
+            700
+        } else {
+            300
+        }
     }
 }

@@ -51,6 +51,9 @@ struct Arguments {
     /// When the active version is raised. By default, each seed draws that.
     #[arg(long, global = true)]
     finalized: Option<schedule::Finalized>,
+    /// Has home regions read under leases, and freezes one machine if they go by two clocks.
+    #[arg(long, global = true)]
+    local_reads: bool,
 }
 
 #[derive(Subcommand)]
@@ -115,6 +118,7 @@ fn main() -> ExitCode {
         meddling,
         assorted,
         lists,
+        local_reads,
         ..
     } = arguments;
     let options = Options {
@@ -127,6 +131,7 @@ fn main() -> ExitCode {
         assorted,
         lists,
         finalized: arguments.finalized,
+        local_reads,
         ..Options::default()
     };
     let passed = match arguments.command {

@@ -17,7 +17,13 @@ fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
 #[test]
 fn schedules_keep_every_promise_and_reach_every_rare_path() {
     let coverage = run_all(0..500, Options::default());
-    let needs_an_option = [Stat::AbortsExpired, Stat::DecisionsTooOld, Stat::Flushes];
+    let needs_an_option = [
+        Stat::AbortsExpired,
+        Stat::DecisionsTooOld,
+        Stat::Flushes,
+        Stat::LocalReads,
+        Stat::Freezes,
+    ];
     for &stat in Stat::ALL.iter().filter(|stat| !needs_an_option.contains(stat)) {
         assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
     }
@@ -89,4 +95,10 @@ fn old_disks_of_any_age_break_no_promise() {
     assert!(coverage.total(Stat::RollBacksUnseen) > 100);
     assert!(coverage.total(Stat::StartsAsLeft) > 20);
     assert!(coverage.total(Stat::StoppedDisksPutBack) > 10);
+}
+
+#[test]
+fn local_reads_keep_every_promise() {
+    let coverage = run_all(0..100, Options { local_reads: true, ..Options::default() });
+    assert!(coverage.total(Stat::LocalReads) > 500 && coverage.total(Stat::Freezes) > 10);
 }

@@ -68,8 +68,13 @@ pub fn info(shared: &Shared, wanted: &[Bytes], reports: &[Report]) -> Reply {
     let (gateway, client, map) = (shared.stats(), shared.client.stats(), shared.client.map());
     let (memory, key_count, errors) =
         (shared.admin.memory(), shared.key_count.latest(), shared.errors.totals());
-    let completed =
-        [&client.fast_writes, &client.ordered_writes, &client.fast_reads, &client.ordered_reads];
+    let completed = [
+        &client.fast_writes,
+        &client.ordered_writes,
+        &client.fast_reads,
+        &client.ordered_reads,
+        &client.local_reads,
+    ];
     let line = |field: &str, value: &dyn Display| format!("{field}:{value}\r\n");
     let mebibytes = |bytes: u64| format!("{:.2}M", bytes as f64 / f64::from(1 << 20));
 
@@ -86,6 +91,7 @@ pub fn info(shared: &Shared, wanted: &[Bytes], reports: &[Report]) -> Reply {
         line("shards", &map.shards()),
         line("fast_writes", &client.fast_writes.count()),
         line("ordered_writes", &client.ordered_writes.count()),
+        line("local_reads", &client.local_reads.count()),
         line("stale_reads_in_region", &in_region),
         line("stale_reads_by_leader", &by_leader),
         line("pending_commands", &client.pending),

@@ -23,6 +23,8 @@ const CANDIDATES: usize = 8;
 /// A connection that has waited this long gives its turn to a spare, as a client's pool would grow.
 const STUCK_AFTER: Duration = Duration::from_millis(600);
 const SPARES_PER_CONNECTION: usize = 3;
+/// A local read that has taken this long is probably waiting for a write.
+const LOCAL_READ_OVERDUE: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Traffic {
@@ -33,6 +35,8 @@ pub(super) enum Traffic {
     Trades,
     PairReads,
     SignUps,
+    /// Reads that their own region answers. Behind a write, they would take as long as it does.
+    LocalReads,
 }
 
 struct Pool {
@@ -67,7 +71,7 @@ impl Pool {
 
 struct Gateway {
     /// Indexed by `Traffic`.
-    pools: [Pool; 6],
+    pools: [Pool; 7],
     connections: Range<usize>,
     down_until: Instant,
 }
@@ -103,6 +107,7 @@ impl<R> Gateways<R> {
             if_used(load.uneven.trades),
             if_used(load.uneven.pair_reads),
             if_used(load.shape.most_new_players()),
+            if plan.has_local_reads { per_gateway } else { 0 },
         ];
         let now = Instant::now();
         let mut connections = Vec::new();
@@ -169,8 +174,12 @@ impl<R> Gateways<R> {
         let gateway =
             local.chain(anywhere).find(|&index| self.gateways[index].down_until <= now)?;
         let pool = &mut self.gateways[gateway].pools[traffic as usize];
-        if pool.pass != now || pool.batched >= BATCH {
-            pool.next_turn(self.overdue, |index| self.connections[index].waiting(now));
+        let (batch, overdue) = match traffic {
+            Traffic::LocalReads => (1, LOCAL_READ_OVERDUE),
+            _ => (BATCH, self.overdue),
+        };
+        if pool.pass != now || pool.batched >= batch {
+            pool.next_turn(overdue, |index| self.connections[index].waiting(now));
             (pool.pass, pool.batched) = (now, 0);
         }
         pool.batched += 1;

@@ -70,7 +70,7 @@ pub fn run<T>(
     share: &Share,
     meanwhile: impl FnOnce(Window) -> Result<T>,
 ) -> Result<(Outcome, T)> {
-    let plan = &Plan::new(cluster.clone(), load.clone(), share)?;
+    let plan = &mut Plan::new(cluster.clone(), load.clone(), share)?;
     let commands = &bulk::load_scripts(plan)?;
     bulk::create_players(plan, commands, load.preloaded.is_some())?;
 
@@ -84,6 +84,8 @@ pub fn run<T>(
         .map(|address| address.to_string())
         .collect();
     let status = gateways.iter().find_map(|gateway| Status::fetch(gateway).ok());
+    plan.has_local_reads = status.as_ref().is_some_and(Status::has_local_reads);
+    let plan = &*plan;
     let once_ttl_s = status.and_then(|status| status.once_ttl_s);
     let once_ttl = Duration::from_secs(once_ttl_s.unwrap_or(DEFAULT_ONCE_TTL_S));
     let wait = match share.time_to_start()? {

@@ -104,6 +104,8 @@ pub(super) struct Plan {
     /// By region. Filled in only under `--routing cluster`.
     pub slot_maps: Vec<SlotMap>,
     connections: Option<u32>,
+    /// The cluster's setting `local_reads` is on.
+    pub has_local_reads: bool,
 }
 
 impl Plan {
@@ -200,6 +202,7 @@ impl Plan {
             threads,
             gateways,
             slot_maps,
+            has_local_reads: false,
             connections: share.connections,
         })
     }

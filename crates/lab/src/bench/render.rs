@@ -157,6 +157,16 @@ impl Report {
                 percent(self.player_fast_share)
             )?;
         }
+        if let Some(reads) = &self.home_reads {
+            writeln!(
+                f,
+                "home reads {} local; p50 {} ms, mean {} ms, p99 {} ms",
+                percent(Some(reads.local_share)),
+                millis(reads.latency.p50_ms),
+                millis(reads.mean_ms),
+                millis(reads.latency.p99_ms)
+            )?;
+        }
         if let Some(cost) = &self.per_write {
             writeln!(
                 f,

@@ -66,6 +66,8 @@ pub struct Report {
     /// The least share of players' writes that was fast. The gateways' counts do not tell players'
     /// writes from others, so this takes all the others to have been fast.
     pub player_fast_share: Option<f64>,
+    #[serde(default)]
+    pub home_reads: Option<HomeReads>,
     pub regions: Vec<RegionReport>,
     pub per_write: Option<PerWrite>,
     /// One for each generator.
@@ -132,6 +134,33 @@ impl OverFloor {
             p99: over_floor(writes.percentile_ms(99.0)),
             p99_in_median_second: over_floor(*p99s.get(p99s.len() / 2).unwrap_or(&floor_ms)),
         }
+    }
+}
+
+/// The reads that players make of their own keys while they stay in one region.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HomeReads {
+    /// The share that took less than the floor, which no read that leaves its region can. A local
+    /// read that had to wait for as long is not counted.
+    pub local_share: f64,
+    pub mean_ms: f64,
+    #[serde(flatten)]
+    pub latency: Latency,
+}
+
+impl HomeReads {
+    fn new(outcome: &Outcome) -> Option<HomeReads> {
+        let (mut all, mut local) = (Histogram::default(), 0);
+        for region in outcome.regions() {
+            let reads = outcome.series(region, Series::StayingReads);
+            local += reads.count_within_ms(outcome.topology.floor_ms(region) - 1.0);
+            all.add(&reads);
+        }
+        (all.count() > 0).then(|| HomeReads {
+            local_share: local as f64 / all.count() as f64,
+            mean_ms: all.mean_ms(),
+            latency: (&all).into(),
+        })
     }
 }
 
@@ -239,6 +268,7 @@ impl Report {
                 .map(|ttl| load.once && 2 * ttl <= (load.warmup + load.seconds).into()),
             regions,
             per_write: PerWrite::new(outcome),
+            home_reads: HomeReads::new(outcome),
             failures: tally.failures.clone(),
             errors: tally.errors.clone(),
             repeats: tally.repeats,

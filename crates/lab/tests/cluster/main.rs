@@ -22,6 +22,7 @@ mod gray_failures;
 mod harness;
 mod lab;
 mod load;
+mod local_reads;
 mod membership;
 mod old_disks;
 mod owners;

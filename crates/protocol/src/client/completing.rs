@@ -8,10 +8,13 @@ use std::sync::Arc;
 
 use super::pending::{Id, Kind, Pending, Waiter};
 use super::voters::ByVoter;
-use super::{Completion, Failure, Outbox, Path, ShardClient};
+use super::{Completion, Failure, Outbox, Path, Role, ShardClient};
 use crate::forwarding::Ending;
-use crate::ids::{Index, Now, ReplicaId, Seq, SessionId, Term};
-use crate::message::{ClientBody, CommitRule, FastPath, Position, ToClient, View, WriteResult};
+use crate::ids::{Index, Now, OwnWrite, ReplicaId, Seq, SessionId, Term};
+use crate::lease::CompleteWrite;
+use crate::message::{
+    ClientBody, CommitRule, FastPath, Position, ToClient, ToReplica, View, WriteResult,
+};
 use crate::sabotage::{Break, broken};
 
 /// What a leader's reads of long values come to in a long round trip.
@@ -25,6 +28,25 @@ pub struct Progress {
     by_majority: Index,
     /// The leader has said that this entry is committed.
     by_leader: Index,
+    /// Some reply has named lease holders, so a report may matter that adds to no majority.
+    has_holders: bool,
+}
+
+impl Progress {
+    /// The last entry that counts as committed under `rule`.
+    fn committed(&self, rule: CommitRule) -> Index {
+        let by_followers = match rule {
+            CommitRule::LeaderOnly | CommitRule::WithHolders { holders: None, .. } => 0,
+            CommitRule::WithHolders { holders: Some(holders), .. }
+                if !broken(Break::DirectAckIgnoresHolders) =>
+            {
+                let matched = holders.iter().map(|region| self.matched[usize::from(region)]);
+                matched.fold(self.by_majority, Index::min)
+            }
+            _ => self.by_majority,
+        };
+        by_followers.max(self.by_leader)
+    }
 }
 
 impl<T> ShardClient<T> {
@@ -100,7 +122,8 @@ impl<T> ShardClient<T> {
                 self.progress.by_leader = self.progress.by_leader.max(index);
                 self.complete_ordered(out);
             }
-            ClientBody::Committed { .. } | ClientBody::Script { .. } => {}
+            ClientBody::Committed { .. } | ClientBody::Script { .. } | ClientBody::Local { .. } => {
+            }
             // With nothing pending, it is about the client's other session, or it is stale.
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),
@@ -208,6 +231,7 @@ impl<T> ShardClient<T> {
             }
             position.commit_rule = CommitRule::LeaderOnly;
         }
+        self.progress.has_holders |= matches!(position.commit_rule, CommitRule::WithHolders { .. });
         self.held_reply_bytes += result.reply_bytes();
         pending.answer = Some((result, position));
         if pending.retries > 0 {
@@ -265,7 +289,9 @@ impl<T> ShardClient<T> {
     fn recount_matched(&mut self, out: &mut Outbox<T>) {
         let reached =
             self.view.as_ref().map_or(0, |view| view.reached_by_majority(self.progress.matched));
-        if std::mem::replace(&mut self.progress.by_majority, reached) < reached {
+        if std::mem::replace(&mut self.progress.by_majority, reached) < reached
+            || self.progress.has_holders
+        {
             self.complete_ordered(out);
         }
     }
@@ -285,10 +311,7 @@ impl<T> ShardClient<T> {
         let pending = self.pending.get(id)?;
         let (_, position) = pending.answer.as_ref()?;
         assert_eq!(position.view.term, self.term(), "a reply is dropped with its term");
-        let committed = match position.commit_rule {
-            CommitRule::LeaderOnly => self.progress.by_leader,
-            _ => self.progress.by_majority.max(self.progress.by_leader),
-        };
+        let committed = self.progress.committed(position.commit_rule);
         let is_committed = |index| index <= committed;
         if let Some(FastPath { quorum, conflict }) = position.commit_rule.fast_path()
             && (conflict.is_none_or(is_committed) || broken(Break::ConflictNeedNotCommit))
@@ -310,8 +333,9 @@ impl<T> ShardClient<T> {
             let Some(path) = self.path(id) else { continue };
             let pending = self.remove(id).expect("it has a path");
             pending.followers.iter().for_each(|&follower| followers.push(follower));
-            let (result, _) = pending.answer.expect("it has a path");
-            if let Id::Write(_) = id {
+            let (result, position) = pending.answer.expect("it has a path");
+            if let Id::Write(seq) = id {
+                self.tell_holder(OwnWrite { born_ms: pending.born_ms, seq }, position, out);
                 let session = SessionId { born_ms: pending.born_ms, ..self.session.id() };
                 match result {
                     WriteResult::SessionClosed => self.end_session(session, None),
@@ -322,6 +346,17 @@ impl<T> ShardClient<T> {
                 }
             }
             self.finish(pending.waiter, result, path, out);
+        }
+    }
+
+    /// Lets our region's lease holder show a write that has just completed, ahead of its commit.
+    fn tell_holder(&self, id: OwnWrite, position: Position, out: &mut Outbox<T>) {
+        if let CommitRule::WithHolders { effects: Some((from, until)), .. } = position.commit_rule
+            && let (Some(index), Some(node)) = (position.index, self.local_voter())
+            && Role::of_birth(id.born_ms) == Role::Plain
+        {
+            let write = CompleteWrite { id, term: position.view.term, index, effects: from..until };
+            out.to_nodes.push((node, ToReplica::Complete(write)));
         }
     }
 

@@ -227,6 +227,11 @@ impl<T> ShardClient<T> {
         self.view.as_ref().map(|view| view.leader.node())
     }
 
+    /// The node that has the shard's voter in this client's region, as far as it knows.
+    pub(crate) fn local_voter(&self) -> Option<NodeId> {
+        Some(self.view.as_ref()?.voters.get(usize::from(self.region))?.node())
+    }
+
     /// What it has heard of the shard's age.
     pub fn age(&mut self) -> &mut HeardAge {
         &mut self.age

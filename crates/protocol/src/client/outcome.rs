@@ -43,6 +43,8 @@ pub enum Path {
     Fast,
     /// Its log entry was committed.
     Ordered,
+    /// A replica in the client's own region answered the read under its lease.
+    Local,
 }
 
 /// Why a request has no reply. The text is for the user.

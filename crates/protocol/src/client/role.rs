@@ -32,7 +32,7 @@ impl Role {
             ClientBody::ReadValue { ticket, .. } | ClientBody::Probed { ticket, .. } => {
                 Some(Role::of_ticket(ticket))
             }
-            ClientBody::Age(_) => Some(Role::Plain),
+            ClientBody::Age(_) | ClientBody::Local { .. } => Some(Role::Plain),
             ClientBody::Matched { .. }
             | ClientBody::Committed { .. }
             | ClientBody::View(_)
@@ -46,7 +46,7 @@ impl Role {
     }
 
     /// The roles take alternate milliseconds.
-    fn of_birth(born_ms: u64) -> Role {
+    pub(super) fn of_birth(born_ms: u64) -> Role {
         if born_ms.is_multiple_of(2) { Role::Plain } else { Role::Steps }
     }
 

@@ -12,7 +12,7 @@ use super::readers::is_readers;
 use super::{Failure, Outbox, ShardClient};
 use crate::deadline::is_ahead;
 use crate::ids::{NodeId, Now, Regions};
-use crate::message::{Class, CommitRule, Execute, ToReplica, View};
+use crate::message::{Class, Execute, ToReplica, View};
 use crate::settings::WritePath;
 
 const MAX_RETRY_DOUBLINGS: u32 = 1;
@@ -249,8 +249,10 @@ fn ask_more_witnesses<T>(
     out: &mut Outbox<T>,
 ) -> bool {
     let Pending { request, answer: Some((_, position)), .. } = pending else { return false };
-    let lacks_witnesses =
-        matches!(position.commit_rule, CommitRule::Fast(quorum) if !quorum.is_met_by(so_far));
+    let lacks_witnesses = position
+        .commit_rule
+        .fast_path()
+        .is_some_and(|it| it.conflict.is_none() && !it.quorum.is_met_by(so_far));
     if lacks_witnesses {
         let write = ToReplica::Write { request: request.clone(), record: true, execute: None };
         let voters = view.counted().filter(|voter| wanted.without(so_far).contains(voter.region()));

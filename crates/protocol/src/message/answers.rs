@@ -1,5 +1,6 @@
 //! What replicas tell a client, and what makes the leader's reply final.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ScriptHash, View, ViewVersion};
 use crate::ids::{Index, OwnWrite, Regions, ReplicaId, Seq, Term};
+use crate::lease::LocalAnswer;
 
 /// From a replica to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +94,13 @@ pub enum ClientBody {
         /// If not, a write that came without the source has been dropped.
         is_held: bool,
     },
+    /// From the replica of the client's own region: the answer to its local reads.
+    Local {
+        /// Which reads.
+        ticket: u64,
+        /// What became of them.
+        answer: LocalAnswer,
+    },
 }
 
 /// What the leader made of a request.
@@ -147,6 +156,18 @@ pub enum CommitRule {
     /// As `Fast`, but not before the entry with this index is committed. The write conflicts with
     /// one there, and from then on it is as if it had arrived later and met no conflict.
     FastAfter(Quorum, Index),
+    /// Any of those, in a shard that has [lease holders](crate::lease).
+    WithHolders {
+        /// As in `Fast`, if the fast path is open.
+        quorum: Option<Quorum>,
+        /// As in `FastAfter`.
+        conflict: Option<NonZeroU64>,
+        /// An entry counts as committed only once the voters of these regions have it too. With
+        /// `None` a holder is being replaced, and only the leader can tell.
+        holders: Option<Regions>,
+        /// Where the write's effects begin and end in its entry, if the client's region reads them.
+        effects: Option<(u32, u32)>,
+    },
 }
 
 /// What a request needs in order to complete by the fast path.
@@ -167,6 +188,9 @@ impl CommitRule {
                 Some(FastPath { quorum, conflict: Some(index) })
             }
             CommitRule::Ordered | CommitRule::LeaderOnly => None,
+            CommitRule::WithHolders { quorum, conflict, .. } => {
+                Some(FastPath { quorum: quorum?, conflict: conflict.map(NonZeroU64::get) })
+            }
         }
     }
 }

@@ -39,6 +39,7 @@ pub use self::peers::{
 use crate::codec;
 use crate::deadline::Deadline;
 use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
+use crate::lease::CompleteWrite;
 use crate::state::IncomingVoter;
 
 /// A write. Only its deadline ever changes on a retry.
@@ -270,6 +271,15 @@ pub enum ToReplica<B = Bytes> {
         /// As in a `Write`.
         execute: Option<Execute>,
     },
+    /// Asks the replica of the client's own region to answer reads under its [lease](crate::lease).
+    LocalReads {
+        /// Comes back with the answer.
+        ticket: u64,
+        /// An encoded list of one tag's commands. With none, it only asks whether there is a lease.
+        commands: B,
+    },
+    /// Tells that replica that its reads may show a write.
+    Complete(CompleteWrite),
 }
 
 /// The first eight bytes of a script's SHA-1.

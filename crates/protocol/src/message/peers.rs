@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ToReplica;
 use crate::ids::{ClientId, Index, NodeId, ReplicaId, RequestId, Term};
+use crate::lease::LeaseMessage;
 use crate::node::BootId;
 use crate::replica::raft::{self, MessageType};
 use crate::shard_message::ShardMessage;
@@ -166,6 +167,8 @@ pub enum PeerBody {
     },
     /// The change feed reads from the sender, so the leader should close its entries promptly.
     Hurry,
+    /// About a read [lease](crate::lease).
+    Lease(LeaseMessage),
 }
 
 /// One of Raft's messages about votes, with what is known of its sender's disk.

@@ -183,6 +183,12 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| node.state != MemberState::Removed)
     }
 
+    /// The other nodes of that node's region, unless they have been removed.
+    pub fn neighbours_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let region = self.node(node).map(|it| it.region);
+        self.present().filter(move |it| Some(it.region) == region && it.id != node).map(|it| it.id)
+    }
+
     /// The region with this name.
     pub fn region_named(&self, name: &str) -> Option<Region> {
         self.regions.iter().position(|region| region == name).map(|position| position as Region)

@@ -61,6 +61,8 @@ pub struct Surroundings {
     pub owners: Vec<NodeId>,
     /// The same for every shard. Empty until the map is known.
     pub owners_by_shard: Arc<[Vec<NodeId>]>,
+    /// The other nodes of this node's region.
+    pub neighbours: Arc<[NodeId]>,
     /// Which nodes can work, and which reach each other.
     pub health: Arc<Health>,
     /// Bound on this replica's cache of cells if it leads, in place of the one in its settings. The

@@ -18,6 +18,7 @@ mod feed;
 mod handoff;
 mod io;
 mod leader;
+mod local_reads;
 mod lost;
 mod members_note;
 mod peers;
@@ -44,6 +45,7 @@ use self::election::Election;
 use self::handoff::Handoff;
 pub use self::io::*;
 use self::leader::Leader;
+use self::local_reads::Holder;
 pub use self::lost::Site;
 pub use self::members_note::{LastChange, MembersNote};
 use self::raft::{Log, Raft, Role};
@@ -64,6 +66,7 @@ use crate::codec;
 use crate::deadline::TermTime;
 use crate::entry::Marker;
 use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, RequestId, ShardId, Term};
+use crate::lease;
 use crate::message::{
     ClientBody, PeerBody, PeerMessage, Recipient, RecordPage, RequestView, ToClient, ToReplica,
     View,
@@ -87,6 +90,7 @@ pub struct Replica {
     vote_piggyback: VotePiggyback,
     handoff: Handoff,
     held: Held,
+    holder: Holder,
     saves: Saves,
     applier: Applier,
     retention: Retention,
@@ -126,6 +130,15 @@ impl Core {
     fn clock(&self, now: Now) -> TermTime {
         let ms = (now.mono_us / 1000).saturating_add_signed(self.clock_offset_ms);
         TermTime { term: self.term(), ms }
+    }
+
+    /// While this replica leads: the time by which a write that runs now is sure to be seen. It
+    /// must not run unless its deadline is later.
+    fn deadline_clock(&self, now: Now) -> TermTime {
+        match self.raft.has_holders() && !broken(Break::DeadlineIgnoresLeases) {
+            true => lease::unseen_until(self.clock(now)),
+            false => self.clock(now),
+        }
     }
 
     fn tell_client(&self, cx: &mut Context, client: ClientId, body: ClientBody) {
@@ -227,6 +240,7 @@ impl Replica {
             vote_piggyback: VotePiggyback::default(),
             handoff: Handoff::open(&core),
             held: Held::default(),
+            holder: Holder::default(),
             saves: Saves::new(core.term()),
             applier: Applier::default(),
             retention: Retention::default(),
@@ -317,6 +331,10 @@ impl Replica {
             }
             // The worker takes these, and passes on whole writes.
             ToReplica::Script { .. } | ToReplica::AbridgedWrite { .. } => {}
+            ToReplica::LocalReads { ticket, commands } => {
+                self.holder.handle_reads(core, cx, (from, ticket), commands.as_ref())
+            }
+            ToReplica::Complete(write) => self.holder.handle_complete(core, cx, from, write),
             ToReplica::AskView => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_ask_view(core, cx, from);
@@ -405,6 +423,7 @@ impl Replica {
         }
         self.tick_roll_call(cx);
         self.offer_orphans(cx);
+        self.tick_holder(cx);
         self.saves.is_release_due = true;
         self.tick_retention(cx);
     }
@@ -439,7 +458,9 @@ impl Replica {
 
     /// The [`Task::Warm`] with this id is done.
     pub fn handle_warmed(&mut self, cx: &mut Context, id: WarmId) {
-        if let Some(leader) = &mut self.leader {
+        if !self.holder.handle_warmed(&self.core, cx, id)
+            && let Some(leader) = &mut self.leader
+        {
             leader.handle_warmed(&mut self.core, cx, id);
         }
     }
@@ -458,6 +479,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.work(&mut self.core, cx);
         }
+        self.send_grants(cx);
         // Applying entries may make the leader log more, so this goes on until Raft has no work.
         loop {
             self.roll_call.welcome_if_due(&self.core, cx);
@@ -469,6 +491,7 @@ impl Replica {
             }
         }
         self.applier.flush(&mut self.core, cx);
+        self.holder.flush(&self.core, cx);
     }
 
     /// When `flush` has work to do even without further input.

@@ -28,6 +28,7 @@ mod cleanup;
 mod crowds;
 mod hot_keys;
 mod line_checks;
+mod local_reads;
 mod passed_on;
 mod queue;
 mod schedule;

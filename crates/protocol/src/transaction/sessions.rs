@@ -8,6 +8,7 @@
 
 use onetrip_commands::Command;
 
+use super::local_reads::{LocalReads, Read};
 use super::{Purpose, Ticket};
 use crate::client::{Failure, HeardAge, Outbox, Role, ShardClient, owners_stream};
 use crate::deadline::NEVER_US;
@@ -29,6 +30,7 @@ pub enum Token<T> {
 /// Chooses the way of each of one client's commands to one shard.
 pub struct Sessions<T> {
     client: ClientId,
+    local: LocalReads<Token<T>>,
     forwarder: Forwarder<Token<T>>,
     plain: ShardClient<Token<T>>,
     steps: ShardClient<Token<T>>,
@@ -52,6 +54,7 @@ impl<T> Sessions<T> {
         };
         Sessions {
             client,
+            local: LocalReads::default(),
             forwarder: Forwarder::new(client, shard, settings.clone()),
             plain: ShardClient::new(client, Role::Plain, region, owners.clone(), settings),
             steps: ShardClient::new(client, Role::Steps, region, owners, for_steps),
@@ -86,7 +89,10 @@ impl<T> Sessions<T> {
 
     /// How many requests are incomplete. Ledger scans are left out, since they never stop.
     pub fn pending(&self) -> usize {
-        self.forwarder.pending() + self.plain.pending() + self.steps.pending()
+        self.local.pending()
+            + self.forwarder.pending()
+            + self.plain.pending()
+            + self.steps.pending()
             - self.steps.pending_reads()
     }
 
@@ -97,7 +103,7 @@ impl<T> Sessions<T> {
 
     /// Whether a plain command of that line is incomplete.
     pub fn is_busy(&self, line: Line) -> bool {
-        self.plain.is_busy(line) || self.forwarder.is_busy(line)
+        self.plain.is_busy(line) || self.forwarder.is_busy(line) || self.local.is_busy(line)
     }
 
     /// Calls [`ShardClient::age`]. A command under ONCE must be stamped by the age of its token's
@@ -118,6 +124,15 @@ impl<T> Sessions<T> {
     ) {
         match token {
             Token::Caller(_) | Token::Step(Ticket { purpose: Purpose::Plain(_), .. }) => {
+                if self.local.wants(&command.0) {
+                    return self.local.push(now, Read { stream, command: command.0, token });
+                }
+                if self.local.pending() > 0 && !broken(Break::WriteOvertakesLocalRead) {
+                    for line in Line::all(stream, &command.0.keys) {
+                        let reads = self.local.take_line(line);
+                        self.send_to_leader(now, reads, out);
+                    }
+                }
                 self.submit_plain(now, stream, command, token, out);
             }
             Token::Step(Ticket { purpose: Purpose::Attempt(_), .. }) => {
@@ -130,6 +145,31 @@ impl<T> Sessions<T> {
             // A leader may be full of writes that wait for a lock, so nothing that leads to
             // unlocking is refused. The coordinator bounds these.
             Token::Step(_) => self.steps.submit_unrefused(now, stream, command, token, out),
+        }
+    }
+
+    fn send_to_leader(
+        &mut self,
+        now: Now,
+        reads: impl IntoIterator<Item = Read<Token<T>>>,
+        out: &mut Outbox<Token<T>>,
+    ) {
+        for Read { stream, command, token } in reads {
+            self.submit_plain(now, stream, (command, NEVER_US), token, out);
+        }
+    }
+
+    /// Whether [`Sessions::ask_holder`] may have something to send.
+    pub fn has_local_reads_to_ask(&self) -> bool {
+        self.local.has_unasked()
+    }
+
+    /// Offers the region's replica the reads that are due. Call it at the end of a round, so that a
+    /// pipeline's reads go together.
+    pub fn ask_holder(&mut self, out: &mut Outbox<Token<T>>) {
+        if let Some(node) = self.plain.local_voter() {
+            let is_busy = |line| self.plain.is_busy(line) || self.forwarder.is_busy(line);
+            self.local.ask(node, is_busy, out);
         }
     }
 
@@ -201,6 +241,10 @@ impl<T> Sessions<T> {
 
     /// Takes a message from one of the shard's replicas.
     pub fn handle(&mut self, now: Now, message: ToClient, out: &mut Outbox<Token<T>>) {
+        if let ClientBody::Local { ticket, answer } = message.body {
+            let declined = self.local.handle(now, ticket, answer, out);
+            return self.send_to_leader(now, declined, out);
+        }
         let role = Role::of_answer(&message.body);
         // News of the whole shard is for both sessions. But the log's progress matters only to
         // requests that have been sent, and usually no step has.
@@ -248,6 +292,9 @@ impl<T> Sessions<T> {
 
     /// Call this every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
+        let is_on = self.plain.settings_mut().tries_local_reads();
+        let late = self.local.tick(now, self.plain.local_voter().filter(|_| is_on), out);
+        self.send_to_leader(now, late, out);
         self.plain.tick(now, out);
         self.plain.ask_for_age(now, out);
         self.plain.ask_for_leaders_clock(now, out);

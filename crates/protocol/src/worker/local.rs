@@ -45,6 +45,7 @@ fn cost_bytes(message: &ToReplica) -> usize {
                 request.len()
             }
             ToReplica::Read { read, .. } | ToReplica::ReadersRead { read, .. } => read.len(),
+            ToReplica::LocalReads { commands, .. } => commands.len(),
             _ => 0,
         }
 }

@@ -12,9 +12,11 @@
 //! - `sessions` carries out the [dispatcher's](crate::dispatcher) orders.
 //! - `local` carries messages between the two, which therefore are never encoded.
 //! - `scripts` leaves scripts' sources out of the writes that go to other nodes.
+//! - `clock` tells the time to the lease holders on the region's other nodes.
 //! - `parking` lets another worker run the sessions while a replica is stuck.
 //! - `io` is the contract with the host, which is the server or the simulator.
 
+mod clock;
 mod io;
 mod local;
 mod parking;
@@ -33,6 +35,7 @@ use self::scripts::{HeldScripts, SentScripts};
 use self::sessions::Client;
 use crate::calendar::ClusterTime;
 use crate::ids::{ClientId, NodeId, ShardId};
+use crate::node::BootId;
 use crate::settings::LiveSettings;
 use crate::transaction::Token;
 use crate::{client, replica};
@@ -42,6 +45,8 @@ pub struct Worker<T> {
     /// The node and its client, unless it runs only replicas or only sessions.
     own: Option<(NodeId, ClientId)>,
     time: ClusterTime,
+    /// Names this process to the lease holders that borrow its clock.
+    boot: Option<BootId>,
     live: Option<LiveSettings>,
     replicas: ByShard<Hosted>,
     clients: ByShard<Client<T>>,
@@ -67,6 +72,7 @@ impl<T> Worker<T> {
         Worker {
             own,
             time,
+            boot: None,
             live: None,
             replicas: ByShard(Vec::new()),
             clients: ByShard(Vec::new()),

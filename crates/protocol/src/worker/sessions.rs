@@ -140,8 +140,14 @@ impl<T> Worker<T> {
         }
     }
 
-    /// Sends the round's probes, and answers the checks whose lines have become idle.
+    /// Sends the round's local reads and probes, and answers the checks whose lines are now idle.
     pub(super) fn finish_sessions(&mut self, host: &mut impl Host<T>) {
+        for place in 0..self.unfinished.len() {
+            let shard = self.unfinished[place];
+            if self.clients.get(shard).is_some_and(|it| it.sessions.has_local_reads_to_ask()) {
+                self.step_sessions(host, shard, |sessions, _, out| sessions.ask_holder(out));
+            }
+        }
         let own = self.own.map(|(node, _)| node);
         for shard in self.unfinished.drain(..) {
             let client = self.clients.get_mut(shard).expect("sessions never end");
@@ -184,7 +190,9 @@ impl<T> Worker<T> {
                 Token::Step(ticket) => host.report(shard, News::Step(ticket, result)),
             }
         }
-        let has_work = !client.probes.is_empty() || !client.watched.is_empty();
+        let has_work = !client.probes.is_empty()
+            || !client.watched.is_empty()
+            || client.sessions.has_local_reads_to_ask();
         if has_work && !std::mem::replace(&mut client.is_unfinished, true) {
             self.unfinished.push(shard);
         }

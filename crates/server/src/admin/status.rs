@@ -9,7 +9,7 @@ use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{Index, NodeId, Region, Regions, ReplicaId, ShardId, Term, majority};
 use onetrip_protocol::node::{ClusterMap, Member, MemberState, Phase};
 use onetrip_protocol::replica::Counters;
-use onetrip_protocol::settings::WritePath;
+use onetrip_protocol::settings::{LocalReads, WritePath};
 use serde::{Deserialize, Serialize};
 
 use crate::node::recent::{self, Requests};
@@ -27,6 +27,8 @@ pub struct ClusterStatus {
     /// No node that it heard from has a later map.
     pub has_newest_map: bool,
     pub write_path: WritePath,
+    #[serde(default)]
+    pub local_reads: LocalReads,
     /// For how long a send under ONCE may be repeated.
     pub once_ttl_s: u64,
     /// A restore keeps users out of some shard.
@@ -229,6 +231,7 @@ impl ClusterStatus {
             has_majority: heard.len() >= majority(map.regions.len()),
             has_newest_map: reports.values().all(|report| report.map_version <= map.version),
             write_path: server.cluster_config().settings.write_path,
+            local_reads: server.cluster_config().settings.local_reads,
             once_ttl_s: server.cluster_config().settings.once_ttl_s,
             restoring,
             serving: !restoring && shards.iter().all(|shard| shard.serving),

@@ -8,8 +8,10 @@ use std::cmp::Reverse;
 
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::ids::Region;
+use onetrip_protocol::lease::LEAST_REQUEST_TIMEOUT_US;
 use onetrip_protocol::node::{ClusterMap, ConfigText};
-use onetrip_protocol::settings::{ClientSettings, LiveSettings, WritePath};
+
+use onetrip_protocol::settings::{ClientSettings, LiveSettings, LocalReads, WritePath};
 use onetrip_transport::{PasswordHash, User};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -33,6 +35,13 @@ pub struct ClusterSettings {
     pub write_path: WritePath,
     pub leader_regions: String,
     pub feed_retention_s: u64,
+    /// While it is off, a map's text is as Onetrip 0.3.0 writes it.
+    #[serde(skip_serializing_if = "is_off")]
+    pub local_reads: LocalReads,
+}
+
+fn is_off(mode: &LocalReads) -> bool {
+    *mode == LocalReads::Off
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -93,13 +102,15 @@ impl Default for ClusterSettings {
             write_path: WritePath::Best,
             leader_regions: String::new(),
             feed_retention_s: 3600,
+            local_reads: LocalReads::Off,
         }
     }
 }
 
 impl ClusterSettings {
     pub fn values(&self) -> Values {
-        let Ok(Value::Object(values)) = serde_json::to_value(self) else { unreachable!() };
+        let Ok(Value::Object(mut values)) = serde_json::to_value(self) else { unreachable!() };
+        values.insert("local_reads".into(), serde_json::json!(self.local_reads));
         values
     }
 
@@ -131,6 +142,12 @@ impl ClusterSettings {
         check_range("request_timeout_ms", Some(new.request_timeout_ms), 100..=300_000)?;
         check_range("once_ttl_s", Some(new.once_ttl_s), 1..=30 * 86_400)?;
         check_range("feed_retention_s", Some(new.feed_retention_s), 0..=366 * 86_400)?;
+        let least_ms = LEAST_REQUEST_TIMEOUT_US / 1000;
+        ensure!(
+            is_off(&new.local_reads) || new.request_timeout_ms >= least_ms,
+            "`local_reads` needs a `request_timeout_ms` of at least {least_ms}; raise that, or \
+             set `local_reads` to \"off\""
+        );
         for region in comma_list(&new.leader_regions) {
             ensure!(
                 regions.iter().any(|known| known == region),
@@ -166,6 +183,7 @@ impl ClusterConfig {
         let leader_regions = comma_list(&settings.leader_regions).filter_map(position);
         LiveSettings {
             write_path: settings.write_path,
+            local_reads: settings.local_reads,
             leader_regions: leader_regions.map(|position| position as Region).collect(),
             request_timeout_us: settings.request_timeout_ms * 1000,
             once_ttl_ms: settings.once_ttl_s * 1000,
@@ -232,6 +250,7 @@ impl ClusterConfig {
                 feed_retention_s: settings().map(|it| it.feed_retention_s).max()?,
                 request_timeout_ms: commonest(settings().map(|it| it.request_timeout_ms))?,
                 write_path: commonest(settings().map(|it| it.write_path))?,
+                local_reads: commonest(settings().map(|it| it.local_reads))?,
                 leader_regions: commonest(settings().map(|it| it.leader_regions.clone()))?,
             })
         };
@@ -263,6 +282,7 @@ impl Config {
             "once_ttl_s": self.once_ttl_s,
             "request_timeout_ms": self.request_timeout_ms,
             "write_path": self.write_path,
+            "local_reads": self.local_reads,
             "leader_regions": self.leader_regions,
             "feed_retention_s": self.feed_retention_s,
         });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use onetrip_gateway::{Limits, RedisAddress};
 use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::node::{BootstrapConfig, ClusterMap, Member, MemberState};
-use onetrip_protocol::settings::{ReplicaSettings, WritePath};
+use onetrip_protocol::settings::{LocalReads, ReplicaSettings, WritePath};
 use onetrip_transport::{Secret, User};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,7 @@ pub struct Config {
     pub compress_links: bool,
 
     pub(super) write_path: Option<WritePath>,
+    pub(super) local_reads: Option<LocalReads>,
     pub(super) leader_regions: Option<String>,
     pub election_timeout_ms: u64,
     pub batch_interval_us: u64,
@@ -112,6 +113,7 @@ impl Default for Config {
             allow_no_password: false,
             compress_links: true,
             write_path: None,
+            local_reads: None,
             leader_regions: None,
             election_timeout_ms: replica.election_timeout_us / 1000,
             batch_interval_us: 2_000,

@@ -100,6 +100,7 @@ impl Reading {
         for (kind, path, histogram) in [
             ("write", "fast", &stats.fast_writes),
             ("write", "ordered", &stats.ordered_writes),
+            ("read", "local", &stats.local_reads),
             ("read", "fast", &stats.fast_reads),
             ("read", "ordered", &stats.ordered_reads),
         ] {

@@ -31,7 +31,9 @@ impl Requests {
         Requests {
             fast_writes: stats.fast_writes.count(),
             ordered_writes: stats.ordered_writes.count(),
-            reads: stats.fast_reads.count() + stats.ordered_reads.count(),
+            reads: stats.fast_reads.count()
+                + stats.ordered_reads.count()
+                + stats.local_reads.count(),
             try_again: stats.try_again,
             unknown: stats.unknown,
         }

@@ -6,6 +6,8 @@
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Regions, majority};
+use onetrip_protocol::lease::HONOURED_US;
+use onetrip_protocol::settings::LocalReads;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::fail_stop::exit_now;
@@ -47,6 +49,11 @@ pub async fn hand_off(server: &Server) {
     server.notify_surely(|| Event::Leave).await;
     let began = Instant::now();
     let mut last_led = began;
+    // Commits wait for a replica that holds a read lease, until that has lapsed.
+    let leases_last = match server.cluster_config().settings.local_reads {
+        LocalReads::Off => Duration::ZERO,
+        _ => Duration::from_micros(HONOURED_US) + server.node_state().longest_round_trip(),
+    };
     while began.elapsed() < HANDOFF_TIMEOUT {
         tokio::time::sleep(POLL).await;
         let (node_state, statuses) = (server.node_state(), server.shards.statuses());
@@ -66,6 +73,7 @@ pub async fn hand_off(server: &Server) {
             last_led = Instant::now();
         } else if last_led.elapsed()
             >= node_state.longest_round_trip() * ROUND_TRIPS_TO_RENAME_WITNESSES
+            && began.elapsed() >= leases_last
         {
             return;
         }

@@ -64,6 +64,7 @@ pub enum Event {
 pub struct ClusterInfo {
     pub geography: Geography,
     pub owners: Arc<[Vec<NodeId>]>,
+    pub neighbours: Arc<[NodeId]>,
     pub health: Arc<Health>,
 }
 

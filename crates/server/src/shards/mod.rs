@@ -52,6 +52,7 @@ mod warm;
 mod worker;
 mod worker_time;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -251,7 +252,12 @@ impl Shards {
         owners: Vec<Vec<NodeId>>,
         health: Arc<Health>,
     ) {
-        let cluster = Arc::new(ClusterInfo { geography, owners: owners.into(), health });
+        let own = self.host.settings.node;
+        let region = owners.iter().find_map(|nodes| nodes.iter().position(|&node| node == own));
+        let nodes = BTreeSet::from_iter(owners.iter().filter_map(|nodes| nodes.get(region?)));
+        let neighbours = nodes.into_iter().copied().filter(|&node| node != own).collect();
+        let cluster =
+            Arc::new(ClusterInfo { geography, owners: owners.into(), neighbours, health });
         self.tell_all(|| Event::ClusterInfo(cluster.clone()));
     }
 

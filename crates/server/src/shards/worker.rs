@@ -76,8 +76,10 @@ impl Worker {
     }
 
     fn with_own(host: Arc<Host>, number: usize, own: Option<(NodeId, ClientId)>) -> Worker {
+        let mut machine = Machine::new(own, host.clock.time());
+        machine.lend_clock(host.endpoint.client_id());
         Worker {
-            machine: Machine::new(own, host.clock.time()),
+            machine,
             is_own: (0..host.settings.shards).map(|it| host.worker_of(it) == number).collect(),
             replicas: (0..host.settings.shards).map(|_| None).collect(),
             round: RoundInput::default(),
@@ -401,6 +403,7 @@ fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {
         geography: cluster.geography.clone(),
         owners: cluster.owners.get(usize::from(shard)).cloned().unwrap_or_default(),
         owners_by_shard: cluster.owners.clone(),
+        neighbours: cluster.neighbours.clone(),
         health: cluster.health.clone(),
         // Each tick sets it.
         cache_bytes: None,

@@ -30,7 +30,7 @@ const MAX_BLOCKS: usize = 400;
 pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     let mut dice = Dice::new(seed);
     let is_focused = dice.chance(0.7);
-    let mut setup = draw_setup(&mut dice, options.harsh, is_focused);
+    let mut setup = draw_setup(&mut dice, options, is_focused);
     executor.simulate_load(setup.hardships.busy_threads.then(|| dice.bits()));
     let start_us = setup.listen_us + setup.replica.election_timeout_us * 3;
     let first_fault_us = start_us + dice.between(500_000..=1_500_000);
@@ -71,10 +71,13 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
 }
 
 /// A focused schedule has little that keeps a write from the fast path, so that many are replayed.
-fn draw_setup(dice: &mut Dice, harsh: bool, is_focused: bool) -> Setup {
+fn draw_setup(dice: &mut Dice, options: Options, is_focused: bool) -> Setup {
+    let Options { harsh, local_reads, .. } = options;
     let hardships = Hardships::random(&mut dice.fork(), harsh);
-    let mut setup =
-        Setup::random(dice, Hardships { dense_load: false, long_faults: false, ..hardships });
+    let mut setup = Setup::random(
+        dice,
+        Hardships { dense_load: false, long_faults: false, local_reads, ..hardships },
+    );
     if is_focused {
         let Weather { miss_chance, batching_chance, .. } = setup.weather;
         let (jitter_us, loss_chance) = (dice.pick(&[0, 3_000]), dice.pick(&[0.0, 0.0, 0.03]));

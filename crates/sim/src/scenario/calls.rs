@@ -151,6 +151,7 @@ impl Calls {
             Err(Failure::TryAgain(RESTORING)) => "TRYAGAIN the gate is shut".into(),
             Ok(Completion { path: Path::Fast, .. }) => format!("{seen} (fast)"),
             Ok(Completion { path: Path::Ordered, .. }) => format!("{seen} (ordered)"),
+            Ok(Completion { path: Path::Local, .. }) => format!("{seen} (local)"),
             Err(Failure::TryAgain(why)) => format!("TRYAGAIN {why}"),
             Err(Failure::Unknown(why)) => format!("UNKNOWN {why}"),
         };

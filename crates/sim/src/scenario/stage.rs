@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use onetrip_commands::late;
 use onetrip_protocol::ids::{NodeId, Regions};
 use onetrip_protocol::node::{MapChange, MemberState, Node};
-use onetrip_protocol::settings::WritePath;
+use onetrip_protocol::settings::{LocalReads, WritePath};
 
 use super::calls::Calls;
 use super::words::Words;
@@ -43,6 +43,9 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("regions", "1" | "3" | "5") => {}
             ("write_path", "textbook") => setup.replica.write_path = WritePath::Textbook,
             ("write_path", "direct") => setup.replica.write_path = WritePath::Direct,
+            ("local_reads", "one-clock") => setup.set_local_reads(LocalReads::OneClock),
+            ("local_reads", "two-clocks") => setup.set_local_reads(LocalReads::TwoClocks),
+            ("node_beside", _) => setup.bootstrap_nodes.push(words.number(&value[1..]) as u8),
             ("neighbour_of", _) => {
                 setup.forwards = true;
                 setup.gateways.push(words.number(&value[1..]) as u8);

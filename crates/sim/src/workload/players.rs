@@ -38,6 +38,9 @@ impl Players {
         let guild_chance = dice.pick(&[0.0, 0.2, 0.5, 1.0]);
         let player = |number| {
             let mut tag = format!("p{number}");
+            if setup.hardships.local_reads && dice.chance(0.25) {
+                tag.insert_str(0, "global:");
+            }
             let mut more_kinds: Vec<_> =
                 (0..dice.below(3)).map(|_| dice.weighted(&kinds)).collect();
             let is_flushed =
@@ -143,7 +146,7 @@ impl Players {
         self.uses[key] < MAX_USES / 2
     }
 
-    fn draw_key(&mut self, player: usize, dice: &mut Dice) -> KeyId {
+    pub fn draw_key(&mut self, player: usize, dice: &mut Dice) -> KeyId {
         let key = dice.pick(&self.all[player].keys);
         if self.may_use(key) { key } else { self.all[player].keys[0] }
     }

@@ -145,6 +145,7 @@ impl Machine {
         }
         let mut worker = Worker::new(None, self.clock.time(Calendar::UNSET, env.now_us));
         worker.note_runs();
+        worker.lend_clock(random[1]);
         self.process = Some(Process {
             node: Node::open(
                 settings,
@@ -411,7 +412,9 @@ impl Machine {
         }
         let health = Arc::new(health);
         let owners: Arc<[_]> = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
+        let neighbours: Arc<[_]> = map.neighbours_of(self.id).collect();
         for (shard, surroundings) in worker.surroundings_mut() {
+            surroundings.neighbours = neighbours.clone();
             surroundings.owners_by_shard = owners.clone();
             surroundings.geography.clone_from(node.geography());
             map.owners(shard).clone_into(&mut surroundings.owners);

@@ -5,6 +5,7 @@ use std::fmt;
 use onetrip_protocol::codec;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId, Term};
+use onetrip_protocol::lease::LeaseMessage;
 use onetrip_protocol::message::{
     Ballot, ClientBody, PeerBody, PeerMessage, Read, Request, ToClient, ToReplica,
 };
@@ -95,6 +96,7 @@ kinds! {
     Executed ReadValue Recorded Matched Committed Probed View Full Age ScriptHeld
     Forward Ended Check Working
     PreVoted RealVote RealVoted LacksRecord
+    AskLease GrantLease AskTime Time LocalRead LocalAnswer Complete
 }
 
 impl Message {
@@ -138,6 +140,10 @@ impl Message {
                     _ => Kind::Heartbeat,
                 },
                 PeerBody::Lost(_) => Kind::Voted,
+                PeerBody::Lease(LeaseMessage::Ask(_)) => Kind::AskLease,
+                PeerBody::Lease(LeaseMessage::Grant { .. }) => Kind::GrantLease,
+                PeerBody::Lease(LeaseMessage::AskTime { .. }) => Kind::AskTime,
+                PeerBody::Lease(LeaseMessage::Time { .. }) => Kind::Time,
                 PeerBody::Call { .. } => Kind::Call,
                 PeerBody::Welcome { .. } => Kind::Welcome,
                 PeerBody::Resume { .. } | PeerBody::Unchanged { .. } => Kind::Resume,
@@ -176,6 +182,8 @@ impl Message {
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
                 ToReplica::AskAge => Kind::AskAge,
+                ToReplica::LocalReads { .. } => Kind::LocalRead,
+                ToReplica::Complete(_) => Kind::Complete,
                 ToReplica::Script { .. } => Kind::Script,
                 ToReplica::AbridgedWrite { execute: Some(_), .. } => Kind::Execute,
                 ToReplica::AbridgedWrite { .. } => Kind::Record,
@@ -196,6 +204,7 @@ impl Message {
                 ClientBody::View(_) => Kind::View,
                 ClientBody::Full => Kind::Full,
                 ClientBody::Age(_) => Kind::Age,
+                ClientBody::Local { .. } => Kind::LocalAnswer,
                 ClientBody::Script { .. } => Kind::ScriptHeld,
             },
         }

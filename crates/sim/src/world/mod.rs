@@ -62,6 +62,8 @@ pub struct World<'a> {
     wall_errors_ms: BTreeMap<Host, (i64, i64)>,
     /// The most nodes whose wall clocks have been wrong at one time.
     most_wrong_nodes: usize,
+    /// The nodes whose clocks stand still, each with when its process began, and when they stopped.
+    frozen: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl<'a> World<'a> {
@@ -83,6 +85,7 @@ impl<'a> World<'a> {
             date_errors_ms: (-(setup.clock_skew_ms as i64), setup.clock_skew_ms as i64),
             wall_errors_ms: BTreeMap::new(),
             most_wrong_nodes: 0,
+            frozen: BTreeMap::new(),
         };
         world.start_new_machines();
         for (number, &region) in setup.gateways.iter().enumerate() {
@@ -196,7 +199,29 @@ impl<'a> World<'a> {
         }
     }
 
+    /// Pauses a running node with both its clocks stopped, until it is resumed.
+    pub fn freeze(&mut self, node: NodeId) {
+        self.pause(node);
+        let started_us = self.clock_of(Host::Node(node)).started_us;
+        self.frozen.entry(node).or_insert((started_us, self.env.now_us));
+    }
+
+    fn thaw(&mut self, node: NodeId) {
+        let (host, now_us) = (Host::Node(node), self.env.now_us);
+        // It may have been restarted meanwhile.
+        if let Some((started_us, since_us)) = self.frozen.remove(&node)
+            && self.clock_of(host).started_us == started_us
+        {
+            self.env.coverage.count(Stat::Freezes);
+            let clock = self.clock_of(host);
+            clock.started_us += now_us - since_us;
+            let error_ms = clock.wall_error_ms - (now_us - since_us) as i64 / 1000;
+            self.set_wall_error(host, error_ms);
+        }
+    }
+
     pub fn resume(&mut self, node: NodeId) {
+        self.thaw(node);
         for event in self.machines[usize::from(node)].backlog.take().unwrap_or_default() {
             self.env.agenda.plan(self.env.now_us, event);
         }

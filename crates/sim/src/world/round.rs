@@ -30,6 +30,7 @@ impl Ticket {
             (Ok(Completion { path: Path::Ordered, .. }), true) => Stat::OrderedWrites,
             (Ok(Completion { path: Path::Fast, .. }), false) => Stat::FastReads,
             (Ok(Completion { path: Path::Ordered, .. }), false) => Stat::OrderedReads,
+            (Ok(Completion { path: Path::Local, .. }), _) => Stat::LocalReads,
             (Err(Failure::TryAgain(_)), _) => Stat::TryAgains,
             (Err(Failure::Unknown(_)), _) => Stat::Unknowns,
         });

@@ -55,6 +55,7 @@ pub(super) struct PlayerGroup {
     /// By region.
     slot_maps: Vec<SlotMap>,
     arrivals: Arrivals,
+    has_local_reads: bool,
     rng: SmallRng,
     players: Vec<Player>,
     /// The active players, busiest first. A visitor who moves in takes the rank of one who logs
@@ -100,6 +101,7 @@ impl PlayerGroup {
             commands: commands.clone(),
             gateways: Gateways::new(plan, population, overdue, first_token),
             slot_maps: plan.slot_maps.clone(),
+            has_local_reads: plan.has_local_reads,
             arrivals: Arrivals::new(load, population.share, !population.visitors.is_empty(), start),
             rng: SmallRng::from_os_rng(),
             players: vec![Player::default(); population.len()],

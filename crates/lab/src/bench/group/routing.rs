@@ -32,6 +32,7 @@ impl PlayerGroup {
             (_, Series::PairReads) => Traffic::PairReads,
             _ if request.is_repeat() => Traffic::Unsettled,
             (_, Series::SignUps) => Traffic::SignUps,
+            (_, Series::StayingReads) if self.has_local_reads => Traffic::LocalReads,
             (_, series)
                 if Series::StayingWrites.includes(series) || series == Series::StayingReads =>
             {

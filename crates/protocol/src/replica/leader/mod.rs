@@ -14,6 +14,7 @@
 //! | [`maintenance`] | Background work: expiry, idle sessions, and records whose client died |
 //! | [`pipeline`] | A request's way from arrival to reply. Start with [`pipeline::write`] |
 //! | [`transactions`] | What the leaders of several shards do together |
+//! | [`leases`] | Names the replicas that may answer reads by themselves |
 //! | [`new_term`] | Picks the moment to campaign again, for a replica that has restarted |
 //! | [`phase`] | How far this leader has got: recovering, replaying, serving or handed off |
 //! | [`recovery`] | Finds and replays the writes that completed on the fast path alone |
@@ -26,6 +27,7 @@
 //! | [`tail`] | The open log entry, and the shard's contents as of the end of the log |
 
 mod handoff;
+mod leases;
 mod maintenance;
 mod membership;
 mod new_term;
@@ -46,11 +48,13 @@ use std::sync::Arc;
 use onetrip_commands::transaction::Step;
 
 use self::handoff::OutgoingHandoff;
+use self::leases::Leases;
 use self::maintenance::{Maintenance, orphans};
 use self::membership::Membership;
 use self::new_term::NewTerm;
 use self::parked::{Blocker, Work, Write};
 use self::phase::Phase;
+pub(super) use self::pipeline::RateLimiter;
 use self::pipeline::{Pipeline, Throttles};
 use self::placement::Rebalancer;
 use self::recovery::{Recovery, Replay};
@@ -58,11 +62,13 @@ pub use self::replication::Followers;
 use self::replication::{Balance, Demand, Group, Sender};
 use self::shard::{Flusher, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
+pub(super) use self::tail::Unstored;
 use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
 use crate::deadline::Deadline;
 use crate::entry::{Marker, Op};
 use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId};
+use crate::lease::LeaseMessage;
 use crate::message::{
     Class, ClientBody, Execute, PeerBody, Read, Request, ToReplica, View, ViewVersion,
 };
@@ -74,6 +80,7 @@ pub struct Leader {
     phase: Phase,
     shard: Shard,
     flusher: Flusher,
+    leases: Leases,
     throttles: Throttles,
     transactions: Transactions,
     maintenance: Maintenance,
@@ -119,6 +126,7 @@ impl Leader {
             epoch,
             phase: recovery.map_or(Phase::Serving { barrier }, Phase::Recovering),
             flusher: Flusher::inherit(cx, &shard.tail),
+            leases: Leases::inherit(core, cx, &shard.tail, epoch),
             shard,
             throttles: Throttles::default(),
             transactions: Transactions::new(epoch),
@@ -162,7 +170,7 @@ impl Leader {
         // Its client may only have misjudged our clock. It will send the write again, with a later
         // deadline or to give it up.
         if request.deadline != Deadline::Passed
-            && request.deadline.is_overdue(core.clock(cx.now))
+            && request.deadline.is_overdue(core.deadline_clock(cx.now))
             && self.shard.tail.state().is_new(request.id)
         {
             return self.shard.views.tell(core, cx, request.id.session.client);
@@ -232,6 +240,10 @@ impl Leader {
                 self.sender.handle_missed_record(core, cx.now, from, after);
                 self.shard.tail.hurry(core, cx.now);
             }
+            (PeerBody::Lease(LeaseMessage::Ask(start)), phase) if phase.is_serving(core) => {
+                let tail = &mut self.shard.tail;
+                self.leases.handle_ask(core, cx, tail, &self.followers, (from, start));
+            }
             (PeerBody::Hurry, _) => self.shard.tail.hurry(core, cx.now),
             (PeerBody::JoinRequest, phase) if phase.is_serving(core) => {
                 let tail = &mut self.shard.tail;
@@ -278,6 +290,11 @@ impl Leader {
         self.pipeline(core, cx).handle_warmed(id);
     }
 
+    /// Takes out the leases that may now be granted, each with its holder.
+    pub fn take_grants(&mut self, core: &mut Core) -> Vec<(ReplicaId, LeaseMessage)> {
+        self.leases.take_grants(core)
+    }
+
     /// Notes a sign of life from a follower.
     pub fn heard(&mut self, from: ReplicaId, now: Now) {
         self.followers.heard(from, now);
@@ -319,6 +336,7 @@ impl Leader {
             self.shard.tail.keep_cutoff_ahead(core, cx.now);
         }
         self.phase.tick(core, cx, &mut self.shard);
+        self.leases.tick(core, cx.now, &self.phase, &mut self.shard.tail);
         self.pipeline(core, cx).tick_transactions();
         self.flusher.tick(cx.now, &mut self.shard.parked);
         self.maintenance.tick(core, cx, &self.phase, &mut self.shard);
@@ -452,8 +470,9 @@ impl Leader {
     /// Ends recovery. The barrier says that every write which completed under an earlier leader
     /// lies before it in the log, so a successor that has it asks only for this term's records.
     fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
-        let Shard { tail, views, parked, .. } = &mut self.shard;
+        let Shard { tail, views, parked, late_reads, .. } = &mut self.shard;
         parked.wake(&Blocker::Barrier);
+        late_reads.note_all_keys(tail.open_index(core));
         self.phase = Phase::Serving { barrier: views.log_change(core, cx.now, tail, Op::Barrier) };
         self.rebalance(core, cx);
     }

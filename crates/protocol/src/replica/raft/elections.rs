@@ -162,7 +162,7 @@ impl Raft {
             let answer =
                 Message { index, ..self.message_from(voter, MessageType::MsgAppendResponse) };
             // This fails only if the voter is no longer a member.
-            _ = self.node.step(answer);
+            _ = self.within_holders(|raft| raft.node.step(answer));
         }
     }
 }

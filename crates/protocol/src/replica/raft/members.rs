@@ -79,7 +79,8 @@ impl Raft {
             return None;
         }
         let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader encoded it");
-        let conf = self.node.apply_conf_change(&change).expect("the change fits the members");
+        let conf = self.within_holders(|raft| raft.node.apply_conf_change(&change));
+        let conf = conf.expect("the change fits the members");
         self.log_mut().note_members_changed(entry.index);
         let sorted = |ids: &[u64]| {
             let mut ids: Vec<_> = ids.iter().copied().map(ReplicaId).collect();

@@ -45,6 +45,8 @@
 //!   welcome a restarted replica.
 //! - [`Raft::waive_first_quorum_check`]: In Raft, a leader must hear a majority in each timeout
 //!   (6.2). Here a new one gets two.
+//! - [`Raft::set_holders`]: In Raft, a majority commits an entry (3.5). Here the leader also waits
+//!   for the replicas that hold read leases.
 //! - [`Raft::step_down`]: In Raft, a leader stays while a majority answers (6.2). Here it also
 //!   leaves when it cannot commit, or has handed off.
 //! - [`Raft::take_over_stream`], [`Raft::send_append`], [`Raft::probe`]: raft-rs bounds the
@@ -62,6 +64,7 @@
 //! `journal/failover.md` says what each shortcut in failover gains.
 
 mod elections;
+mod holders;
 mod leading;
 mod log;
 mod members;
@@ -94,6 +97,8 @@ pub(super) struct Raft {
     node: RawNode<Log>,
     /// The number of the last [`Ready`] that replaced entries.
     last_replacing: u64,
+    /// See [`Raft::set_holders`]. Each new leader sets them.
+    holders: Vec<ReplicaId>,
 }
 
 impl Raft {
@@ -118,7 +123,11 @@ impl Raft {
             ..raft_rs::Config::default()
         };
         let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
-        Ok(Raft { node: node.map_err(|error| Damaged(error.to_string()))?, last_replacing: 0 })
+        Ok(Raft {
+            node: node.map_err(|error| Damaged(error.to_string()))?,
+            last_replacing: 0,
+            holders: Vec::new(),
+        })
     }
 
     /// The current term, which may not be on disk yet.

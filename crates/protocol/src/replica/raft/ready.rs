@@ -70,7 +70,7 @@ impl Raft {
     /// while the disk has the other. So it hears nothing until every replacement is on disk.
     pub fn handle_synced(&mut self, number: u64) {
         if number >= self.last_replacing {
-            self.node.on_persist_ready(number);
+            self.within_holders(|raft| raft.node.on_persist_ready(number));
         }
     }
 

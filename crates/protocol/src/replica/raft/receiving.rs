@@ -75,7 +75,7 @@ impl Raft {
         self.revive_stale_refusal(&mut message);
         // The only errors are for messages from non-members and of local kinds, which are to be
         // ignored.
-        _ = self.node.step(message);
+        _ = self.within_holders(|raft| raft.node.step(message));
         self.ignore_stale_rejection(from);
         let is_grant = |answer: &Message| {
             answer.msg_type == MessageType::MsgRequestPreVoteResponse

@@ -194,6 +194,11 @@ impl Witness {
         (page, is_full)
     }
 
+    /// How many records, of any term, are on `key` or on another with its hash.
+    pub fn records_on(&self, key: &Key) -> usize {
+        self.pools.iter().map(|pool| pool.records_on(key)).sum()
+    }
+
     /// The encoded request, if it was recorded in `term`.
     pub fn body_of_term(&self, term: Term, id: RequestId) -> Option<&[u8]> {
         self.pool(term)?.get(id).map(|record| self.arena.get(record.body))

@@ -110,6 +110,13 @@ impl Pool {
         self.claims.len()
     }
 
+    /// How many records are on `key`, or on another with its hash.
+    pub fn records_on(&self, key: &Key) -> usize {
+        let hash = self.hash(key);
+        let claims = self.claims.iter_hash(spread(hash)).filter(|claim| claim.hash == hash);
+        claims.map(|claim| claim.records as usize).sum()
+    }
+
     /// Whether another session has a record on one of the keys.
     pub fn conflicts_with(&self, session: SessionId, hashes: &[u32]) -> bool {
         let own = || self.find(session).ok().map(|at| self.sessions[at].number);

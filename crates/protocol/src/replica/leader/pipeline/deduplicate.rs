@@ -139,6 +139,7 @@ impl Pipeline<'_, '_> {
         self.shard.tail.notify(client);
         self.shard.tail.close_by(self.core, self.cx.now, 0);
         let commit_rule = commit_rule::ordered(&self.core.settings);
+        let commit_rule = self.shard.rule_for_client(self.core, commit_rule, None);
         Position { view: self.shard.views.version(), index: Some(index), commit_rule }
     }
 }

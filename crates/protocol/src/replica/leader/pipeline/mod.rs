@@ -28,7 +28,7 @@ use onetrip_commands::transaction::Step;
 use onetrip_commands::{Command, Key};
 
 use self::execute::ExecutionMode;
-pub use self::throttles::{Throttles, refuses_session};
+pub use self::throttles::{RateLimiter, Throttles, refuses_session};
 use super::parked::{Blocker, RemoteStep, Work, Write};
 use super::phase::Phase;
 use super::shard::{Flusher, Shard};

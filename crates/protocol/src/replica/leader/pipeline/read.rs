@@ -72,6 +72,7 @@ impl Pipeline<'_, '_> {
         };
 
         self.core.counters.reads += 1;
+        self.shard.note_read(self.core, read);
         let logged_up_to = self.shard.tail.state().logged_up_to(read.session);
         let should_be_logged = awaits_cutoff && self.shard.tail.is_lagging(self.core, self.cx.now);
         let ticket = read.ticket;

@@ -18,7 +18,7 @@ use crate::entry::Op;
 use crate::ids::{Index, RequestId};
 use crate::message::{Advice, Class, ClientBody, CommitRule, Position, Request, WriteResult};
 use crate::replica::leader::parked::{Blocker, Write};
-use crate::replica::leader::shard::{HomeSet, Output, Tags, Written};
+use crate::replica::leader::shard::{HomeSet, Output, Shard, Tags, Written};
 use crate::replica::leader::tail::logged_reads;
 use crate::replica::leader::transactions::FollowUp;
 use crate::replica::references::Recorded;
@@ -80,7 +80,7 @@ impl Pipeline<'_, '_> {
     ) -> Result<Executed<'w>, Blocker> {
         let (request, command) = (&write.request, write.command());
         let is_cut_short = self.is_cut_short(write);
-        let is_overdue = request.deadline.is_overdue(self.core.clock(self.cx.now));
+        let is_overdue = request.deadline.is_overdue(self.core.deadline_clock(self.cx.now));
         let mut output = match is_cut_short {
             _ if is_overdue => {
                 Output::reply_only(Reply::error(format!("TRYAGAIN {}", deadline::REFUSAL)).encode())
@@ -179,7 +179,8 @@ impl Pipeline<'_, '_> {
             return commit_rule::ordered(&self.core.settings);
         }
         let is_open = self.phase.is_fast_path_open(self.core);
-        commit_rule::for_write(self.core, self.shard, is_open, request, executed.homes)
+        let rule = commit_rule::for_write(self.core, self.shard, is_open, request, executed.homes);
+        self.shard.rule_with_readers(self.core, rule, executed.keys, executed.homes)
     }
 
     /// Puts the write in the open log entry, and notes it wherever later requests will look.
@@ -208,8 +209,12 @@ impl Pipeline<'_, '_> {
             let watermarks = self.phase.watermarks(request);
             self.shard.log_write(self.core, self.cx, request, watermarks, output);
         }
+        let is_global = Shard::is_read_everywhere(self.core, executed.keys);
+        let is_at_home = was_at_home || came_home;
+        let effects = (is_at_home || is_global).then(|| offset..self.shard.tail.effects_offset());
         if Flush::is_command(&request.command) {
             self.flusher.begin(self.cx, self.shard);
+            self.shard.late_reads.note_all_keys(index);
         }
         if Gate::is_command(&request.command)
             && self.shard.gate.refresh(self.cx, &self.shard.tail, index)
@@ -236,9 +241,10 @@ impl Pipeline<'_, '_> {
             let (parked, step) = (&mut self.shard.parked, &request.command);
             self.transactions.follow_up(self.core, self.cx, parked, step, index, follow_up);
         }
+        let commit_rule = self.shard.rule_for_client(self.core, commit_rule, effects);
         let position =
             Position { view: self.shard.views.version(), index: Some(index), commit_rule };
-        (reply, position, Advice { at_home: was_at_home || came_home, hot })
+        (reply, position, Advice { at_home: is_at_home && !is_global, hot })
     }
 
     /// Notes that entry `index` has a write on these keys, and wakes what waits for them. Returns
@@ -251,6 +257,7 @@ impl Pipeline<'_, '_> {
         }
         // An unwitnessed step is never replayed, so one that changed nothing may as well not exist.
         if *is_unwitnessed && changes_nothing {
+            self.shard.late_reads.note(self.core, keys, index);
             return false;
         }
         let is_lock_or_release =

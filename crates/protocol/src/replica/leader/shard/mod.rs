@@ -11,6 +11,7 @@ mod gate;
 mod homes;
 mod peeked;
 mod pins;
+mod readers;
 mod tag_collection;
 mod views;
 mod warming;
@@ -26,6 +27,7 @@ use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
 use self::peeked::Peeked;
 use self::pins::Pins;
+use self::readers::LateReads;
 use self::tag_collection::TagCollector;
 pub use self::tag_collection::{TagSearch, marks_from};
 pub use self::views::Views;
@@ -50,6 +52,7 @@ pub struct Shard {
     pub conflicts: Conflicts,
     pub gate: Gatekeeper,
     pub homes: Homes,
+    pub late_reads: LateReads,
     pub peeked: Peeked,
     pub pins: Pins,
     pub parked: Parked,
@@ -106,6 +109,7 @@ impl Shard {
             conflicts: Conflicts::default(),
             gate: Gatekeeper::default(),
             homes: Homes::default(),
+            late_reads: LateReads::new(),
             peeked: Peeked::default(),
             pins: Pins::default(),
             parked: Parked::default(),
@@ -125,6 +129,7 @@ impl Shard {
         self.conflicts.prune(core.committed.index, now);
         self.views.read_clock(core, now);
         self.homes.prune(now);
+        self.late_reads.prune(core.committed.index);
         self.peeked.tick(&core.settings, now);
         self.pins.tick(now, &mut self.parked);
     }

@@ -36,7 +36,7 @@ use self::age::Age;
 use self::cache::Cache;
 use self::closing::Closing;
 pub use self::overlay::Overlay;
-use self::unstored::Unstored;
+pub use self::unstored::Unstored;
 use crate::entry::{self, Builder, Op};
 use crate::ids::{ClientId, Index, Now, Term};
 use crate::replica::raft::EntryType;

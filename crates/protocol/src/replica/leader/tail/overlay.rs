@@ -210,10 +210,23 @@ impl Overlay<'_> {
         visit: VisitOrPause,
         scan_store: impl FnOnce(VisitOrPause),
     ) {
+        self.cells.merge(self.open, (from, until), visit, scan_store);
+    }
+}
+
+impl Unstored {
+    /// Lays these cells, with those of the `open` entry, over a scan of the store.
+    pub fn merge(
+        &self,
+        open: &[u8],
+        (from, until): (&[u8], &[u8]),
+        visit: VisitOrPause,
+        scan_store: impl FnOnce(VisitOrPause),
+    ) {
         if from >= until {
             return;
         }
-        let mut newer = self.cells.range(self.open, from, until).peekable();
+        let mut newer = self.range(open, from, until).peekable();
         let (mut wants_more, mut deletions) = (true, 0);
         let mut is_passed_over = |value: Option<&[u8]>| {
             deletions += u64::from(value.is_none());

@@ -199,7 +199,9 @@ impl Transactions {
             }
             RemoteStep::Peek { from, round, is_last, pins, .. } => {
                 let peek = self.mailbox.next_serial();
-                self.mailbox.send(core, cx, from, ShardBody::Peeked { round, peek, reply });
+                let after = shard.peek_waits_for(core, cx.now, &command.keys, is_last);
+                let peeked = ShardBody::Peeked { round, peek, reply };
+                self.mailbox.send_after(core, cx, after, from, peeked);
                 if is_last {
                     self.confirm_peek(core, cx, &mut shard.tail, from, round, peek);
                 } else {

@@ -188,6 +188,12 @@ impl Transactions {
                     let (id, news) = (id.clone(), LockNews::Confirmed(receipt.clone()));
                     mailbox.send_after(core, cx, Some(index), home, ShardBody::Lock { id, news });
                 }
+                let news = match news {
+                    LockNews::Offered(carried, receipt) if core.raft.has_holders() => {
+                        LockNews::OfferedWithHolders(carried, receipt)
+                    }
+                    news => news,
+                };
                 mailbox.send(core, cx, home, ShardBody::Lock { id, news });
             }
             Logged::Decision(changes) => decisions.end(core, cx, mailbox, id, index, changes),

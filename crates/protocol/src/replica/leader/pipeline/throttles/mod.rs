@@ -8,7 +8,7 @@ mod bulk;
 mod rate_limiter;
 
 use self::bulk::BulkThrottle;
-use self::rate_limiter::RateLimiter;
+pub use self::rate_limiter::RateLimiter;
 use crate::ids::{Index, Now, SessionId};
 use crate::message::Class;
 use crate::replica::Core;

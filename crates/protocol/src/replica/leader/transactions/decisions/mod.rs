@@ -25,10 +25,12 @@ use self::ending::Release;
 use super::mailbox::Mailbox;
 use super::{shard_count, staging};
 use crate::ids::{Index, Now, RequestId, ShardId};
+use crate::lease::unseen_until;
 use crate::message::{Origin, Request};
 use crate::replica::leader::parked::{Address, Blocker, Parked, Write};
 use crate::replica::leader::shard::Shard;
 use crate::replica::{Context, Core};
+use crate::sabotage::{Break, broken};
 use crate::shard_message::{LockNews, ShardBody};
 
 /// For how many election timeouts a step waits for a lock. With the commits on either side, that
@@ -62,6 +64,8 @@ struct Decision {
     unconfirmed: BTreeMap<ShardId, Receipt>,
     /// It has been found unfit for staging, and so waits for the confirmations.
     must_not_stage: bool,
+    /// One of the offers is from a shard whose lease holders may not have the lock yet.
+    has_holders: bool,
     /// The entry in which it is staged, and the changes to write back.
     staged: Option<(Index, Vec<Change>)>,
     /// The shards in which its lock is queued.
@@ -124,6 +128,12 @@ impl Decisions {
         }
         decision.after.clone_from(&after);
         let receipts: Vec<_> = decision.unconfirmed.values().cloned().collect();
+        // The transaction takes effect when its locks are committed, and until then a holder may
+        // answer without it.
+        let may_be_unseen = decision.has_holders
+            && request.deadline.is_overdue(unseen_until(core.clock(cx.now)))
+            && !broken(Break::StagedIgnoresLeases);
+        let may_stage = may_stage && !may_be_unseen;
         let awaits_commits = !receipts.is_empty() && (decision.must_not_stage || !may_stage);
         if awaits_commits || !parts.keys().eq(decision.granted.keys()) {
             let may_wait = shard.parked.has_room_to_spare(&core.settings, *class)
@@ -155,8 +165,13 @@ impl Decisions {
         let decision = self.entry(core, cx.now, &id)?;
         decision.behind_older.remove(&from.shard);
         let request = decision.request;
-        let receipt =
-            if let LockNews::Offered(_, receipt) = &news { Some(receipt.clone()) } else { None };
+        decision.has_holders |= matches!(news, LockNews::OfferedWithHolders(..));
+        let receipt = match &news {
+            LockNews::Offered(_, receipt) | LockNews::OfferedWithHolders(_, receipt) => {
+                Some(receipt.clone())
+            }
+            _ => None,
+        };
         match news {
             LockNews::Confirmed(receipt) => {
                 if decision.unconfirmed.get(&from.shard) == Some(&receipt) {
@@ -176,7 +191,9 @@ impl Decisions {
                 }
                 decision.behind_older.extend(behind_older.then_some(from.shard));
             }
-            LockNews::Granted(carried) | LockNews::Offered(carried, _) => {
+            LockNews::Granted(carried)
+            | LockNews::Offered(carried, _)
+            | LockNews::OfferedWithHolders(carried, _) => {
                 if let Some(index) = decision.failed_at {
                     Release::of(&carried, Vec::new()).send(
                         core,
