@@ -11,7 +11,6 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Buf;
-use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_services::MAX_SUBSCRIBER_BYTES;
 use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -129,7 +128,8 @@ impl Connection {
         }
     }
 
-    pub async fn run(mut self) -> io::Result<()> {
+    /// It borrows the connection, of which the task would otherwise hold two copies.
+    pub async fn run(&mut self) -> io::Result<()> {
         let (shared, card) = (self.shared.clone(), self.session.card());
         // Polled just once, since that takes a shared lock, and a task's waker does not change.
         let mut last_call = pin!(shared.last_call.notified());
@@ -169,7 +169,7 @@ impl Connection {
 
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         // Hundreds of other connections have had turns since this one's last.
-        prefetch_value(self);
+        self.socket.prefetch();
         self.session.prefetch();
         if self.session.is_revoked() && !self.session.end_as_revoked() {
             return Poll::Ready(Ok(()));

@@ -12,10 +12,11 @@ use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_driver::Pending;
 use onetrip_driver::{Error, Outcome, Recipient};
 use onetrip_pacing::Wait;
-use onetrip_protocol::prefetch::prefetch_value;
+use onetrip_protocol::prefetch::{prefetch, prefetch_at, prefetch_value};
 use onetrip_services::TopicKind;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::members::Members;
 use crate::resp::Version;
@@ -113,12 +114,10 @@ pub struct Replies {
     /// A running mean of the replies' sizes.
     usual_bytes: usize,
     inbox: Arc<Inbox>,
-    /// Swapped with the inbox's list, so that neither is allocated again.
-    arrived: Outcomes,
 }
 
-/// Each with its ticket.
-type Outcomes = Vec<(u64, Outcome)>;
+/// Each with its ticket. The few of a usual turn lie in the inbox itself, and are fetched with it.
+type Outcomes = SmallVec<[(u64, Outcome); 4]>;
 
 /// Where the client leaves outcomes, from any thread.
 struct Inbox {
@@ -152,15 +151,16 @@ impl Replies {
             expected_bytes: 0,
             usual_bytes: 0,
             inbox,
-            arrived: Vec::new(),
         }
     }
 
     /// Starts to fetch the memory that a turn uses: the inbox, and both ends of the queue.
     pub fn prefetch(&self) {
         prefetch_value(&*self.inbox);
-        let ends = self.slots.iter().take(2).chain(self.slots.back());
-        ends.for_each(prefetch_value);
+        self.slots.iter().take(3).for_each(prefetch_value);
+        if let Some(last) = self.slots.back() {
+            prefetch_at(std::ptr::from_ref(last).wrapping_add(1).cast(), 2 * size_of::<Slot>());
+        }
     }
 
     pub fn push(&mut self, reply: Reply, version: Version) {
@@ -269,11 +269,13 @@ impl Replies {
 
     /// Puts the outcomes that have arrived in their places, and asks to be woken for more.
     pub fn collect(&mut self, cx: &Context) {
+        let mut arrived = Outcomes::new();
         if let Some((outcomes, waker)) = &mut *self.inbox.state.lock() {
-            std::mem::swap(outcomes, &mut self.arrived);
+            std::mem::swap(outcomes, &mut arrived);
             waker.get_or_insert_with(|| cx.waker().clone());
         }
-        for (ticket, outcome) in self.arrived.drain(..).filter(|it| it.0 >= self.first_awaited) {
+        for (ticket, outcome) in arrived.into_iter().filter(|it| it.0 >= self.first_awaited) {
+            outcome.iter().for_each(|completion| prefetch(&completion.reply));
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
             slot.arrived = ticket.is_multiple_of(TIMED_EVERY).then(Instant::now);
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
@@ -284,7 +286,6 @@ impl Replies {
                 self.expected_bytes -= expected_bytes;
             }
         }
-        self.arrived.shrink_to(SPARE_SLOTS);
     }
 
     /// Fails the commands that are still under way. The writes among them may yet be applied.
@@ -430,6 +431,6 @@ mod tests {
         collect(&mut replies);
         while replies.pop().is_some() {}
         let inbox = replies.inbox.state.lock().as_ref().unwrap().0.capacity();
-        assert!(replies.slots.capacity() + replies.arrived.capacity() + inbox <= 3 * SPARE_SLOTS);
+        assert!(replies.slots.capacity() + inbox <= 2 * SPARE_SLOTS);
     }
 }

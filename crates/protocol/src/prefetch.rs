@@ -13,9 +13,14 @@ pub fn prefetch<T>(items: &[T]) {
 /// The same for any value, though not for what it points to.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_at(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// The same for so many bytes at any address, which need not be valid.
+#[inline]
+pub fn prefetch_at(start: *const u8, bytes: usize) {
     let skew = start.addr() % LINE_BYTES;
-    for offset in (0..skew + size_of_val(value).min(MAX_BYTES)).step_by(LINE_BYTES) {
+    for offset in (0..skew + bytes.min(MAX_BYTES)).step_by(LINE_BYTES) {
         prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));
     }
 }

@@ -10,7 +10,7 @@ use onetrip_pacing::{Crew, Pacer};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::reactor::{Output, Reactor, ending_idleness};
+use crate::reactor::{EndingIdleness, Output, Reactor};
 use crate::rounds;
 
 /// The network threads. Clones share them.
@@ -95,7 +95,7 @@ impl IoThread {
         &self,
         task: F,
     ) -> JoinHandle<F::Output> {
-        self.runtime.spawn(ending_idleness(task))
+        self.runtime.spawn(EndingIdleness { task })
     }
 
     /// Whether the calling task should write to its link now. If not, it is woken to ask again.

@@ -20,6 +20,7 @@
 
 #![warn(missing_docs)]
 
+mod beneath_tls;
 mod budget;
 mod compression;
 mod connection;

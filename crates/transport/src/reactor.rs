@@ -3,14 +3,19 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
 use onetrip_pacing::{Pacer, Wait, run_on_any_core};
+use onetrip_protocol::prefetch::{prefetch_at, prefetch_value};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::yield_now;
+
+/// About the size of a Redis connection's task.
+const TASK_BYTES: usize = 1 << 10;
 
 /// What a task has to write.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,13 +46,22 @@ thread_local! {
     static IDLE: Cell<Option<Waker>> = const { Cell::new(None) };
 }
 
-/// The same task, but each poll of it ends [`Reactor::wait_for_work`].
-pub fn ending_idleness<F: Future>(task: F) -> impl Future<Output = F::Output> {
-    let mut task = Box::pin(task);
-    poll_fn(move |cx| {
+pin_project_lite::pin_project! {
+    /// The same task, but each poll of it ends [`Reactor::wait_for_work`].
+    pub struct EndingIdleness<F> {
+        #[pin]
+        pub task: F,
+    }
+}
+
+impl<F: Future> Future for EndingIdleness<F> {
+    type Output = F::Output;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<F::Output> {
         IDLE.take().into_iter().for_each(Waker::wake);
-        task.as_mut().poll(cx)
-    })
+        prefetch_value(&self.task);
+        self.project().task.poll(cx)
+    }
 }
 
 impl Reactor {
@@ -100,6 +114,8 @@ impl Reactor {
             return false;
         }
         replies_since.inspect(|since| Wait::Reply.record(since.elapsed()));
+        // A waker points to its task, which has left the processor's cache since it last ran.
+        tasks.iter().for_each(|task| prefetch_at(task.data().cast(), TASK_BYTES));
         self.runtime.block_on(async {
             tasks.drain(..).for_each(Waker::wake);
             yield_now().await;

@@ -7,10 +7,13 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use onetrip_protocol::prefetch::prefetch_value;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsStream;
+
+use crate::beneath_tls::BeneathTls;
 
 /// About a gigabit a second over the longest round trip that we plan for.
 const WANTED_BUFFER_BYTES: u64 = 32 << 20;
@@ -24,11 +27,18 @@ const TLS_RECORD_BYTES: usize = 16 << 10;
 pub enum Socket {
     /// Without TLS.
     Plain(TcpStream),
-    /// With TLS, after the handshake. Only links between nodes use the buffer.
-    Tls(Box<TlsStream<BufReader<TcpStream>>>),
+    /// With TLS, after the handshake.
+    Tls(Box<TlsStream<BeneathTls>>),
 }
 
 impl Socket {
+    /// Starts to fetch the memory that a read or a write uses.
+    pub fn prefetch(&self) {
+        if let Socket::Tls(tls) = self {
+            prefetch_value(&**tls);
+        }
+    }
+
     /// How much has arrived and waits in the kernel. Under TLS, that is a little more than a read
     /// would give.
     pub fn unread_bytes(&self) -> usize {
@@ -57,7 +67,7 @@ impl Socket {
     pub(crate) fn tcp(&self) -> &TcpStream {
         match self {
             Socket::Plain(tcp) => tcp,
-            Socket::Tls(tls) => tls.get_ref().0.get_ref(),
+            Socket::Tls(tls) => tls.get_ref().0.tcp(),
         }
     }
 

@@ -11,15 +11,12 @@ use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::SecurityError;
+use crate::beneath_tls::BeneathTls;
 use crate::{Socket, read_text_file};
-
-/// The TLS library reads 4 KiB at a time, and a busy link gets many times that in a round.
-const LINK_READ_BYTES: usize = 32 << 10;
 
 /// How to dial a cluster's nodes.
 #[derive(Clone)]
@@ -50,7 +47,7 @@ impl ClientTls {
     /// Does the handshake with a node.
     pub async fn connect(&self, tcp: TcpStream) -> io::Result<Socket> {
         let connector = TlsConnector::from(self.config());
-        let tcp = BufReader::with_capacity(LINK_READ_BYTES, tcp);
+        let tcp = BeneathTls::of_link(tcp);
         Ok(Socket::Tls(Box::new(connector.connect(ClientTls::name(), tcp).await?.into())))
     }
 }
@@ -135,14 +132,13 @@ impl NodeTls {
 
     /// Fails unless the dialer shows a node's certificate.
     pub(crate) async fn accept_peer(&self, tcp: TcpStream) -> io::Result<Socket> {
-        let tcp = BufReader::with_capacity(LINK_READ_BYTES, tcp);
+        let tcp = BeneathTls::of_link(tcp);
         Ok(Socket::Tls(Box::new(self.acceptors().peer_port.accept(tcp).await?.into())))
     }
 
     /// Does the handshake on the Redis port, which asks for no certificate.
     pub async fn accept_redis_client(&self, tcp: TcpStream) -> io::Result<Socket> {
-        // Every read passes so small a buffer by, so it hides nothing from `most_unread_bytes`.
-        let tcp = BufReader::with_capacity(1, tcp);
+        let tcp = BeneathTls::unbuffered(tcp);
         Ok(Socket::Tls(Box::new(self.acceptors().redis_port.accept(tcp).await?.into())))
     }
 }
