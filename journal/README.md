@@ -90,6 +90,8 @@ repository.
 - [stream-of-records](stream-of-records.md): one batch of witness records a round, for all shards.
 - [damaged-files-and-slow-restarts](damaged-files-and-slow-restarts.md): cut files and power cuts.
 - [formats](formats.md): pinned bytes, and data that each release wrote.
+- [upgrades](upgrades.md): two releases side by side, and closing the way back.
+- [maintenance](maintenance.md): cordons, moving a shard by hand, and renaming a region.
 - [store-tuning](store-tuning.md): what RocksDB costs, and its options.
 - [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
 - [big-data](big-data.md): more data than memory, at light load and at the peak.

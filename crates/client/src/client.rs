@@ -42,10 +42,10 @@ impl Client {
         let seeds: Vec<Address> = seeds.into_iter().map(Address::from).collect();
         let (seed, greeting) = greet_any(&dialer, &seeds).await?;
         let region = region.unwrap_or_else(|| greeting.region.clone());
-        if !greeting.regions.contains(&region) {
+        let Some(region) = greeting.regions.iter().position(|name| *name == region) else {
             let known = greeting.regions.join(", ");
             return Err(ConnectError::UnknownRegion { name: region, known });
-        }
+        };
         let dialer = Dialer { cluster: Some(greeting.cluster.clone()), ..dialer };
         let rooms = (0..greeting.shards).map(|_| Arc::default()).collect();
         let ((submissions, submitted), (events, heard)) =

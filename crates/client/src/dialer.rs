@@ -103,6 +103,11 @@ fn hint(error: io::Error, hint: &str) -> io::Error {
 }
 
 impl Greeting {
+    /// Whether the node is in the region at this position.
+    pub fn is_from(&self, region: usize) -> bool {
+        self.regions.get(region) == Some(&self.region)
+    }
+
     fn read(info: &Value, slots: &Value) -> Option<Greeting> {
         let info = str::from_utf8(info.bytes()?).ok()?;
         let field = |name| info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));

@@ -26,7 +26,8 @@ pub struct Nodes {
     dialer: Arc<Dialer>,
     events: mpsc::UnboundedSender<Event>,
     seeds: Vec<Address>,
-    region: String,
+    /// Its position among the cluster's regions, which outlasts its name.
+    region: usize,
     known: BTreeMap<Address, Node>,
     /// By shard: the node of our region that holds it.
     holders: Vec<Option<Address>>,
@@ -58,7 +59,7 @@ impl Nodes {
         dialer: Dialer,
         events: mpsc::UnboundedSender<Event>,
         seeds: Vec<Address>,
-        region: String,
+        region: usize,
         (seed, greeting): (Address, Greeting),
     ) -> Nodes {
         let mut nodes = Nodes {
@@ -169,7 +170,7 @@ impl Nodes {
                 if !std::mem::replace(&mut node.is_up, true) {
                     node.connections.clear();
                 }
-                (node.has_been_up, node.is_near) = (true, greeting.region == self.region);
+                (node.has_been_up, node.is_near) = (true, greeting.is_from(self.region));
                 self.learn(now, greeting);
             }
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
@@ -184,10 +185,10 @@ impl Nodes {
     }
 
     fn learn(&mut self, now: Instant, greeting: Greeting) {
-        let Greeting { region, regions, shards, slots, elsewhere, .. } = &greeting;
+        let Greeting { regions, shards, slots, elsewhere, .. } = &greeting;
         self.request_timeout = self.request_timeout.max(greeting.request_timeout);
         self.once_ttl_ms.store(greeting.once_ttl.as_millis() as u64, Relaxed);
-        let is_near = *region == self.region;
+        let is_near = greeting.is_from(self.region);
         let listed = || slots.iter().map(|(_, address)| address);
         if is_near {
             for (shard, holder) in (0..*shards).zip(&mut self.holders) {

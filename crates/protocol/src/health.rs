@@ -73,6 +73,9 @@ pub struct NodeHealth {
     pub unreachable: Vec<NodeId>,
     /// The last time that it has found its clocks to have stood still.
     pub freeze: Option<Freeze>,
+    /// The operator wants it to lead nothing. Each host takes this from the cluster map.
+    #[serde(skip)]
+    pub is_cordoned: bool,
 }
 
 impl NodeHealth {
@@ -86,6 +89,7 @@ impl NodeHealth {
         is_slow_only_to_sync: false,
         unreachable: Vec::new(),
         freeze: None,
+        is_cordoned: false,
     };
 
     /// How much later than its distance explains its witnesses answer.
@@ -115,6 +119,11 @@ impl Health {
     /// Overrides what the node has said of its condition.
     pub fn set_condition(&mut self, node: NodeId, condition: Condition) {
         self.0.entry(node).or_default().condition = condition;
+    }
+
+    /// See [`NodeHealth::is_cordoned`].
+    pub fn cordon(&mut self, node: NodeId) {
+        self.0.entry(node).or_default().is_cordoned = true;
     }
 
     /// Whether its replicas can be expected to answer. If not, it should neither lead nor witness.

@@ -15,9 +15,10 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use serde::{Deserialize, Serialize};
 
 /// The releases that share their forms and their commands' results.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Version {
     /// That of a cluster which release 0.3.0, or an earlier one, has created.
+    #[default]
     #[serde(rename = "0.3")]
     V0_3,
     /// That of release 0.4.0.
@@ -30,6 +31,13 @@ impl Version {
     pub const OLDEST: Version = Version::V0_3;
     /// This program's own, with which a new cluster begins.
     pub const NEWEST: Version = Version::V0_4;
+
+    /// Whether the program of a release, such as "0.4.1", is at least this new.
+    pub fn is_known_to(self, release: &str) -> bool {
+        let numbers = |text: &str| Vec::from_iter(text.split('.').map_while(|it| it.parse().ok()));
+        let (theirs, ours): (Vec<u32>, _) = (numbers(release), numbers(&self.to_string()));
+        theirs >= ours
+    }
 }
 
 impl fmt::Display for Version {
@@ -64,5 +72,18 @@ impl ActiveVersion {
     /// Only the host calls this, once it has saved a cluster map that says so.
     pub fn raise_to(&self, version: Version) {
         self.0.fetch_max(version as u8, Ordering::AcqRel);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Version;
+
+    #[test]
+    fn releases_are_compared_by_their_numbers() {
+        for release in [env!("CARGO_PKG_VERSION"), "0.4.0", "0.4.1-rc1", "0.10.0", "1.0.0"] {
+            assert!(Version::V0_4.is_known_to(release), "{release}");
+        }
+        assert!(!Version::V0_4.is_known_to("0.3.12") && !Version::V0_4.is_known_to(""));
     }
 }

@@ -579,3 +579,23 @@ fn a_swamped_node_does_not_wait_for_its_log_to_stop_lagging() {
     // The handoff entry itself is 500 ms late. Any other node would wait for a further second.
     assert!(lagging < prompt + 1000, "{prompt} and {lagging} ms");
 }
+
+#[test]
+fn cordoned_nodes_lead_nothing_at_any_load_and_the_leaders_come_to_rest() {
+    for load in [0.0, PEAK] {
+        with_cluster(|world| {
+            world.env.load = load;
+            run(world, 15);
+            let usual = led_by_region(world);
+            // One node, its region, and both of the free regions.
+            for count in [1, 3, 6, 0] {
+                world.machines.iter_mut().for_each(|it| it.cordoned = (0..count).collect());
+                run(world, 15);
+                let leaders = leaders(world);
+                assert!(leaders.iter().all(|&it| it >= Some(count)), "{load} {count} {leaders:?}");
+                assert_eq!(run(world, 10), 0, "{load} {count}");
+            }
+            assert_eq!(led_by_region(world), usual);
+        });
+    }
+}

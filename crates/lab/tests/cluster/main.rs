@@ -23,6 +23,7 @@ mod harness;
 mod lab;
 mod load;
 mod local_reads;
+mod maintenance;
 mod membership;
 mod old_disks;
 mod owners;

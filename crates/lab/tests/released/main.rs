@@ -6,6 +6,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod expected;
+mod finalizing;
 mod nodes;
 
 use std::fs;

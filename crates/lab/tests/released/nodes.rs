@@ -76,7 +76,15 @@ impl Nodes {
     }
 
     pub fn kill(&mut self) {
-        for mut server in self.servers.drain(..) {
+        self.kill_from(0);
+    }
+
+    pub fn kill_last(&mut self) {
+        self.kill_from(self.servers.len() - 1);
+    }
+
+    fn kill_from(&mut self, first: usize) {
+        for mut server in self.servers.drain(first..) {
             _ = server.kill();
             _ = server.wait();
         }

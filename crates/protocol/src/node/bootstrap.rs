@@ -51,6 +51,14 @@ impl BootstrapConfig {
         )
     }
 
+    /// Whether this config would make that first map, but for addresses and regions' names. Both
+    /// may be changed later, and then configs may have the old ones or the new.
+    pub(super) fn describes(&self, first: &ClusterMap) -> bool {
+        let place = |node: &Member| (node.name.clone(), node.region);
+        self.shards == first.shards()
+            && self.bootstrap_nodes.iter().map(place).eq(first.nodes.iter().map(place))
+    }
+
     /// Lets nodes check that their configurations agree. It is FNV-1a, since it must be the same in
     /// every build. Addresses are left out, because each node may know a peer by another.
     pub fn hash(&self) -> u64 {

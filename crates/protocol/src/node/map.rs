@@ -98,6 +98,20 @@ pub enum MapChange {
         /// The node to remove.
         name: String,
     },
+    /// Gives one shard to a node, in place of its owner in that node's region.
+    MoveShard {
+        /// The shard.
+        shard: ShardId,
+        /// The node's name.
+        to: String,
+    },
+    /// Gives a region another name. It cannot be asked for twice.
+    RenameRegion {
+        /// Its name until now.
+        old: String,
+        /// Its name from now on.
+        new: String,
+    },
 }
 
 /// Why a [`MapChange`] was refused.
@@ -124,6 +138,15 @@ pub enum MapError {
     /// The old and the new name are the same.
     #[error("a node cannot replace itself; to renew its disk, start it with an empty data folder")]
     ReplacesItself,
+    /// The shard that was asked for, and the last that there is.
+    #[error("there is no shard {0}; this cluster has shards 0 to {1}")]
+    UnknownShard(ShardId, ShardId),
+    /// This node is draining, or has been removed.
+    #[error("{0} is leaving the cluster, or has left; choose another node, or add it again")]
+    NotActive(String),
+    /// Another region has this name.
+    #[error("there is already a region named {0}; choose another name")]
+    RegionNameTaken(String),
     /// Every [`NodeId`] has been used.
     #[error("this cluster has used up its node ids")]
     OutOfIds,
@@ -199,8 +222,7 @@ impl ClusterMap {
         let mut next = self.clone();
         match change {
             MapChange::Add { name, region, address } => {
-                let unknown = || MapError::UnknownRegion(region.clone(), self.regions.join(", "));
-                let region = self.region_named(region).ok_or_else(unknown)?;
+                let region = self.known_region(region)?;
                 next.admit(name, region, address)?;
                 next.even_out(region);
             }
@@ -232,6 +254,21 @@ impl ClusterMap {
                 }
                 node => next.nodes[usize::from(node.id)].state = MemberState::Removed,
             },
+            MapChange::MoveShard { shard, to } => {
+                let node = self.known(to)?;
+                if node.state != MemberState::Active {
+                    return Err(MapError::NotActive(to.clone()));
+                }
+                let owners = next.owners.get_mut(usize::from(*shard));
+                let owners = owners.ok_or(MapError::UnknownShard(*shard, self.shards() - 1))?;
+                owners[usize::from(node.region)] = node.id;
+            }
+            MapChange::RenameRegion { old, new } => {
+                next.regions[usize::from(self.known_region(old)?)].clone_from(new);
+                if self.region_named(new).is_some() {
+                    return Err(MapError::RegionNameTaken(new.clone()));
+                }
+            }
         }
         next.version += u64::from(next != *self);
         Ok(next)
@@ -245,6 +282,11 @@ impl ClusterMap {
 
     fn known(&self, name: &str) -> Result<&Member, MapError> {
         self.node_named(name).ok_or_else(|| MapError::UnknownNode(name.into()))
+    }
+
+    fn known_region(&self, name: &str) -> Result<Region, MapError> {
+        let unknown = || MapError::UnknownRegion(name.into(), self.regions.join(", "));
+        self.region_named(name).ok_or_else(unknown)
     }
 
     fn active_in(&self, region: Region) -> Vec<NodeId> {

@@ -145,6 +145,7 @@ impl Monitor {
             is_slow_only_to_sync: self.load_tracker.is_slow_only_to_sync(now_us),
             unreachable: peers,
             freeze: None,
+            is_cordoned: false,
         }
     }
 }

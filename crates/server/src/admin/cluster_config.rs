@@ -57,6 +57,7 @@ pub enum Change {
 
 impl Change {
     fn apply(&self, config: &mut ClusterConfig, server: &Server) -> anyhow::Result<()> {
+        let map = server.client().expect("a node with a map has one").map();
         let (values, now) = match self {
             Change::User(change) => return change.apply(&mut config.users),
             Change::Set { key, value, now } => {
@@ -78,10 +79,10 @@ impl Change {
             Change::Apply { stated, now } => {
                 stated.users.iter().for_each(|it| users::keep_only(&mut config.users, it.clone()));
                 config.note_from_files(stated.users.iter().map(|it| it.password_hash.clone()));
-                (stated.settings.clone(), *now)
+                (stated.settings_for(&server.config.regions, &map.regions), *now)
             }
         };
-        let settings = config.settings.with(&values, &server.config.regions)?;
+        let settings = config.settings.with(&values, &map.regions)?;
         ensure!(
             settings.local_reads == LocalReads::Off || server.version.has(Version::V0_4),
             "`local_reads` needs the active version 0.4; run `onetrip upgrade --finalize` first"

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::{ClusterMap, MapChange, Member};
 
 use super::ClusterStatus;
@@ -61,6 +62,22 @@ pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u6
     };
     let version = super::map::update(server, make).await?.version;
     tracing::info!(?change, version, "changed the cluster map");
+    Ok(version)
+}
+
+/// Returns the version that has the change.
+pub async fn move_shard(server: &Server, shard: ShardId, to: &str) -> anyhow::Result<u64> {
+    let make = |current: ClusterMap| async move {
+        let next = current.changed(&MapChange::MoveShard { shard, to: to.into() })?;
+        let nodes = ClusterStatus::gather(server).await?.nodes;
+        ensure!(
+            nodes.iter().any(|node| node.name == to && node.up),
+            "{to} is down; nothing was changed. Start it first"
+        );
+        Ok(next)
+    };
+    let version = super::map::update(server, make).await?.version;
+    tracing::info!(shard, to, version, "moving a shard");
     Ok(version)
 }
 

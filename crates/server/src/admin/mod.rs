@@ -15,16 +15,21 @@
 //! | `NODE ADD name region address` | Changes the cluster map, and answers its new version. |
 //! | `NODE REPLACE old name address` | The same. |
 //! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
+//! | `NODE CORDON name...`, `NODE UNCORDON name...` | The same. |
+//! | `SHARD MOVE shard name`, `REGION RENAME old new` | The same. |
+//! | `UPGRADE FINALIZE` | Raises the active version, and then answers as `STATUS` does. |
 //! | `USER LIST`, `CONFIG GET` | The cluster's users or settings, as JSON. |
 //! | `USER CHANGE json`, `CONFIG CHANGE json` | Answers a [`ChangeRequest`] with remarks. |
 //! | `BACKUP request` | One binary request of `onetrip backup` or `onetrip restore`. |
 
 mod cluster_config;
+mod maintenance;
 mod map;
 mod membership;
 mod starting;
 mod status;
 mod top;
+mod upgrade;
 mod users;
 
 use std::sync::Arc;
@@ -152,6 +157,21 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
         ("CONFIG", ["GET"]) => json(&cluster_config::read(server).await?.settings),
         ("USER" | "CONFIG", ["CHANGE", change]) => {
             json(&cluster_config::change(server, change).await?)
+        }
+        ("UPGRADE", ["FINALIZE"]) => {
+            upgrade::finalize(server).await?;
+            json(&ClusterStatus::gather(server).await?)
+        }
+        ("SHARD", ["MOVE", shard, to]) => {
+            let shard = shard.parse().context("the shard must be a number")?;
+            Ok(Reply::Int(membership::move_shard(server, shard, to).await? as i64))
+        }
+        ("REGION", ["RENAME", old, new]) => {
+            Ok(Reply::Int(maintenance::rename_region(server, old, new).await? as i64))
+        }
+        ("NODE", [action @ ("CORDON" | "UNCORDON"), names @ ..]) => {
+            let version = maintenance::set_cordoned(server, names, *action == "CORDON").await?;
+            Ok(Reply::Int(version as i64))
         }
         ("NODE", [action, rest @ ..]) => {
             let change = parse_change(action, rest)?;

@@ -10,6 +10,7 @@ use onetrip_protocol::ids::{Index, NodeId, Region, Regions, ReplicaId, ShardId, 
 use onetrip_protocol::node::{ClusterMap, Member, MemberState, Phase};
 use onetrip_protocol::replica::Counters;
 use onetrip_protocol::settings::{LocalReads, WritePath};
+use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::node::recent::{self, Requests};
@@ -20,6 +21,12 @@ use crate::shards::ReplicaStatus;
 pub struct ClusterStatus {
     pub cluster: String,
     pub map_version: u64,
+    /// The version whose forms the nodes write. A node of release 0.3.0 does not say.
+    #[serde(default)]
+    pub active_version: Version,
+    /// The oldest version that a node may run.
+    #[serde(default)]
+    pub required_version: Version,
     /// The node that was asked. All the rest is what it knows or could find out.
     pub seen_from: String,
     /// It has heard from a majority of regions, its own included.
@@ -85,6 +92,9 @@ pub struct NodeStatus {
     pub up: bool,
     /// One of: running, starting, slow, stalled, leaving, draining, down.
     pub state: String,
+    /// It should lead nothing.
+    #[serde(default)]
+    pub cordoned: bool,
     /// Why it is still starting.
     pub waiting_for: Option<String>,
     /// How its config disagrees with the cluster's users or settings.
@@ -215,8 +225,10 @@ impl ClusterStatus {
         }
         let shards: Vec<_> =
             (0..).zip(by_shard).map(|(shard, all)| ShardStatus::new(map, shard, &all)).collect();
+        let config = server.cluster_config();
         let describe = |node: &Member| NodeStatus {
             disk_nearly_full: server.full_disks.is_nearly_full(node.id),
+            cordoned: config.cordoned.contains(&node.id),
             ..NodeStatus::new(map, node, &reports, &shards)
         };
         let nodes: Vec<_> = map.present().map(describe).collect();
@@ -227,6 +239,8 @@ impl ClusterStatus {
         Ok(ClusterStatus {
             cluster: format!("{:016x}", map.cluster),
             map_version: map.version,
+            active_version: config.versions.active,
+            required_version: config.versions.required,
             seen_from: server.config.name.clone(),
             has_majority: heard.len() >= majority(map.regions.len()),
             has_newest_map: reports.values().all(|report| report.map_version <= map.version),
@@ -276,6 +290,19 @@ impl ClusterStatus {
         })
     }
 
+    /// What the operator should do next, if an upgrade is under way.
+    pub fn next_upgrade_step(&self) -> Option<&'static str> {
+        if self.active_version == Version::NEWEST {
+            None
+        } else if self.required_version == Version::NEWEST {
+            Some("finalizing was interrupted; run `onetrip upgrade --finalize` again")
+        } else if self.nodes.iter().all(|node| node.runs(Version::NEWEST)) {
+            Some("every node is upgraded, and can go back until `onetrip upgrade --finalize`")
+        } else {
+            Some("once every node runs the new program, run `onetrip upgrade --finalize`")
+        }
+    }
+
     /// Those that need `node`, or have no leader to say otherwise.
     pub fn shards_that_may_need(&self, node: &str) -> usize {
         self.shards.iter().filter(|shard| shard.may_need(node)).count()
@@ -283,8 +310,10 @@ impl ClusterStatus {
 
     /// Those that the map gives to the node of this name, and that it does not hold yet, or holds
     /// while the neighbour that it replaces is still needed.
-    pub fn shards_on_their_way_to(&self, name: &str) -> usize {
-        let Some(node) = self.nodes.iter().find(|node| node.name == name) else { return 0 };
+    pub fn shards_on_their_way_to(&self, name: &str) -> Vec<ShardId> {
+        let Some(node) = self.nodes.iter().find(|node| node.name == name) else {
+            return Vec::new();
+        };
         let neighbours =
             || self.nodes.iter().filter(|other| other.region == node.region && other.name != name);
         let is_on_its_way = |shard: &&ShardStatus| {
@@ -292,7 +321,7 @@ impl ClusterStatus {
                 || neighbours().any(|other| shard.may_need(&other.name))
         };
         let owned = self.shards.iter().filter(|shard| shard.owners.contains(&node.name));
-        owned.filter(is_on_its_way).count()
+        owned.filter(is_on_its_way).map(|shard| shard.shard).collect()
     }
 }
 
@@ -330,6 +359,11 @@ impl RegionStatus {
 }
 
 impl NodeStatus {
+    /// It is up, with a program that is at least that new.
+    pub fn runs(&self, version: Version) -> bool {
+        version.is_known_to(&self.version)
+    }
+
     fn new(
         map: &ClusterMap,
         member: &Member,

@@ -14,6 +14,8 @@ mod direct;
 mod feed;
 mod feed_json;
 mod init;
+mod maintenance;
+mod moving;
 mod node;
 mod password;
 mod progress;
@@ -27,6 +29,7 @@ mod stored;
 mod threads;
 mod times;
 mod top;
+mod upgrade;
 mod verify;
 
 use std::path::PathBuf;
@@ -73,8 +76,14 @@ enum Command {
     /// Compares each shard's replicas at one log index. Exits 0 if all are alike, 1 if some differ,
     /// and 2 if not all could be compared
     Verify(verify::Args),
-    /// Adds, removes or replaces a node while the cluster serves
+    /// Adds, removes, replaces or cordons a node while the cluster serves
     Node(node::Args),
+    /// Moves a shard to another node of a region
+    Shard(maintenance::ShardArgs),
+    /// Renames a region
+    Region(maintenance::RegionArgs),
+    /// Shows each node's version and the cluster's active one, or raises that
+    Upgrade(upgrade::Args),
     /// Lists, adds or removes the cluster's users, or changes a password, with no restart
     User(settings::UserArgs),
     /// Shows or changes the settings that belong to the whole cluster, with no restart
@@ -111,6 +120,9 @@ impl Cli {
             Command::Top(args) => top::run(args).map(|()| 0),
             Command::Verify(args) => verify::run(args),
             Command::Node(args) => node::run(args).map(|()| 0),
+            Command::Shard(args) => maintenance::shard(args).map(|()| 0),
+            Command::Region(args) => maintenance::region(args).map(|()| 0),
+            Command::Upgrade(args) => upgrade::run(args).map(|()| 0),
             Command::User(args) => settings::user(args).map(|()| 0),
             Command::Config(args) => settings::config(args).map(|()| 0),
             Command::Backup(args) => backup::run(args).map(|()| 0),

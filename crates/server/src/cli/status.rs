@@ -101,6 +101,9 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
             problems.chain(node.disk_nearly_full.then(|| "has a disk that is nearly full".into()));
         text.extend(problems.map(|it| format!("\n{} {it}\n", node.name)));
     }
+    if let Some(step) = status.next_upgrade_step() {
+        text += &format!("\nthe active version is {}: {step}\n", status.active_version);
+    }
     let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
     let rows: Vec<_> = status.shards.iter().filter(notable).map(shard_row).collect();
     if !rows.is_empty() {
@@ -127,7 +130,8 @@ fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
         .find(|region| region.name == node.region)
         .and_then(|region| region.floor_ms);
     let floor = floor_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"));
-    let mut row = vec![node.name.clone(), node.region.clone(), floor, node.state.clone()];
+    let state = node.state.clone() + if node.cordoned { ", cordoned" } else { "" };
+    let mut row = vec![node.name.clone(), node.region.clone(), floor, state];
     if node.up {
         let led = status.shards.iter().filter(|shard| shard.leader.as_ref() == Some(&node.name));
         row.extend([

@@ -5,9 +5,10 @@
 //! file only gives the first values.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
-use onetrip_protocol::ids::Region;
+use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::lease::LEAST_REQUEST_TIMEOUT_US;
 use onetrip_protocol::node::{ClusterMap, ConfigText};
 
@@ -60,6 +61,9 @@ pub struct ClusterConfig {
     /// Left out until it rises, so that the text is what the oldest version would write.
     #[serde(skip_serializing_if = "Versions::are_oldest")]
     pub versions: Versions,
+    /// The nodes that should lead nothing.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub cordoned: BTreeSet<NodeId>,
 }
 
 /// The value that a setting had before it was lowered, while sends from then may still go by it.
@@ -91,6 +95,23 @@ impl FormerTtl {
 pub struct Stated {
     pub settings: Values,
     pub users: Vec<User>,
+}
+
+impl Stated {
+    /// The settings, with today's names for the regions that a config knows by `former` ones.
+    pub fn settings_for(&self, former: &[String], regions: &[String]) -> Values {
+        let mut settings = self.settings.clone();
+        if let Some(Value::String(names)) = settings.get_mut("leader_regions")
+            && former != regions
+        {
+            let renamed = former.iter().zip(regions).filter(|(old, _)| !regions.contains(old));
+            let rename = |name: &str| {
+                renamed.clone().find(|it| it.0 == name).map_or(name.into(), |it| it.1.clone())
+            };
+            *names = Vec::from_iter(comma_list(names).map(rename)).join(",");
+        }
+        settings
+    }
 }
 
 impl Default for ClusterSettings {
@@ -132,6 +153,11 @@ impl ClusterSettings {
         }
         let number = text.parse::<u64>().ok().map(Value::from);
         number.with_context(|| format!("`{key}` must be a whole number with no unit, not {text:?}"))
+    }
+
+    pub fn rename_region(&mut self, old: &str, new: &str) {
+        let names = comma_list(&self.leader_regions).map(|it| if it == old { new } else { it });
+        self.leader_regions = Vec::from_iter(names).join(",");
     }
 
     /// These settings with some values replaced, if they suit a cluster of these regions.

@@ -3,7 +3,7 @@
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Versions {
     /// A node that has saved this refuses older programs, as its peers and on its folder.
     pub required: Version,
@@ -16,11 +16,5 @@ impl Versions {
 
     pub fn are_oldest(&self) -> bool {
         *self == Versions::default()
-    }
-}
-
-impl Default for Versions {
-    fn default() -> Versions {
-        Versions { required: Version::OLDEST, active: Version::OLDEST }
     }
 }

@@ -287,6 +287,8 @@ impl Driver {
                 .check_unmoved(map, wall_ms)
                 .unwrap_or_else(|why| self.fail_stop.fail(why));
         }
+        let mut health = node.health(now_us);
+        server.cluster_config().cordoned.iter().for_each(|&node| health.cordon(node));
         let new = NodeState {
             phase: node.phase(),
             waiting_for: node.waiting_for(now_us),
@@ -296,7 +298,7 @@ impl Driver {
                 _ => old.map.clone(),
             },
             geography: node.geography().clone(),
-            health: Arc::new(node.health(now_us)),
+            health: Arc::new(health),
             up: node.up(now_us),
         };
         if new == *old {

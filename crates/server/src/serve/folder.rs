@@ -47,6 +47,17 @@ struct Identity {
     bootstrap_nodes: Vec<String>,
 }
 
+impl Identity {
+    /// With positions in place of the regions' names, since a region can be renamed.
+    fn shape(&self) -> impl PartialEq + use<> {
+        let position = |name: &str| self.regions.iter().position(|region| region == name);
+        let nodes = self.bootstrap_nodes.iter().map(|node| node.split_once(" in "));
+        let nodes =
+            nodes.map(|node| node.map(|(name, region)| (name.to_owned(), position(region))));
+        (position(&self.region), self.regions.len(), self.shards, Vec::from_iter(nodes))
+    }
+}
+
 pub enum Found {
     Nothing,
     Saved(NodeId, Box<Record>),
@@ -178,7 +189,7 @@ impl DataFolder {
             wanted.name
         );
         // Until there is a cluster, the operator may still be getting the configs to agree.
-        if record.map().is_some() {
+        if record.map().is_some() && found.shape() != wanted.shape() {
             self.check_same("`region`", &found.region, &wanted.region)?;
             self.check_same("`regions`", &found.regions, &wanted.regions)?;
             self.check_same("`shards`", &found.shards, &wanted.shards)?;
@@ -344,6 +355,21 @@ mod tests {
             folder.load_stop_note().unwrap().is_some()
         });
         pins.check();
+    }
+
+    #[test]
+    fn regions_may_be_renamed_but_not_reordered() {
+        let identity = |regions: [&str; 2], of_nodes: [&str; 2]| Identity {
+            name: "x".into(),
+            region: of_nodes[0].into(),
+            regions: regions.map(String::from).into(),
+            shards: 1,
+            bootstrap_nodes: vec![format!("x in {}", of_nodes[0]), format!("y in {}", of_nodes[1])],
+        };
+        let first = identity(["a", "b"], ["a", "b"]);
+        assert!(first.shape() == identity(["c", "b"], ["c", "b"]).shape());
+        assert!(first.shape() != identity(["b", "a"], ["a", "b"]).shape());
+        assert!(first.shape() != identity(["a", "b"], ["b", "a"]).shape());
     }
 
     #[test]

@@ -70,7 +70,7 @@ pub async fn learn_id(
     };
     let node = listed(&map, &config.name).expect("only such a map is taken");
     ensure!(
-        map.regions == config.regions
+        map.regions.len() == config.regions.len()
             && map.shards() == config.shards()
             && node.region == config.region(),
         "the cluster has regions = {:?}, shards = {} and {} in {}; make this config agree",

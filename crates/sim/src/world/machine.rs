@@ -70,6 +70,8 @@ pub struct Machine {
     pub snapshots_wait: bool,
     /// Until then it hands off whatever it leads, as if placement had found a better region.
     pub unwilling_until_us: u64,
+    /// The nodes that it takes to be cordoned.
+    pub cordoned: Vec<NodeId>,
     /// The share of its leaders' requests that it would say wait for the disk.
     pub cold_share: f32,
 }
@@ -119,6 +121,7 @@ impl Machine {
             is_disk_full: false,
             snapshots_wait: false,
             unwilling_until_us: 0,
+            cordoned: Vec::new(),
             cold_share: 0.0,
         }
     }
@@ -410,6 +413,7 @@ impl Machine {
         if now_us < self.unwilling_until_us {
             health.set_condition(self.id, Condition::Leaving);
         }
+        self.cordoned.iter().for_each(|&node| health.cordon(node));
         let health = Arc::new(health);
         let owners: Arc<[_]> = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
         let neighbours: Arc<[_]> = map.neighbours_of(self.id).collect();

@@ -79,7 +79,7 @@ impl Node {
             // If the first bootstrap node has been wiped, a record that it sent before must be
             // ignored: we may since have told it that there is no cluster.
             Some(formed)
-                if heartbeat.config_hash == self.config_hash
+                if self.settings.bootstrap_config.describes(&formed.bootstrap_record.map)
                     && echo.is_some_and(|echo| echo.sent_us >= self.first_node_since_us) =>
             {
                 self.form(*formed, out);

@@ -26,9 +26,11 @@ const UNWELL: f64 = 4.0 * UNASSIGNED;
 /// Leaving a slow node for it would not help: its own node has no room, or it is further than the
 /// other is slow.
 const NO_GAIN: f64 = 2.0 * UNWELL;
+/// The operator wants its node to lead nothing.
+const CORDONED: f64 = 4.0 * NO_GAIN;
 /// For each region that reaches a majority, and yet could not write at all. One that reaches fewer
 /// only counts as far away, since the one node that it does reach may be too slow to lead.
-const UNREACHED: f64 = 4.0 * NO_GAIN;
+const UNREACHED: f64 = 2.0 * CORDONED;
 
 /// What the node of a region's voter says of itself.
 pub fn health_of<'a>(core: &Core, cx: &'a Context, region: Region) -> &'a NodeHealth {
@@ -111,6 +113,7 @@ fn rank_given(
             (is_unwell, UNWELL),
             (is_extra && health.load == Load::Full, NO_GAIN),
             (too_far.contains(region), NO_GAIN),
+            (health.is_cordoned, CORDONED),
         ];
         faults.iter().filter(|(applies, _)| *applies).map(|(_, cost)| cost).sum::<f64>()
             + owed.without(reached_from(core, cx, region)).len() as f64 * UNREACHED

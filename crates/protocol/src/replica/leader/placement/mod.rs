@@ -254,7 +254,9 @@ fn cut_off(core: &Core, cx: &Context, followers: &Followers, up: Regions) -> Reg
 /// Whether we lead a busy cluster's shard in place of a voter that is not `up`, and neither our
 /// health nor our distance costs its clients anything.
 fn is_standing_in(core: &Core, cx: &Context, up: Regions) -> bool {
-    costs::health_of(core, cx, core.id.region()).condition < Condition::Slow
+    let own = costs::health_of(core, cx, core.id.region());
+    own.condition < Condition::Slow
+        && !own.is_cordoned
         && spreading::is_busy(core, cx, Regions::all(core.settings.regions))
         && spreading::is_free_here(core, cx, up)
         && spreading::assignment(core, cx, up).is_some_and(|it| !up.contains(it.usual))

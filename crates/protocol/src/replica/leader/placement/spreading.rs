@@ -48,7 +48,9 @@ pub fn assignment(core: &Core, cx: &Context, up: Regions) -> Option<Assignment> 
 
     let condition = |region| health_of(core, cx, region).condition;
     let is_able = |&region: &Region| {
-        condition(region) < Condition::CatchingUp && reached_from(core, cx, region).covers(up)
+        condition(region) < Condition::CatchingUp
+            && !health_of(core, cx, region).is_cordoned
+            && reached_from(core, cx, region).covers(up)
     };
     let able: Regions = up.iter().filter(is_able).collect();
     let now = match incumbent {
@@ -60,6 +62,7 @@ pub fn assignment(core: &Core, cx: &Context, up: Regions) -> Option<Assignment> 
         // that is wasted.
         Some(here)
             if up.contains(usual)
+                && [here, usual].iter().all(|&it| !health_of(core, cx, it).is_cordoned)
                 && here != usual
                 && [here, usual].map(condition).iter().all(|&it| it != Condition::Slow) =>
         {

@@ -1,0 +1,57 @@
+//! A cluster that a release created keeps its version until the operator raises it.
+
+use std::fs;
+
+use crate::expected::unpack;
+use crate::nodes::Nodes;
+
+/// The data format and the node file's version.
+const OF_0_3: (u32, u8) = (12, 5);
+const OF_0_4: (u32, u8) = (13, 6);
+
+fn formats(nodes: &Nodes, name: &str) -> (u32, u8) {
+    let folder = nodes.dir().join(name);
+    let text = fs::read_to_string(folder.join("FORMAT")).unwrap();
+    let data = text.split_whitespace().last().unwrap().parse().unwrap();
+    (data, fs::read(folder.join("node")).unwrap()[0])
+}
+
+#[track_caller]
+fn assert_says(nodes: &Nodes, args: &[&str], succeeds: bool, words: &str) {
+    let output = nodes.onetrip(args);
+    let said = String::from_utf8_lossy(if succeeds { &output.stdout } else { &output.stderr });
+    assert!(output.status.success() == succeeds && said.contains(words), "{output:?}");
+}
+
+#[test]
+fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let (names, last) = (&expected.members, expected.members.last().unwrap());
+    let mut nodes = Nodes::start(dir, names);
+    nodes.wait_until_whole();
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.3");
+    assert_says(&nodes, &["status"], true, "`onetrip upgrade --finalize`");
+    assert_says(&nodes, &["node", "cordon", last], false, "`onetrip upgrade --finalize`");
+
+    nodes.kill_last();
+    assert_says(&nodes, &["upgrade", "--finalize"], false, &format!("{last} does not answer"));
+    names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_3, "{name}"));
+
+    nodes.kill_and_start();
+    nodes.wait_until_whole();
+    for _ in 0..2 {
+        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.4");
+        names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_4, "{name}"));
+    }
+
+    // The version outlives a crash of all nodes, and an empty one learns it.
+    nodes.kill();
+    fs::remove_dir_all(nodes.dir().join(&names[1])).unwrap();
+    nodes.kill_and_start();
+    nodes.wait_until_whole();
+    assert_eq!(formats(&nodes, &names[1]), OF_0_4);
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.4");
+    nodes.session(1).assert_holds(&expected);
+    nodes.session(0).assert_takes_writes();
+    nodes.assert_replicas_are_alike();
+}

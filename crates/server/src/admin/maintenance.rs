@@ -1,0 +1,55 @@
+//! Keeping leaders off some nodes, and renaming a region.
+
+use std::future::ready;
+
+use anyhow::{Context, ensure};
+use onetrip_protocol::node::{ClusterMap, MapChange, MapError};
+
+use super::upgrade::require_finalized;
+use crate::config::{ClusterConfig, check_name};
+use crate::node::Server;
+
+/// Returns the version of the map that has the change.
+pub async fn set_cordoned(
+    server: &Server,
+    names: &[&str],
+    is_cordoned: bool,
+) -> anyhow::Result<u64> {
+    let change = |map: ClusterMap| {
+        let mut config = ClusterConfig::decode(&map.config).unwrap_or_default();
+        require_finalized(&config, "a cordon")?;
+        for &name in names {
+            let node = map.present().find(|node| node.name == name);
+            let id = node.ok_or_else(|| MapError::UnknownNode(name.into()))?.id;
+            _ = if is_cordoned { config.cordoned.insert(id) } else { config.cordoned.remove(&id) };
+        }
+        for shard in (0..map.shards()).filter(|_| is_cordoned) {
+            ensure!(
+                !map.owners(shard).iter().all(|node| config.cordoned.contains(node)),
+                "that would leave no node to lead shard {shard}; nothing was changed. Cordon fewer \
+                 nodes, or uncordon others first"
+            );
+        }
+        Ok(map.with_config(config.encode()))
+    };
+    let version = super::map::update(server, |map| ready(change(map))).await?.version;
+    tracing::info!(?names, is_cordoned, version, "changed the cluster map");
+    Ok(version)
+}
+
+/// Returns the version of the map that has the change.
+pub async fn rename_region(server: &Server, old: &str, new: &str) -> anyhow::Result<u64> {
+    check_name(new).context("in the region's new name")?;
+    let change = |map: ClusterMap| {
+        let mut config = ClusterConfig::decode(&map.config).unwrap_or_default();
+        require_finalized(&config, "renaming a region")?;
+        let mut next =
+            map.changed(&MapChange::RenameRegion { old: old.into(), new: new.into() })?;
+        config.settings.rename_region(old, new);
+        next.config = config.encode();
+        Ok(next)
+    };
+    let version = super::map::update(server, |map| ready(change(map))).await?.version;
+    tracing::info!(old, new, version, "renamed a region");
+    Ok(version)
+}

@@ -1,0 +1,91 @@
+//! Raising the cluster's [active version](onetrip_protocol::version).
+//!
+//! That takes two changes of the map. The first requires the new program, so that each node which
+//! saves it refuses older ones, as peers and on its folder. The second lets nodes write the new
+//! forms, and is made only once every node has saved the first.
+
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use onetrip_protocol::node::{ClusterMap, Member};
+use onetrip_protocol::version::Version;
+
+use crate::config::{ClusterConfig, Versions};
+use crate::node::{Answer, Question, Server, ask_each};
+
+/// A node with a busy disk may take seconds to save the map.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
+
+/// If this fails half way, asking again finishes it.
+pub async fn finalize(server: &Server) -> anyhow::Result<()> {
+    loop {
+        let map = super::map::update(server, |map| take_next_step(server, map)).await?;
+        if ClusterConfig::versions_in(Some(&map)) == Versions::NEWEST {
+            tracing::info!(version = %Version::NEWEST, "the upgrade is finalized");
+            return Ok(());
+        }
+    }
+}
+
+/// Fails unless `config` may hold `what`. An older program would drop that from the map.
+pub fn require_finalized(config: &ClusterConfig, what: &str) -> anyhow::Result<()> {
+    let active = config.versions.active;
+    ensure!(
+        active == Version::NEWEST,
+        "{what} needs version {}, and the cluster's active version is {active}; nothing was \
+         changed. Upgrade every node, and run `onetrip upgrade --finalize`",
+        Version::NEWEST
+    );
+    Ok(())
+}
+
+async fn take_next_step(server: &Server, map: ClusterMap) -> anyhow::Result<ClusterMap> {
+    let old = ClusterConfig::versions_in(Some(&map));
+    let (versions, state) = match old {
+        Versions::NEWEST => return Ok(map),
+        Versions { required: Version::NEWEST, .. } => {
+            (Versions::NEWEST, "The cluster serves as before, but can no longer go back")
+        }
+        _ => (Versions { required: Version::NEWEST, ..old }, "Nothing was changed"),
+    };
+    let (began, mut obstacles) = (Instant::now(), find_obstacles(server, &map).await);
+    while !obstacles.is_empty() && began.elapsed() < CONFIRM_WITHIN {
+        tokio::time::sleep(CONFIRM_WITHIN / 20).await;
+        obstacles = find_obstacles(server, &map).await;
+    }
+    ensure!(
+        obstacles.is_empty(),
+        "cannot finalize the upgrade: {}. {state}. Start every node with version {}, or remove it \
+         from the cluster, and run this again",
+        obstacles.join(", "),
+        Version::NEWEST
+    );
+    let Some(config) = ClusterConfig::decode(&map.config) else {
+        anyhow::bail!("the nodes have yet to agree on their users and settings; try again");
+    };
+    Ok(map.with_config(ClusterConfig { versions, ..config }.encode()))
+}
+
+/// Names each node that does not show that it runs the new program and has saved `map`.
+///
+/// A node checks a peer's program only when they connect. So we first see that all have the map,
+/// and only then ask what they run. An old program that is started after its node's answer finds
+/// every peer refusing it.
+async fn find_obstacles(server: &Server, map: &ClusterMap) -> Vec<String> {
+    let ask = |question: Question| {
+        ask_each(server, map.present().map(|node| (node.id, question.clone())).collect())
+    };
+    let saved = ask(Question::HasMap(map.version)).await;
+    let reports = ask(Question::Report).await;
+    let obstacle = |Member { id, name, .. }: &Member| match (saved.get(id), reports.get(id)) {
+        (_, Some(Answer::Report(it))) if !Version::NEWEST.is_known_to(&it.version) => {
+            Some(format!("{name} runs {}", it.version))
+        }
+        (Some(Answer::HasMap(true)), Some(Answer::Report(it))) if it.map_version >= map.version => {
+            None
+        }
+        (_, None) => Some(format!("{name} does not answer")),
+        _ => Some(format!("{name} has yet to save the cluster map")),
+    };
+    map.present().filter_map(obstacle).collect()
+}

@@ -1,0 +1,115 @@
+//! `onetrip node cordon|uncordon`, `onetrip shard move` and `onetrip region rename`.
+
+use anyhow::ensure;
+use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::node::MapError;
+
+use super::connection::Target;
+use super::moving::watch;
+use crate::admin::ClusterStatus;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Nodes {
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// All the nodes that this region has now
+    #[arg(long, value_name = "NAME")]
+    region: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct ShardArgs {
+    #[command(subcommand)]
+    change: ShardChange,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum ShardChange {
+    /// Gives a shard to a node, in place of the node that has it in the same region
+    Move {
+        /// Its number, as in `onetrip status --shards`
+        shard: ShardId,
+        #[arg(long, value_name = "NODE")]
+        to: String,
+        /// Returns once the move is decided
+        #[arg(long)]
+        no_wait: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RegionArgs {
+    #[command(subcommand)]
+    change: RegionChange,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum RegionChange {
+    /// Gives a region another name. The nodes' configs may keep the old one
+    Rename { old: String, new: String },
+}
+
+impl Nodes {
+    /// Returns their names, and the version of the map that has the change.
+    fn change(&self, target: &Target, verb: &str) -> anyhow::Result<(Vec<String>, u64)> {
+        let mut names = self.names.clone();
+        if let Some(region) = &self.region {
+            let ClusterStatus { nodes, regions, .. } = target.status()?;
+            names.extend(nodes.into_iter().filter(|it| it.region == *region).map(|it| it.name));
+            let regions = Vec::from_iter(regions.into_iter().map(|region| region.name));
+            ensure!(!names.is_empty(), MapError::UnknownRegion(region.clone(), regions.join(", ")));
+        }
+        let request =
+            Vec::from_iter(["NODE", verb].into_iter().chain(names.iter().map(|it| &**it)));
+        let version = target.ask(|node| node.administer(&request))?;
+        Ok((names, version))
+    }
+}
+
+pub fn cordon(target: &Target, nodes: &Nodes, no_wait: bool) -> anyhow::Result<()> {
+    let (names, version) = nodes.change(target, "CORDON")?;
+    let listed = names.join(", ");
+    if no_wait {
+        println!("cordoned {listed}; `onetrip status` shows how many shards each still leads");
+        return Ok(());
+    }
+    watch(target, version, &format!("to leaders other than {listed}"), |status| {
+        let leaders = status.shards.iter().map(|shard| shard.leader.as_ref());
+        leaders.filter(|leader| leader.is_none_or(|name| names.contains(name))).count()
+    })?;
+    println!("cordoned {listed}; other nodes lead every shard until `onetrip node uncordon`");
+    Ok(())
+}
+
+pub fn uncordon(target: &Target, nodes: &Nodes) -> anyhow::Result<()> {
+    let (names, _) = nodes.change(target, "UNCORDON")?;
+    println!("{} may lead again", names.join(", "));
+    Ok(())
+}
+
+pub fn shard(ShardArgs { change, target }: ShardArgs) -> anyhow::Result<()> {
+    let ShardChange::Move { shard, to, no_wait } = change;
+    let version =
+        target.ask(|node| node.administer(&["SHARD", "MOVE", &shard.to_string(), &to]))?;
+    if no_wait {
+        println!("shard {shard} is moving; `onetrip status` shows how far it has got");
+        return Ok(());
+    }
+    watch(&target, version, &format!("to {to}"), |status| {
+        status.shards_on_their_way_to(&to).contains(&shard).into()
+    })?;
+    println!("{to} holds shard {shard} for its region");
+    Ok(())
+}
+
+pub fn region(RegionArgs { change, target }: RegionArgs) -> anyhow::Result<()> {
+    let RegionChange::Rename { old, new } = change;
+    target.ask(|node| node.administer::<u64>(&["REGION", "RENAME", &old, &new]))?;
+    println!("region {old} is now named {new}");
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! `onetrip upgrade`.
+
+use anyhow::ensure;
+use onetrip_protocol::version::Version;
+
+use super::connection::Target;
+use super::status::table;
+use crate::admin::{ClusterStatus, NodeStatus};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Raises the active version, which turns on what is new in this release. Every node must be
+    /// running it. Afterwards no node can go back to the previous release
+    #[arg(long)]
+    finalize: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut status = args.target.status()?;
+    if args.finalize {
+        // The nodes check this too, but an old one would not know the request.
+        let old = status.nodes.iter().filter(|it| it.up && !it.runs(Version::NEWEST));
+        let old = Vec::from_iter(old.map(|node| format!("{} runs {}", node.name, node.version)));
+        ensure!(
+            old.is_empty(),
+            "cannot finalize the upgrade: {}. Nothing was changed. Restart every node with the new \
+             program, and run this again",
+            old.join(", ")
+        );
+        status = args.target.ask(|node| node.administer(&["UPGRADE", "FINALIZE"]))?;
+    }
+    println!("{}", render(&status).trim_end());
+    Ok(())
+}
+
+fn render(status: &ClusterStatus) -> String {
+    let row = |node: &NodeStatus| {
+        let version = if node.up { &node.version } else { "down" };
+        vec![node.name.clone(), node.region.clone(), version.into()]
+    };
+    format!(
+        "{}{}\nactive version: {}\n{}",
+        status.caveat().map(|caveat| caveat + "\n").unwrap_or_default(),
+        table(&["NODE", "REGION", "VERSION"], status.nodes.iter().map(row)),
+        status.active_version,
+        status.next_upgrade_step().unwrap_or_default()
+    )
+}
