@@ -23,6 +23,13 @@ pub fn binary(name: &str) -> Result<PathBuf> {
         })
 }
 
+/// The absolute path of a program that the user has named.
+pub fn program_at(path: &str) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    anyhow::ensure!(path.is_file(), "there is no program at {}", path.display());
+    Ok(path)
+}
+
 /// Starts a child that the kernel kills when this process ends, however it ends. The child has its
 /// own process group, so that Ctrl-C reaches only the lab, which then stops things in order.
 pub fn spawn_tied(mut command: Command) -> io::Result<Child> {

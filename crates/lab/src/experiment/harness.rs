@@ -99,6 +99,7 @@ impl<'a> Harness<'a> {
         let options = UpOptions {
             topology: self.topology_file.clone(),
             nodes_per_region,
+            server: self.args.server.clone(),
             base_port: Some(self.args.base_port),
             set: settings
                 .iter()

@@ -19,6 +19,7 @@ mod saturation;
 mod scaling;
 mod stall;
 mod transactions;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -80,6 +81,8 @@ enum Name {
     AddNode,
     /// A dead node is replaced
     ReplaceNode,
+    /// The release in --server is upgraded node by node, taken back, upgraded again and finalized
+    Upgrade,
     /// Twice the load that the cluster can take
     Overload,
     /// The rate held by one, two and four nodes a region, each on one core
@@ -128,6 +131,9 @@ pub struct Args {
     /// For overload: keeps the generator on this many cores, and the nodes off them
     #[arg(long, value_name = "N")]
     generator_cores: Option<usize>,
+    /// The `onetrip` that the nodes begin with [default: the one beside this program]
+    #[arg(long, value_name = "PROGRAM", value_parser = process::program_at)]
+    server: Option<PathBuf>,
     /// For compare: the etcd to run
     #[arg(long, value_name = "PROGRAM", default_value = "etcd")]
     etcd: PathBuf,
@@ -172,6 +178,7 @@ impl Args {
                 Name::RegionsDown => failover::regions_down,
                 Name::AddNode => growth::add_node,
                 Name::ReplaceNode => growth::replace_node,
+                Name::Upgrade => upgrade::upgrade,
                 Name::Overload => saturation::overload,
                 Name::Scaling => scaling::scaling,
                 Name::Trades => transactions::trades,

@@ -1,5 +1,7 @@
 //! What can be done to a running lab.
 
+use std::path::{Path, PathBuf};
+
 use serde::{Deserialize, Serialize};
 
 /// Each fault is in force by the time that it has been applied.
@@ -22,6 +24,13 @@ pub enum Fault {
         /// Adds to their environment, for this run only
         #[arg(long, value_name = "NAME=VALUE")]
         env: Vec<String>,
+    },
+    /// Have these nodes run another `onetrip` from their next start on
+    Install {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+        #[arg(long, value_name = "PROGRAM", value_parser = crate::process::program_at)]
+        server: PathBuf,
     },
     /// SIGSTOP these nodes
     Pause {
@@ -103,6 +112,10 @@ impl Fault {
 
     pub fn start(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {
         Fault::Start { nodes: owned(nodes), env: Vec::new() }
+    }
+
+    pub fn install(nodes: impl IntoIterator<Item = impl ToString>, server: &Path) -> Fault {
+        Fault::Install { nodes: owned(nodes), server: server.into() }
     }
 
     pub fn pause(nodes: impl IntoIterator<Item = impl ToString>) -> Fault {

@@ -33,6 +33,7 @@ impl Lab {
         command.args(options.base_port.map(|port| format!("--base-port={port}")));
         command.args(options.set.iter().map(|setting| format!("--set={setting}")));
         command.args(options.env.iter().map(|pair| format!("--env={pair}")));
+        command.args(options.server.iter().map(|path| format!("--server={}", path.display())));
         command.args(options.tls.then_some("--tls"));
         command.args(options.password.iter().map(|password| format!("--password={password}")));
 

@@ -39,6 +39,9 @@ pub struct UpOptions {
     /// Adds to the environment of every node
     #[arg(long, value_name = "NAME=VALUE")]
     pub env: Vec<String>,
+    /// The `onetrip` that the nodes run [default: the one beside this program]
+    #[arg(long, value_name = "PROGRAM", value_parser = crate::process::program_at)]
+    pub server: Option<PathBuf>,
     /// Uses TLS between nodes and for clients, who must trust ca.pem in the lab's folder
     #[arg(long)]
     pub tls: bool,

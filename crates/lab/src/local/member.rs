@@ -1,7 +1,7 @@
 //! One node of a lab: its server process, and the proxy in front of it.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ pub(super) struct Member {
     pub proxy: ProxyProcess,
     slowness: Slowness,
     pub disk: DiskFaults,
+    /// The program that it runs in place of the lab's.
+    pub installed: Option<PathBuf>,
     server: Option<Child>,
     /// The server was told to end, so its exit is no surprise.
     ending: bool,
@@ -65,6 +67,7 @@ impl Member {
             proxy,
             slowness: Slowness::default(),
             disk: DiskFaults::new()?,
+            installed: None,
             server: None,
             ending: false,
         })
@@ -80,6 +83,7 @@ impl Member {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(&self.node.log)?;
+        let server = self.installed.as_deref().unwrap_or(server);
         let mut command = Command::new(server);
         command.arg("serve").arg("--config").arg(&self.node.config);
         command.envs(env.map(|pair| config::split_assignment(pair)).collect::<Result<Vec<_>>>()?);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 
-use super::layout::Layout;
+use super::layout::{Layout, UpOptions};
 use super::member::Member;
 use super::{Fault, config};
 use crate::cluster::{self, Cluster, NodeState};
@@ -65,10 +65,11 @@ impl Supervisor {
         dir: PathBuf,
         layout: Layout,
         settings: toml::Table,
-        env: Vec<String>,
+        options: &UpOptions,
         login: Login,
     ) -> Result<Supervisor> {
-        let server = process::binary("onetrip")?;
+        let server = options.server.clone().map_or_else(|| process::binary("onetrip"), Ok)?;
+        let env = options.env.clone();
         let members =
             (0..layout.regions.len()).map(|index| Member::new(&dir, &layout, index, &settings));
         let mut members = members.collect::<Result<Vec<_>>>()?;
@@ -177,6 +178,9 @@ impl Supervisor {
                 self.signal(nodes, libc::SIGCONT, |_| true).map(|()| said("resumed", nodes))
             }
             Fault::Start { nodes, env } => self.start(nodes, env).map(|()| said("started", nodes)),
+            Fault::Install { nodes, server } => self
+                .for_each(nodes, |member| Ok(member.installed.replace(server.clone())))
+                .map(|_| said(&format!("installed {} on", server.display()), nodes)),
             Fault::Wipe { nodes } => {
                 self.signal(nodes, libc::SIGKILL, gone)?;
                 self.for_each(nodes, wipe).map(|_| said("killed and wiped", nodes))

@@ -47,8 +47,7 @@ pub fn up(
     }
     layout.save(&dir)?;
     let login = security::apply(options, &dir, &mut settings)?;
-    let supervisor =
-        Arc::new(Supervisor::launch(dir.clone(), layout, settings, options.env.clone(), login)?);
+    let supervisor = Arc::new(Supervisor::launch(dir.clone(), layout, settings, options, login)?);
     let result = supervise(&supervisor, is_new, on_ready);
     let founded = supervisor.cluster().nodes.iter().any(|node| node.data.exists());
     supervisor.stop();
