@@ -116,7 +116,8 @@ impl Command {
 
     /// Answers a stored script's source, or nil.
     pub fn fetch_script(sha: &[u8]) -> Command {
-        Command::fetch(script_key(sha))
+        // Another name could be that of the libraries of functions.
+        Command::fetch(script_key(if sha.len() == 40 { sha } else { b"" }))
     }
 
     /// Answers 1 if a request has run under the ONCE `token` on the tag of `key`, and else 0.
@@ -134,10 +135,14 @@ impl Command {
     /// Sets one of the cluster's own keys if its value is `expected`. It answers OK if it did, and
     /// else the value that it found, or nil.
     pub fn system_swap(name: &str, expected: Option<&[u8]>, value: &[u8]) -> Command {
+        Command::swap(system_key(name), expected, value)
+    }
+
+    pub(crate) fn swap(key: Key, expected: Option<&[u8]>, value: &[u8]) -> Command {
         let mut program = vec![kind::SWAP, expected.is_some().into()];
         program.put_bytes(expected.unwrap_or_default());
         program.extend_from_slice(value);
-        Command { keys: vec![system_key(name)], read_only: false, program: program.into() }
+        Command { keys: vec![key], read_only: false, program: program.into() }
     }
 
     /// What to send in place of a request that could not be brought to run, if it has a ONCE token.
@@ -171,6 +176,13 @@ impl Command {
     pub fn may_grow(&self) -> bool {
         let grows = |call: &Call| matches!(call, Call::Run(spec, _) if spec.may_grow());
         Program::decode(&self.program).is_some_and(|program| program.calls.iter().any(grows))
+    }
+
+    /// Whether it has a script or a read, whose answer a client may keep.
+    pub fn may_read(&self) -> bool {
+        let reads =
+            |call: &Call| matches!(call, Call::Run(spec, _) if !spec.writes || spec.is_script());
+        self.read_only || Program::decode(&self.program).is_none_or(|it| it.calls.iter().any(reads))
     }
 
     /// The time that its client put in it, or zero if it has none.
@@ -213,7 +225,7 @@ impl Command {
         }
     }
 
-    fn fetch(key: Key) -> Command {
+    pub(crate) fn fetch(key: Key) -> Command {
         Command { keys: vec![key], read_only: true, program: Bytes::from_static(&[kind::FETCH]) }
     }
 

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::published::Publication;
 use crate::table::{Spec, Verb};
 use crate::unsupported::unknown_command;
-use crate::{Reply, limits, sha1_hex};
+use crate::{Reply, limits, sha1_hex, shebang};
 
 /// A known command with a right number of arguments. Any other mistake in it shows when it runs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +117,21 @@ impl Op {
             *spec = if spec.writes { Verb::Eval } else { Verb::EvalRo }.spec();
             argv[1] = source;
         }
+    }
+
+    /// Obeys the flags in the first line of its script, if it has any, and leaves plain Lua.
+    pub fn apply_script_flags(&mut self) -> Result<(), Reply> {
+        let may_write =
+            self.script_source().map_or(Ok(None), |source| shebang::may_write(source))?;
+        let (Some(may_write), Form::Call { spec, argv }) = (may_write, &mut self.0) else {
+            return Ok(());
+        };
+        if may_write && !spec.writes {
+            return Err(shebang::write_flag_in_read());
+        }
+        *spec = if may_write { Verb::Eval } else { Verb::EvalRo }.spec();
+        argv[1] = shebang::as_lua(&argv[1]).into_owned().into();
+        Ok(())
     }
 
     /// The same op with the hash of its script, if it has one, in place of the source. A block's

@@ -33,3 +33,10 @@ fn pins_numbers() {
     pins.reads("gate", |released| steps.iter().any(|(_, program)| program == released));
     pins.check();
 }
+
+#[test]
+fn pins_libraries() {
+    let mut pins = Pins::new("libraries", &[DATA]);
+    pins.stored::<crate::functions::Libraries>("Libraries");
+    pins.check();
+}

@@ -134,7 +134,7 @@ impl Connection {
         // Polled just once, since that takes a shared lock, and a task's waker does not change.
         let mut last_call = pin!(shared.last_call.notified());
         _ = poll_fn(|cx| {
-            card.wake_when_killed(cx.waker());
+            card.set_waker(cx.waker());
             Poll::Ready(last_call.as_mut().poll(cx))
         })
         .await;

@@ -73,6 +73,7 @@ impl Gateway {
             admin,
             directory,
             scripts: Scripts::default(),
+            libraries: Arc::default(),
             roster: Default::default(),
             command_counts: Default::default(),
             key_count: Arc::default(),

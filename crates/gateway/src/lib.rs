@@ -15,6 +15,7 @@
 //! - `scan`: SCAN and the other commands that walk the shards.
 //! - `room`: bounds what scans and polls gather.
 //! - `roster` and `command_counts`: who is connected, and what they send.
+//! - `tracking`, `libraries` and `watch_turns`: clients' caches, functions, and fair WATCH loops.
 //! - `flush`: FLUSHDB.
 //! - `arrival`: how long a command may have waited in its socket.
 //! - `starting`: what the port answers before the node has a cluster.
@@ -33,6 +34,7 @@ mod gateway;
 mod input;
 mod key_count;
 mod lease;
+mod libraries;
 mod limiters;
 mod members;
 mod replies;
@@ -45,7 +47,9 @@ mod session;
 mod shared;
 mod shedding;
 mod starting;
+mod tracking;
 mod users;
+mod watch_turns;
 
 pub use cursors::Cursors;
 pub use directory::{Directory, RedisAddress};
@@ -53,4 +57,6 @@ pub use gateway::Gateway;
 pub use lease::Lease;
 pub use shared::{Admin, Limits, Memory};
 pub use starting::{Starting, serve_while_starting};
+pub use tracking::Tracking;
 pub use users::Users;
+pub use watch_turns::{WatchClaim, WatchTurns};

@@ -250,6 +250,10 @@ impl Replies {
         self.first_ticket
     }
 
+    pub fn next_ticket(&self) -> u64 {
+        self.first_ticket + self.slots.len() as u64
+    }
+
     pub fn thread(&self) -> &IoThread {
         &self.inbox.thread
     }

@@ -74,12 +74,16 @@ impl Card {
         self.last_command_s.store((now - self.since).as_secs(), Relaxed);
     }
 
-    pub fn wake_when_killed(&self, waker: &Waker) {
+    pub fn set_waker(&self, waker: &Waker) {
         self.waker.get_or_init(|| waker.clone());
     }
 
     pub fn kill(&self) {
         self.is_killed.store(true, Relaxed);
+        self.wake();
+    }
+
+    pub fn wake(&self) {
         self.waker.get().inspect(|waker| waker.wake_by_ref());
     }
 

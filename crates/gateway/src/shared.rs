@@ -19,10 +19,13 @@ use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
 use crate::lease::Lease;
+use crate::libraries::LibrariesCopy;
 use crate::room::Rooms;
 use crate::roster::Roster;
 use crate::scripts::Scripts;
+use crate::tracking::Tracking;
 use crate::users::Users;
+use crate::watch_turns::{WatchClaim, WatchTurns};
 
 /// The gateway's settings.
 #[derive(Clone, Debug)]
@@ -80,6 +83,15 @@ pub trait Admin: Send + Sync + 'static {
 
     /// Where in its shard another node's cursor goes on from.
     fn find_cursor(&self, cursor: u64) -> BoxFuture<Option<Bytes>>;
+
+    /// The table to which the node passes the names of changed keys.
+    fn tracking(&self) -> Arc<Tracking>;
+
+    /// The claims that this node has heard of.
+    fn watch_turns(&self) -> &WatchTurns;
+
+    /// Has every node hear of the claim, this one included.
+    fn spread_claim(&self, claim: WatchClaim);
 }
 
 /// The whole node's.
@@ -109,6 +121,7 @@ pub(crate) struct Shared {
     pub admin: Arc<dyn Admin>,
     pub directory: Arc<Directory>,
     pub scripts: Scripts,
+    pub libraries: Arc<LibrariesCopy>,
     pub roster: Roster,
     pub command_counts: CommandCounts,
     pub key_count: Arc<KeyCounter>,

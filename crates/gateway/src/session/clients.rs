@@ -63,15 +63,11 @@ impl Session {
                 }
             }
             (b"KILL", options @ [_, ..]) => self.kill_clients(options).map(Reply::Int),
-            (b"TRACKING" | b"CACHING" | b"TRACKINGINFO" | b"GETREDIR", _) => {
-                let name = String::from_utf8_lossy(&args[0]);
-                return Err(Reply::error(format!(
-                    "ERR unknown subcommand 'CLIENT {name}': Onetrip does not support \
-                     client-side caching"
-                )));
-            }
+            (b"CACHING", [answer]) => self.make_exception(answer),
+            (b"TRACKINGINFO", []) => Ok(self.tracking_info()),
+            (b"GETREDIR", []) => Ok(self.redirection()),
             _ => {
-                let supported = "ID, GETNAME, SETNAME, SETINFO, INFO, LIST and KILL";
+                let supported = "ID, GETNAME, SETNAME, SETINFO, INFO, LIST, KILL and TRACKING";
                 return Err(unknown_subcommand("CLIENT", &args[0], supported));
             }
         };

@@ -93,6 +93,9 @@ impl Session {
                 return Err(Reply::error("ERR Protocol version is not an integer or out of range"));
             }
         };
+        if self.caching.is_some() && version != Version::Resp3 {
+            return Err(Reply::error("ERR turn tracking off before you leave RESP3"));
+        }
         let (mut login, mut name) = (None, self.name.clone());
         let mut options = args.get(1..).unwrap_or_default();
         while let [option, rest @ ..] = options {
@@ -137,7 +140,7 @@ impl Session {
         self.login = self.shared.users.anonymous();
         self.update_card();
         self.watches.take();
-        self.subscriber = None;
+        (self.subscriber, self.caching) = (None, None);
         self.read_write();
         Reply::Status(Bytes::from_static(b"RESET"))
     }

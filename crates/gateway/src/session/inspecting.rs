@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use onetrip_commands::activity::{SLOW_FROM, SLOW_LOG_LENGTH, SlowRun};
 use onetrip_commands::{Command, Reply, glob, is_option, limits, parse_integer};
-use onetrip_protocol::version::Version;
 use onetrip_transport::Access;
 
 use super::state::{Handled, Session};
@@ -49,11 +48,7 @@ impl Session {
         };
         match args {
             [usage, key, options @ ..] if is_option(usage, "usage") && is_samples(options) => {
-                if !self.shared.client.version().has(Version::V0_4) {
-                    return Err(Reply::error(
-                        "ERR MEMORY USAGE needs `onetrip upgrade --finalize`",
-                    ));
-                }
+                self.require_version_0_4("MEMORY USAGE")?;
                 self.submit(Command::usage(key)?, Purpose::Answer);
                 Ok(())
             }

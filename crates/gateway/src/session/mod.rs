@@ -10,9 +10,11 @@ mod apart;
 mod batch;
 mod block;
 mod blocking;
+mod caching;
 mod clients;
 mod cluster;
 mod describe;
+mod functions;
 mod groups;
 mod handshake;
 mod info;
@@ -24,6 +26,7 @@ mod stale_reads;
 mod state;
 mod transaction;
 mod verbs;
+mod watching;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
@@ -93,7 +96,8 @@ impl Session {
         let end_bytes = output.len() + OUTPUT_BYTES_A_TURN;
         self.write_messages(cx, output, end_bytes);
         loop {
-            let published = self.replies.take_published();
+            self.write_invalidations(output);
+            let (published, ticket) = (self.replies.take_published(), self.replies.first_ticket());
             let Some((mut reply, purpose, version)) = self.replies.pop() else { return };
             self.publish_all(published, &mut reply);
             let answer = match purpose {
@@ -135,6 +139,7 @@ impl Session {
                 }
                 Purpose::Publish(publication) => Some(self.publish(*publication)),
             };
+            answer.iter().for_each(|answer| self.note_end_of_attempt(ticket, answer));
             if let Some(Reply::Error(error)) = &answer {
                 self.shared.errors.note(error, 1);
             }
@@ -197,7 +202,10 @@ impl Session {
         };
         let about = verb.about();
         self.count(CommandNumber(COMMANDS.len() + verb as usize));
-        self.send_round();
+        // A function joins a batch's groups, as the script that it becomes.
+        if !matches!(verb, Verb::FCall | Verb::FCallRo) {
+            self.send_round();
+        }
         if verb == Verb::Exec && words.len() > 1 {
             return self.refuse_exec();
         }
@@ -225,7 +233,12 @@ impl Session {
             }
             Verb::Batch => return self.begin_batch(&args),
             Verb::Exec => return self.exec(None),
-            Verb::Watch => return self.watch(args),
+            Verb::Watch => return self.watch_in_turn(args),
+            Verb::Function => return self.function(args),
+            Verb::FCall | Verb::FCallRo => return self.fcall(args, verb == Verb::FCallRo, None),
+            Verb::Client if is_option(&args[0], "tracking") => {
+                return self.set_tracking(&args[1..]);
+            }
             Verb::Script => return self.script(args),
             Verb::Onetrip => return self.admin(args),
             Verb::Feed => return self.feed(args),
@@ -313,6 +326,9 @@ impl Session {
             _ if self.block.is_some() => Err(Reply::error(
                 "ERR ONCE inside MULTI is not allowed; end the block with ONCE <token> EXEC",
             )),
+            Some(verb @ (Verb::FCall | Verb::FCallRo)) => {
+                self.fcall(args.split_off(1), verb == Verb::FCallRo, Some(once))
+            }
             Some(verb) => {
                 Err(Reply::error(format!("ERR ONCE cannot be used with '{}'", verb.about().name)))
             }

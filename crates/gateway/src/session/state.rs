@@ -16,8 +16,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::admission::OUT_OF_TOUCH;
 use super::batch::Batch;
 use super::block::{Block, Watches};
+use super::caching::Caching;
 use super::pubsub::Subscriber;
 use super::stale_reads::StaleMode;
+use super::watching::WatchLoop;
 use crate::command_counts::{CommandNumber, ThreadCounts};
 use crate::limiters::Limiters;
 use crate::replies::{Purpose, Replies};
@@ -71,6 +73,11 @@ pub struct Session {
     /// Set between MULTI and EXEC.
     pub(super) block: Option<Block>,
     pub(super) watches: Watches,
+    pub(super) watch_loop: Option<Box<WatchLoop>>,
+    /// The ticket of that loop's EXEC, while it is under way.
+    pub(super) watched_exec: Option<u64>,
+    /// Set while CLIENT TRACKING is on.
+    pub(super) caching: Option<Box<Caching>>,
     /// Set from BATCH to its last command.
     pub(super) batch: Option<Box<Batch>>,
     pub(super) suspended: Option<Suspended>,
@@ -111,6 +118,9 @@ impl Session {
             name: None,
             block: None,
             watches: Watches::default(),
+            watch_loop: None,
+            watched_exec: None,
+            caching: None,
             batch: None,
             suspended: None,
             is_blocked: false,
@@ -197,7 +207,8 @@ impl Session {
             && self.replies.is_empty()
     }
 
-    pub(super) fn run(&mut self, op: Op, once: Option<Once>) -> Handled {
+    pub(super) fn run(&mut self, mut op: Op, once: Option<Once>) -> Handled {
+        op.apply_script_flags()?;
         if self.block.is_some() {
             return self.queue(op);
         }
@@ -221,13 +232,15 @@ impl Session {
     }
 
     pub(super) fn send(&mut self, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
+        self.caching.iter_mut().for_each(|caching| caching.note_command(&command, ticket));
         match self.time_of_sending(command.read_only) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),
             Ok(_) if !command.read_only && self.shared.admin.lacks_room_for(&command) => {
                 self.shared.client.note_refused(1);
                 recipient.complete(ticket, Err(Error::TryAgain(DISKS_ARE_FULL)))
             }
-            Ok(sent) if self.stale_mode.is_some() => {
+            // A stale read could miss a write whose invalidation has gone by.
+            Ok(sent) if self.stale_mode.is_some() && self.caching.is_none() => {
                 self.send_in_stale_mode(command, sent, (recipient, ticket))
             }
             Ok(sent) => self.send_in_stream(command, sent, (recipient, ticket)),
@@ -294,6 +307,13 @@ impl Session {
             Some(_) => Err(Reply::error(format!(
                 "NOPERM this user has no permissions to run '{what}' commands"
             ))),
+        }
+    }
+
+    pub(super) fn require_version_0_4(&self, what: &str) -> Handled {
+        match self.shared.client.version().has(onetrip_protocol::version::Version::V0_4) {
+            true => Ok(()),
+            false => Err(Reply::error(format!("ERR {what} needs `onetrip upgrade --finalize`"))),
         }
     }
 

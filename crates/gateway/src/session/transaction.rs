@@ -59,6 +59,7 @@ impl Session {
         if watches.broken {
             return Err(Reply::error("TRYAGAIN a WATCH failed, so the transaction was discarded"));
         }
+        self.watched_exec = self.watch_loop.is_some().then(|| self.replies.next_ticket());
         if self.batch.is_some() {
             return self.exec_in_batch(block.ops, watches, once);
         }

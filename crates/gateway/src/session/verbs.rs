@@ -52,6 +52,9 @@ verbs! {
     Watch "watch", -2, Some(ReadWrite), Immediate;
     Unwatch "unwatch", 1, Some(ReadOnly), Queued;
     Script "script", -2, Some(ReadOnly), Refused;
+    Function "function", -2, Some(ReadOnly), Refused;
+    FCall "fcall", -3, Some(ReadOnly), Immediate;
+    FCallRo "fcall_ro", -3, Some(ReadOnly), Immediate;
     Scan "scan", -2, Some(ReadOnly), Refused;
     DbSize "dbsize", 1, Some(ReadOnly), Refused;
     RandomKey "randomkey", 1, Some(ReadOnly), Refused;

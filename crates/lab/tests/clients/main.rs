@@ -3,9 +3,11 @@
 mod batch;
 mod budgets;
 mod buffers;
+mod caching;
 #[path = "../common/mod.rs"]
 mod common;
 mod differential;
+mod functions;
 mod gateway;
 mod library;
 mod monitoring;
@@ -13,6 +15,7 @@ mod overload;
 mod security;
 mod slots;
 mod starvation;
+mod watch_turns;
 mod wire;
 
 use std::ops::Deref;

@@ -64,10 +64,7 @@ fn info_counts_keys_memory_and_errors() {
         ("HSET bag a 1 b 2", ":2"),
         ("GET bag", "-WRONGTYPE"),
         ("XLEN news", "-ERR unknown command 'XLEN': Onetrip does not support streams"),
-        (
-            "CLIENT TRACKING ON",
-            "-ERR unknown subcommand 'CLIENT TRACKING': Onetrip does not support client-side",
-        ),
+        ("CLIENT TRACKING ON", "-ERR CLIENT TRACKING needs RESP3"),
     ]);
     // On a slow machine the count may take longer than INFO waits.
     let counted = || Ok(Some(wire.call(&["INFO", "all"]).text).filter(|info| info.contains("db0")));

@@ -42,7 +42,9 @@ pub use cluster_config::{
 pub use membership::TOO_EARLY;
 use onetrip_commands::activity::Report;
 use onetrip_commands::{Command, Reply};
+use onetrip_gateway::{Tracking, WatchClaim, WatchTurns};
 use onetrip_protocol::node::MapChange;
+use onetrip_protocol::version::Version;
 use onetrip_transport::BoxFuture;
 pub use starting::Unformed;
 #[cfg(test)]
@@ -54,7 +56,7 @@ pub use users::{Listed as ListedUser, UserChange};
 use crate::backup::Uploads;
 use crate::config::{check_address, check_name};
 use crate::feed::Feed;
-use crate::node::{Answer, Question, Server, Usage, ask_all, find_cursor};
+use crate::node::{Answer, NodeMessage, Question, Server, Usage, ask_all, find_cursor};
 
 /// Answers the commands that the gateway passes on: `ONETRIP` and `FEED`.
 #[derive(Clone)]
@@ -98,6 +100,20 @@ impl onetrip_gateway::Admin for AdminCommands {
     fn find_cursor(&self, cursor: u64) -> BoxFuture<Option<Bytes>> {
         let server = self.server.clone();
         Box::pin(async move { find_cursor(&server, cursor).await })
+    }
+
+    fn tracking(&self) -> Arc<Tracking> {
+        self.server.tracking.clone()
+    }
+
+    fn watch_turns(&self) -> &WatchTurns {
+        &self.server.watch_turns
+    }
+
+    fn spread_claim(&self, claim: WatchClaim) {
+        if self.server.watch_turns.hear(claim.clone()) {
+            self.server.tell_others(Version::V0_4, &NodeMessage::WatchClaim(claim));
+        }
     }
 
     fn memory(&self) -> onetrip_gateway::Memory {

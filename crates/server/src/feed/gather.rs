@@ -228,6 +228,7 @@ async fn ask(feed: &Arc<Feed>, node: NodeId, request: PageRequest, form: Form) -
     };
     let call = match form {
         Form::Feed => NodeCall::ReadFeed(request),
+        Form::Keys => NodeCall::ReadChangedKeys(request),
         Form::Backup => NodeCall::ReadChanges(request),
     };
     stream.send(&codec::encode(&call)).await?;

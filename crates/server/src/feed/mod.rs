@@ -15,6 +15,7 @@
 //! - [`page`]: one node's answer to that, which [`encode`] puts in the Redis protocol.
 //! - [`retention`]: how much of the log is kept for consumers.
 
+mod changed_keys;
 mod cursor;
 pub mod encode;
 mod gather;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use changed_keys::follow_while_wanted;
 pub use cursor::{Cursor, GAP, PREFIX as CURSOR_PREFIX, Place, beyond_the_log};
 use onetrip_commands::{Reply, parse_integer};
 use onetrip_protocol::ids::ShardId;

@@ -96,7 +96,7 @@ pub async fn check_is_within_log(
 }
 
 /// The place of a committed fence in each of `shards`.
-async fn fence_all(server: &Server, shards: &[ShardId]) -> Vec<Place> {
+pub async fn fence_all(server: &Server, shards: &[ShardId]) -> Vec<Place> {
     let mut fences = BTreeMap::new();
     loop {
         let missing = shards.iter().copied().filter(|shard| !fences.contains_key(shard)).collect();

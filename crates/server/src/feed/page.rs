@@ -32,6 +32,8 @@ pub enum Form {
     Feed,
     /// As encoded [`EntryChanges`], each of which counts as one change.
     Backup,
+    /// Only the name of each change's key, encoded.
+    Keys,
 }
 
 impl Form {
@@ -50,6 +52,15 @@ impl Form {
                     position.number += 1;
                 })?;
                 Ok(position.number as usize)
+            }
+            Form::Keys => {
+                let mut count = 0;
+                changes::read(entry::effects(data), &mut |key: &[u8], _: Change| {
+                    codec::encode_into(&key.len(), out);
+                    out.extend_from_slice(key);
+                    count += 1;
+                })?;
+                Ok(count)
             }
             Form::Backup if entry::effects(data).any(|(cell, _)| changes::is_restore(cell)) => {
                 Err(Restored)

@@ -73,9 +73,7 @@ impl FullDisks {
         let node_state = server.node_state();
         if fullness >= Fullness::NearlyFull {
             self.hear(server.id);
-            let can_read_it = server.version.has(Version::V0_4);
-            let others = node_state.up.iter().filter(|&&node| can_read_it && node != server.id);
-            others.for_each(|&node| server.send(node, &NodeMessage::DiskNearlyFull));
+            server.tell_others(Version::V0_4, &NodeMessage::DiskNearlyFull);
         }
         let mut heard_at = self.heard_at.lock();
         heard_at.retain(|_, heard_at| heard_at.elapsed() < HEARD_FOR);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::activity::Report;
-use onetrip_gateway::RedisAddress;
+use onetrip_gateway::{RedisAddress, WatchClaim};
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::node::{ConfigText, Heartbeat};
 use onetrip_protocol::version::Version;
@@ -27,6 +27,7 @@ pub enum NodeMessage {
     FeedInUse(Duration),
     /// The sender's is. See [`super::FullDisks`].
     DiskNearlyFull,
+    WatchClaim(WatchClaim),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.
@@ -43,6 +44,8 @@ pub enum NodeCall {
     },
     /// As `ReadFeed`, but for the changes of cells that a backup keeps.
     ReadChanges(PageRequest),
+    /// The same, for the names of changed keys alone.
+    ReadChangedKeys(PageRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

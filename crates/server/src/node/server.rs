@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Client, ClientSettings};
-use onetrip_gateway::{Cursors, Directory};
+use onetrip_gateway::{Cursors, Directory, Tracking, WatchTurns};
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::message::Lane;
@@ -42,6 +42,8 @@ pub struct Server {
     pub directory: Arc<Directory>,
     pub cursors: Cursors,
     pub full_disks: FullDisks,
+    pub tracking: Arc<Tracking>,
+    pub watch_turns: WatchTurns,
     pub polls: Polls,
     pub recent: Recent,
     /// Written by the driver alone.
@@ -83,6 +85,8 @@ impl Server {
             directory,
             cursors: Cursors::default(),
             full_disks: FullDisks::default(),
+            tracking: Arc::default(),
+            watch_turns: WatchTurns::default(),
             polls,
             recent,
             node_state,
@@ -112,6 +116,14 @@ impl Server {
     /// May be lost.
     pub fn send(&self, to: NodeId, message: &NodeMessage) {
         self.endpoint.send(to, Lane::Control, &Batch::of(NODE_CHANNEL, message));
+    }
+
+    /// Sends it to every other node that is up, if they can all read the messages of `since`.
+    pub fn tell_others(&self, since: onetrip_protocol::version::Version, message: &NodeMessage) {
+        let node_state = self.node_state();
+        let others =
+            node_state.up.iter().filter(|&&node| node != self.id && self.version.has(since));
+        others.for_each(|&node| self.send(node, message));
     }
 
     /// Returns once this node has saved the map, from where it spreads by itself.

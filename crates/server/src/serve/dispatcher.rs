@@ -39,6 +39,7 @@ impl Handler for Dispatcher {
                 server.directory.announce(from, address, Instant::now())
             }
             Ok(NodeMessage::DiskNearlyFull) => server.full_disks.hear(from),
+            Ok(NodeMessage::WatchClaim(claim)) => _ = server.watch_turns.hear(claim),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),
         }
@@ -68,6 +69,9 @@ impl Handler for Dispatcher {
                 Ok(NodeCall::ReadFeed(request)) => request.answer(&feed, Form::Feed).await.encode(),
                 Ok(NodeCall::ReadChanges(request)) => {
                     request.answer(&feed, Form::Backup).await.encode()
+                }
+                Ok(NodeCall::ReadChangedKeys(request)) => {
+                    request.answer(&feed, Form::Keys).await.encode()
                 }
                 Ok(NodeCall::ChangeConfig { node, change }) => {
                     let outcome = crate::admin::change_for_node(server, &node, &change).await;

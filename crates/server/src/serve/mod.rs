@@ -120,6 +120,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
             return Err(error.into());
         }
     };
+    tokio::spawn(crate::feed::follow_while_wanted(feed.clone()));
     let admin = Arc::new(AdminCommands { server: server.clone(), feed, uploads: Arc::default() });
     let gateway = Gateway::new(
         services::start(&server, client.clone()),

@@ -1,0 +1,170 @@
+//! The libraries of FUNCTION and FCALL.
+//!
+//! All libraries are the value of one hidden key. Shards know nothing else of them: a gateway turns
+//! FCALL into the EVAL of a script that registers the library's functions and then calls one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::command::script_key;
+use crate::{Command, Op, Reply, limits, shebang};
+
+/// What all libraries may take together. Each gateway that calls a function fetches them often.
+const ALL_BYTES: usize = 512 << 10;
+const KEY_NAME: &[u8] = b"functions";
+
+/// It is one line, and ends on the library's first.
+const BEFORE: &str = "local registered = {} local redis = setmetatable({register_function = \
+    function(name, callback) local it = type(name) == 'table' and name or {function_name = name, \
+    callback = callback} if type(it.function_name) ~= 'string' or type(it.callback) ~= 'function' \
+    then error('redis.register_function needs a name and a function', 2) end if \
+    registered[it.function_name] then error('Function already exists in the library', 2) end \
+    registered[it.function_name] = it end}, {__index = redis}) local function library(registered) ";
+const THEN_LIST: &str = "\nend library() local all = {} for name, it in pairs(registered) do \
+    all[#all + 1] = {name, it.description or false, it.flags or {}} end return all";
+const THEN_CALL: &str =
+    "\nend library() return registered[table.remove(ARGV)].callback(KEYS, ARGV)";
+
+/// By name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Libraries(pub BTreeMap<String, Library>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Library {
+    pub source: Bytes,
+    pub functions: Vec<Function>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Function {
+    pub name: String,
+    pub description: Option<Bytes>,
+    pub flags: Vec<String>,
+}
+
+fn checked_name(kind: &str, name: &[u8]) -> Result<String, Reply> {
+    match !name.is_empty() && name.iter().all(|byte| byte.is_ascii_alphanumeric() || *byte == b'_')
+    {
+        true => Ok(String::from_utf8_lossy(name).into()),
+        false => Err(Reply::error(format!(
+            "ERR {kind} names can only contain letters, numbers, or underscores(_) and must be at \
+             least one character long"
+        ))),
+    }
+}
+
+fn script(source: &[u8], then: &str) -> Bytes {
+    [BEFORE.as_bytes(), &shebang::as_lua(source), then.as_bytes()].concat().into()
+}
+
+impl Library {
+    /// Its name, and a read whose reply is for [`Library::new`].
+    pub fn inspect(source: &[u8]) -> Result<(String, Command), Reply> {
+        let name = shebang::option(source, "name")?;
+        let name = name.ok_or_else(|| Reply::error("ERR Missing library metadata"))?;
+        let command = Command::parse(
+            &[&b"EVAL_RO"[..], &script(source, THEN_LIST), b"0"],
+            Default::default(),
+        );
+        Ok((checked_name("Library", name.as_bytes())?, command?))
+    }
+
+    pub fn new(source: &[u8], listed: Reply) -> Result<Library, Reply> {
+        let Reply::Array(listed) = listed else { return Err(listed) };
+        if listed.is_empty() {
+            return Err(Reply::error("ERR No functions registered"));
+        }
+        let functions = listed.iter().map(Function::parse).collect::<Result<_, _>>()?;
+        Ok(Library { source: Bytes::copy_from_slice(source), functions })
+    }
+}
+
+impl Function {
+    fn parse(listed: &Reply) -> Result<Function, Reply> {
+        let bad_flag = || Reply::error("ERR unknown flag given");
+        let Reply::Array(parts) = listed else { return Err(bad_flag()) };
+        let [Reply::Bulk(name), description, Reply::Array(flags)] = &parts[..] else {
+            return Err(bad_flag());
+        };
+        let known = |flag: &Reply| {
+            shebang::FLAGS.into_iter().find(|it| Reply::bulk(it) == *flag).map(String::from)
+        };
+        Ok(Function {
+            name: checked_name("Function", name)?,
+            description: if let Reply::Bulk(text) = description {
+                Some(text.clone())
+            } else {
+                None
+            },
+            flags: flags.iter().map(known).collect::<Option<_>>().ok_or_else(bad_flag)?,
+        })
+    }
+}
+
+impl Libraries {
+    /// A read whose reply is for [`Libraries::from_reply`].
+    pub fn fetch() -> Command {
+        Command::fetch(script_key(KEY_NAME))
+    }
+
+    pub fn from_reply(reply: Reply) -> Result<Libraries, Reply> {
+        match reply {
+            Reply::Nil => Ok(Libraries::default()),
+            Reply::Bulk(stored) => {
+                postcard::from_bytes(&stored).map_err(|_| crate::program::malformed())
+            }
+            error => Err(error),
+        }
+    }
+
+    /// Stores these, unless the stored ones are no longer those that were `fetched`. It answers OK
+    /// if it did.
+    pub fn store(&self, fetched: &Reply) -> Result<Command, Reply> {
+        let stored = postcard::to_stdvec(self).expect("writing to memory cannot fail");
+        limits::check("the size in bytes of all libraries", stored.len(), ALL_BYTES)?;
+        let expected = if let Reply::Bulk(earlier) = fetched { Some(&earlier[..]) } else { None };
+        Ok(Command::swap(script_key(KEY_NAME), expected, &stored))
+    }
+
+    pub fn add(&mut self, name: &str, library: Library, may_replace: bool) -> Result<(), Reply> {
+        if self.0.remove(name).is_some() && !may_replace {
+            return Err(Reply::error(format!("ERR Library '{name}' already exists")));
+        }
+        if let Some(taken) =
+            library.functions.iter().find(|it| self.find(it.name.as_bytes()).is_some())
+        {
+            return Err(Reply::error(format!("ERR Function {} already exists", taken.name)));
+        }
+        self.0.insert(name.into(), library);
+        Ok(())
+    }
+
+    fn find(&self, name: &[u8]) -> Option<(&Library, &Function)> {
+        let mut all = self
+            .0
+            .values()
+            .flat_map(|library| library.functions.iter().map(move |it| (library, it)));
+        all.find(|(_, function)| function.name.as_bytes().eq_ignore_ascii_case(name))
+    }
+
+    /// What to run for FCALL, or FCALL_RO, with these arguments. `None` if there is no such
+    /// function.
+    pub fn call(&self, args: &[Bytes], is_read_only: bool) -> Option<Result<Op, Reply>> {
+        let (library, function) = self.find(&args[0])?;
+        let writes = !function.flags.iter().any(|flag| flag == shebang::FLAGS[0]);
+        let keys = crate::parse_integer(&args[1]).and_then(|count| usize::try_from(count).ok());
+        Some(if writes && is_read_only {
+            Err(shebang::write_flag_in_read())
+        } else if keys > Some(args.len() - 2) {
+            Err(Reply::error("ERR Number of keys can't be greater than number of args"))
+        } else {
+            let start = [
+                if writes { "EVAL" } else { "EVAL_RO" }.into(),
+                script(&library.source, THEN_CALL),
+            ];
+            Op::parse([&start, &args[1..], &[function.name.clone().into()]].concat())
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! FUNCTION, FCALL and the flags of scripts.
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+const LIBRARY: &str = "#!lua name=shop\r
+local bonus = 1
+redis.register_function('pay', function(keys, args)
+  return redis.call('INCRBY', keys[1], args[#args] + bonus)
+end)
+redis.register_function{function_name = 'peek', flags = {'no-writes'}, callback = function(keys)
+  return redis.call('GET', keys[1])
+end} -- and no newline";
+
+#[test]
+fn every_node_calls_the_library_that_was_last_loaded() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let [mut admin, mut game] = [0, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    game.expect(&[("FCALL pay 1 gold 5", "-ERR Function not found")]);
+    assert_eq!(admin.call(&["FUNCTION", "LOAD", LIBRARY]).text, "$shop");
+    game.expect(&[
+        ("ONCE t FCALL pay 1 gold 5", ":6"),
+        ("ONCE t FCALL pay 1 gold 5", ":6"),
+        ("FCALL_RO pay 1 gold 5", "-ERR Can not execute a script with write flag"),
+        ("FCALL pay 1", "-ERR Number of keys can't be greater"),
+        ("MULTI", "+OK"),
+        ("FCALL_RO peek 1 gold", "+QUEUED"),
+    ]);
+    assert_eq!(game.call(&["EXEC"]).items[0].text, "$6");
+
+    for (library, error) in [
+        (LIBRARY, "-ERR Library 'shop' already exists"),
+        (&LIBRARY.replace("shop", "other"), "-ERR Function p"),
+        ("return 1", "-ERR Missing library metadata"),
+        ("#!lua name=empty\nlocal a = 1", "-ERR No functions registered"),
+        ("#!lua name=broken\n(", "-ERR"),
+    ] {
+        let reply = admin.call(&["FUNCTION", "LOAD", library]).text;
+        assert!(reply.starts_with(error), "{reply}");
+    }
+    let changed = LIBRARY.replace("bonus = 1", "bonus = 100");
+    assert_eq!(admin.call(&["FUNCTION", "LOAD", "REPLACE", &changed]).text, "$shop");
+    game.expect(&[("FCALL pay 1 gold 5", ":111"), ("FUNCTION LIST LIBRARYNAME s* WITHCODE", "*1")]);
+    admin.expect(&[("FUNCTION DELETE shop", "+OK"), ("FUNCTION DELETE shop", "-ERR Library not")]);
+    game.expect(&[("FCALL pay 1 gold 5", "-ERR Function not found")]);
+}
+
+#[test]
+fn a_script_that_is_flagged_not_to_write_cannot() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    for (line, start) in [
+        ("#!lua", ":1"),
+        ("#!lua flags=allow-oom", ":2"),
+        ("#!lua flags=no-writes", "-ERR Write commands are not allowed"),
+        ("#!lua flags=fast", "-ERR Unexpected flag"),
+        ("#!python", "-ERR Unexpected engine"),
+    ] {
+        let script = format!("{line}\nreturn redis.call('INCR', KEYS[1])");
+        let sha = wire.call(&["SCRIPT", "LOAD", &script]).text;
+        let reply = wire.call(&["EVALSHA", &sha[1..], "1", "n"]).text;
+        assert!(reply.starts_with(start), "{line}: {reply}");
+    }
+}

@@ -1,0 +1,59 @@
+//! Follows the names of all changed keys, while any of this node's connections tracks its reads.
+//!
+//! It keeps close behind the logs, so it asks nobody to keep them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_gateway::Tracking;
+use onetrip_protocol::codec;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Cursor, Feed, Form, gather, now};
+
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// No cache is left unchecked for much longer than this.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// So that a client which connects again and again need not wait each time.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// Runs for ever.
+pub async fn follow_while_wanted(feed: Arc<Feed>) {
+    let tracking = &feed.server.tracking;
+    loop {
+        tracking.wait_until_wanted().await;
+        if follow(&feed, tracking).await.is_none() && tracking.is_in_use() {
+            tracing::warn!("closing the tracking connections, since some changes cannot be read");
+        }
+        tracking.end_following();
+    }
+}
+
+/// `None` if it has lost its place.
+async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
+    let shards = Vec::from_iter(0..feed.server.config.shards());
+    let places = timeout(2 * GIVE_UP_AFTER, now::fence_all(&feed.server, &shards)).await.ok()?;
+    let mut cursor = Cursor::new(0, places);
+    tracking.begin_following();
+    let (mut used_at, mut current_at) = (Instant::now(), Instant::now());
+    while used_at.elapsed() < LINGER {
+        let page = gather::gather(feed, &mut cursor, None, (Form::Keys, u32::MAX as usize));
+        let page =
+            timeout(GIVE_UP_AFTER.checked_sub(current_at.elapsed())?, page).await.ok()?.ok()?;
+        for mut names in page.changes.iter().map(|names| &names[..]) {
+            while !names.is_empty() {
+                let key;
+                (key, names) = codec::decode_prefix(names).ok()?;
+                tracking.invalidate(key);
+            }
+        }
+        if !page.has_more {
+            current_at = page.unreachable.map_or(Instant::now(), |_| current_at);
+            sleep(LOOK_EVERY).await;
+        }
+        if tracking.is_in_use() {
+            used_at = Instant::now();
+        }
+    }
+    Some(())
+}
