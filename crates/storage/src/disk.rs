@@ -22,7 +22,7 @@ use onetrip_protocol::version::{ActiveVersion, Version};
 use crate::alarm::Alarm;
 use crate::background::BackgroundThread;
 use crate::log::{Change, Log};
-use crate::space::{Fullness, Space, free_and_total_bytes};
+use crate::space::{Fullness, Space};
 use crate::store::{Store, Threads};
 use crate::watchdog::Probe;
 use crate::{
@@ -85,8 +85,6 @@ impl Disk {
         settings: DiskSettings,
         on_failure: OnFailure,
     ) -> Result<Arc<Disk>, StorageError> {
-        let sizes = std::fs::File::open(dir).ok().and_then(|dir| free_and_total_bytes(&dir));
-        let settings = settings.fitted_to(sizes.map_or(u64::MAX, |(_, total)| total));
         Disk::open_parts(dir, folder::format(dir)?, &settings, on_failure)
             .inspect_err(|error| folder::remember_if_damaged(dir, error))
     }

@@ -1,5 +1,7 @@
 //! How much memory and disk the log and the store may use.
 
+use std::fs::File;
+use std::path::Path;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
@@ -33,7 +35,7 @@ pub struct DiskSettings {
     /// Whether a read that may not wait tries the files, for as long as the kernel has them in
     /// memory.
     pub tries_page_cache: bool,
-    /// The size of the file system, once the disk is open.
+    /// The size of the file system, if that is known.
     pub disk_bytes: u64,
 }
 
@@ -63,7 +65,11 @@ impl DiskSettings {
     }
 
     /// On a small disk, the log and the write buffers must leave most of the room to the data.
-    pub(crate) fn fitted_to(self, disk_bytes: u64) -> DiskSettings {
+    /// `dir` need not exist yet.
+    pub fn fitted_to(self, dir: &Path) -> DiskSettings {
+        let existing = dir.ancestors().find_map(|dir| File::open(dir.join(".")).ok());
+        let sizes = existing.as_ref().and_then(crate::space::free_and_total_bytes);
+        let disk_bytes = sizes.map_or(u64::MAX, |(_, total)| total);
         let log_bytes = self.log_bytes.min((disk_bytes / 8).max(16 * MIB as u64));
         DiskSettings { disk_bytes, log_bytes, ..self }
     }

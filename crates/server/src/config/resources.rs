@@ -84,7 +84,7 @@ impl Resources {
             .workers
             .unwrap_or(cores.div_ceil(sharing + 1).min(32))
             .min(config.shards().into());
-        let mut disk = DiskSettings::new(percent(20));
+        let mut disk = DiskSettings::new(percent(20)).fitted_to(&config.data_dir);
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
         disk.filling_bytes_per_s =
