@@ -416,6 +416,8 @@ breaks! {
     WriteOvertakesLateRead,
     /// A read of several shards checks its keys before the holders have what it has seen.
     PeekIgnoresHolders,
+    /// It does so if it has seen only the receipt of a lock that a holder lacks.
+    PeekIgnoresReceipts,
     /// A new leader does not wait for the holders that its log lists.
     NewLeaderForgetsHolders,
     /// A leader stops waiting for a holder whose lease is still running.
@@ -440,6 +442,8 @@ breaks! {
     NoSecondClock,
     /// A read is confirmed by a time that the neighbour told before the read had run.
     OldTimeConfirmsRead,
+    /// A gateway's clock times a lease from a reading that came after the lease was asked for.
+    GatewayCountsFromAnyTime,
     /// A holder reads a tag that is at home elsewhere.
     LocalReadAwayFromHome,
     /// A holder reads a key although its witness has a write that its log lacks.

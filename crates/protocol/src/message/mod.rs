@@ -39,7 +39,7 @@ pub use self::peers::{
 use crate::codec;
 use crate::deadline::Deadline;
 use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
-use crate::lease::CompleteWrite;
+use crate::lease::{ClockReading, CompleteWrite};
 use crate::state::IncomingVoter;
 
 /// A write. Only its deadline ever changes on a retry.
@@ -277,6 +277,8 @@ pub enum ToReplica<B = Bytes> {
         ticket: u64,
         /// An encoded list of one tag's commands. With none, it only asks whether there is a lease.
         commands: B,
+        /// The client's clocks, as read after those commands had begun.
+        sent: ClockReading,
     },
     /// Tells that replica that its reads may show a write.
     Complete(CompleteWrite),

@@ -331,8 +331,8 @@ impl Replica {
             }
             // The worker takes these, and passes on whole writes.
             ToReplica::Script { .. } | ToReplica::AbridgedWrite { .. } => {}
-            ToReplica::LocalReads { ticket, commands } => {
-                self.holder.handle_reads(core, cx, (from, ticket), commands.as_ref())
+            ToReplica::LocalReads { ticket, commands, sent } => {
+                self.holder.handle_reads(core, cx, (from, ticket), sent, commands.as_ref())
             }
             ToReplica::Complete(write) => self.holder.handle_complete(core, cx, from, write),
             ToReplica::AskView => {

@@ -16,8 +16,8 @@ use onetrip_commands::Command;
 
 use crate::client::{Completion, Outbox, Path};
 use crate::codec;
-use crate::ids::{NodeId, Now};
-use crate::lease::{LONGEST_WAIT_US, LocalAnswer, RENEW_EVERY_US, tag_read_by};
+use crate::ids::{ClientId, NodeId, Now};
+use crate::lease::{ClockReading, LONGEST_WAIT_US, LocalAnswer, RENEW_EVERY_US, tag_read_by};
 use crate::line::Line;
 use crate::message::ToReplica;
 use crate::sabotage::{Break, broken};
@@ -33,6 +33,7 @@ const READ_OVERHEAD: usize = 256;
 
 /// One client's reads of one shard that may yet be answered in its region.
 pub struct LocalReads<T> {
+    client: ClientId,
     /// The replica has said that it has a lease, and has answered ever since.
     has_lease: bool,
     /// When to ask next whether it has one.
@@ -81,9 +82,11 @@ fn cost(command: &Command) -> usize {
     READ_OVERHEAD + command.program.len() + key_bytes
 }
 
-impl<T> Default for LocalReads<T> {
-    fn default() -> Self {
+impl<T> LocalReads<T> {
+    /// Those of a client that has yet to hear of a lease.
+    pub fn new(client: ClientId) -> Self {
         LocalReads {
+            client,
             has_lease: false,
             inquire_at_us: 0,
             queues: BTreeMap::new(),
@@ -94,9 +97,7 @@ impl<T> Default for LocalReads<T> {
             bytes: 0,
         }
     }
-}
 
-impl<T> LocalReads<T> {
     /// How many reads are kept here.
     pub fn pending(&self) -> usize {
         self.count
@@ -161,7 +162,14 @@ impl<T> LocalReads<T> {
 
     /// Sends `node` the questions that are due. `is_busy` says whether a line has an incomplete
     /// command elsewhere.
-    pub fn ask(&mut self, node: NodeId, is_busy: impl Fn(Line) -> bool, out: &mut Outbox<T>) {
+    pub fn ask(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        is_busy: impl Fn(Line) -> bool,
+        out: &mut Outbox<T>,
+    ) {
+        let sent = ClockReading::new(self.client, now);
         self.unasked.retain(|&ticket| {
             let Some(queue) = self.queues.get_mut(&ticket) else { return false };
             queue.stage = match is_busy(queue.line) && !broken(Break::LocalReadOvertakes) {
@@ -175,7 +183,7 @@ impl<T> LocalReads<T> {
                 bytes += cost(command);
                 had_room
             });
-            out.to_nodes.push((node, question(ticket, &Vec::from_iter(commands))));
+            out.to_nodes.push((node, question(ticket, &Vec::from_iter(commands), sent)));
             false
         });
     }
@@ -225,7 +233,7 @@ impl<T> LocalReads<T> {
         self.has_lease &= node.is_some() && late.iter().all(|&(_, stage)| stage == Stage::Behind);
         if let Some(node) = node.filter(|_| !self.has_lease && now.mono_us >= self.inquire_at_us) {
             self.inquire_at_us = now.mono_us + RENEW_EVERY_US / 3;
-            out.to_nodes.push((node, question(INQUIRY, &[])));
+            out.to_nodes.push((node, question(INQUIRY, &[], ClockReading::new(self.client, now))));
         }
         let mut reads = Vec::new();
         for (number, _) in late {
@@ -236,6 +244,6 @@ impl<T> LocalReads<T> {
     }
 }
 
-fn question(ticket: u64, commands: &[&Command]) -> ToReplica {
-    ToReplica::LocalReads { ticket, commands: codec::encode(&commands) }
+fn question(ticket: u64, commands: &[&Command], sent: ClockReading) -> ToReplica {
+    ToReplica::LocalReads { ticket, commands: codec::encode(&commands), sent }
 }

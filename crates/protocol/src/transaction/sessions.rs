@@ -54,7 +54,7 @@ impl<T> Sessions<T> {
         };
         Sessions {
             client,
-            local: LocalReads::default(),
+            local: LocalReads::new(client),
             forwarder: Forwarder::new(client, shard, settings.clone()),
             plain: ShardClient::new(client, Role::Plain, region, owners.clone(), settings),
             steps: ShardClient::new(client, Role::Steps, region, owners, for_steps),
@@ -166,10 +166,10 @@ impl<T> Sessions<T> {
 
     /// Offers the region's replica the reads that are due. Call it at the end of a round, so that a
     /// pipeline's reads go together.
-    pub fn ask_holder(&mut self, out: &mut Outbox<Token<T>>) {
+    pub fn ask_holder(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
         if let Some(node) = self.plain.local_voter() {
             let is_busy = |line| self.plain.is_busy(line) || self.forwarder.is_busy(line);
-            self.local.ask(node, is_busy, out);
+            self.local.ask(now, node, is_busy, out);
         }
     }
 

@@ -26,6 +26,7 @@ impl<T> Worker<T> {
     /// the shard has one.
     pub fn open(&mut self, shard: ShardId, mut replica: Replica, surroundings: Surroundings) {
         self.live.inspect(|live| replica.follow(live));
+        self.own.inspect(|&(_, client)| replica.share_machine_with(client));
         let (due_us, last_digest, pause) = (None, None, None);
         let hosted =
             Hosted { replica, surroundings, is_unflushed: true, due_us, last_digest, pause };

@@ -145,7 +145,7 @@ impl<T> Worker<T> {
         for place in 0..self.unfinished.len() {
             let shard = self.unfinished[place];
             if self.clients.get(shard).is_some_and(|it| it.sessions.has_local_reads_to_ask()) {
-                self.step_sessions(host, shard, |sessions, _, out| sessions.ask_holder(out));
+                self.step_sessions(host, shard, |sessions, now, out| sessions.ask_holder(now, out));
             }
         }
         let own = self.own.map(|(node, _)| node);

@@ -4,14 +4,21 @@
 //! [`LocalReads::TwoClocks`], another node of the region is asked for the time before a lease is
 //! asked for, and again after reads have run. Their replies leave only if the lease also runs by
 //! those two readings.
+//!
+//! A gateway on another node can spare a read of one key that question, since it sends its own
+//! time with each read. If the lease ran then, the read lacks no write that was seen before it
+//! began. That is not enough for several keys: the lease may have ended before they are read, so
+//! one might show a later write, and another lack an earlier one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
 use super::Asker;
-use crate::ids::{Index, NodeId, Now, Term};
-use crate::lease::{ClockReading, LeaseMessage, LeaseStart, LocalAnswer, RENEW_EVERY_US};
+use crate::ids::{ClientId, Index, NodeId, Now, Term};
+use crate::lease::{
+    ClockReading, HONOURED_US, LeaseMessage, LeaseStart, LocalAnswer, RENEW_EVERY_US,
+};
 use crate::message::{PeerBody, PeerMessage, Recipient};
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
@@ -35,6 +42,9 @@ pub struct Lease {
     turn: usize,
     /// Replies that wait for the neighbour's time, oldest first.
     unconfirmed: VecDeque<Unconfirmed>,
+    pub own_client: Option<ClientId>,
+    /// Other gateways' recent times, by gateway and by when they came.
+    gateways: BTreeMap<(ClientId, u64), ClockReading>,
 }
 
 struct Unconfirmed {
@@ -69,6 +79,7 @@ impl Lease {
     /// Returns a request for the leader, if one is due.
     pub fn tick(&mut self, core: &Core, cx: &mut Context) -> Option<LeaseMessage> {
         let now_us = cx.now.mono_us;
+        self.gateways.retain(|&(_, came_us), _| now_us < came_us + HONOURED_US);
         if self.unanswered_since_us.take_if(|us| now_us > *us + NEIGHBOUR_TIMEOUT_US).is_some() {
             (self.granted, self.turn) = (None, self.turn + 1);
             self.unconfirmed.drain(..).for_each(|it| it.asker.tell(core, cx, LocalAnswer::NoLease));
@@ -94,10 +105,37 @@ impl Lease {
         }
     }
 
+    /// Notes a gateway's time, which lies before the requests for all later leases.
+    pub fn note_gateway(&mut self, core: &Core, now: Now, sent: ClockReading) {
+        let recent = (sent.boot, now.mono_us.saturating_sub(TICK_US))..=(sent.boot, now.mono_us);
+        if needs_neighbour(core)
+            && self.own_client != Some(sent.boot)
+            && self.gateways.range(recent).next().is_none()
+        {
+            self.gateways.insert((sent.boot, now.mono_us), sent);
+        }
+    }
+
+    /// Whether, by a gateway's clocks, the lease from `start` ran when that `sent` a read.
+    fn ran_at(&self, start: LeaseStart, sent: ClockReading) -> bool {
+        let asked_us =
+            if broken(Break::GatewayCountsFromAnyTime) { u64::MAX } else { start.own.mono_us };
+        let before = self.gateways.range((sent.boot, 0)..(sent.boot, asked_us)).next_back();
+        before.is_some_and(|(_, before)| before.lease_runs_at(sent))
+    }
+
     /// Sends the replies to reads that have just run under the lease, or keeps them until the
-    /// neighbour has told the time.
-    pub fn release(&mut self, core: &Core, cx: &mut Context, asker: Asker, replies: Vec<Bytes>) {
-        match self.granted.and_then(|(_, start)| start.neighbour) {
+    /// neighbour has told the time. A read of one key comes with the time at which it was `sent`.
+    pub fn release(
+        &mut self,
+        core: &Core,
+        cx: &mut Context,
+        asker: Asker,
+        replies: Vec<Bytes>,
+        sent: Option<ClockReading>,
+    ) {
+        let (_, start) = self.granted.expect("they have run under it");
+        match start.neighbour.filter(|_| !sent.is_some_and(|sent| self.ran_at(start, sent))) {
             Some(start) => {
                 let question = self.asked + 1;
                 self.unconfirmed.push_back(Unconfirmed { question, start, asker, replies });

@@ -17,7 +17,7 @@ use super::{Context, Core, Replica, Task, Warm, WarmId, WarmWork};
 use crate::codec;
 use crate::ids::{ClientId, Index, ReplicaId};
 use crate::lease::{
-    CompleteWrite, LONGEST_WAIT_US, LeaseMessage, LocalAnswer, is_global, tag_read_by,
+    ClockReading, CompleteWrite, LONGEST_WAIT_US, LeaseMessage, LocalAnswer, is_global, tag_read_by,
 };
 use crate::message::{Class, ClientBody, PeerBody};
 use crate::sabotage::{Break, broken};
@@ -56,6 +56,7 @@ struct Asker {
 /// One connection's next reads of one tag.
 struct Reads {
     asker: Asker,
+    sent: ClockReading,
     commands: Vec<Command>,
     bytes: usize,
     since_us: u64,
@@ -89,12 +90,15 @@ impl Holder {
         core: &Core,
         cx: &mut Context,
         (client, ticket): (ClientId, u64),
+        sent: ClockReading,
         commands: &[u8],
     ) {
         let (asker, bytes) = (Asker { client, ticket }, commands.len() + WAITING_OVERHEAD);
         let Ok(commands) = codec::decode(commands) else { return };
+        self.lease.note_gateway(core, cx.now, sent);
         let since_us = cx.now.mono_us;
-        let reads = Reads { asker, commands, bytes, since_us, warming: None, is_warmed: false };
+        let reads =
+            Reads { asker, sent, commands, bytes, since_us, warming: None, is_warmed: false };
         self.attempt(core, cx, reads);
     }
 
@@ -132,7 +136,8 @@ impl Holder {
                 break;
             }
         }
-        self.lease.release(core, cx, reads.asker, replies);
+        let keys: usize = reads.commands[..replies.len()].iter().map(|it| it.keys.len()).sum();
+        self.lease.release(core, cx, reads.asker, replies, (keys == 1).then_some(reads.sent));
     }
 
     fn read(
@@ -244,6 +249,11 @@ impl Holder {
 }
 
 impl Replica {
+    /// Names the client of this replica's own process, whose clock is no second one.
+    pub fn share_machine_with(&mut self, client: ClientId) {
+        self.holder.lease.own_client = Some(client);
+    }
+
     /// Renews the lease, and gives up the reads that have waited for too long.
     pub(super) fn tick_holder(&mut self, cx: &mut Context) {
         let (core, holder, now) = (&self.core, &mut self.holder, cx.now);

@@ -151,11 +151,7 @@ impl Shard {
             return None;
         }
         let (committed, open) = (core.committed.index, self.tail.open_index(core));
-        // A transaction's record or receipt stands for writes on other keys.
-        let seen = match keys.iter().all(|key| key.user_name().is_some()) {
-            true => self.conflicts.last(keys, SessionId { client: 0, born_ms: 0 }, 0, committed),
-            false => Some(open),
-        };
+        let seen = self.conflicts.last(keys, SessionId { client: 0, born_ms: 0 }, 0, committed);
         let earlier_peek = is_last.then_some(self.late_reads.last_peek);
         let index = seen.max(earlier_peek).max(Some(self.late_reads.all_keys.min(open)));
         let index = index.filter(|&index| index > committed)?;

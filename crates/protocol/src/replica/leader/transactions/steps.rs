@@ -18,6 +18,7 @@ use crate::ids::Index;
 use crate::replica::leader::parked::{Address, Blocker, Parked, Rank, Write};
 use crate::replica::leader::shard::{Output, Shard};
 use crate::replica::{Context, Core};
+use crate::sabotage::{Break, broken};
 use crate::shard_message::{LockNews, ShardBody};
 
 /// What is to be sent once an early step has been logged.
@@ -98,6 +99,10 @@ impl Transactions {
                 if heading.may_offer && staging::are_idle(core, shard, &write.command().keys) =>
             {
                 let receipt = self.offers.offer(core, shards, shard.tail.open_index(core), output);
+                // A peek that sees the receipt takes the lock for given, which a holder may lack.
+                if core.raft.has_holders() && !broken(Break::PeekIgnoresReceipts) {
+                    shard.note_unwitnessed(core, receipt.key());
+                }
                 Logged::Lock(LockNews::Offered(carried, receipt))
             }
             Some(StepReply::Granted(carried)) => {
