@@ -454,6 +454,8 @@ breaks! {
     LocalReadShowsUncommitted,
     /// A holder reads during a flush or a restore.
     LocalReadIgnoresFlush,
+    /// A holder shows a write from behind a backup's marker, before all shards have logged theirs.
+    LocalReadPassesBackup,
     /// A local read overtakes a write that was pipelined before it.
     LocalReadOvertakes,
     /// A write overtakes a local read that was pipelined before it.

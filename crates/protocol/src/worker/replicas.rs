@@ -145,7 +145,9 @@ impl<T> Worker<T> {
         let unpaused = self.replicas.get(shard).filter(|hosted| hosted.pause.is_none());
         let Some(epoch) = unpaused.and_then(|it| it.replica.leader_epoch()) else { return false };
         let pause = ReplyPause::new(id, epoch, self.time.now.mono_us);
-        self.log_marker(host, shard, Marker::Backup(id)).map(|it| it.pause = Some(pause)).is_some()
+        let Some(hosted) = self.log_marker(host, shard, Marker::Backup(id)) else { return false };
+        hosted.pause = Some(pause);
+        self.step(host, shard, |replica, _| replica.hide_from_holders(true)).is_some()
     }
 
     /// Ends the pauses for this backup. With `confirm`, those leaders log that its markers hold.
@@ -165,6 +167,7 @@ impl<T> Worker<T> {
         let hosted = self.replicas.get_mut(shard);
         let Some(pause) = hosted.and_then(|hosted| hosted.pause.take_if(is_over)) else { return };
         self.step(host, shard, |replica, cx| {
+            replica.hide_from_holders(false);
             cx.out.to_clients.extend(pause.withheld);
             cx.out.to_shards.extend(pause.withheld_from_shards);
             // If the epoch has changed, another leader may have replied during the pause.

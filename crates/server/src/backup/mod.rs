@@ -5,7 +5,7 @@
 //! that a crash of the whole cluster could have left.
 //!
 //! 1. Every shard's leader logs a **marker**, and pauses its replies, both to clients and to other
-//!    shards.
+//!    shards. If there are read leases it commits nothing further, or their holders would show it.
 //! 2. Once all have done so, each logs a **confirmation** and resumes its replies. The pause lasts
 //!    one round trip from the node that takes the backup.
 //! 3. Every replica keeps its cells as of the marker. They are read while the cluster carries on,

@@ -17,6 +17,8 @@ use crate::world::World;
 #[derive(Default)]
 pub struct Calls {
     pub recorder: Recorder,
+    /// During a backup's pause: the first operation that began after its marker.
+    pub first_after_marker: Option<OpId>,
     /// What the story calls each write's value.
     values: BTreeMap<OpId, String>,
     /// By ticket.
@@ -144,6 +146,13 @@ impl Calls {
         };
         let send = &self.recorder.history.sends[send];
         let seen = send.acknowledgement().into_iter().flat_map(|(_, seen)| seen);
+        let is_after_marker = |write: &OpId| self.first_after_marker.is_some_and(|it| it <= *write);
+        if seen
+            .clone()
+            .any(|it| matches!(it, Seen::Ledger(writes) if writes.iter().any(is_after_marker)))
+        {
+            return Err(Promise::Atomic.broken("a write was shown during a backup's pause"));
+        }
         let seen = seen.map(|seen| self.describe(seen)).collect::<Vec<_>>().join(", ");
         let seen = if send.was_refused() { "the token is in use".into() } else { seen };
         let answer = match result {

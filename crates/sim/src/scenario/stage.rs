@@ -247,6 +247,17 @@ impl<'a> Stage<'a> {
                 };
                 machine.drive_node(&mut world.env, ask);
             }
+            "mark-backup" => {
+                machine.drive(&mut world.env, |worker, round| {
+                    assert!(worker.log_backup_marker(round, 0, 1))
+                });
+                self.calls.first_after_marker = Some(self.calls.recorder.history.operations.len());
+            }
+            "confirm-backup" => {
+                machine
+                    .drive(&mut world.env, |worker, round| worker.resume_replies(round, 1, true));
+                self.calls.first_after_marker = None;
+            }
             "stop" => world.ask_to_stop(node),
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,

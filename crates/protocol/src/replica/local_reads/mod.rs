@@ -254,6 +254,14 @@ impl Replica {
         self.holder.lease.own_client = Some(client);
     }
 
+    /// Keeps the holders from showing what this leader logs from now on, as a backup's pause needs,
+    /// or lets them again.
+    pub fn hide_from_holders(&mut self, hides: bool) {
+        let limit =
+            (hides && !broken(Break::LocalReadPassesBackup)).then(|| self.core.raft.last_index());
+        self.core.raft.limit_commits(limit);
+    }
+
     /// Renews the lease, and gives up the reads that have waited for too long.
     pub(super) fn tick_holder(&mut self, cx: &mut Context) {
         let (core, holder, now) = (&self.core, &mut self.holder, cx.now);

@@ -17,6 +17,14 @@ impl Raft {
         }
     }
 
+    /// Commits nothing beyond `limit` while there are holders, who would show it to their readers.
+    pub fn limit_commits(&mut self, limit: Option<Index>) {
+        self.commit_limit = limit;
+        if self.role() == Role::Leader && self.has_holders() {
+            self.within_holders(|raft| raft.node.raft.maybe_commit());
+        }
+    }
+
     /// While this replica leads: the replicas that may be reading under a lease.
     pub fn holders(&self) -> &[ReplicaId] {
         &self.holders
@@ -46,6 +54,7 @@ impl Raft {
             && let Some(least) = self.holders.iter().map(|&id| self.matched(id)).min()
             && !broken(Break::CommitIgnoresHolders)
         {
+            let least = self.commit_limit.map_or(least, |limit| limit.min(least));
             let (raft, limit) = (&mut self.node.raft, least.max(before));
             raft.raft_log.committed = raft.raft_log.committed.min(limit);
             for message in &mut raft.msgs {

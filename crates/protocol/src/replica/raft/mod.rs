@@ -99,6 +99,8 @@ pub(super) struct Raft {
     last_replacing: u64,
     /// See [`Raft::set_holders`]. Each new leader sets them.
     holders: Vec<ReplicaId>,
+    /// See [`Raft::limit_commits`].
+    commit_limit: Option<Index>,
 }
 
 impl Raft {
@@ -127,6 +129,7 @@ impl Raft {
             node: node.map_err(|error| Damaged(error.to_string()))?,
             last_replacing: 0,
             holders: Vec::new(),
+            commit_limit: None,
         })
     }
 
