@@ -258,6 +258,10 @@ breaks! {
     InheritedTokensUnseen,
     /// A leader's cache takes a key that was not in memory for one that does not exist.
     MissIsCachedAsAbsent,
+    /// A leader that steps down keeps in its cache what its uncommitted entries wrote.
+    UncommittedStaysCached,
+    /// A leader believes the cells that a dry run read, though the store has moved on since.
+    StaleDryRunCounts,
     /// A leader looks for a token only in packs, and not in a cell of its own.
     LooseTokensUnseen,
     /// A bootstrap node with an empty disk takes up its old replica ids.

@@ -599,3 +599,34 @@ fn cordoned_nodes_lead_nothing_at_any_load_and_the_leaders_come_to_rest() {
         });
     }
 }
+
+/// Increments each of some players' wallets, and returns how many cells have been cold.
+fn cold_cells_after_writes(world: &mut World) -> u64 {
+    for player in 0..100 {
+        let moment = Moment { now_ms: world.gateway_clock_ms(1), seed: 0 };
+        let command = Command::parse(&["INCR", &format!("{{{player}}}:gold")], moment);
+        world.submit(1, player, command.unwrap(), 0);
+    }
+    run(world, 3);
+    world.env.cache.missed_cells.take()
+}
+
+#[test]
+fn a_new_leader_starts_warm_after_a_handoff_a_death_and_a_return() {
+    with_cluster(|world| {
+        world.env.weather.miss_chance = 1.0;
+        assert!(cold_cells_after_writes(world) >= 100);
+        world.env.load = PEAK;
+        assert_eq!(run(world, 4), 12);
+        assert_eq!(cold_cells_after_writes(world), 0, "after handoffs");
+        world.crash(VICTIM);
+        assert!(run(world, 10) >= 4);
+        assert_eq!(cold_cells_after_writes(world), 0, "after a death");
+        world.start(VICTIM);
+        run(world, 2);
+        assert_eq!(cold_cells_after_writes(world), 0, "after a restart");
+        run(world, 60);
+        assert_eq!(led_in(world, US_EAST), [4; 3]);
+        assert_eq!(cold_cells_after_writes(world), 0, "after the return");
+    });
+}

@@ -123,7 +123,7 @@ impl Replica {
         // would leave it leading, but unable to log.
         if self.leader.is_some() && !self.core.raft.is_voter() {
             self.core.raft.step_down();
-            self.leader = None;
+            self.stop_leading(cx);
         }
         if let Some(leader) = &mut self.leader {
             leader.handle_committed(&mut self.core, cx, clients_of(&entries));
@@ -146,7 +146,9 @@ impl Replica {
 
         let mut marker = None;
         let (mut refuses_more, mut is_urgent) = (false, false);
+        core.standby.apply(entry.index, &entry.data);
         for op in entry::ops(&entry.data) {
+            core.standby.apply_op(&op);
             match op {
                 Op::Write { id, .. } => core.witness.drop_request(id),
                 Op::Barrier => core.witness.drop_terms_before(entry.term),
@@ -202,9 +204,10 @@ impl Replica {
 
     /// The store has applied the [`ApplyBatch`] that ends at `index`, so its entries may leave
     /// memory.
-    pub fn handle_stored(&mut self, _: &mut Context, index: Index) {
+    pub fn handle_stored(&mut self, cx: &mut Context, index: Index) {
         self.core.raft.log_mut().release_through(index);
         self.core.tokens.packs.handle_stored(index);
+        self.core.standby.handle_stored(cx, index);
         if let Some(leader) = &mut self.leader {
             leader.handle_stored(index);
         }

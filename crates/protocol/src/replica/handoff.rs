@@ -146,7 +146,7 @@ impl Replica {
         self.core.raft.step_down();
         self.handoff.outgoing = Some(OutgoingHandoff { term, transferee });
         for (class, (client, message)) in
-            self.leader.take().into_iter().flat_map(|leader| leader.into_unserved())
+            self.stop_leading(cx).into_iter().flat_map(|leader| leader.into_unserved())
         {
             self.forward_to_transferee(cx, client, message, class);
         }

@@ -3,14 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::flush::Flush;
-use onetrip_commands::token::is_about_a_token;
-use onetrip_commands::{Cell, Cells, Command, Deadlines, Effects, Executor, Outcome, VisitOrPause};
-
+use onetrip_commands::{Cells, Effects, Executor};
 use serde::Serialize;
 
 use super::raft::{Entry, HardState};
-use super::{LastChange, RecordStream};
+use super::{LastChange, RecordStream, Warm};
 use crate::entry::Marker;
 use crate::geography::Geography;
 use crate::health::Health;
@@ -243,103 +240,6 @@ impl ApplyBatch {
     }
 }
 
-/// Names a [`Warm`], so that the leader knows what was waiting for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WarmId {
-    pub(super) term: Term,
-    pub(super) number: u64,
-}
-
-/// A dry run that pulls what a step needs into the store's cache.
-#[derive(Debug)]
-pub struct Warm {
-    /// What to pass to `handle_warmed`.
-    pub id: WarmId,
-    pub(super) work: WarmWork,
-}
-
-#[derive(Debug)]
-pub(super) enum WarmWork {
-    Command {
-        command: Command,
-        now_ms: u64,
-        is_long: bool,
-        /// What the leader will read for the command: its tokens' packs and its tags' homes.
-        also_read: Vec<Cell>,
-        /// Cells that the leader has in memory. The store may well have them only on disk, since
-        /// nobody asks it for them.
-        known: Effects,
-    },
-    Tag(super::leader::TagSearch),
-    /// The marks of emptied tags, from this one on.
-    Marks(Cell),
-    Flush {
-        flush: Flush,
-        limit: usize,
-    },
-    Sweep {
-        deadlines: Deadlines,
-        now_ms: u64,
-        from: Cell,
-        limit: usize,
-    },
-}
-
-impl Warm {
-    /// Does the reads, and discards what comes of them.
-    pub fn run(&self, executor: &mut Executor, cells: &dyn Cells) {
-        match &self.work {
-            WarmWork::Command { command, now_ms, is_long, also_read, known } => {
-                also_read.iter().for_each(|cell| drop(cells.get(cell)));
-                let cells = &DryRunCells { known, store: cells };
-                let outcome = if *is_long {
-                    Ok(executor.execute(command, Default::default(), *now_ms, cells))
-                } else {
-                    executor.execute_briefly(command, Default::default(), *now_ms, cells)
-                };
-                if let Ok(Outcome::Overdue(key)) = outcome {
-                    _ = executor.expire(&key, cells);
-                }
-            }
-            WarmWork::Flush { flush, limit } => drop(flush.advance(executor, *limit, cells)),
-            WarmWork::Tag(search) => drop(search.run(cells)),
-            WarmWork::Marks(from) => drop(super::leader::marks_from(from, cells)),
-            WarmWork::Sweep { deadlines, now_ms, from, limit } => {
-                drop(executor.sweep(*deadlines, *now_ms, from, *limit, cells))
-            }
-        }
-    }
-}
-
-/// Keeps a dry run from searching the disk for what the real run will not: a cell that the leader
-/// has, or a fresh token, which is nowhere.
-struct DryRunCells<'a> {
-    known: &'a Effects,
-    store: &'a dyn Cells,
-}
-
-impl Cells for DryRunCells<'_> {
-    fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        match self.known.iter().find(|(known, _)| known == cell) {
-            Some((_, value)) => value.clone(),
-            None if is_about_a_token(cell) => None,
-            None => self.store.get(cell),
-        }
-    }
-
-    fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.store.scan(from, until, visit);
-    }
-
-    fn scan_resumably(&self, from: &[u8], until: &[u8], visit: VisitOrPause) {
-        self.store.scan_resumably(from, until, visit);
-    }
-
-    fn scan_names(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool) {
-        self.store.scan_names(from, until, visit);
-    }
-}
-
 /// What a replica finds on its disk. All empty for one that is about to join.
 #[derive(Default)]
 pub struct Saved {
@@ -417,7 +317,7 @@ pub struct Status {
     pub has_tokens: bool,
     /// The memory that its index of ONCE tokens takes.
     pub token_index_bytes: usize,
-    /// The memory that this leader's cache of cells takes. Only its own node needs to know.
+    /// The memory that this replica's cache of cells takes. Only its own node needs to know.
     #[serde(skip)]
     pub cache_bytes: usize,
     /// A user's key that was found hot in the last few seconds, lossily as text.

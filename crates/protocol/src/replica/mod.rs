@@ -13,6 +13,7 @@
 
 mod applying;
 mod ballots;
+mod caching;
 mod election;
 mod feed;
 mod handoff;
@@ -32,6 +33,7 @@ mod saving;
 mod snapshot;
 mod standing;
 mod vote_piggyback;
+mod warm;
 mod witness;
 
 use std::collections::BTreeSet;
@@ -44,7 +46,8 @@ use self::ballots::Tally;
 use self::election::Election;
 use self::handoff::Handoff;
 pub use self::io::*;
-use self::leader::Leader;
+pub use self::leader::STANDBY_PARTS;
+use self::leader::{Leader, Standby};
 use self::local_reads::Holder;
 pub use self::lost::Site;
 pub use self::members_note::{LastChange, MembersNote};
@@ -57,6 +60,8 @@ use self::saving::Saves;
 pub use self::snapshot::Grant;
 use self::standing::Standing;
 use self::vote_piggyback::VotePiggyback;
+pub use self::warm::{Warm, Warmed};
+use self::warm::{WarmId, WarmWork};
 use self::witness::Witness;
 pub use self::witness::{
     Accepted, RecordStream, StreamBatch, StreamIndex, StreamedRecord, StreamedRecords, split_stream,
@@ -117,6 +122,8 @@ struct Core {
     counters: Counters,
     /// See [`Surroundings::cache_bytes`]. It is as of the last tick.
     cache_bytes: Option<usize>,
+    /// It is empty while this replica leads.
+    standby: Standby,
     /// How far [`Core::clock`] is ahead of the monotonic clock. It changes only with a handoff.
     clock_offset_ms: i64,
 }
@@ -230,6 +237,7 @@ impl Replica {
             tokens,
             counters: Counters::default(),
             cache_bytes: None,
+            standby: Standby::default(),
             clock_offset_ms: 0,
         };
         Ok(Replica {
@@ -406,7 +414,7 @@ impl Replica {
 
     /// Runs the timers. Call it every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, cx: &mut Context) {
-        self.core.cache_bytes = cx.surroundings.cache_bytes;
+        self.tick_cache(cx);
         self.handoff.tick(&self.core, cx.now);
         self.election.tick(&mut self.core, cx);
         self.send_ballots(None);
@@ -417,7 +425,8 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.core, cx);
         }
-        if self.leader.take_if(|leader| leader.must_resign(&self.core, cx)).is_some() {
+        if self.leader.as_mut().is_some_and(|leader| leader.must_resign(&self.core, cx)) {
+            self.stop_leading(cx);
             self.core.report(cx, Milestone::Resigned);
             self.core.raft.step_down();
         }
@@ -453,15 +462,6 @@ impl Replica {
             (Some(leader), _) => leader.handle_peer(core, cx, core.id, body),
             (None, Some(leader)) => core.tell_peer(cx, leader, body),
             (None, None) => {}
-        }
-    }
-
-    /// The [`Task::Warm`] with this id is done.
-    pub fn handle_warmed(&mut self, cx: &mut Context, id: WarmId) {
-        if !self.holder.handle_warmed(&self.core, cx, id)
-            && let Some(leader) = &mut self.leader
-        {
-            leader.handle_warmed(&mut self.core, cx, id);
         }
     }
 
@@ -521,6 +521,7 @@ impl Replica {
             witness_bytes: core.witness.bytes(),
             has_tokens: !core.committed.tokens.is_empty(),
             token_index_bytes: core.tokens.index.bytes(),
+            cache_bytes: core.standby.bytes(),
             counters: core.counters,
             ..Status::default()
         };

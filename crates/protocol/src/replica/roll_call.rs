@@ -127,11 +127,12 @@ impl Replica {
         }
         let (core, roll_call) = (&mut self.core, &mut self.roll_call);
         if now_us >= roll_call.campaign_at_us
-            && self.leader.take_if(|leader| leader.prepare_new_term(core, cx)).is_some()
+            && self.leader.as_mut().is_some_and(|leader| leader.prepare_new_term(core, cx))
         {
             roll_call.campaign_at_us = now_us + CAMPAIGN_GAP_TIMEOUTS * timeout_us;
             core.report(cx, Milestone::CampaigningForRestarted);
-            core.raft.campaign_as_leader();
+            self.stop_leading(cx);
+            self.core.raft.campaign_as_leader();
             self.send_ballots(None);
         }
     }

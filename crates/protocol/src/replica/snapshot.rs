@@ -52,6 +52,7 @@ impl Replica {
             core.witness.drop_decided(&state);
             core.tokens = Tokens::new(std::mem::take(tokens), &state.tokens);
             core.committed = state;
+            core.standby = Default::default();
             core.counters.snapshots_installed += 1;
             self.applier = Applier::default();
         }

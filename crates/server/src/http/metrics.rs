@@ -179,7 +179,7 @@ impl Reading {
         by_shard("token_index_bytes", "Memory of the index of ONCE tokens.", |s| {
             s.token_index_bytes as u64
         })?;
-        by_shard("cache_bytes", "Memory of this leader's cache of keys and values.", |s| {
+        by_shard("cache_bytes", "Memory of this replica's cache of keys and values.", |s| {
             s.cache_bytes as u64
         })?;
         by_shard("witness_records", "Records that the witness holds.", |s| {

@@ -19,6 +19,8 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use onetrip_protocol::replica::STANDBY_PARTS;
+
 /// How often [`CacheBudget::revise`] should be called.
 pub const REVISE_EVERY_US: u64 = 1_000_000;
 /// Each revision takes back one part in this many of what the process has of the last quarter.
@@ -45,7 +47,9 @@ pub struct MemoryUse {
     /// What the machine could still give out without swapping, if the system says.
     pub available_bytes: Option<usize>,
     pub leaders: usize,
-    /// The leaders' caches.
+    /// The followers that keep a cache, since they may lead next.
+    pub standbys: usize,
+    /// The caches of both.
     pub cache_bytes: usize,
     /// The leaders' entries that the store lacks.
     pub tail_bytes: usize,
@@ -84,7 +88,8 @@ impl CacheBudget {
         };
         // A long tail's values are in the caches too, and its share counts them once.
         let least_bytes = self.share_bytes.saturating_sub(now.tail_bytes).max(self.share_bytes / 4);
-        let per_leader_bytes = by_process_bytes.max(least_bytes) / now.leaders.max(1);
+        let parts = (now.leaders * STANDBY_PARTS + now.standbys).max(STANDBY_PARTS);
+        let per_leader_bytes = by_process_bytes.max(least_bytes) * STANDBY_PARTS / parts;
         self.per_leader_bytes.store(per_leader_bytes, Ordering::Relaxed);
         owed_bytes > 0
     }

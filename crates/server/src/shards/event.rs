@@ -8,7 +8,7 @@ use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::lineage::Lineage;
-use onetrip_protocol::replica::{Accepted, Grant, Replica, WarmId};
+use onetrip_protocol::replica::{Accepted, Grant, Replica, Warmed};
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_storage::{CellsId, Progress, Staged};
 use tokio::sync::oneshot;
@@ -98,7 +98,7 @@ pub struct SyncedSave {
 
 pub enum Done {
     ApplyBatch(CellsId, Progress),
-    Warmed(WarmId),
+    Warmed(Warmed),
     SnapshotProgress {
         to: ReplicaId,
         number: u64,

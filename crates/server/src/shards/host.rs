@@ -153,10 +153,14 @@ impl Host {
         let available_bytes = available_memory_bytes();
         let mut in_use = MemoryUse { process_bytes, available_bytes, ..MemoryUse::default() };
         for report in &self.reports {
-            for leader in report.lock().replicas.iter().filter(|it| it.status.is_leader) {
-                in_use.leaders += 1;
-                in_use.cache_bytes += leader.status.cache_bytes;
-                in_use.tail_bytes += leader.status.tail_bytes;
+            for ReplicaStatus { status, .. } in &report.lock().replicas {
+                in_use.cache_bytes += status.cache_bytes;
+                if status.is_leader {
+                    in_use.leaders += 1;
+                    in_use.tail_bytes += status.tail_bytes;
+                } else if status.cache_bytes > 0 {
+                    in_use.standbys += 1;
+                }
             }
         }
         if self.cache_budget.revise(&in_use) {

@@ -23,20 +23,26 @@ pub struct WarmJob {
 }
 
 /// Its queue is bounded by the replicas, which limit the requests that they hold back.
-pub struct Warmers(Pool<Executor>);
+pub struct Warmers {
+    awaited: Pool<Executor>,
+    /// Reads that are made ahead of need come by the thousand, and must not hold up the others.
+    ahead: Pool<Executor>,
+}
 
 impl Warmers {
     pub fn new(workers: usize) -> Warmers {
-        Warmers(Pool::new("warm", (workers * THREADS_A_WORKER).min(64)))
+        let threads = (workers * THREADS_A_WORKER).min(64);
+        Warmers { awaited: Pool::new("warm", threads), ahead: Pool::new("warm-ahead", threads / 2) }
     }
 
     pub fn start(&self, disk: Arc<Disk>, inbox: Arc<Inbox>, job: WarmJob) {
         let WarmJob { shard, id, cells, warm } = job;
-        self.0.run(move |executor| {
+        let pool = if warm.is_awaited() { &self.awaited } else { &self.ahead };
+        pool.run(move |executor| {
             let view = disk.view(cells);
             view.allow_disk_reads(true);
-            warm.run(executor, &view);
-            inbox.tell(Event::Done { shard, id, what: Done::Warmed(warm.id) });
+            let warmed = warm.run(executor, &view);
+            inbox.tell(Event::Done { shard, id, what: Done::Warmed(warmed) });
         });
     }
 }

@@ -370,7 +370,7 @@ fn handle_done(
             let has_room = round.host.disk.has_room();
             machine.step(round, shard, |replica, _| replica.handle_durable(index, has_room));
         }
-        Done::Warmed(id) => _ = machine.step(round, shard, |it, cx| it.handle_warmed(cx, id)),
+        Done::Warmed(found) => _ = machine.step(round, shard, |it, cx| it.handle_warmed(cx, found)),
         Done::SnapshotProgress { to, number, index, answer } => {
             if hosted.transfers.is_newest(to, number) {
                 machine.step(round, shard, |replica, cx| {

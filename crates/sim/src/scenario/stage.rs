@@ -75,6 +75,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             }
             ("retained_log_bytes", _) => setup.replica.retained_log_bytes = words.number(value),
             ("witness_bytes", _) => setup.replica.witness_bytes = words.number(value) as usize,
+            ("cache_bytes", _) => setup.replica.cache_bytes = words.number(value) as usize,
             ("tail_bytes", _) => setup.replica.tail_bytes = words.number(value) as usize,
             ("tail_bytes_of_n1", _) => setup.tail_bytes_of_n1 = Some(words.number(value) as usize),
             ("outage_log_bytes", _) => setup.replica.outage_log_bytes = words.number(value),
@@ -261,6 +262,7 @@ impl<'a> Stage<'a> {
             "stop" => world.ask_to_stop(node),
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,
+            "stall-a-read" => world.env.cache.stalls_a_read.set(true),
             "stall-snapshots" => machine.snapshots_wait = true,
             "show-log" => {
                 let (first, last) = machine.disk.replicas.get(&0)?.saved().log?;

@@ -111,11 +111,31 @@ pub struct Cache {
     dice: RefCell<Dice>,
     disk_allowed: Flag<bool>,
     missed: Flag<bool>,
+    /// Single cells miss until a dry run is asked for, and that one takes seconds.
+    pub stalls_a_read: Flag<bool>,
+    /// How many reads of single cells have missed.
+    pub missed_cells: Flag<u64>,
 }
 
 impl Cache {
     pub fn new(dice: Dice) -> Cache {
-        Cache { dice: RefCell::new(dice), disk_allowed: Flag::new(true), missed: Flag::new(false) }
+        let (missed, stalls_a_read, missed_cells) = Default::default();
+        Cache {
+            dice: RefCell::new(dice),
+            disk_allowed: Flag::new(true),
+            missed,
+            stalls_a_read,
+            missed_cells,
+        }
+    }
+
+    /// How long a read on another thread takes.
+    pub fn read_us(&self, most_us: u64) -> u64 {
+        if self.stalls_a_read.take() {
+            3_000_000
+        } else {
+            self.dice.borrow_mut().spread(50..=most_us)
+        }
     }
 }
 
@@ -136,7 +156,14 @@ impl Reader<'_> {
 
 impl Cells for Reader<'_> {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        if self.misses() { None } else { self.contents.get(cell) }
+        if self.cache.stalls_a_read.get() && !self.cache.disk_allowed.get() {
+            self.cache.missed.set(true);
+        }
+        if self.misses() {
+            self.cache.missed_cells.update(|count| count + 1);
+            return None;
+        }
+        self.contents.get(cell)
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {

@@ -63,6 +63,7 @@ use self::replication::{Balance, Demand, Group, Sender};
 use self::shard::{Flusher, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
 pub(super) use self::tail::Unstored;
+pub use self::tail::{STANDBY_PARTS, Standby};
 use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
 use crate::deadline::Deadline;
@@ -281,6 +282,12 @@ impl Leader {
     /// The store has applied the log through `index`.
     pub fn handle_stored(&mut self, index: Index) {
         self.shard.tail.handle_stored(index);
+        self.shard.warming.handle_stored(index);
+    }
+
+    /// Gives up the cache, as its last act.
+    pub fn leave_cache(&mut self, core: &Core, now: Now) -> Standby {
+        self.shard.tail.leave_cache(core, now)
     }
 
     /// A dry run has brought some cells into memory. Resumes whatever was waiting for it.

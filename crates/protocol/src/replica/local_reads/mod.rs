@@ -192,7 +192,8 @@ impl Holder {
             Obstacle::Write if has_room => {}
             Obstacle::Disk if has_room => {
                 self.dry_runs += 1;
-                let id = WarmId { term: core.term(), number: FIRST_DRY_RUN + self.dry_runs };
+                let number = FIRST_DRY_RUN + self.dry_runs;
+                let id = WarmId { term: core.term(), number, ..WarmId::default() };
                 let command = reads.commands[0].clone();
                 let (now_ms, also_read) = (cx.now.wall_ms, vec![tag_cell(command.keys[0].tag())]);
                 let known = Vec::new();

@@ -89,6 +89,8 @@ impl Pipeline<'_, '_> {
                 }
                 Outcome::Overdue(key) => key,
             };
+            let expiry = self.cx.executor.expire(&overdue, &self.shard.tail.over(self.cx.store));
+            self.shard.warming.check(self.cx)?;
             if self.phase.has_logged_barrier() {
                 self.shard.tail.log_expiring(self.core, now);
             } else if !broken(Break::EarlyExpiryIsUndated) {
@@ -98,7 +100,7 @@ impl Pipeline<'_, '_> {
                 return gives_way.map(Output::reply_only).ok_or(Blocker::Barrier);
             }
             if let Err(error) =
-                self.shard.expire(self.core, self.cx, &overdue, &command.keys, now_ms)
+                self.shard.expire(self.core, self.cx, (&overdue, expiry), &command.keys, now_ms)
             {
                 // A replay might not find the key overdue, and so not come to this error.
                 return Ok(Output {
@@ -108,6 +110,7 @@ impl Pipeline<'_, '_> {
             } else if command.keys.len() > FEW_KEYS {
                 return Err(Blocker::Heavy);
             }
+            self.cx.store.allow_disk_reads(mode.may_read_disk);
         }
     }
 

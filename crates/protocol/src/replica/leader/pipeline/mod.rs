@@ -15,7 +15,6 @@
 
 mod commit_rule;
 mod deduplicate;
-mod dry_run;
 mod execute;
 mod read;
 mod resume;
@@ -180,7 +179,9 @@ impl Pipeline<'_, '_> {
         }
         if let Blocker::Disk(id) = blocker {
             self.core.counters.cold_requests += 1;
-            let work = self.dry_run_of(&work, is_long);
+            let (command, is_logged) = (work.command(), !matches!(work, Work::Read(..)));
+            let work =
+                self.shard.tail.dry_run_of(self.core, self.cx.now, command, is_logged, is_long);
             self.cx.out.tasks.push(Task::Warm(Warm { id, work }));
         }
         self.shard.parked.park(work, blocker, self.cx.now);

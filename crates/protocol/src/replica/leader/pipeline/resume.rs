@@ -34,16 +34,14 @@ impl Pipeline<'_, '_> {
         self.throttles.costly.schedule_poll(self.cx.now, &self.shard.parked);
     }
 
-    /// Runs the request whose cells have just been warmed. It may read the disk this time, so that
-    /// a cache that is too small to hold them all cannot starve it.
+    /// Runs the request whose cells have just been warmed. A long one has only that one dry run.
     pub fn handle_warmed(&mut self, id: WarmId) {
-        if self.throttles.costly.warming_long() == Some(id)
-            && let Some(work) = self.shard.parked.take_oldest(&Blocker::Disk(id))
-        {
-            self.attempt(work, ExecutionMode { may_read_disk: true, is_long: true });
-        }
-        self.shard.parked.wake(&Blocker::Disk(id));
-        self.run_woken(ExecutionMode { may_read_disk: true, is_long: false });
+        let Some(work) = self.shard.parked.take_oldest(&Blocker::Disk(id)) else { return };
+        let is_long = self.throttles.costly.warming_long() == Some(id);
+        let may_read_disk = self.shard.warming.begin_repeat(id) || is_long;
+        self.attempt(work, ExecutionMode { may_read_disk, is_long });
+        self.shard.warming.end_repeat();
+        self.run_woken(ExecutionMode::PLAIN);
     }
 
     /// Handles a message from another shard's leader, and runs whatever that sets going.
@@ -76,7 +74,7 @@ impl Pipeline<'_, '_> {
     /// replays always get some share, or a steady load would put the barrier off for ever.
     fn work_off_queues(&mut self) {
         if let Phase::Replaying(replay) = self.phase {
-            replay.index_some(self.core);
+            replay.index_some(self.core, self.cx, &self.shard.tail);
         }
         if !self.may_run_requests() {
             return;

@@ -127,7 +127,12 @@ fn a_write_on_cold_cells_runs_when_they_have_been_warmed() {
     shard.host.disk.is_cold = true;
     assert_eq!(shard.write(request(id(1, 1), "INCR gold")), []);
     let Some(Task::Warm(warm)) = shard.host.out.tasks.pop() else { panic!("no dry run") };
-    let answers = shard.step(|leader, core, cx| leader.handle_warmed(core, cx, warm.id));
+    let warmed = warm.run(&mut Executor::default(), &Asked::default());
+    let answers = shard.step(|leader, core, cx| {
+        let store = &warmed.over(cx.store);
+        let cx = &mut crate::replica::Context { store, executor: cx.executor, out: cx.out, ..*cx };
+        leader.handle_warmed(core, cx, warmed.id)
+    });
     assert_eq!(answers, [(Reply::Int(1), Fast(ANY_FOUR))]);
 }
 

@@ -80,6 +80,17 @@ pub fn rank_candidates(core: &Core, cx: &Context, up: Regions) -> Vec<(Region, f
     rank_given(core, cx, up, None, |_| 1.0 / up.len() as f64)
 }
 
+/// Whether this follower would probably lead if the `leader` died or made way, or is the one that
+/// should lead already.
+pub fn may_lead_after(core: &Core, cx: &Context, leader: Region) -> bool {
+    let here = core.id.region();
+    let up = reached_from(core, cx, here).without(Regions::NONE.with(leader)).with(here);
+    let is_first = |up| rank_candidates(core, cx, up).first().is_some_and(|it| it.0 == here);
+    spreading::assignment(core, cx, up).is_some_and(|it| it.usual == here || it.now == here)
+        || is_first(up)
+        || is_first(up.with(leader))
+}
+
 fn rank_given(
     core: &Core,
     cx: &Context,

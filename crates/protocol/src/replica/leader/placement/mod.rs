@@ -18,7 +18,7 @@ mod traffic;
 
 use self::ability::Ability;
 use self::costs::rank;
-pub use self::costs::rank_candidates;
+pub use self::costs::{may_lead_after, rank_candidates};
 use self::settled::Settled;
 use self::traffic::Traffic;
 use super::replication::{Balance, Followers, Group};

@@ -108,10 +108,11 @@ impl Backlog {
     }
 
     /// Decodes a slice of the requests, and files them under their keys.
-    pub fn index_some(&mut self, core: &Core) {
+    pub fn index_some(&mut self, core: &Core, mut show: impl FnMut(&Request)) {
         for _ in 0..self.bounds.indexed_per_flush {
             let Some((id, may_hold)) = self.unindexed.pop_first() else { break };
             let request = self.bodies.request(core, id);
+            request.iter().for_each(&mut show);
             let (keys, follows) = request.map(|it| (it.command.keys, it.follows)).unzip();
             assert!(
                 keys.is_some()

@@ -24,7 +24,7 @@ use crate::message::Request;
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::shard::{Flusher, Output, Shard, Tags, Views, Watermarks};
 use crate::replica::leader::tail::{Tail, logged_reads, tokens};
-use crate::replica::{Context, Core};
+use crate::replica::{Context, Core, Task, Warm, WarmId};
 use crate::sabotage::{Break, broken};
 use crate::settings::FULL_MESSAGE_BYTES;
 use crate::state::State;
@@ -76,8 +76,16 @@ impl Replay {
     }
 
     /// Indexes a slice of the backlog by key.
-    pub fn index_some(&mut self, core: &Core) {
-        self.backlog.index_some(core);
+    ///
+    /// A replay cannot be parked, and would wait for the disk once for each cold write. So other
+    /// threads begin to read for those now, many at a time.
+    pub fn index_some(&mut self, core: &Core, cx: &mut Context, tail: &Tail) {
+        self.backlog.index_some(core, |Request { command, .. }| {
+            if !tail.has_keys_of(command) {
+                let work = tail.dry_run_of(core, cx.now, command, true, false);
+                cx.out.tasks.push(Task::Warm(Warm { id: WarmId::default(), work }));
+            }
+        });
     }
 
     /// Whether the keys of the whole backlog are known.

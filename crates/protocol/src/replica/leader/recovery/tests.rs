@@ -6,7 +6,7 @@ use crate::message::{CommitRule, ListedRecord, PeerBody, PeerMessage, RecordPage
 use crate::replica::leader::Leader;
 use crate::replica::leader::phase::Phase;
 use crate::replica::leader::testing::{Answer, Host, Leading, TERM, at, id, request, voter};
-use crate::replica::{RecordStream, StreamedRecord};
+use crate::replica::{RecordStream, StreamedRecord, Task};
 use crate::settings::ReplicaSettings;
 
 /// A new leader whose log ends with the last term's barrier, and whose own witness holds nothing.
@@ -40,6 +40,15 @@ fn a_write_that_may_have_had_its_quorum_is_replayed_before_anything_sees_its_key
     assert_eq!(hear(&mut shard, 2, list(&[&lost])), [], "its body has yet to come");
     assert_eq!(hear(&mut shard, 1, bodies(&[&lost])), [(Reply::Int(11), CommitRule::Ordered)]);
     assert!(shard.leader.phase.has_logged_barrier());
+}
+
+#[test]
+fn other_threads_read_ahead_for_a_replay_whose_key_is_not_cached() {
+    let (mut shard, lost) = (elected(), request(id(1, 1), "SET gold 10"));
+    (1..=2).for_each(|region| _ = hear(&mut shard, region, list(&[&lost])));
+    hear(&mut shard, 1, bodies(&[&lost]));
+    let is_ahead = |task: &Task| matches!(task, Task::Warm(warm) if !warm.is_awaited());
+    assert!(shard.host.out.tasks.iter().any(is_ahead));
 }
 
 #[test]

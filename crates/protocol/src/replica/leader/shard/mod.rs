@@ -114,7 +114,7 @@ impl Shard {
             pins: Pins::default(),
             parked: Parked::default(),
             tags: TagCollector::inherit(),
-            warming: Warming::new(core.term()),
+            warming: Warming::new(core.term(), core.raft.log().stored()),
         }
     }
 
@@ -193,18 +193,18 @@ impl Shard {
             .log(core, Op::Write { id: request.id, completed_below, reply: Default::default() });
     }
 
-    /// Logs the expiry of `overdue`, which a request on `keys` has met. It fails only on a damaged
-    /// key, with the error that the request should get.
+    /// Logs the `effects` that expire `overdue`, which a request on `keys` has met. It fails only
+    /// on a damaged key, with the error that the request should get.
     pub fn expire(
         &mut self,
         core: &mut Core,
         cx: &mut Context,
-        overdue: &Key,
+        (overdue, effects): (&Key, Result<Effects, Reply>),
         keys: &[Key],
         now_ms: u64,
     ) -> Result<(), Reply> {
         cx.store.allow_disk_reads(true);
-        let effects = cx.executor.expire(overdue, &self.tail.over(cx.store))?;
+        let effects = effects?;
         // A packed token has no cell to remove. A backup may hold one with a forged time to live.
         if effects.is_empty() {
             return Err(Reply::error("ERR this ONCE token is damaged; nothing was changed"));

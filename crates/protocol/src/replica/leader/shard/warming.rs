@@ -2,11 +2,15 @@
 //!
 //! The leader reads the store with disk reads turned off, so a cell that is not in memory looks
 //! absent and counts as a miss. After a miss the result is thrown away, and another thread makes a
-//! *dry run* of the same work, which brings the cells into memory. The work is then done again.
+//! *dry run* of the same work, and brings back the cells. The work is then done again.
 
-use crate::ids::Term;
+use crate::ids::{Index, Term};
 use crate::replica::leader::parked::Blocker;
 use crate::replica::{Context, WarmId};
+
+/// A dry run sees only the store, so a script may take another way in it than in the real run. And
+/// what a walk needs may not fit in the store's cache. So there is a last one.
+const MOST_DRY_RUNS: u8 = 3;
 
 /// Numbers the dry runs.
 pub struct Warming {
@@ -25,8 +29,25 @@ impl From<Cold> for Blocker {
 
 impl Warming {
     /// The term keeps our dry runs apart from an earlier term's, which may still come back.
-    pub fn new(term: Term) -> Warming {
-        Warming { last: WarmId { term, number: 0 } }
+    pub fn new(term: Term, stored: Index) -> Warming {
+        Warming { last: WarmId { term, stored, ..WarmId::default() } }
+    }
+
+    /// The store has applied the log through `stored`.
+    pub fn handle_stored(&mut self, stored: Index) {
+        self.last.stored = stored;
+    }
+
+    /// Call before a request is run again after the dry run `id`. True if it may not have another,
+    /// and must wait for the disk instead.
+    pub fn begin_repeat(&mut self, id: WarmId) -> bool {
+        self.last.repeats = MOST_DRY_RUNS.min(id.repeats + 1);
+        self.last.repeats == MOST_DRY_RUNS
+    }
+
+    /// Call after that run.
+    pub fn end_repeat(&mut self) {
+        self.last.repeats = 0;
     }
 
     /// Fails if any read of the store has missed since the last call.

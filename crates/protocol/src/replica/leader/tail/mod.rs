@@ -14,12 +14,14 @@ mod age;
 mod cache;
 mod closing;
 pub mod cutoff;
+mod dry_run;
 pub mod logged_reads;
 mod overlay;
 #[cfg(test)]
 mod overlay_tests;
 pub mod replies;
 mod slots;
+mod standby;
 #[cfg(test)]
 mod tests;
 pub mod tokens;
@@ -36,6 +38,7 @@ use self::age::Age;
 use self::cache::Cache;
 use self::closing::Closing;
 pub use self::overlay::Overlay;
+pub use self::standby::{STANDBY_PARTS, Standby};
 pub use self::unstored::Unstored;
 use crate::entry::{self, Builder, Op};
 use crate::ids::{ClientId, Index, Now, Term};
@@ -125,7 +128,9 @@ impl Tail {
                 tail.cells.close(entry.index, effects);
             }
             if entry.index > core.committed.index {
+                core.standby.apply(entry.index, entry::data_of(entry));
                 for op in entry::ops(entry::data_of(entry)) {
+                    core.standby.apply_op(&op);
                     if let Op::Token(TokenOp::Keep { id, .. }) = op
                         && !broken(Break::InheritedTokensUnseen)
                     {
@@ -136,7 +141,22 @@ impl Tail {
             }
         }
         tail.age = Age::resume(tail.state.age_ms, now);
+        if let Some(cache) = core.standby.take_cache() {
+            tail.cache = RefCell::new(cache);
+            tail.bound_cache(core);
+        }
         tail
+    }
+
+    /// Takes the cache, less the cells that uncommitted entries have written. A later leader may
+    /// replace those entries.
+    pub fn leave_cache(&mut self, core: &Core, now: Now) -> Standby {
+        let mut cache = self.cache.replace(Cache::new(0, 0));
+        if !broken(Break::UncommittedStaysCached) {
+            let uncommitted = self.cells.written_after(self.open.effects(), core.committed.index);
+            cache.forget(uncommitted);
+        }
+        Standby::after_leading(cache, now.mono_us)
     }
 
     /// The replicated state as of the end of the log.

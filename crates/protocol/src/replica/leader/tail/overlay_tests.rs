@@ -57,13 +57,31 @@ struct Shard {
     tail: Tail,
     store: Counting,
     now_ms: u64,
+    /// Writes reach the cache as they do a standby's.
+    is_led_elsewhere: bool,
+    /// The next write is logged, and then lost with the lead.
+    loses_a_write: bool,
 }
 
 impl Shard {
     fn new() -> Shard {
         let mut host = Host::new();
         let tail = Tail::inherit(&mut host.core, at(0));
-        Shard { host, tail, store: Counting::default(), now_ms: 1_000 }
+        Shard {
+            host,
+            tail,
+            store: Counting::default(),
+            now_ms: 1_000,
+            is_led_elsewhere: false,
+            loses_a_write: false,
+        }
+    }
+
+    fn as_standby(&mut self, step: impl FnOnce(&mut Standby)) {
+        let mut standby = self.tail.leave_cache(&self.host.core, at(0));
+        step(&mut standby);
+        self.tail.cache = RefCell::new(standby.take_cache().unwrap());
+        (self.tail.cells, self.tail.open) = (Unstored::new(), Builder::default());
     }
 
     /// Does the work until it misses nothing, and checks it against the plain map.
@@ -79,9 +97,15 @@ impl Shard {
     }
 
     fn log_and_store(&mut self, effects: Effects) {
-        self.tail.log_effects(effects.clone());
-        self.tail.close(&mut self.host.core, at(0));
-        self.tail.handle_stored(Index::MAX);
+        if self.is_led_elsewhere {
+            let mut entry = Builder::default();
+            entry.push_effects(&effects);
+            self.as_standby(|standby| standby.apply(0, &entry.finish()));
+        } else {
+            self.tail.log_effects(effects.clone());
+            self.tail.close(&mut self.host.core, at(0));
+            self.tail.handle_stored(Index::MAX);
+        }
         for (cell, value) in effects {
             match value {
                 Some(value) => self.store.cells.insert(cell, value),
@@ -94,6 +118,11 @@ impl Shard {
         let (words, now_ms) = (Vec::from_iter(line.split(' ')), self.now_ms);
         let command = Command::parse(&words, Moment { now_ms, seed: 0 }).unwrap();
         match self.checked(|it, cells| it.execute(&command, Default::default(), now_ms, cells)) {
+            Outcome::Done { effects, .. } if std::mem::take(&mut self.loses_a_write) => {
+                self.tail.log_effects(effects);
+                self.as_standby(|_| {});
+                Reply::Nil
+            }
             Outcome::Done { reply, effects } => {
                 self.log_and_store(effects);
                 Reply::decode(&reply)
@@ -116,13 +145,14 @@ impl Shard {
 }
 
 #[test]
-fn commands_and_sweeps_see_the_true_cells_through_evictions_and_misses() {
+fn commands_and_sweeps_see_the_true_cells_through_evictions_misses_and_changes_of_leader() {
     let mut shard = Shard::new();
     for turn in 0..60_000u64 {
         let draw = |salt: u8, end: u64| FixedState::default().hash_one((turn, salt)) % end;
         let key = format!("{{{}}}{}", draw(0, 2), draw(1, 3));
         let field = format!("{}{}", "f".repeat([0, 1, 9][draw(2, 3) as usize]), draw(3, 6));
         shard.now_ms += 1;
+        (shard.is_led_elsewhere, shard.loses_a_write) = (draw(7, 4) == 0, draw(8, 30) == 0);
         let line = match draw(4, 400) {
             0 => {
                 shard.tail.clear_cache();

@@ -154,6 +154,18 @@ impl Unstored {
         }))
     }
 
+    /// The cells that the entries after `index` write, the open one included.
+    pub fn written_after<'a>(
+        &'a self,
+        open: &'a [u8],
+        index: Index,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let closed = self.effects.closed.iter().filter(move |(entry, _)| *entry > index);
+        closed.map(|(_, list)| &list[..]).chain([open]).flat_map(|mut rest| {
+            std::iter::from_fn(move || (!rest.is_empty()).then(|| entry::take_effect(&mut rest).0))
+        })
+    }
+
     /// Starts to fetch the slot that an effect on `cell` will take.
     pub fn prefetch(&self, cell: &[u8]) {
         self.newest.prefetch(self.hasher.hash_one(cell) as u32);

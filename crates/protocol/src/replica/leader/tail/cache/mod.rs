@@ -11,8 +11,8 @@
 //! It also knows of cells that do not exist: the headers of absent keys, the fields that a key's
 //! [directory] lacks, and the [gaps] in the sweeps' indexes.
 //!
-//! Invariant: what it holds is as of the end of the log. Only the leader writes, so only it
-//! can keep that up, and the cache goes with the term.
+//! Invariant: what a leader's holds is as of the end of the log. Before and after that replica
+//! leads, its [standby](super::standby) may have the cache.
 
 pub mod directory;
 mod gaps;
@@ -93,6 +93,19 @@ impl Cache {
     /// Forgets everything.
     pub fn clear(&mut self) {
         *self = Cache { hasher: self.hasher.clone(), ..Cache::new(self.max_bytes, 0) };
+    }
+
+    /// Forgets all that depends on the values of these cells, or on whether they exist.
+    pub fn forget<'a>(&mut self, cells: impl Iterator<Item = &'a [u8]>) {
+        self.gaps = Gaps::default();
+        for cell in cells {
+            for cell in [cell, split_cell(cell).map_or(cell, |(header, _)| header)] {
+                let hash = self.hash(cell);
+                if let Some(at) = self.find(hash, cell) {
+                    self.remove(hash, at);
+                }
+            }
+        }
     }
 
     /// About how much memory it takes.

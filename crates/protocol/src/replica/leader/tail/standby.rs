@@ -1,0 +1,192 @@
+//! Keeps the cache of cells between a replica's turns as leader, so that a new leader starts warm.
+//!
+//! A leader that began with an empty cache would ask the store for every active player at once, and
+//! just when it has a backlog to work off. So a follower that is likely to lead next is a
+//! *standby*: it caches the cells that committed entries write. Every write also reads its tag's
+//! cell, which hardly ever changes, so a standby has those read for it by other threads.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use onetrip_commands::{Cell, split_cell, tag_cell_of};
+
+use super::cache::Cache;
+use crate::entry::{self, Op};
+use crate::ids::Index;
+use crate::replica::{Context, Task, Warm, WarmId, WarmWork, Warmed};
+
+/// A standby's cache may be one part in this many of a leader's. The busiest cells fit in that.
+pub const STANDBY_PARTS: usize = 4;
+const JUDGE_EVERY_US: u64 = 1_000_000;
+/// A cache takes a while to fill, so a passing change of ranks must not empty it.
+const KEEP_FOR_US: u64 = 30_000_000;
+const MOST_WANTED: usize = 8_192;
+/// It remembers one written field for this much of the cache's bound, up to [`MOST_WRITTEN`].
+const BYTES_PER_WRITTEN: usize = 256;
+const MOST_WRITTEN: usize = 1 << 17;
+
+/// What a replica keeps of the cache while it does not lead.
+#[derive(Default)]
+pub struct Standby {
+    /// Invariant: what it holds is as of the last committed entry that was applied.
+    cache: Option<Cache>,
+    /// Tags' cells that the cache lacks. Invariant: none has been written after that entry.
+    wanted: BTreeMap<Cell, Index>,
+    /// Those that were wanted by this entry have been asked for.
+    asked_through: Index,
+    /// Parts of the hashes of fields that were written and not cached.
+    written: Vec<u16>,
+    judge_at_us: u64,
+    keep_until_us: u64,
+}
+
+impl Standby {
+    /// Takes over from a leader, whose cache must hold nothing uncommitted.
+    pub(super) fn after_leading(cache: Cache, now_us: u64) -> Standby {
+        Standby { cache: Some(cache), keep_until_us: now_us + KEEP_FOR_US, ..Standby::default() }
+    }
+
+    /// Gives the cache to a new leader.
+    pub(super) fn take_cache(&mut self) -> Option<Cache> {
+        std::mem::take(self).cache
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.cache.as_ref().map_or(0, Cache::bytes)
+    }
+
+    /// Whether it is time for [`Standby::judge`].
+    pub fn is_judgement_due(&self, now_us: u64) -> bool {
+        now_us >= self.judge_at_us
+    }
+
+    /// Begins, keeps or gives up the cache. A leader's may have `leaders_bytes`.
+    pub fn judge(&mut self, now_us: u64, may_lead_next: bool, leaders_bytes: usize, seed: u64) {
+        let max_bytes = leaders_bytes / STANDBY_PARTS;
+        if may_lead_next {
+            self.keep_until_us = now_us + KEEP_FOR_US;
+        }
+        if now_us < self.keep_until_us {
+            self.cache.get_or_insert_with(|| Cache::new(max_bytes, seed)).set_bound(max_bytes);
+            if self.written.is_empty() {
+                self.written = vec![0; MOST_WRITTEN.min(max_bytes / BYTES_PER_WRITTEN)];
+            }
+        } else {
+            *self = Standby::default();
+        }
+        self.judge_at_us = now_us + JUDGE_EVERY_US;
+    }
+
+    /// Lets the cache give memory back even while nothing is written.
+    pub fn tick(&mut self) {
+        self.cache.iter_mut().for_each(Cache::tick);
+    }
+
+    /// Takes the next entry of the log, which has this `data`.
+    pub fn apply(&mut self, index: Index, data: &[u8]) {
+        let Some(cache) = &mut self.cache else { return };
+        entry::effects(data).for_each(|(cell, _)| _ = cache.prefetch_slot(cell));
+        for (cell, value) in entry::effects(data) {
+            cache.note_write(cell, value);
+            let Some((_, field)) = split_cell(cell) else {
+                if tag_cell_of(cell) == cell {
+                    self.wanted.remove(cell);
+                }
+                continue;
+            };
+            // The lookup earns the cell its stay, as the command's read did on the leader.
+            if value.is_some()
+                && cache.get(cell).is_none()
+                && (field.is_empty() || is_written_again(&mut self.written, cell))
+            {
+                cache.note_read(cell, value);
+            }
+            let tag = tag_cell_of(cell);
+            if value.is_some()
+                && field.is_empty()
+                && cache.get(tag).is_none()
+                && self.wanted.len() < MOST_WANTED
+            {
+                self.wanted.entry(tag.to_vec()).or_insert(index);
+            }
+        }
+    }
+
+    /// Takes an op of the entry that was applied last.
+    pub fn apply_op(&mut self, op: &Op) {
+        // See `Tail::clear_cache`.
+        if let (Op::GateChanged, Some(cache)) = (op, &mut self.cache) {
+            cache.clear();
+        }
+    }
+
+    /// The store has applied the log through `stored`, and so has the cells wanted by then.
+    pub fn handle_stored(&mut self, cx: &mut Context, stored: Index) {
+        let news = std::mem::replace(&mut self.asked_through, stored) + 1..=stored;
+        let due = self.wanted.iter().filter(|(_, index)| news.contains(index));
+        let cells: Vec<_> = due.map(|(cell, _)| cell.clone()).collect();
+        for cells in cells.chunks(Warmed::MOST_CELLS) {
+            let (id, work) =
+                (WarmId { stored, ..WarmId::default() }, WarmWork::Cells(cells.into()));
+            cx.out.tasks.push(Task::Warm(Warm { id, work }));
+        }
+    }
+
+    /// Takes the cells that another thread has read, as far as they are still wanted.
+    pub fn handle_warmed(&mut self, warmed: &Warmed) {
+        let Some(cache) = &mut self.cache else { return };
+        for (cell, value) in &warmed.cells {
+            if self.wanted.get(cell).is_some_and(|&index| index <= warmed.id.stored) {
+                self.wanted.remove(cell);
+                cache.note_read(cell, value.as_deref());
+            }
+        }
+    }
+}
+
+/// Notes that a field was written, and says whether it probably was a short while ago too. Most
+/// that are written only once, such as the items that players buy, are not read for hours.
+fn is_written_again(written: &mut [u16], cell: &[u8]) -> bool {
+    let hash = FixedState::default().hash_one(cell);
+    let slot = (hash as usize >> 16).checked_rem(written.len());
+    slot.is_some_and(|slot| std::mem::replace(&mut written[slot], hash as u16) == hash as u16)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use onetrip_commands::{Key, header_cell, tag_cell};
+
+    use super::*;
+    use crate::entry::Builder;
+    use crate::replica::leader::testing::Host;
+
+    fn write(standby: &mut Standby, index: Index, cell: Cell, value: Option<&'static str>) {
+        let mut entry = Builder::default();
+        entry.push_effects(&vec![(cell, value.map(Bytes::from))]);
+        standby.apply(index, &entry.finish());
+    }
+
+    #[test]
+    fn a_home_is_fetched_and_is_not_believed_if_it_was_written_meanwhile() {
+        for is_deleted in [false, true] {
+            let (mut host, mut standby) = (Host::new(), Standby::default());
+            let (tag, gold) = (tag_cell(b"ann"), header_cell(&Key::user(b"{ann}:gold")));
+            standby.judge(0, true, 1 << 20, 0);
+            write(&mut standby, 1, gold.clone(), Some("5"));
+            host.step(|_, cx| standby.handle_stored(cx, 1));
+            let Some(Task::Warm(warm)) = host.out.tasks.pop() else { panic!("nothing is fetched") };
+            let store = BTreeMap::from([(tag.clone(), Bytes::from("home"))]);
+            let warmed = warm.run(&mut host.executor, &store);
+            if is_deleted {
+                write(&mut standby, 2, tag.clone(), None);
+                write(&mut standby, 3, gold, Some("6"));
+            }
+            standby.handle_warmed(&warmed);
+            let expected = (!is_deleted).then_some(Some(&b"home"[..]));
+            assert_eq!(standby.take_cache().unwrap().get(&tag), expected);
+        }
+    }
+}
