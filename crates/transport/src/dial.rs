@@ -14,7 +14,6 @@ use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::version::Version;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
@@ -144,8 +143,7 @@ impl Dialer {
         target: Option<NodeId>,
         lane: u8,
     ) -> Result<(Stream, Welcome), Error> {
-        let mut tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        socket::tune(&tcp);
+        let mut tcp = timeout(CONNECT_TIMEOUT, socket::connect_to_peer(address)).await??;
         let handshake = async {
             let version = self.required_version.load(Ordering::Acquire);
             let preamble =

@@ -68,6 +68,7 @@ pub use security::{
 };
 pub use socket::{
     Socket, accept_next, host_warnings, prepare_listener, time_since_connected, tune,
+    widen_first_window,
 };
 pub use stream::Stream;
 pub use text::{read_text, read_text_file};

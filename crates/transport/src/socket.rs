@@ -10,13 +10,15 @@ use std::time::Duration;
 use onetrip_protocol::prefetch::prefetch_value;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::TlsStream;
 
 use crate::beneath_tls::BeneathTls;
 
 /// About a gigabit a second over the longest round trip that we plan for.
 const WANTED_BUFFER_BYTES: u64 = 32 << 20;
+/// As much as Linux lets a sender have in flight by default.
+const FIRST_WINDOW_BYTES: libc::c_int = 4 << 20;
 /// TLS reads no further while it has something to give, and one read fills at most its buffer of
 /// 64 KiB.
 const TLS_HELD_BYTES: usize = 64 << 10;
@@ -175,6 +177,39 @@ pub fn tune(tcp: &impl AsFd) {
     let _ = socket.set_tcp_congestion(b"cubic");
 }
 
+/// Has a socket that is yet to connect, or those that a listener will accept, begin with a wide
+/// receive window.
+///
+/// Linux begins with 64 KB, and widens that only as data arrives. A link that has been idle then
+/// needs over a second to carry a new leader's log. `SO_RCVBUF` would be capped, and would stop all
+/// growth. But a high low-water mark makes the kernel grow the buffer, which stays when the mark is
+/// lowered again. The buffer is only a limit, and takes no memory while it is empty.
+pub fn widen_first_window(socket: &impl AsRawFd) {
+    for mark in [FIRST_WINDOW_BYTES, 1] {
+        let (fd, value) = (socket.as_raw_fd(), (&raw const mark).cast());
+        let length = size_of_val(&mark) as libc::socklen_t;
+        // SAFETY: the kernel reads one integer, which outlives the call.
+        unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) };
+    }
+}
+
+/// Connects to the first of the addresses of a peer's `host:port` that answers.
+pub(crate) async fn connect_to_peer(address: &str) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in tokio::net::lookup_host(address).await? {
+        let connect = async {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            widen_first_window(&socket);
+            socket.connect(address).await
+        };
+        outcome = connect.await.inspect(tune);
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
+
 /// Settings of this host that will hurt latency across an ocean, each with its cure.
 pub fn host_warnings() -> Vec<String> {
     warnings(|name| std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/"))).ok())
@@ -212,7 +247,26 @@ fn warnings(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use super::warnings;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn both_ends_of_a_new_link_have_room_for_a_burst_and_wake_for_one_byte() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let usual_bytes = SockRef::from(&listener).recv_buffer_size().unwrap();
+        widen_first_window(&listener);
+        let address = listener.local_addr().unwrap().to_string();
+        let dialed = connect_to_peer(&address).await.unwrap();
+        let mut ends = [dialed, listener.accept().await.unwrap().0];
+        for end in &mut ends {
+            assert!(SockRef::from(&*end).recv_buffer_size().unwrap() > usual_bytes);
+            end.write_u8(7).await.unwrap();
+        }
+        for end in &mut ends {
+            assert_eq!(end.read_u8().await.unwrap(), 7);
+        }
+    }
 
     #[test]
     fn only_harmful_settings_are_reported() {

@@ -147,6 +147,8 @@ async fn start_node(
     security: &Security,
 ) -> anyhow::Result<(Arc<Server>, Arc<Feed>)> {
     let peer = listen("peer_listen", config.peer_listen)?;
+    // At once, since the kernel completes peers' connections long before we accept them.
+    onetrip_transport::widen_first_window(&peer);
     let site = crate::http::serve(listen("http_listen", config.http_listen)?, joining::WAITING)?;
     let folder = Arc::new(DataFolder::open(&config)?);
     let fail_stop = Arc::new(FailStop::new(folder.clone(), config.regions.len())?);
