@@ -175,6 +175,23 @@ fn a_burst_is_soon_forgotten_but_not_one_burst_after_another() {
 }
 
 #[test]
+fn a_busy_leader_s_timeout_includes_the_pre_votes_but_outlasts_a_hiccup() {
+    at_peak(|world| {
+        let (before, start_us) = (leaders(world), world.env.now_us);
+        let victim = Hosts::from_iter([Host::Node(VICTIM)]);
+        world.env.network.add_filter(Filter::losing(&[], victim, Hosts::ALL));
+        world.run_until(start_us + 300_000);
+        world.env.network.lift_filters(|_, _| true);
+        assert_eq!((run(world, 2), leaders(world)), (0, before));
+
+        world.cut_power(VICTIM);
+        // Its last heartbeat's way, the timeout, and one round of votes from us-west.
+        world.run_until(world.env.now_us + 35_000 + 500_000 + 140_000 + 10_000);
+        assert_eq!(led_by_region(world), [8, 16, 0, 0, 0]);
+    });
+}
+
+#[test]
 fn a_dead_leaders_shards_go_to_the_region_that_its_death_makes_free_and_come_back_slowly() {
     at_peak(|world| {
         world.cut_power(VICTIM);

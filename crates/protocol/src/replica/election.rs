@@ -3,14 +3,16 @@
 //! Followers time out in order of how good a leader each would be. So the first election after a
 //! leader's death is usually unopposed, and won by the replica that can recover soonest.
 //! With the default timeout of 500 ms, the first campaigns 550 ms after the leader's last
-//! message, or at its next tick if the leader's link closes, and each next one 170 ms later.
+//! message, or at its next tick if the leader's link closes, and each next one 170 ms later. If the
+//! leader was busy, all of them have a [head start](head_start_ticks) of up to 150 ms.
 //!
 //! Nothing here bears on safety. `journal/failover.md` says what each rule gains.
 
 use super::leader::placement;
 use super::raft::{MessageType, Role};
 use super::{Context, Core, Milestone};
-use crate::ids::{NodeId, Now, Regions, ReplicaId};
+use crate::health::Load;
+use crate::ids::{NodeId, Now, Regions, ReplicaId, majority};
 use crate::message::PeerBody;
 use crate::settings::TICK_US;
 
@@ -186,6 +188,11 @@ impl Election {
             let quiet_us = cx.now.mono_us.saturating_sub(quiet_from_us);
             core.raft.backdate_lease((quiet_us / TICK_US) as usize);
         }
+        if let Some(ticks) = head_start_ticks(core, cx)
+            && core.raft.elapsed_ticks() + 1 + ticks == base
+        {
+            core.raft.shorten_lease(ticks);
+        }
         let overdue = core.raft.elapsed_ticks() + 1 >= base;
         self.rank = overdue.then(|| self.rank.unwrap_or_else(|| self.choose_rank(core, cx)));
         let timeout = self.rank.map_or(base, |rank| self.timeout_ticks(rank, base));
@@ -235,4 +242,20 @@ impl Election {
         // A tick more than the others' leases, so that theirs have run out when we ask.
         (base + 1 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
     }
+}
+
+/// By how much the lease of a busy leader ends early, once it has been silent for a while.
+///
+/// A round of pre-votes disturbs nobody, and ends if the leader is heard. So it may run during the
+/// last round trip of the timeout, and the term still changes no sooner than the timeout says. That
+/// matters under load, where each moment without a leader adds to the next one's backlog.
+fn head_start_ticks(core: &Core, cx: &Context) -> Option<usize> {
+    let (base, geography) = (core.raft.timeout_ticks(), &cx.surroundings.geography);
+    let leader = core.known_leader().filter(|_| core.raft.elapsed_ticks() >= base / 2)?;
+    let all = Regions::all(core.settings.regions);
+    let others = all.without(Regions::NONE.with(leader.region()));
+    let round_us = |it| geography.reach_us(it, geography.nearest(it, others, majority(all.len())));
+    let ticks = (others.iter().map(round_us).min()? + TICK_US / 2) / TICK_US;
+    (cx.surroundings.health.of(leader.node()).load > Load::Light && geography.knows_all(all))
+        .then_some((ticks as usize).min(base / 3))
 }

@@ -47,6 +47,11 @@ impl Raft {
         self.node.raft.election_elapsed = self.elapsed_ticks().max(self.timeout_ticks() + ticks);
     }
 
+    /// Acts as if the leader had been silent for so many ticks more.
+    pub fn shorten_lease(&mut self, ticks: usize) {
+        self.node.raft.election_elapsed += ticks;
+    }
+
     /// Gives up a round of pre-votes in favour of a rival's.
     ///
     /// Raft lets both go on, and settles a split vote by random timeouts (thesis, 3.4). A
