@@ -62,10 +62,10 @@ use self::standing::Standing;
 use self::vote_piggyback::VotePiggyback;
 pub use self::warm::{Warm, Warmed};
 use self::warm::{WarmId, WarmWork};
-use self::witness::Witness;
 pub use self::witness::{
     Accepted, RecordStream, StreamBatch, StreamIndex, StreamedRecord, StreamedRecords, split_stream,
 };
+use self::witness::{Refused, Witness};
 use crate::calendar::is_too_old_to_record;
 use crate::codec;
 use crate::deadline::TermTime;
@@ -118,6 +118,7 @@ struct Core {
     /// The state as of the last committed entry that is on our disk.
     committed: State,
     witness: Witness,
+    refused: Refused,
     tokens: Tokens,
     counters: Counters,
     /// See [`Surroundings::cache_bytes`]. It is as of the last tick.
@@ -234,6 +235,7 @@ impl Replica {
             mute_peers: BTreeSet::new(),
             committed,
             witness,
+            refused: Refused::default(),
             tokens,
             counters: Counters::default(),
             cache_bytes: None,
@@ -406,7 +408,7 @@ impl Replica {
             }
             Err(witness::Refusal::Conflict) => {
                 core.counters.witness_conflicts += 1;
-                self.held.keep_refused(id, bytes);
+                core.refused.keep(term, id, bytes);
             }
             Err(witness::Refusal::Full) => core.counters.witness_full += 1,
         }

@@ -7,10 +7,8 @@
 //!
 //! To hold or drop an append is always safe, since the network may do the same.
 
-use std::collections::VecDeque;
-
 use super::{is_abridged, restore};
-use crate::ids::{ReplicaId, RequestId};
+use crate::ids::ReplicaId;
 use crate::message::PeerBody;
 use crate::replica::raft::{Entry, Message, MessageType};
 use crate::replica::{Context, Core, Replica};
@@ -18,9 +16,6 @@ use crate::replica::{Context, Core, Replica};
 /// A record that is this far behind its entry is taken for lost. Asking costs a round trip's worth
 /// of entries, so this is longer than the queues of a busy node.
 const ASK_AFTER_US: u64 = 30_000;
-/// Bounds on the refused requests that are kept.
-const MOST_REFUSED: usize = 64;
-const MOST_REFUSED_BYTES: usize = 256 << 10;
 
 /// What a follower keeps in order to restore abridged entries.
 #[derive(Default)]
@@ -29,9 +24,6 @@ pub struct Held {
     appends: Vec<(u64, Message)>,
     /// The leader that has been asked for whole entries since the line was last empty.
     asked: Option<ReplicaId>,
-    /// The last requests that the witness refused for a conflict, which the leader may not have
-    /// seen. They are no records: they are never saved, confirmed or shown to a new leader.
-    refused: VecDeque<(RequestId, Box<[u8]>)>,
 }
 
 impl Held {
@@ -51,21 +43,6 @@ impl Held {
         None
     }
 
-    /// Keeps a request that the witness has refused. Its write needs the log, so this is the worst
-    /// time to have to ask for its entry again.
-    pub fn keep_refused(&mut self, id: RequestId, body: &[u8]) {
-        if body.len() > MOST_REFUSED_BYTES {
-            return;
-        }
-        self.refused.push_front((id, body.into()));
-        self.refused.truncate(MOST_REFUSED);
-        let mut bytes = 0;
-        self.refused.retain(|(_, body)| {
-            bytes += body.len();
-            bytes <= MOST_REFUSED_BYTES
-        });
-    }
-
     /// Whether an append waits for a record.
     pub fn has_appends(&self) -> bool {
         !self.appends.is_empty()
@@ -81,10 +58,8 @@ impl Held {
     /// Makes all the append's entries whole, or as many as it can.
     fn restore_all(&self, core: &Core, append: &mut Message) -> bool {
         let term = append.term;
-        let request_of = |id| {
-            let refused = || Some(&*self.refused.iter().find(|(it, _)| *it == id)?.1);
-            core.witness.body_of_term(term, id).or_else(refused)
-        };
+        let request_of =
+            |id| core.witness.body_of_term(term, id).or_else(|| core.refused.get(term, id));
         append.entries.iter_mut().filter(|entry| is_abridged(entry)).all(|entry| {
             let Some(whole) = restore(entry, request_of) else { return false };
             (entry.data, entry.context) = (whole.into(), Default::default());
@@ -96,8 +71,7 @@ impl Held {
 impl Replica {
     /// Gives Raft the held appends that are whole by now, and asks for those that are overdue.
     pub(in crate::replica) fn release_appends(&mut self, cx: &mut Context) {
-        let committed = &self.core.committed;
-        while self.held.refused.pop_back_if(|(id, _)| !committed.is_new(*id)).is_some() {}
+        self.core.refused.drop_decided(&self.core.committed);
         if self.held.appends.is_empty() {
             return;
         }

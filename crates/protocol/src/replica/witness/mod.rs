@@ -21,6 +21,7 @@ mod arena;
 mod batches;
 mod disk;
 mod pool;
+mod refused;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -32,6 +33,7 @@ use smallvec::SmallVec;
 use self::arena::Arena;
 use self::disk::OnDisk;
 use self::pool::{Place, Pool};
+pub use self::refused::Refused;
 pub use self::stream::{
     Accepted, RecordStream, StreamBatch, StreamIndex, StreamedRecord, StreamedRecords, split_stream,
 };

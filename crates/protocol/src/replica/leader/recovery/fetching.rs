@@ -83,7 +83,8 @@ impl Fetching {
                 break;
             }
             // What was sent as we were elected is in our own term's records.
-            if let Some(body) = core.witness.body_of_term(term, id) {
+            let refused = || core.refused.get(of_term, id);
+            if let Some(body) = core.witness.body_of_term(term, id).or_else(refused) {
                 found.push((id, Bytes::copy_from_slice(body)));
                 continue;
             }

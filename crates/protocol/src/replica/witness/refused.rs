@@ -1,0 +1,56 @@
+//! The last requests that a witness has refused for a conflict.
+//!
+//! They are no records: they are never saved, confirmed or listed. They only spare their replica a
+//! round trip when it turns out to need one's bytes. An abridged entry may refer to it, since the
+//! leader need not have seen the conflict. Or other witnesses may list it in a recovery, which
+//! serves nobody until it has every listed request.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
+use crate::ids::{RequestId, Term};
+use crate::state::State;
+
+const MOST_BYTES: usize = 512 << 10;
+/// What a request is charged beyond its body.
+const OVERHEAD: usize = 128;
+
+/// Each request is kept under the term in which it came, since its deadline differs by term.
+#[derive(Default)]
+pub struct Refused {
+    bodies: HashMap<(Term, RequestId), Box<[u8]>>,
+    /// The same keys, oldest first.
+    order: VecDeque<(Term, RequestId)>,
+    bytes: usize,
+}
+
+impl Refused {
+    /// Keeps a request, in place of the oldest if need be.
+    pub fn keep(&mut self, term: Term, id: RequestId, body: &[u8]) {
+        if body.len() <= MOST_BYTES / 2 && self.get(term, id).is_none() {
+            self.bodies.insert((term, id), body.into());
+            self.order.push_back((term, id));
+            self.bytes += body.len() + OVERHEAD;
+        }
+        while self.bytes > MOST_BYTES {
+            self.drop_oldest();
+        }
+    }
+
+    pub fn get(&self, term: Term, id: RequestId) -> Option<&[u8]> {
+        self.bodies.get(&(term, id)).map(|body| &**body)
+    }
+
+    /// Drops the oldest requests, as far as the `committed` state has logged or would refuse them.
+    pub fn drop_decided(&mut self, committed: &State) {
+        while self.order.front().is_some_and(|&(_, id)| !committed.is_new(id)) {
+            self.drop_oldest();
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        let oldest = self.order.pop_front().and_then(|key| self.bodies.remove(&key));
+        self.bytes -= oldest.expect("there is one").len() + OVERHEAD;
+    }
+}
