@@ -33,6 +33,7 @@ use smallvec::SmallVec;
 pub use self::answers::{
     Advice, ClientBody, CommitRule, FastPath, Position, Quorum, ToClient, WriteResult,
 };
+pub(crate) use self::peers::DETOUR;
 pub use self::peers::{
     Ballot, Lane, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage,
 };

@@ -235,11 +235,16 @@ pub enum Lane {
     Snapshot = 4,
 }
 
+/// As the context of an append, which Raft ignores, it has that travel on the recovery lane.
+pub(crate) const DETOUR: &[u8] = b"d";
+
 impl PeerBody {
     /// The connection that the message should take.
     pub fn lane(&self) -> Lane {
         match self {
-            PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => Lane::Log,
+            PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => {
+                if message.context == DETOUR { Lane::Recovery } else { Lane::Log }
+            }
             PeerBody::PreVoteCatchUp(_) => Lane::Log,
             PeerBody::RecordIds { .. }
             | PeerBody::FetchRecords { .. }

@@ -154,7 +154,7 @@ impl<'a> Env<'a> {
         }
         if let Host::Node(node) = from {
             self.cue(Cue::Sent(kind), node);
-            message.ballot_kind().into_iter().for_each(|kind| self.cue(Cue::Sent(kind), node));
+            message.second_kind().into_iter().for_each(|kind| self.cue(Cue::Sent(kind), node));
             if let (Kind::Executed, Message::Answer(shard, ..)) = (kind, &message) {
                 self.executed_by[usize::from(*shard)] = node;
             }

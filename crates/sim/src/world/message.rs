@@ -95,8 +95,8 @@ kinds! {
     Connect Execute Record Read Probe AskView AskAge Script
     Executed ReadValue Recorded Matched Committed Probed View Full Age ScriptHeld
     Forward Ended Check Working
-    PreVoted RealVote RealVoted LacksRecord
     AskLease GrantLease AskTime Time LocalRead LocalAnswer Complete
+    PreVoted RealVote RealVoted LacksRecord LogLane
 }
 
 impl Message {
@@ -112,10 +112,11 @@ impl Message {
         }
     }
 
-    /// The narrower kind that it has besides, if it is a `Vote` or a `Voted`.
-    pub fn ballot_kind(&self) -> Option<Kind> {
-        let Message::Peer(_, PeerMessage { body: PeerBody::Ballot(ballot), .. }) = self else {
-            return None;
+    /// The kind that it has besides, if it is a ballot or travels on the log's connections.
+    pub fn second_kind(&self) -> Option<Kind> {
+        let Message::Peer(_, PeerMessage { body, .. }) = self else { return None };
+        let PeerBody::Ballot(ballot) = body else {
+            return (body.lane() == onetrip_protocol::message::Lane::Log).then_some(Kind::LogLane);
         };
         match ballot.raft.msg_type {
             MessageType::MsgRequestPreVoteResponse => Some(Kind::PreVoted),

@@ -138,7 +138,7 @@ impl Network {
 
     /// Hands the packet back unless a filter takes it.
     pub fn filter(&mut self, packet: Box<Packet>, kind: Kind) -> Option<Box<Packet>> {
-        let kinds = [Some(kind), packet.message.ballot_kind()];
+        let kinds = [Some(kind), packet.message.second_kind()];
         let matching = self.filters.iter_mut().find(|(_, filter, _)| {
             filter.from.contains(packet.from)
                 && filter.to.contains(packet.to)

@@ -28,7 +28,7 @@ impl OutgoingHandoff {
         assert_ne!(transferee, core.id);
         core.report(cx, Milestone::HandingOff { to: transferee.node() });
         tail.close(core, cx.now);
-        let demand = Demand { is_idle: false, is_urgent: true };
+        let demand = Demand { is_urgent: true, ..Demand::default() };
         sender.flush(core, cx.now, demand, &mut tail.references);
         // The transferee need not probe the followers that have been sent our whole log.
         let index = tail.open_index(core);

@@ -383,9 +383,10 @@ impl Leader {
         }
         let demand = Demand {
             is_idle: tail.is_all_committed(),
-            is_urgent: self.phase.handoff().is_some()
-                || tail.is_lagging(core, cx.now)
-                || self.throttles.waits_for_follower(),
+            is_urgent: self.phase.handoff().is_some() || self.throttles.waits_for_follower(),
+            is_lagging: tail.is_lagging(core, cx.now),
+            is_strained: self.rebalancer.is_overworked(),
+            is_changing_hands: !self.phase.is_serving(core),
         };
         self.sender.flush(core, cx.now, demand, &mut tail.references);
         self.shard.views.announce_if_due(cx);

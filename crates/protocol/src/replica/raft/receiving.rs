@@ -3,6 +3,7 @@
 
 use super::{Message, MessageType, Raft, Role};
 use crate::ids::{Index, ReplicaId, Term};
+use crate::message::DETOUR;
 
 /// Why raft-rs must not see a message.
 pub enum Unfit {
@@ -73,6 +74,9 @@ impl Raft {
     pub fn step(&mut self, mut message: Message) -> bool {
         let (from, kind) = (ReplicaId(message.from), message.msg_type);
         self.revive_stale_refusal(&mut message);
+        if message.context == DETOUR {
+            self.skip_committed(&mut message);
+        }
         // The only errors are for messages from non-members and of local kinds, which are to be
         // ignored.
         _ = self.within_holders(|raft| raft.node.step(message));
@@ -83,6 +87,18 @@ impl Raft {
                 && !answer.reject
         };
         kind == MessageType::MsgRequestPreVote && self.node.raft.msgs.last().is_some_and(is_grant)
+    }
+
+    /// Has an append begin after our commit index, if it reaches that far.
+    ///
+    /// Raft skips the entries that it has (thesis, figure 3.1), but raft-rs ignores the whole
+    /// append. A detour begins at what its sender knows us to have, which may be less.
+    fn skip_committed(&self, append: &mut Message) {
+        let committed = append.entries.partition_point(|entry| entry.index <= self.commit_index());
+        if let Some(last) = append.entries.as_slice()[..committed].last() {
+            (append.index, append.log_term) = (last.index, last.term);
+            append.entries = append.entries.as_slice()[committed..].into();
+        }
     }
 
     /// Moves a refused pre-vote from an older term into ours, if it knows of a later commit.

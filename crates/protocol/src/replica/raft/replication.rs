@@ -7,6 +7,7 @@ use raft_rs::{Error, GetEntriesContext, Inflights, ProgressState, SnapshotStatus
 
 use super::{Entry, Message, MessageType, Raft};
 use crate::ids::{Index, ReplicaId};
+use crate::message::DETOUR;
 
 /// What the leader knows of one member's log.
 #[derive(Clone, Copy, Debug)]
@@ -88,8 +89,8 @@ impl Raft {
     /// False if the entry before them has been compacted.
     ///
     /// This is Raft's own AppendEntries (thesis, figure 3.1), and the follower checks it as usual.
-    /// Only the choice of when to send it is ours.
-    pub fn send_append(&mut self, to: ReplicaId, entries: Vec<Entry>) -> bool {
+    /// Only the choice of when to send it, and on which lane, is ours.
+    pub fn send_append(&mut self, to: ReplicaId, entries: Vec<Entry>, is_detour: bool) -> bool {
         let next = self.streaming_mut(to).next_idx;
         assert!(entries.first().is_none_or(|first| first.index == next));
         let Some(log_term) = self.term_at(next - 1) else { return false };
@@ -99,6 +100,7 @@ impl Raft {
             log_term,
             commit: self.commit_index(),
             entries: entries.into(),
+            context: if is_detour { DETOUR } else { &[] }.into(),
             ..self.message_to(to, MessageType::MsgAppend)
         };
         self.node.raft.msgs.push(append);

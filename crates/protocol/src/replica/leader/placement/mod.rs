@@ -53,6 +53,7 @@ pub struct Rebalancer {
     misplaced_since_us: Option<u64>,
     /// When this node was last not strained.
     coped_at_us: u64,
+    is_overworked: bool,
     /// The commit index at the last tick but one, and at the last.
     commits: [Index; 2],
     /// The wait for a better place was about to end at this tick.
@@ -72,9 +73,16 @@ impl Rebalancer {
         self.is_nearly_due = false;
         self.commits = [self.commits[1], core.raft.commit_index()];
         self.ability.tick(core, cx);
-        if !costs::health_of(core, cx, core.id.region()).is_strained {
+        let own = costs::health_of(core, cx, core.id.region());
+        self.is_overworked = own.is_strained && own.load == Load::Full;
+        if !own.is_strained {
             self.coped_at_us = cx.now.mono_us;
         }
+    }
+
+    /// Whether this node was both full and strained at the last tick.
+    pub fn is_overworked(&self) -> bool {
+        self.is_overworked
     }
 
     /// The lead and all witnesses have just been found where they belong.

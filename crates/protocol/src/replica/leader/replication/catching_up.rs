@@ -1,8 +1,10 @@
 //! Sets how fast a follower that has fallen behind is sent entries that were committed without it.
 //!
 //! Nobody waits for those, but they share links, disks and cores with requests that players do wait
-//! for. The follower always gets twice what the log grows by, so it catches up in about as long as
-//! it was away. If the load ends first, it still gets what the log has grown by on average since it
+//! for. The follower gets twice what the log grows by, so it catches up in about as long as it was
+//! away. While the leader's node is strained, it gets only a quarter more than that growth.
+//!
+//! If the load ends first, it still gets what the log has grown by on average since it
 //! fell behind. It gets more only while its confirmations come as quickly as they ever did. That
 //! extra rate rises by steps and is halved when they are late, as a background transfer's is
 //! (LEDBAT, RFC 6817).
@@ -78,7 +80,13 @@ impl CatchUpRate {
     }
 
     /// Adds what time and the log's growth have earned.
-    pub fn earn(&mut self, settings: &ReplicaSettings, now: Now, appended_bytes: u64) {
+    pub fn earn(
+        &mut self,
+        settings: &ReplicaSettings,
+        now: Now,
+        appended_bytes: u64,
+        is_strained: bool,
+    ) {
         let mut shortfall_bytes = 0;
         if now.mono_us >= self.adjusted.0 + TICK_US {
             shortfall_bytes = self.shortfall_bytes(now, appended_bytes);
@@ -97,7 +105,9 @@ impl CatchUpRate {
         let (then_us, appended_then) =
             std::mem::replace(&mut self.credited, (now.mono_us, appended_bytes));
         let extra_bytes = extra_a_tick * (now.mono_us - then_us).min(TICK_US) / TICK_US;
-        let earned_bytes = 2 * (appended_bytes - appended_then) + shortfall_bytes + extra_bytes;
+        let quarters = if is_strained { 5 } else { 8 };
+        let earned_bytes =
+            (appended_bytes - appended_then) * quarters / 4 + shortfall_bytes + extra_bytes;
         // Little is saved up, so that no burst follows a pause.
         let cap_bytes = most_bytes.max(earned_bytes) as i64;
         self.credit_bytes = (self.credit_bytes + earned_bytes as i64).min(cap_bytes);
@@ -122,12 +132,12 @@ mod tests {
     const MESSAGE_BYTES: usize = 256 << 10;
 
     /// The bytes sent in the last of ten seconds, while the log grows by `growth` a millisecond.
-    fn last_second(growth: u64, delay_us: impl Fn(u64) -> u64) -> u64 {
+    fn last_second(growth: u64, is_strained: bool, delay_us: impl Fn(u64) -> u64) -> u64 {
         let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
         let (mut rate, mut sent) = (CatchUpRate::new(at(0), 0), 0);
         for ms in 0..10_000 {
             rate.note_confirmed(delay_us(ms), MESSAGE_BYTES);
-            rate.earn(&settings, at(ms), ms * growth);
+            rate.earn(&settings, at(ms), ms * growth, is_strained);
             while rate.allows_more() {
                 rate.spend(MESSAGE_BYTES);
                 sent += if ms >= 9_000 { MESSAGE_BYTES as u64 } else { 0 };
@@ -139,10 +149,11 @@ mod tests {
     #[test]
     fn it_gives_way_to_queues_but_always_gains_on_the_log() {
         let late = |ms| if ms < 3_000 { 70_000 } else { 80_000 };
-        assert!((14_000_000..15_500_000).contains(&last_second(7_000, late)));
-        assert!((100_000_000..102_000_000).contains(&last_second(50_000, late)));
-        assert!((1..1_000_000).contains(&last_second(0, late)));
-        assert!(last_second(0, |_| 70_000) > 20_000_000);
+        assert!((14_000_000..15_500_000).contains(&last_second(7_000, false, late)));
+        assert!((8_750_000..10_250_000).contains(&last_second(7_000, true, late)));
+        assert!((100_000_000..102_000_000).contains(&last_second(50_000, false, late)));
+        assert!((1..1_000_000).contains(&last_second(0, false, late)));
+        assert!(last_second(0, false, |_| 70_000) > 20_000_000);
     }
 
     /// A large message takes longer than a small one on an idle link too.
@@ -155,7 +166,7 @@ mod tests {
             due_ms
                 .extract_if(.., |due| *due == ms)
                 .for_each(|_| rate.note_confirmed(160_000, 2 << 20));
-            rate.earn(&settings, at(ms), 0);
+            rate.earn(&settings, at(ms), 0, false);
             while rate.allows_more() {
                 rate.spend(2 << 20);
                 due_ms.push(ms + 160);
@@ -174,7 +185,7 @@ mod tests {
         rate.note_confirmed(70_000, 100);
         for ms in 0..27_000 {
             rate.note_confirmed(90_000, MESSAGE_BYTES);
-            rate.earn(&settings, at(ms), ms.min(10_000) * GROWTH);
+            rate.earn(&settings, at(ms), ms.min(10_000) * GROWTH, false);
             while (ms > 10_000 || sent < ms * GROWTH / 10) && rate.allows_more() {
                 rate.spend(MESSAGE_BYTES);
                 sent += MESSAGE_BYTES as u64;

@@ -5,12 +5,16 @@
 //! the repeats kept the link full. So Raft's own window is held shut, and the steady stream of
 //! entries is sent from here. Raft still probes for where a follower's log ends, and decides on
 //! snapshots.
+//!
+//! Writes ride out a stall of the log's connections by the fast path, except while the lead is
+//! changing hands. So the few entries that end such a change take a *detour* if they are overdue:
+//! they are sent again on the recovery lane, which has a connection of its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::catching_up::CatchUpRate;
-use crate::ids::{Index, MAX_REGIONS, Now, Regions, ReplicaId};
+use crate::ids::{Index, MAX_REGIONS, Now, Regions, ReplicaId, majority};
 use crate::replica::Core;
 use crate::replica::raft::{Entry, Flow, Progress, Raft, Unread};
 use crate::replica::references::References;
@@ -30,17 +34,27 @@ pub struct Sender {
     due: Regions,
     /// As of the last flush: the log's last index, and its commit index if it was idle.
     seen_log: (Index, Option<Index>),
+    /// The last entry that was begun while the lead was changing hands.
+    awaited: Index,
+    was_changing_hands: bool,
 }
 
 /// What the leader's log needs of the followers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Demand {
     /// No entry is coming that would carry the commit index, which witnesses are waiting for.
     pub is_idle: bool,
-    /// Something may be waiting for a follower that is behind: an overdue commit, a handoff or a
-    /// bulk load. [`CatchUpRate`] does not apply then. It goes by the log's growth, which is just
-    /// what has stopped.
+    /// A handoff or a bulk load may be waiting for a follower that is behind. [`CatchUpRate`] does
+    /// not apply then. It goes by the log's growth, which is just what has stopped.
     pub is_urgent: bool,
+    /// A commit is overdue. That is as urgent, but only for the followers that a majority needs.
+    /// The cause may well be an overload, which a flood of old entries would keep up.
+    pub is_lagging: bool,
+    /// This node has no time to spare for followers that are behind.
+    pub is_strained: bool,
+    /// The fast path is closed until the log commits more, since this leader is new or has handed
+    /// off.
+    pub is_changing_hands: bool,
 }
 
 struct Window {
@@ -62,6 +76,8 @@ struct Window {
     catch_up: CatchUpRate,
     /// The latest time in which no entry is abridged.
     whole_us: Range<u64>,
+    /// The entries up to this one take the detour.
+    detour_to: Option<Index>,
 }
 
 impl Sender {
@@ -74,6 +90,10 @@ impl Sender {
         demand: Demand,
         references: &mut References,
     ) {
+        let is_changing = demand.is_changing_hands;
+        if std::mem::replace(&mut self.was_changing_hands, is_changing) || is_changing {
+            self.awaited = core.raft.last_index();
+        }
         let log = (core.raft.last_index(), demand.is_idle.then(|| core.raft.commit_index()));
         if std::mem::replace(&mut self.seen_log, log) != log {
             self.look_at_all();
@@ -88,8 +108,14 @@ impl Sender {
             .filter(|&(id, it)| id != core.id && it.flow == Flow::Streaming);
         let streaming: smallvec::SmallVec<[ReplicaId; 8]> = streaming.map(|(id, _)| id).collect();
         self.windows.retain(|id, _| streaming.contains(id));
+        let is_awaited = is_changing || self.awaited > core.raft.commit_index();
         for id in streaming.into_iter().filter(|id| due.contains(id.region())) {
+            let is_needed = demand.is_lagging && !self.has_majority_ahead_of(core, now, id);
+            let demand = Demand { is_urgent: demand.is_urgent || is_needed, ..demand };
             let window = self.windows.entry(id).or_insert_with(|| Window::new(core, now));
+            if is_awaited || window.detour_to.is_some() {
+                window.choose_lane(core, id, now, self.awaited);
+            }
             if !window.send(core, id, now, demand, references) {
                 self.look_at(id);
             }
@@ -131,10 +157,26 @@ impl Sender {
     /// How much of the log the slowest follower has, of those that have confirmed some of it
     /// lately.
     pub fn slowest_working_follower(&self, core: &Core, now: Now) -> Option<Index> {
-        let is_recent = |at_us| now.mono_us < at_us + 2 * core.settings.election_timeout_us;
-        let working =
-            self.windows.iter().filter(|(_, window)| window.confirmed_at_us.is_some_and(is_recent));
-        working.filter_map(|(&id, _)| Some(core.raft.progress(id)?.matched)).min()
+        self.working(core, now).map(|(_, matched)| matched).min()
+    }
+
+    /// Whether enough voters are further on than `follower` for the log to commit without it.
+    fn has_majority_ahead_of(&self, core: &Core, now: Now, follower: ReplicaId) -> bool {
+        let members = &core.committed.members;
+        let its_matched = core.raft.progress(follower).map_or(0, |it| it.matched);
+        let ahead = (self.working(core, now).chain([(core.id, core.raft.persisted_index())]))
+            .filter(|(id, matched)| *matched > its_matched && members.voters.contains(id));
+        members.outgoing.is_empty() && ahead.count() >= majority(members.voters.len())
+    }
+
+    /// The followers that have lately confirmed some of the log, each with how much it has.
+    fn working(&self, core: &Core, now: Now) -> impl Iterator<Item = (ReplicaId, Index)> {
+        let is_recent = move |at_us| now.mono_us < at_us + 2 * core.settings.election_timeout_us;
+        let working = self
+            .windows
+            .iter()
+            .filter(move |(_, window)| window.confirmed_at_us.is_some_and(is_recent));
+        working.filter_map(|(&id, _)| Some((id, core.raft.progress(id)?.matched)))
     }
 }
 
@@ -150,6 +192,24 @@ impl Window {
             confirmed_at_us: None,
             catch_up: CatchUpRate::new(now, core.raft.log().appended_bytes()),
             whole_us: 0..0,
+            detour_to: None,
+        }
+    }
+
+    /// Begins or ends the detour for the entries up to `awaited`.
+    fn choose_lane(&mut self, core: &mut Core, to: ReplicaId, now: Now, awaited: Index) {
+        let Progress { matched, next, .. } = core.raft.take_over_stream(to);
+        // Raft has sent a new leader's first entries by itself.
+        if self.in_flight.is_empty() && next > matched + 1 {
+            self.in_flight.push_back((next - 1, 0, now.mono_us));
+        }
+        // That is longer than a round trip, and leaves time for one before a handoff is given up.
+        let overdue_us = core.settings.election_timeout_us * 3 / 5;
+        let begins = self.detour_to.is_none() && self.is_silent(now, matched, overdue_us);
+        let goes_on = (begins || self.detour_to.is_some()) && awaited > matched;
+        self.detour_to = goes_on.then_some(awaited);
+        if begins && goes_on {
+            core.raft.rewind(to, matched);
         }
     }
 
@@ -164,6 +224,8 @@ impl Window {
     ) -> bool {
         let (settings, raft) = (&core.settings, &mut core.raft);
         let Progress { matched, mut next, .. } = raft.take_over_stream(to);
+        // Later entries would overtake those on the detour.
+        let end = self.detour_to.unwrap_or(raft.last_index());
         // A rejection has moved `next` back, and what lies beyond it will be sent again.
         while let Some((_, bytes, _)) = self.in_flight.pop_back_if(|(last, ..)| *last >= next) {
             self.bytes -= bytes;
@@ -178,10 +240,7 @@ impl Window {
             self.narrowed_to_bytes.iter_mut().for_each(|room| *room += bytes / 8);
         }
         self.narrowed_to_bytes.take_if(|room| *room >= settings.in_flight_bytes);
-        let is_silent = |since_us| now.mono_us > since_us + settings.election_timeout_us;
-        if self.in_flight.front().is_some_and(|&(.., sent_us)| is_silent(sent_us))
-            && self.confirmed_at_us.is_none_or(is_silent)
-        {
+        if self.is_silent(now, matched, settings.election_timeout_us) {
             let room = self.narrowed_to_bytes.map_or(self.bytes, |room| room.min(self.bytes));
             self.narrowed_to_bytes = Some(room.max(settings.in_flight_bytes / 8));
         }
@@ -189,8 +248,8 @@ impl Window {
 
         let message_bytes = settings.page_bytes().max(self.drained_bytes) as u64;
         let mut is_compacted = false;
-        self.catch_up.earn(settings, now, raft.log().appended_bytes());
-        while next <= raft.last_index() && self.bytes < room {
+        self.catch_up.earn(settings, now, raft.log().appended_bytes(), demand.is_strained);
+        while next <= end && self.bytes < room {
             let is_paced = next <= raft.commit_index() && !demand.is_urgent;
             if is_paced && !self.catch_up.allows_more() {
                 break;
@@ -227,12 +286,40 @@ impl Window {
         next > raft.last_index() && !is_compacted
     }
 
+    /// Whether the follower, which has confirmed `matched`, has owed us its word for this long.
+    fn is_silent(&self, now: Now, matched: Index, for_us: u64) -> bool {
+        let is_long_ago = |at_us| now.mono_us > at_us + for_us;
+        self.in_flight.front().is_some_and(|&(last, _, at_us)| last > matched && is_long_ago(at_us))
+            && self.confirmed_at_us.is_none_or(is_long_ago)
+    }
+
     /// False if the entry before `entries` is no longer in the log.
     fn append(&mut self, raft: &mut Raft, to: ReplicaId, entries: Vec<Entry>, now: Now) -> bool {
-        let is_sent = raft.send_append(to, entries);
+        let is_sent = raft.send_append(to, entries, self.detour_to.is_some());
         if is_sent {
             (self.sent_at_us, self.sent_commit) = (now.mono_us, raft.commit_index());
         }
         is_sent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::leader::testing::{Host, at, voter};
+    use crate::replica::raft::EntryId;
+
+    #[test]
+    fn an_overdue_commit_needs_a_follower_that_is_behind_only_if_too_few_others_confirm() {
+        let (core, mut sender) = (&mut Host::new().core, Sender::default());
+        let end = EntryId { index: core.raft.last_index(), term: core.term() };
+        let mut is_spared_after = |region, now| {
+            core.raft.confirm_log_end(voter(region), end);
+            let window = Window { confirmed_at_us: Some(0), ..Window::new(core, at(0)) };
+            sender.windows.insert(voter(region), window);
+            sender.has_majority_ahead_of(core, now, voter(4))
+        };
+        assert_eq!([1, 2, 3].map(|region| is_spared_after(region, at(0))), [false, false, true]);
+        assert!(!is_spared_after(3, at(2_000_000)), "the others have stopped confirming");
     }
 }
