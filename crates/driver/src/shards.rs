@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use onetrip_commands::Command;
+use onetrip_protocol::assignment;
 use onetrip_protocol::calendar::ClusterTime;
 use onetrip_protocol::client::Failure;
 use onetrip_protocol::dispatcher::{Dispatcher, Submission};
@@ -140,20 +141,23 @@ impl Shards {
     }
 
     /// Calls `first`, and then forwards each shard to the node that holds this region's replica, if
-    /// that node can be relied on. Neither ends a command, so `routing` may stay locked.
+    /// that node can be relied on, or else to its deputy. Neither ends a command, so `routing` may
+    /// stay locked.
     fn reroute(&self, routing: &Routing, first: impl FnOnce(&mut Dispatcher<Waiter>)) {
         let (host, Routing { map, avoided }) = (&self.links.host, routing);
         let NodeIdentity { node: own, region, .. } = host.identity();
-        let gateways = map.present().filter(|node| node.region == region).count();
+        let neighbours = map.present().filter(|node| node.region == region).map(|node| node.id);
+        let mut usable = Vec::from_iter(neighbours);
+        let gateways = usable.len();
+        usable.retain(|&it| (it == own || host.is_paired_with(it)) && !avoided.contains(&it));
         self.dispatch(self.clock.time(), |dispatcher| {
             first(dispatcher);
             dispatcher.reroute(|shard, route| {
                 map.owners(shard).clone_into(&mut route.owners);
-                let owner = route.owners[usize::from(region)];
-                let is_usable =
-                    owner != own && host.is_paired_with(owner) && !avoided.contains(&owner);
-                route.forward_to = is_usable.then_some(owner);
-                route.gateways = if owner == own { gateways } else { 1 };
+                let holder = route.owners[usize::from(region)];
+                let owner = assignment::owner(shard, holder, &usable).unwrap_or(own);
+                route.forward_to = (owner != own).then_some(owner);
+                route.gateways = if own == owner || own == holder { gateways } else { 1 };
             });
         });
     }

@@ -5,7 +5,11 @@
 //! nothing. So shards go to nodes and threads in pairs, and two leading regions take one of each
 //! pair.
 
-use crate::ids::{Region, Regions, ShardId};
+use std::hash::Hasher;
+
+use siphasher::sip::SipHasher13;
+
+use crate::ids::{NodeId, Region, Regions, ShardId};
 
 /// Shards `2n` and `2n + 1`.
 const PAIR: usize = 2;
@@ -21,6 +25,16 @@ const ROUND: usize = 16;
 pub fn bootstrap_node(shard: usize, shards: usize, region: usize, nodes: usize) -> usize {
     let shift = region % 2 * (shards / nodes / 2 / PAIR * PAIR);
     (shard + shift) % shards * nodes / shards
+}
+
+/// The node to which a region's gateways [forward](crate::forwarding) the shard's requests. That is
+/// the `holder` of its replica if that is `usable`, and otherwise a *deputy*.
+///
+/// With a session for each gateway, a player's writes would conflict with each other. Rendezvous
+/// hashing has all gateways choose the same deputy, and spreads one node's shards over the others.
+pub fn owner(shard: ShardId, holder: NodeId, usable: &[NodeId]) -> Option<NodeId> {
+    let draw = |node: NodeId| SipHasher13::new_with_keys(shard.into(), node.into()).finish();
+    usable.iter().copied().max_by_key(|&node| (node == holder, draw(node)))
 }
 
 /// Which of a node's `threads` runs the shard, on a node that has about `held` shards.
@@ -45,6 +59,16 @@ pub fn leading_region(shard: ShardId, pinned: Regions) -> Option<Region> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn deputies_share_an_unusable_node_s_shards_and_keep_them_when_another_fails() {
+        let owners = |usable: &[NodeId]| Vec::from_iter((0..32).map(|it| owner(it, 3, usable)));
+        assert_eq!(owners(&[1, 3, 4]), [Some(3); 32]);
+        assert_eq!(owners(&[]), [None; 32]);
+        let (before, after) = (owners(&[1, 2, 4]), owners(&[4, 1]));
+        assert!([1, 2, 4].iter().all(|&node| before.contains(&Some(node))));
+        assert!(before.iter().zip(after).all(|(&old, new)| old == new || old == Some(2)));
+    }
 
     #[test]
     fn a_node_shares_shards_with_at_most_two_of_each_region_in_a_cluster_of_any_size() {

@@ -26,8 +26,8 @@ const ANSWERS_BETWEEN_GROUPS: u32 = 4;
 pub struct OwnerWatch {
     shard: ShardId,
     node: Option<NodeId>,
-    /// The last node that was named, even if none is now.
-    last_node: Option<NodeId>,
+    /// The last two nodes that were named, such as an owner and its deputy.
+    last_nodes: [Option<NodeId>; 2],
     silent_ticks: u32,
     /// While it is suspected: how many more checks it must answer.
     answers_needed: Option<u32>,
@@ -35,16 +35,24 @@ pub struct OwnerWatch {
 
 impl OwnerWatch {
     pub fn new(shard: ShardId) -> OwnerWatch {
-        OwnerWatch { shard, node: None, last_node: None, silent_ticks: 0, answers_needed: None }
+        OwnerWatch {
+            shard,
+            node: None,
+            last_nodes: [None; 2],
+            silent_ticks: 0,
+            answers_needed: None,
+        }
     }
 
     /// A new owner is trusted at once. One that comes back, after its connection had ended or it
     /// had been avoided, has probably restarted.
     pub fn set_node(&mut self, node: Option<NodeId>) {
-        let is_back = node.is_some() && node == self.last_node;
-        let (last_node, answers_needed) =
-            (node.or(self.last_node), is_back.then(|| self.answers_after_restart()));
-        *self = OwnerWatch { node, last_node, answers_needed, ..OwnerWatch::new(self.shard) };
+        let is_back = node.is_some() && self.last_nodes.contains(&node);
+        if node.is_some() && node != self.last_nodes[0] {
+            self.last_nodes = [node, self.last_nodes[0]];
+        }
+        self.answers_needed = is_back.then(|| self.answers_after_restart());
+        (self.node, self.silent_ticks) = (node, 0);
     }
 
     fn answers_after_restart(&self) -> u32 {
@@ -109,7 +117,7 @@ mod tests {
             let mut watch = OwnerWatch::new(shard);
             watch.set_node(Some(7));
             if has_hung_up {
-                [None, Some(7)].into_iter().for_each(|node| watch.set_node(node));
+                [None, Some(8), Some(7)].into_iter().for_each(|node| watch.set_node(node));
             } else {
                 (0..RESTARTED_AFTER_TICKS).for_each(|_| _ = watch.tick(true));
             }

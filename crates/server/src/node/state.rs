@@ -26,7 +26,7 @@ impl NodeState {
     /// The nodes that gateways should not forward to.
     pub fn unfit_nodes(&self) -> Vec<NodeId> {
         let nodes = self.map.iter().flat_map(|map| map.present()).map(|node| node.id);
-        nodes.filter(|&node| !self.health.can_own(node)).collect()
+        nodes.filter(|&node| !self.health.can_own(node) || !self.up.contains(&node)).collect()
     }
 
     pub fn longest_round_trip(&self) -> Duration {
