@@ -13,6 +13,10 @@ use crate::health::Load;
 
 /// Each figure is the median of this many samples, so a hiccup of half a second changes nothing.
 const WINDOW: usize = 7;
+/// Stops of the whole machine that come too seldom to move that median are added up over this many
+/// samples. They count if, without the longest, they have taken [`STOPPED_US`], which is a fifth.
+const STOP_WINDOW: usize = 25;
+const STOPPED_US: u64 = STOP_WINDOW as u64 * Sample::EVERY_US / 5;
 /// A node must be behind at this many samples in a row. Peers that fell behind with it have said so
 /// by then.
 const SAMPLES_TO_CONFIRM: u32 = 5;
@@ -118,6 +122,8 @@ pub(super) struct Peers {
 pub(super) struct LoadTracker {
     /// Oldest first.
     samples: VecDeque<(Sample, Lag)>,
+    /// The longest stop in each of the last [`STOP_WINDOW`] samples.
+    stops_us: [u64; STOP_WINDOW],
     pub load: Load,
     busy_from_us: u64,
     busy_until_us: u64,
@@ -162,6 +168,7 @@ impl LoadTracker {
         ));
         self.judge_load(now_us, sample);
         self.lag = Lag::ranked(self.samples.iter().map(|sample| sample.1), WINDOW / 2);
+        self.note_stop(sample.stop_us);
 
         self.watch_for_more_work(now_us, sample, peers);
         let want = self.compare_with_peers(now_us, peers);
@@ -176,6 +183,16 @@ impl LoadTracker {
             said_us if lag_us < said_us * 2 / 3 && said_us > SLOW_MARGIN_US => said_us * 7 / 8,
             said_us => said_us,
         };
+    }
+
+    fn note_stop(&mut self, stop_us: u64) {
+        self.stops_us.rotate_right(1);
+        self.stops_us[0] = stop_us;
+        let mut stops_us = self.stops_us;
+        stops_us.sort_unstable_by(|a, b| b.cmp(a));
+        if stops_us[1..].iter().sum::<u64>() >= STOPPED_US {
+            self.lag.stop_us = stops_us[1];
+        }
     }
 
     /// Begins or prolongs a spell of being slow.
@@ -373,6 +390,18 @@ mod tests {
             assert!(!is_slow_after(20, &mut node, at_peak(), noise));
             assert!(is_slow_after(2, &mut node, fault, noise), "{fault:?}");
         }
+    }
+
+    #[test]
+    fn a_machine_that_stops_again_and_again_is_slow_but_not_after_two_hiccups() {
+        let (mut node, calm) = (Default::default(), Lag::default());
+        assert!(!is_slow_after(20, &mut node, at_peak(), calm));
+        let after_each_stop = [(); 4].map(|()| {
+            let stop = Sample { stop_us: 600_000, ..at_peak() };
+            node.0.note(node.1, stop, 0, &Peers { lags: vec![calm; 9], slow: 0 });
+            is_slow_after(1, &mut node, at_peak(), calm)
+        });
+        assert_eq!(after_each_stop, [false, false, true, true]);
     }
 
     #[test]

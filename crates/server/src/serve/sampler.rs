@@ -13,8 +13,7 @@ use crate::shards::{ReplicaStatus, WorkerTime};
 struct Reading {
     at: Instant,
     cpu_seconds: f64,
-    /// See [`idle_cores`].
-    idle: Option<(usize, f64)>,
+    cores: Option<CoreTimes>,
     syncs: (u32, Duration),
     offered: u64,
     across_shards: u64,
@@ -61,9 +60,10 @@ impl Sampler {
         // own use plus what was idle. But a node that does next to nothing is not busy, however
         // full its machine is.
         let used = (after.cpu_seconds - before.cpu_seconds) / seconds;
-        let (cores, idle) = match before.idle.zip(after.idle) {
-            Some(((had, from), (has, until))) if had == has => {
-                (has.min(self.quota) as f64, (until - from) / seconds)
+        let (cores, idle) = match before.cores.zip(after.cores) {
+            Some((from, until)) if from.cores == until.cores => {
+                self.late = self.late.max(until.stop_since(from, seconds));
+                (until.cores.min(self.quota) as f64, (until.idle - from.idle) / seconds)
             }
             _ => (self.quota as f64, self.quota as f64),
         };
@@ -122,7 +122,7 @@ impl Reading {
         Reading {
             at: Instant::now(),
             cpu_seconds: Usage::now().cpu_seconds,
-            idle: idle_cores(),
+            cores: CoreTimes::now(),
             offered: stats.offered(),
             across_shards: stats.across_shards,
             requests: counters.fold((0, 0), |(ran, cold), counters| {
@@ -134,18 +134,59 @@ impl Reading {
     }
 }
 
-/// How many cores this process may use, and for how many seconds in all they have been idle.
-fn idle_cores() -> Option<(usize, f64)> {
-    const IDLE_AND_IOWAIT: std::ops::Range<usize> = 3..5;
-    let allowed = onetrip_pacing::allowed_cores();
-    let ticks_per_second = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
-    let idle_ticks = |line: &str| {
-        let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
-        let core = core.parse().ok()?;
-        let times: Vec<u64> = times.split(' ').map_while(|ticks| ticks.parse().ok()).collect();
-        allowed.contains(&core).then_some(times.get(IDLE_AND_IOWAIT)?.iter().sum::<u64>())
+/// The cores that this process may use, and the seconds that they have spent in all.
+#[derive(Clone, Copy, Default)]
+struct CoreTimes {
+    cores: usize,
+    idle: f64,
+    /// They had work, but the machine's host ran something else.
+    stolen: f64,
+}
+
+impl CoreTimes {
+    fn now() -> Option<CoreTimes> {
+        let ticks_per_second = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
+        let stat = std::fs::read_to_string("/proc/stat").ok()?;
+        let allowed = onetrip_pacing::allowed_cores();
+        CoreTimes::parse(&stat, |core| allowed.contains(&core), ticks_per_second)
+    }
+
+    fn parse(stat: &str, is_ours: impl Fn(usize) -> bool, per_second: f64) -> Option<CoreTimes> {
+        let of_core = |line: &str| {
+            let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
+            let times: Vec<f64> = times.split(' ').map_while(|ticks| ticks.parse().ok()).collect();
+            let &[_, _, _, idle, iowait, _, _, steal, ..] = &times[..] else { return None };
+            is_ours(core.parse().ok()?).then_some((idle + iowait, steal))
+        };
+        let mut sum = CoreTimes::default();
+        for (idle, stolen) in stat.lines().filter_map(of_core) {
+            sum.cores += 1;
+            sum.idle += idle / per_second;
+            sum.stolen += stolen / per_second;
+        }
+        (sum.cores > 0).then_some(sum)
+    }
+
+    /// How long the host's stops of single cores have probably been since `earlier`. Each holds up
+    /// whichever thread ran there, which is seldom the one whose wake-ups we time.
+    fn stop_since(self, earlier: CoreTimes, seconds: f64) -> Duration {
+        /// Hosts ration processor time over periods of about this length.
+        const PERIOD: Duration = Duration::from_millis(100);
+        let all = self.cores as f64 * seconds;
+        // A machine with little to do loses a large share of that little, merely in being woken.
+        let wanted = (all - (self.idle - earlier.idle)).max(all / 2.0);
+        PERIOD.mul_f64(((self.stolen - earlier.stolen) / wanted).clamp(0.0, 1.0))
+    }
+}
+
+#[test]
+fn stolen_time_counts_as_a_stop_by_its_share_of_the_time_that_was_wanted() {
+    let stop_ms = |idle, stolen| {
+        let stat = format!(
+            "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 1 0 1 {idle} 0 0 0 {stolen} 0 0\ncpu1 0 0 0 0 0 0 0 99 0 0"
+        );
+        let times = CoreTimes::parse(&stat, |core| core == 0, 100.0).unwrap();
+        times.stop_since(CoreTimes::default(), 1.0).as_millis()
     };
-    let idle: Vec<u64> =
-        std::fs::read_to_string("/proc/stat").ok()?.lines().filter_map(idle_ticks).collect();
-    (!idle.is_empty()).then(|| (idle.len(), idle.iter().sum::<u64>() as f64 / ticks_per_second))
+    assert_eq!([stop_ms(25, 0), stop_ms(25, 30), stop_ms(90, 5)], [0, 40, 10]);
 }
