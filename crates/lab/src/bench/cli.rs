@@ -141,8 +141,8 @@ pub struct ClusterFileArgs {
     /// show the floor of five-regions, and do not fail if writes beat it
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
-    /// Each node's region and Redis address
-    #[arg(required = true, value_name = "REGION=HOST:PORT")]
+    /// Each node's region and Redis address, and for --health-checks its HTTP address
+    #[arg(required = true, value_name = "REGION=HOST:PORT[,HOST:PORT]")]
     nodes: Vec<String>,
 }
 
@@ -159,12 +159,14 @@ impl ClusterFileArgs {
             let (region, resp) = node
                 .split_once('=')
                 .with_context(|| format!("{node:?} is not REGION=HOST:PORT"))?;
+            let (resp, http) = resp.split_once(',').unwrap_or((resp, ""));
             cluster.topology.region(region)?;
             let name = format!("{region}-{}", cluster.nodes_in(region).count() + 1);
             cluster.nodes.push(Node {
                 name,
                 region: region.into(),
                 resp: resp.into(),
+                http: http.into(),
                 ..Node::default()
             });
         }

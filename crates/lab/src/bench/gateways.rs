@@ -13,6 +13,7 @@ use mio::{Registry, Token};
 
 use super::connection::Connection;
 use super::plan::{Plan, Population};
+use super::readiness::Readiness;
 
 /// A gateway whose connection failed is left alone for this long.
 const DOWN_FOR: Duration = Duration::from_millis(250);
@@ -74,6 +75,7 @@ struct Gateway {
     pools: [Pool; 7],
     connections: Range<usize>,
     down_until: Instant,
+    readiness: Readiness,
 }
 
 pub(super) struct Gateways<R> {
@@ -126,7 +128,9 @@ impl<R> Gateways<R> {
                 pass: now,
                 batched: 0,
             });
-            Gateway { pools, connections: first..connections.len(), down_until: now }
+            let readiness = plan.health_checks.get(&address).map(|it| it.1.clone());
+            let readiness = readiness.unwrap_or_default();
+            Gateway { pools, connections: first..connections.len(), down_until: now, readiness }
         };
         let (mut addresses, own) =
             (plan.gateways[population.region].clone(), plan.gateways[population.region].len());
@@ -171,8 +175,9 @@ impl<R> Gateways<R> {
         let local = self.by_region[region].clone();
         let local = (0..local.len()).map(|step| local.start + (affinity + step) % local.len());
         let anywhere = 0..if self.falls_back { self.gateways.len() } else { 0 };
-        let gateway =
-            local.chain(anywhere).find(|&index| self.gateways[index].down_until <= now)?;
+        let mut up = local.chain(anywhere).filter(|&index| self.gateways[index].down_until <= now);
+        let ready = up.clone().find(|&index| self.gateways[index].readiness.is_ready());
+        let gateway = ready.or_else(|| up.next())?;
         let pool = &mut self.gateways[gateway].pools[traffic as usize];
         let (batch, overdue) = match traffic {
             Traffic::LocalReads => (1, LOCAL_READ_OVERDUE),

@@ -23,6 +23,7 @@ mod plan;
 mod player;
 mod plot;
 mod preload;
+mod readiness;
 mod recorder;
 pub mod render;
 mod rendezvous;
@@ -123,6 +124,9 @@ pub fn run<T>(
                 std::thread::sleep(REFRESH_SLOTS_EVERY);
             }
         });
+        for (http, readiness) in plan.health_checks.values() {
+            scope.spawn(|| readiness.follow(*http, window.end));
+        }
         let side_result = meanwhile(window);
         let recorder: Result<Vec<_>> = drivers
             .into_iter()

@@ -196,6 +196,12 @@ pub struct Share {
     /// [default: by rate]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
+    /// Avoids a node while its /readyz fails, as a load balancer does
+    #[arg(long)]
+    pub health_checks: bool,
+    /// The Redis address to use first while the cluster file has no working node for a region
+    #[arg(long, value_name = "HOST:PORT")]
+    pub standby: Option<String>,
 }
 
 impl Share {

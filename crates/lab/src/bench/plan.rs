@@ -1,5 +1,6 @@
 //! Who drives which players, through which gateways, at what rates.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
@@ -7,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::options::{Load, Part, Routing, Share};
 use super::player::{PlayerId, scramble};
+use super::readiness::Readiness;
 use super::slots::SlotMap;
 use super::workload::region_shares;
 use crate::cluster::Cluster;
@@ -103,6 +105,9 @@ pub(super) struct Plan {
     pub gateways: Vec<Vec<SocketAddr>>,
     /// By region. Filled in only under `--routing cluster`.
     pub slot_maps: Vec<SlotMap>,
+    /// By Redis address: the HTTP address of each node that is asked, and its last answer.
+    pub health_checks: BTreeMap<SocketAddr, (SocketAddr, Readiness)>,
+    standby: Option<SocketAddr>,
     connections: Option<u32>,
     /// The cluster's setting `local_reads` is on.
     pub has_local_reads: bool,
@@ -195,7 +200,13 @@ impl Plan {
         });
         let gateways = gateways.collect::<Result<_>>()?;
         let slot_maps = topology.regions.iter().map(|_| SlotMap::new()).collect();
+        let asked = cluster.nodes.iter().filter(|it| share.health_checks && !it.http.is_empty());
+        let health_checks = asked
+            .map(|node| Ok((resolve(&node.resp)?, (resolve(&node.http)?, Readiness::default()))))
+            .collect::<Result<_>>()?;
         Ok(Plan {
+            health_checks,
+            standby: share.standby.as_ref().map(resolve).transpose()?,
             cluster,
             load,
             run,
@@ -223,12 +234,13 @@ impl Plan {
             .fold(Ok(()), Result::and)
     }
 
-    /// The gateways of the other regions, nearest first.
+    /// The standby, and then the gateways of the other regions, nearest first.
     pub fn fallback(&self, region: usize) -> Vec<SocketAddr> {
         let rtt = &self.cluster.topology.rtt_ms[region];
         let mut others: Vec<usize> = (0..rtt.len()).filter(|&other| other != region).collect();
         others.sort_by(|&a, &b| rtt[a].total_cmp(&rtt[b]));
-        others.iter().flat_map(|&other| self.gateways[other].iter().copied()).collect()
+        let others = others.iter().flat_map(|&other| self.gateways[other].iter().copied());
+        self.standby.into_iter().chain(others).collect()
     }
 
     /// The region in which a player is created.

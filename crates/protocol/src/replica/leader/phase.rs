@@ -52,15 +52,6 @@ impl Phase {
         self.is_serving(core) || self.handoff().is_some() || broken(Break::FastBeforeBarrier)
     }
 
-    /// The last entry so far that must be committed before this leader, or its transferee, can open
-    /// the fast path.
-    pub fn awaited_entry(&self, core: &Core) -> Option<Index> {
-        match *self {
-            Phase::Serving { barrier } => (!self.is_serving(core)).then_some(barrier),
-            _ => Some(core.raft.last_index()),
-        }
-    }
-
     /// The replay that is under way.
     pub fn replay(&self) -> Option<&Replay> {
         if let Phase::Replaying(replay) = self { Some(replay) } else { None }
