@@ -111,11 +111,11 @@ impl<T> ShardClient<T> {
         out: &mut Outbox<T>,
         wanted: impl Fn(Id, &Pending<T>) -> bool,
     ) {
-        let ids =
-            self.pending.iter().filter(|&(id, pending)| wanted(id, pending)).map(|(id, _)| id);
-        for id in ids.collect::<Vec<_>>() {
-            self.send(now, id, out);
-        }
+        let wanted = self.pending.iter().filter(|&(id, pending)| wanted(id, pending));
+        let mut ids = Vec::from_iter(wanted.map(|(id, pending)| (pending.began_us, id)));
+        // Oldest first, reads too: a connection's later replies all wait for the oldest.
+        ids.sort();
+        ids.into_iter().for_each(|(_, id)| self.send(now, id, out));
     }
 
     /// Whether a request is overdue, and nothing has shown for as long that the leader hears us.

@@ -141,3 +141,13 @@ fn a_write_is_not_given_up_before_its_deadline_when_the_timeout_is_lowered() {
         assert_eq!(out.done.len(), answers);
     }
 }
+
+#[test]
+fn a_new_leader_is_sent_an_old_read_before_a_newer_write() {
+    let (mut reader, later) = (Reader::new(), Now { mono_us: 1, ..NOW });
+    let incr = Command::parse(&["INCR", "gems"], Moment { now_ms: 0, seed: 0 }).unwrap();
+    reader.0.submit(later, 1, (incr, NEVER_US), (), &mut Outbox::default());
+    let view = View { version: version(2, 2), ..View::clone(reader.0.view.as_ref().unwrap()) };
+    let sent = reader.hear(0, ClientBody::View(view.into())).to_nodes;
+    assert!(matches!(sent[..], [(_, ToReplica::Read { .. }), .., (_, ToReplica::Write { .. })]));
+}

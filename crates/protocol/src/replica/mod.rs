@@ -379,6 +379,11 @@ impl Replica {
         // may turn out to be the one that welcomes our next run, whose disk may lack the record.
         let is_led = core.standing.led_term == term || broken(Break::RecordWithoutLeader);
         if !(core.is_sure() && is_led || broken(Break::DoubtedRecords)) {
+            // Others record it until they hear of our campaign, and will then list it.
+            let led_term = core.standing.led_term;
+            if core.raft.role() == Role::Candidate && request.deadline.allows_fast_path(led_term) {
+                core.refused.keep(&core.settings, led_term, id, bytes);
+            }
             return;
         }
         if is_too_old_to_record(&request.command, cx.now) {
@@ -408,7 +413,7 @@ impl Replica {
             }
             Err(witness::Refusal::Conflict) => {
                 core.counters.witness_conflicts += 1;
-                core.refused.keep(term, id, bytes);
+                core.refused.keep(&core.settings, term, id, bytes);
             }
             Err(witness::Refusal::Full) => core.counters.witness_full += 1,
         }

@@ -6,6 +6,7 @@
 //! ```
 
 use super::handoff::OutgoingHandoff;
+use super::parked::Blocker;
 use super::recovery::{Recovery, Replay};
 use super::shard::{Shard, Watermarks};
 use crate::ids::Index;
@@ -87,6 +88,12 @@ impl Phase {
 
     /// Runs the present phase's timers.
     pub fn tick(&mut self, core: &Core, cx: &mut Context, shard: &mut Shard) {
+        // A replay that fills the log has put the queue in an order of its own.
+        if self.replay().is_none_or(|replay| !replay.has_filled_log()) {
+            shard
+                .parked
+                .interleave_sessions(&Blocker::Leader, core.settings.bounds.queued_per_flush);
+        }
         match self {
             Phase::Recovering(recovery) => recovery.tick(core, cx, shard.tail.state()),
             Phase::Replaying(replay) => replay.tick(core, cx.now, &mut shard.views),

@@ -1,4 +1,4 @@
-//! The last requests that a witness has refused for a conflict.
+//! The last requests that a witness has refused, for a conflict or while it campaigned.
 //!
 //! They are no records: they are never saved, confirmed or listed. They only spare their replica a
 //! round trip when it turns out to need one's bytes. An abridged entry may refer to it, since the
@@ -10,9 +10,11 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 
 use crate::ids::{RequestId, Term};
+use crate::settings::{FULL_MESSAGE_BYTES, ReplicaSettings};
 use crate::state::State;
 
-const MOST_BYTES: usize = 512 << 10;
+/// What a busy shard is sent during a round of votes.
+const MOST_BYTES: usize = 4 << 20;
 /// What a request is charged beyond its body.
 const OVERHEAD: usize = 128;
 
@@ -27,13 +29,14 @@ pub struct Refused {
 
 impl Refused {
     /// Keeps a request, in place of the oldest if need be.
-    pub fn keep(&mut self, term: Term, id: RequestId, body: &[u8]) {
-        if body.len() <= MOST_BYTES / 2 && self.get(term, id).is_none() {
+    pub fn keep(&mut self, settings: &ReplicaSettings, term: Term, id: RequestId, body: &[u8]) {
+        let most_bytes = (settings.witness_bytes / 16).clamp(FULL_MESSAGE_BYTES, MOST_BYTES);
+        if body.len() < FULL_MESSAGE_BYTES && self.get(term, id).is_none() {
             self.bodies.insert((term, id), body.into());
             self.order.push_back((term, id));
             self.bytes += body.len() + OVERHEAD;
         }
-        while self.bytes > MOST_BYTES {
+        while self.bytes > most_bytes {
             self.drop_oldest();
         }
     }

@@ -249,6 +249,20 @@ impl Parked {
         });
     }
 
+    /// If more than `few` wait for `blocker`, has their sessions take turns.
+    ///
+    /// Each client sends a new leader its whole backlog at once. In order of arrival, a far
+    /// client's oldest request would wait for a near one's newest.
+    pub fn interleave_sessions(&mut self, blocker: &Blocker, few: usize) {
+        let Some(queue) = self.waiting.get_mut(blocker).filter(|it| it.ids.len() > few) else {
+            return;
+        };
+        let mut counts = BTreeMap::new();
+        queue.ids.make_contiguous().sort_by_cached_key(|id| {
+            *counts.entry(id.session()).and_modify(|count| *count += 1).or_insert(0_u32)
+        });
+    }
+
     /// Drops the reads at the head of that line whose callers have most likely given up. Otherwise
     /// new reads would wait for all of them. A client that still wants one sends it again.
     pub fn drop_overdue_reads(&mut self, settings: &ReplicaSettings, blocker: &Blocker, now: Now) {

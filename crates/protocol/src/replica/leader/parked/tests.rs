@@ -89,3 +89,16 @@ fn others_take_turns_with_readers_at_the_rate_limiter() {
     assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [1, 5, 2, 6, 3, 4]);
     assert_eq!(parked.readers_bytes, 0);
 }
+
+#[test]
+fn in_a_long_queue_sessions_take_turns_and_each_keeps_its_order() {
+    let mut parked = Parked::default();
+    for (client, seq) in [(2, 1), (2, 2), (2, 3), (1, 7), (1, 8)] {
+        parked.park(write(id(client, seq)), Blocker::Leader, at(0));
+    }
+    parked.interleave_sessions(&Blocker::Leader, 4);
+    for (client, seq) in [(2, 1), (1, 7), (2, 2), (1, 8), (2, 3)] {
+        let next = parked.take_oldest(&Blocker::Leader).unwrap();
+        assert!(next.id() == WorkId::Write(id(client, seq)), "{client}, {seq}");
+    }
+}

@@ -112,6 +112,15 @@ impl Write {
     }
 }
 
+impl WorkId {
+    pub fn session(self) -> Option<SessionId> {
+        match self {
+            WorkId::Write(RequestId { session, .. }) | WorkId::Read(session, _) => Some(session),
+            WorkId::Remote(_) => None,
+        }
+    }
+}
+
 impl Work {
     /// A read as it arrives.
     pub fn read(read: Read, class: Class) -> Work {
@@ -143,11 +152,7 @@ impl Work {
 
     /// The session that it belongs to, if a client sent it.
     pub fn session(&self) -> Option<SessionId> {
-        match self {
-            Work::Write(write) => Some(write.request.id.session),
-            Work::Read(read, ..) => Some(read.session),
-            Work::Remote { .. } => None,
-        }
+        self.id().session()
     }
 
     /// The command to run.

@@ -112,6 +112,11 @@ impl Replay {
             .is_some_and(|index| index > core.committed.index || index > log.stored() && is_crowded)
     }
 
+    /// Whether it has ever had to wait for that.
+    pub fn has_filled_log(&self) -> bool {
+        self.filled_at.is_some()
+    }
+
     /// Whether [`Replay::replay_in_order`] has found nothing left, so that the barrier is due.
     pub fn is_finished(&self) -> bool {
         self.is_finished
