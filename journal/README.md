@@ -46,6 +46,8 @@ repository.
 - [rebuilds](rebuilds.md): why a lost node was never rebuilt under load.
 - [quick-rebuilds](quick-rebuilds.md): copying a cold store from the nearest replica, and resuming.
 - [counting-keys](counting-keys.md): DBSIZE without a walk, and sweeps that leave players alone.
+- [failures-unnoticed](failures-unnoticed.md): where the slowest write's time goes when a machine
+  dies, returns or is starved.
 - [failures-at-peak](failures-at-peak.md): losing a leader, a disk or half the cores on real
   machines.
 - [frozen-machines](frozen-machines.md): clocks that stood still, and the date in small regions.

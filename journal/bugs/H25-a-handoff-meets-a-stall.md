@@ -35,12 +35,29 @@ An idle shard's handoff that nothing announced, as at SIGTERM, begins about a ro
 planned one logs up to five empty entries. A node that is stopped during a stall serves for its full
 8 s, and its shards then hold elections.
 
-## What remains
+## What that left, and the detour
 
 A stall that begins in the two round trips or so between the last commit and the transferee's
-barrier still closes the fast path. Waiting for more evidence only moves that window, since some
-entry must be the one that passes the lead. The shard then waits as it does when a leader dies
-during a stall. The scenario `stall_that_begins_in_a_handoff_stops_the_shard` shows that.
+barrier still closed the fast path. Waiting for more evidence only moves that window, since some
+entry must be the one that passes the lead. The shard then waited, as it did when a leader died
+during a stall.
+
+| Option | Verdict |
+|---|---|
+| Open the transferee's fast path once what it inherited is committed | It helps only an idle shard, since a busy one always inherits uncommitted writes. Not built. |
+| The same at once, with the inherited keys and homes as conflicts | A new safety rule that touches tokens, locks, origins and leases. Writes on those keys would still wait, and every connection soon has one. Nor does it help if the handoff entry itself is held up. Not built. |
+| **Send the entries that end a change of leader on another connection, once they are overdue** | Built. It needs no safety rule, and covers the handoff entry, the barrier, and a leader's death in a stall. |
+
+Two things went wrong on the way. raft-rs sends a new leader's first entries by itself, so our window
+did not know that they were overdue. And its follower ignores an append that begins before its commit
+index, which a transferee's detour does.
+
+The scenarios are `stall_that_begins_in_a_handoff_is_ridden_out`,
+`stall_that_holds_the_handoff_entry_is_ridden_out` and
+`leader_that_dies_in_a_stall_is_replaced_during_it`. They hold the log's connections, as the lab's
+`stall-log` does. If every append is lost on every connection, the shard still waits, and
+`stall_that_begins_in_a_handoff_stops_the_shard` still shows that. So it does if the new leader must
+first probe for where a majority's logs end, since probes take no detour.
 
 ## The review
 
