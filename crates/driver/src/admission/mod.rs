@@ -93,6 +93,7 @@ impl Admission {
     ) {
         let mut window = self.window(shard).lock();
         window.holders.remove(stream);
+        window.failures += u64::from(took_us.is_none());
         took_us.inspect(|&took_us| window.delays.note(is_read, took_us));
     }
 

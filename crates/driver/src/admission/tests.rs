@@ -24,6 +24,8 @@ struct Queueing {
     /// The stream of the command with each number.
     stream_of: Box<dyn Fn(u64) -> StreamId>,
     commands: u64,
+    /// Every send of this client fails.
+    cut_off: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +43,7 @@ struct Seen {
     refused: u64,
     /// Those of them whose numbers are multiples of seven.
     refused_sevenths: u64,
+    was_refused: [bool; 5],
     longest_queue: usize,
 }
 
@@ -59,6 +62,7 @@ impl Queueing {
             repeats: None,
             stream_of: Box::new(StreamId),
             commands: 0,
+            cut_off: None,
         }
     }
 
@@ -102,8 +106,14 @@ impl Queueing {
 
     fn send(&mut self, send: Send, seen: &mut Seen) {
         let (admission, name) = (&self.clients[send.client], send.number.to_le_bytes());
-        if admission.may_refuse() {
-            if admission.refuses(SHARD, send.stream, &name) {
+        let fails = self.cut_off == Some(send.client);
+        if fails {
+            admission.begin(SHARD, send.stream);
+            admission.end(SHARD, send.stream, false, None);
+        }
+        if fails || admission.may_refuse() {
+            if fails || admission.refuses(SHARD, send.stream, &name) {
+                seen.was_refused[send.client] = true;
                 seen.refused += 1;
                 seen.refused_sevenths += u64::from(send.number.is_multiple_of(7));
                 let again_ms =
@@ -134,6 +144,19 @@ fn twice_too_much_keeps_the_leader_busy_its_queue_short_and_the_shares_even() {
     world.run(500, 1, 10);
     assert_eq!(world.run(1_500, 1, 10).refused, 0);
     assert!(world.clients.iter().all(|admission| !admission.may_refuse()));
+}
+
+#[test]
+fn only_a_region_that_was_cut_off_is_refused_for_its_repeats() {
+    let mut world = Queueing { repeats: Some(BTreeMap::new()), ..Queueing::new() };
+    world.run(2_000, 1, 8);
+    world.cut_off = Some(1);
+    world.run(30_000, 1, 8);
+    world.cut_off = None;
+    let back = world.run(25_000, 1, 8);
+    assert_eq!(back.was_refused, [false, true, false, false, false]);
+    assert!(back.longest_queue < 8 * 100, "{back:?}");
+    assert_eq!(world.run(2_000, 1, 8).refused, 0);
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! There is no limit until [patience](super::patience) runs out. From then on it is what completes
 //! in a command's usual time and a short queue, so the cluster stays busy, and nothing in it waits
 //! long enough to be sent again. The limit ends once it has refused nothing for a second.
+//!
+//! A busy node that has been cut off has a limit from the moment that it is back. Its applications
+//! then repeat all that has failed, and the regions that kept working must not be refused for that.
 
 use onetrip_protocol::ids::Now;
 use onetrip_protocol::settings::TICK_US;
@@ -23,6 +26,10 @@ const LEAST_PLACES: u64 = 16;
 /// all nodes leave a quarter of their places empty, as BBR does. The date says when.
 const DRAINS_FOR_MS: u64 = 200;
 const ENDS_AFTER_TICKS: u64 = 1_000_000 / TICK_US;
+/// A shard is cut off once no command has completed for this long, and this many have failed.
+const CUT_OFF_AFTER: (u64, u64) = (4_000_000, 500);
+/// With fewer commands a second before that, their repeats are too few to matter.
+const BUSY_FROM: u64 = 200;
 
 pub struct Window {
     pub holders: Holders,
@@ -31,6 +38,9 @@ pub struct Window {
     slack_us: u64,
     /// In the last period it was neither silent nor had a queue.
     pub is_calm: bool,
+    /// The commands that have failed since the last period in which one completed.
+    pub failures: u64,
+    completed_at_us: u64,
     state: State,
 }
 
@@ -46,10 +56,17 @@ struct Limit {
     seniority: Seniority,
 }
 
+impl Limit {
+    fn new(places: u64) -> Limit {
+        Limit { places, is_draining: false, ticks_since_refusal: 0, seniority: Seniority::new() }
+    }
+}
+
 impl Window {
     pub fn new(slack_us: u64) -> Window {
         let (holders, delays, patience) = Default::default();
-        Window { holders, delays, slack_us, is_calm: true, state: State::Open(patience) }
+        let state = State::Open(patience);
+        Window { holders, delays, slack_us, is_calm: true, failures: 0, completed_at_us: 0, state }
     }
 
     pub fn is_limited(&self) -> bool {
@@ -77,7 +94,7 @@ impl Window {
     }
 
     pub fn tick(&mut self, now: Now, signs: &mut Signs) {
-        let Window { holders, delays, slack_us, is_calm, state } = self;
+        let Window { holders, delays, slack_us, is_calm, failures, completed_at_us, state } = self;
         let period = delays.end_period(now.mono_us, holders.total());
         if let Some(Period { completed, under_way, queue_us, .. }) = period {
             *is_calm =
@@ -86,19 +103,22 @@ impl Window {
         let measured = period.filter(|period| period.completed > 0);
         let fitting_places =
             || delays.completed_in(delays.unqueued_us() + *slack_us + QUEUE_US) + SPARE_PLACES;
+        if measured.is_some() {
+            (*failures, *completed_at_us) = (0, now.mono_us);
+        }
+        let is_cut_off = now.mono_us >= *completed_at_us + CUT_OFF_AFTER.0
+            && *failures >= CUT_OFF_AFTER.1
+            && delays.completed_in(1_000_000) >= BUSY_FROM;
         match state {
+            // Its next leader may be further away.
+            _ if is_cut_off => *state = State::Limited(Limit::new(fitting_places() * 3 / 2)),
             State::Open(patience) => {
                 // Transactions complete in bursts, between which nothing has paused.
                 if let Some(period) = period.filter(|_| *slack_us == 0) {
                     patience.watch_for_pause(now.mono_us, &period, signs);
                 }
                 if measured.is_some() && patience.runs_out(now.mono_us, delays, *slack_us, signs) {
-                    *state = State::Limited(Limit {
-                        places: fitting_places(),
-                        is_draining: false,
-                        ticks_since_refusal: 0,
-                        seniority: Seniority::new(),
-                    });
+                    *state = State::Limited(Limit::new(fitting_places()));
                 }
             }
             State::Limited(limit) if limit.ticks_since_refusal >= ENDS_AFTER_TICKS => {
