@@ -170,6 +170,8 @@ pub struct Timeline {
     pub events: Vec<(Time, String)>,
     /// These regions could reach no majority.
     pub silences: Vec<(Vec<String>, Span)>,
+    /// The setting `local_reads` was on.
+    pub has_local_reads: bool,
     /// No log entry crossed between regions, so only the fast path could complete a write.
     pub stalls: Vec<Span>,
     /// No fault was in force, and every shard had been seen to serve.

@@ -121,6 +121,7 @@ struct Check {
     clock: Clock,
     all_clients: Clients,
     schedule: Schedule,
+    has_local_reads: bool,
     /// For the feed checker's choices.
     rng: StdRng,
 }
@@ -138,8 +139,11 @@ impl Check {
         let episodes =
             if args.episodes.is_empty() { Episode::value_variants() } else { &args.episodes };
         let schedule = Schedule::new(episodes.into(), rng);
+        let has_local_reads =
+            crate::status::Status::fetch(&lab.cluster()?.nodes[0].resp)?.has_local_reads();
         Ok(Check {
             lab,
+            has_local_reads,
             clock: Clock::start(),
             all_clients,
             schedule,
@@ -189,12 +193,13 @@ impl Check {
 
     /// Returns the history, and what went wrong with the cluster itself.
     fn play_round(&mut self, until: Time) -> Result<(History, Option<Violation>)> {
-        let Check { lab, clock, all_clients, schedule, rng } = self;
+        let Check { lab, clock, all_clients, schedule, rng, has_local_reads } = self;
         let timeout = health::request_timeout(lab)?.as_micros() as u64;
         let world =
             World::new(*clock, timeout, lab.cluster()?.topology.regions, schedule.members(lab)?);
         let mut history = History::default();
         history.timeline.began = clock.now();
+        history.timeline.has_local_reads = *has_local_reads;
         let mut nemesis = Nemesis::new(lab, &world, schedule, &mut history.timeline)?;
         let (groups, calm, played, followed) = thread::scope(|scope| {
             let clients = scope.spawn(|| all_clients.play(&world));

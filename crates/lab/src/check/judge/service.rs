@@ -11,6 +11,8 @@ const LONGEST_WAIT: Time = 6 * SECOND;
 /// The longest that a command on one shard may wait during an outage. It is less than any outage
 /// that is judged.
 const LONGEST_WAIT_IN_OUTAGE: Time = 3 * SECOND;
+/// With `local_reads` on, a region answers reads for this long after it last reached a majority.
+const LEASE: Time = SECOND * 8 / 10;
 
 pub fn check(group: &Group, timeline: &Timeline) -> Vec<Violation> {
     let mut violations = Vec::new();
@@ -72,9 +74,10 @@ pub fn check_outages(history: &History) -> Vec<Violation> {
 }
 
 fn answered_in_silence(request: &Request, timeline: &Timeline) -> bool {
+    let lease = if timeline.has_local_reads && request.op.is_read() { LEASE } else { 0 };
     request.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Answered(_))).any(
         |attempt| {
-            let from = attempt.span.from.saturating_sub(request.allowed_age());
+            let from = attempt.span.from.saturating_sub(request.allowed_age().max(lease));
             timeline.silences.iter().any(|(regions, span)| {
                 regions.contains(&attempt.region) && span.contains(Span { from, ..attempt.span })
             })

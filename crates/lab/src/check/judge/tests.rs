@@ -287,6 +287,18 @@ fn a_minority_must_answer_nothing_not_even_rightly() {
 }
 
 #[test]
+fn a_minority_may_answer_reads_only_while_its_lease_runs() {
+    let cut = |span, op, outcome| {
+        let mut history = history([(span, op, outcome)]);
+        history.timeline.silences.push((vec!["eu".into()], ms(0, 2000)));
+        history.timeline.has_local_reads = true;
+        broken(&history)
+    };
+    assert_eq!(cut(ms(790, 795), Op::Get(Slot::Counter), NIL), []);
+    assert_eq!(cut(ms(810, 815), Op::Get(Slot::Counter), NIL), [NeedsMajority]);
+}
+
+#[test]
 fn a_request_may_wait_out_a_fault_but_not_a_calm() {
     let calm = |span| {
         let mut history = history([(ms(0, 10_000), Op::Get(Slot::Item), UNKNOWN)]);
