@@ -153,7 +153,14 @@ impl HomeReads {
         let (mut all, mut local) = (Histogram::default(), 0);
         for region in outcome.regions() {
             let reads = outcome.series(region, Series::StayingReads);
-            local += reads.count_within_ms(outcome.topology.floor_ms(region) - 1.0);
+            // While its own nodes are down, a region's reads go to one with another floor.
+            let has_left =
+                outcome.tally.regions[&region].sent_elsewhere.contains(&Series::StayingReads);
+            let possible =
+                (0..outcome.topology.regions.len()).filter(|&it| it == region || has_left);
+            let floor_ms =
+                possible.map(|it| outcome.topology.floor_ms(it)).fold(f64::MAX, f64::min);
+            local += reads.count_within_ms(floor_ms - 1.0);
             all.add(&reads);
         }
         (all.count() > 0).then(|| HomeReads {
