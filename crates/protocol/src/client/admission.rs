@@ -24,6 +24,8 @@ pub struct Admission {
     /// For how long requests have waited with none answered.
     silent_ticks: u64,
     full_until_us: u64,
+    /// The leader has logged something of ours since it last said that it is full.
+    has_room: bool,
     answers_this_tick: usize,
     /// How many repeated requests have been answered since the last was sent. Those answers make
     /// the rest of a lost burst look queued, so its next round comes many ticks later, and would
@@ -43,7 +45,7 @@ impl Admission {
     ) -> Option<Refusal> {
         // A full leader is a reason to refuse only while we have requests pending. With none,
         // whatever it turned away has since completed, or was an old record that a witness offered.
-        if self.found_full(now) && pending > 0 {
+        if self.found_full(now) && !self.has_room && pending > 0 {
             Some(Refusal::LogFull)
         } else if self.silent_ticks > SILENT_TICKS && self.unanswered >= PLACES_IN_SILENCE {
             Some(Refusal::Overloaded)
@@ -79,16 +81,16 @@ impl Admission {
     }
 
     pub fn note_full(&mut self, now: Now) {
-        self.full_until_us = now.mono_us + FULL_FOR_US;
+        (self.full_until_us, self.has_room) = (now.mono_us + FULL_FOR_US, false);
     }
 
+    /// Whether the leader may lately have dropped requests.
     pub fn found_full(&self, now: Now) -> bool {
         now.mono_us < self.full_until_us
     }
 
-    /// The leader has logged something of ours, so it has room again.
     pub fn note_room(&mut self) {
-        self.full_until_us = 0;
+        self.has_room = true;
     }
 
     /// How many requests may be sent again in this tick. Timeouts often mean overload, which a

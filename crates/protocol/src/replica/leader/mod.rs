@@ -396,7 +396,8 @@ impl Leader {
     pub fn flush_due_us(&self, core: &Core) -> Option<u64> {
         let parked = &self.shard.parked;
         let has_queued = self.phase.has_work(core)
-            || self.phase.may_work_off_queue(core) && parked.waits_for(&Blocker::Leader);
+            || self.phase.may_work_off_queue(core) && parked.waits_for(&Blocker::Leader)
+            || parked.waits_for(&Blocker::FullLog) && !self.shard.tail.is_full(core);
         if has_queued && self.knows_date || parked.has_woken() || self.transactions.has_work(core) {
             return Some(0);
         }

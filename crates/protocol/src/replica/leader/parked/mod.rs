@@ -24,6 +24,9 @@ use crate::ids::{Now, RequestId, Seq, SessionId};
 use crate::message::Class;
 use crate::settings::ReplicaSettings;
 
+/// Room beyond the usual, for one ordinary write from each node of a large cluster.
+const SESSIONS_PLACES_BYTES: usize = 128 << 10;
+
 /// Invariant: each id in `work` is in exactly one of the queues in `waiting`, or else in `woken`.
 #[derive(Default)]
 pub struct Parked {
@@ -110,13 +113,21 @@ impl Parked {
 
     /// Whether there is room for work that has met `blocker`. The room may be full of writes that
     /// follow that very work, so a wait that ends by itself always has one place.
-    pub fn has_room_for(
-        &self,
-        settings: &ReplicaSettings,
-        class: Class,
-        blocker: &Blocker,
-    ) -> bool {
-        !self.is_full(settings, class) || blocker.ends_by_itself() && !self.waits_for(blocker)
+    /// It may also be full of the nearest clients' writes, so every session has one for a full log.
+    pub fn has_room_for(&self, settings: &ReplicaSettings, work: &Work, blocker: &Blocker) -> bool {
+        let has_sessions_place = || {
+            *blocker == Blocker::FullLog
+                && self.bytes_against(work.class())
+                    <= settings.tail_bytes / 2 + SESSIONS_PLACES_BYTES
+                && work.session().is_some_and(|session| !self.has_write_of(session))
+        };
+        !self.is_full(settings, work.class())
+            || blocker.ends_by_itself() && !self.waits_for(blocker)
+            || has_sessions_place()
+    }
+
+    fn has_write_of(&self, session: SessionId) -> bool {
+        self.work.range(writes_from(RequestId { session, seq: 0 })).next().is_some()
     }
 
     /// Drops later writes of `work`'s session, last first, until there is room. Returns false if
@@ -153,7 +164,7 @@ impl Parked {
     /// Notes that a client has sent this write while there was no room. Others of its session may
     /// be parked, and wait for it.
     pub fn note_no_room(&mut self, id: RequestId, now: Now) {
-        if self.work.range(writes_from(RequestId { seq: 0, ..id })).next().is_some() {
+        if self.has_write_of(id.session) {
             self.refused_us.insert(id.session, now.mono_us);
         }
     }

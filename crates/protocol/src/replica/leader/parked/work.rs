@@ -240,6 +240,8 @@ pub enum Blocker {
     Reads,
     /// It is a long read that must be logged, and the log is half full. Each tick tries it again.
     Room,
+    /// It is a write, and the log is full.
+    FullLog,
     /// Scripts have had their share of the thread for the moment.
     BriefScript,
     /// It reads much, but not so much as to count as a long script.
@@ -262,6 +264,6 @@ impl Blocker {
     /// Whether the wait needs a wake-up, which might never come. The others are queues that are
     /// worked off in order.
     pub(super) fn may_be_stuck(&self) -> bool {
-        *self != Blocker::Leader && !Blocker::RATE_LIMITS.contains(self)
+        !matches!(self, Blocker::Leader | Blocker::FullLog) && !Blocker::RATE_LIMITS.contains(self)
     }
 }

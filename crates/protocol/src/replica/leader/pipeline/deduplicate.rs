@@ -33,8 +33,8 @@ pub enum Deduplicated {
 }
 
 impl Pipeline<'_, '_> {
-    /// Deals with a write that has run before, or for which there is no room. Fails while a write
-    /// that it follows is missing.
+    /// Deals with a write that has run before. Fails while the log is full, or a write that it
+    /// follows is missing.
     pub(super) fn deduplicate(
         &mut self,
         request: &Request,
@@ -43,7 +43,7 @@ impl Pipeline<'_, '_> {
         let (id, now, tail) = (request.id, self.cx.now, &self.shard.tail);
         if tail.is_full(self.core) {
             self.refuse(id.session.client);
-            return Ok(Deduplicated::Handled);
+            return Err(Blocker::FullLog);
         }
         match tail.state().dedup_status(id) {
             DedupStatus::New if super::refuses_session(self.core, tail, id.session, class) => {

@@ -52,8 +52,12 @@ pub struct Pipeline<'a, 'c> {
 impl Pipeline<'_, '_> {
     /// Runs work that has just arrived, or parks it.
     pub fn admit(&mut self, work: Work) {
+        self.give_out_log_room();
         // It is a retry, and the copy that is parked will be answered.
         if self.shard.parked.holds(&work) {
+            if let Some(session) = work.session().filter(|_| self.shard.tail.is_full(self.core)) {
+                self.refuse_in(work.class(), session.client);
+            }
             return;
         }
         if !self.may_run_requests() || self.shard.parked.waits_for(&Blocker::Leader) {
@@ -157,7 +161,7 @@ impl Pipeline<'_, '_> {
     fn park(&mut self, mut work: Work, blocker: Blocker) {
         let is_long =
             self.throttles.costly.warming_long().is_some_and(|id| blocker == Blocker::Disk(id));
-        if !self.shard.parked.has_room_for(&self.core.settings, work.class(), &blocker) {
+        if !self.shard.parked.has_room_for(&self.core.settings, &work, &blocker) {
             // Everything that is parked may be waiting for this request, so it must not be dropped
             // merely because its cells are cold. It waits for the disk on this thread instead.
             if let Blocker::Disk(_) = blocker {
@@ -195,7 +199,7 @@ impl Pipeline<'_, '_> {
         }
     }
 
-    /// Tells a client that a request of its was dropped for lack of room, so that it slows down.
+    /// Tells a client that a request of its has found no room, so that it slows down.
     fn refuse(&mut self, client: ClientId) {
         self.core.counters.refused_full += 1;
         self.core.tell_client(self.cx, client, ClientBody::Full);

@@ -19,6 +19,20 @@ impl Pipeline<'_, '_> {
             self.handle_shard_message(message);
         }
         self.work_off_queues();
+        self.give_out_log_room();
+    }
+
+    /// Runs the writes that found the log full, oldest first. If they had to be sent again, the
+    /// nearest clients would always take the room.
+    pub(super) fn give_out_log_room(&mut self) {
+        for _ in 0..self.core.settings.bounds.resumed_per_flush {
+            let parked = &mut self.shard.parked;
+            if !parked.waits_for(&Blocker::FullLog) || self.shard.tail.is_full(self.core) {
+                return;
+            }
+            let work = parked.take_oldest(&Blocker::FullLog).expect("it is waiting");
+            self.attempt(work, ExecutionMode::PLAIN);
+        }
     }
 
     /// Runs the costly requests that the [rate limiter](super::throttles) now allows.
