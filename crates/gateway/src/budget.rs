@@ -1,115 +1,150 @@
-//! What the connections may take between them in memory for buffers.
+//! The one budget for all the memory that Redis connections make a node hold.
+//!
+//! Nobody has a fixed quota. A user may hold as much as is still free, as in a switch's shared
+//! buffer (Choudhury and Hahne's dynamic thresholds). So one user gets half of the budget, several
+//! that want more settle at equal parts, and some is always left for the next.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-/// What one user's connections hold together.
-#[derive(Default)]
-pub struct UsersBuffers {
-    held_bytes: AtomicUsize,
-    /// How many users draw on the same budget. Each is assured an equal part of it.
-    sharers: AtomicUsize,
-}
+use onetrip_commands::Reply;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::timeout;
 
-impl UsersBuffers {
-    pub fn set_sharers(&self, count: usize) {
-        self.sharers.store(count, Relaxed);
-    }
-}
+/// Those who may not write hold only this part of what is free.
+const READERS_PART: usize = 4;
+/// A connection is not charged for its first bytes, so ordinary ones never touch the shared counts.
+/// With thousands of connections that falls to what any short request needs.
+const UNCHARGED_BYTES: [usize; 2] = [4 << 10, 32 << 10];
 
-/// The bounds on the large buffers of one port's connections.
-pub struct BufferBudgets {
-    writers: Arc<BufferBudget>,
-    /// Apart, so that those who may not write cannot have a writer disconnected.
-    readers: Arc<BufferBudget>,
-}
-
-impl BufferBudgets {
-    /// Budgets of which nothing is held yet.
-    pub fn new(writers_bytes: usize, readers_bytes: usize) -> BufferBudgets {
-        let budget = |limit_bytes, least_free_bytes| {
-            let (held_bytes, shares) = Default::default();
-            Arc::new(BufferBudget { limit_bytes, least_free_bytes, held_bytes, shares })
-        };
-        BufferBudgets {
-            writers: budget(writers_bytes, BufferBudget::FREE_BYTES),
-            // These are not trusted to be few or small. No more than an even share is free, down to
-            // what any short request needs.
-            readers: budget(readers_bytes, 4 << 10),
-        }
-    }
-
-    /// For a connection of that user, if it has logged in as one.
-    pub fn share(&self, may_write: bool, user: Option<Arc<UsersBuffers>>) -> BufferShare {
-        let budget = if may_write { &self.writers } else { &self.readers };
-        budget.shares.fetch_add(1, Relaxed);
-        BufferShare { budget: budget.clone(), user, charged_bytes: 0 }
-    }
-}
-
-/// A bound on the large buffers of many connections together.
-struct BufferBudget {
+pub struct Budget {
     limit_bytes: usize,
-    /// What a connection may hold for free, however many there are.
-    least_free_bytes: usize,
     held_bytes: AtomicUsize,
-    shares: AtomicUsize,
+    connections: AtomicUsize,
 }
 
-/// One connection's part of [`BufferBudgets`].
-pub struct BufferShare {
-    budget: Arc<BufferBudget>,
-    user: Option<Arc<UsersBuffers>>,
-    charged_bytes: usize,
+/// What one user holds. Connections that have not logged in have one account between them.
+#[derive(Default)]
+pub struct Account {
+    pub may_write: bool,
+    held_bytes: AtomicUsize,
+    /// How many of its reservations are in use, the turn to make the next, and word of their end.
+    reservations: AtomicUsize,
+    turn: Mutex<()>,
+    released: Notify,
 }
 
-impl BufferBudget {
-    /// What a connection may hold without counting towards the total.
-    pub const FREE_BYTES: usize = 32 << 10;
-
-    fn even_share_bytes(&self) -> usize {
-        self.limit_bytes / self.shares.load(Relaxed)
+impl Account {
+    pub fn new(may_write: bool) -> Arc<Account> {
+        Arc::new(Account { may_write, ..Account::default() })
     }
 }
 
-impl BufferShare {
+/// Bytes of the budget that are given back when it is dropped.
+pub struct Permit {
+    budget: Arc<Budget>,
+    account: Arc<Account>,
+    bytes: usize,
+    is_reservation: bool,
+}
+
+impl Budget {
+    pub fn new(limit_bytes: usize) -> Arc<Budget> {
+        Arc::new(Budget { limit_bytes, held_bytes: 0.into(), connections: 0.into() })
+    }
+
+    /// An empty permit for one connection's buffers.
+    pub fn connect(self: &Arc<Budget>, account: Arc<Account>) -> Permit {
+        self.connections.fetch_add(1, Relaxed);
+        Permit { budget: self.clone(), account, bytes: 0, is_reservation: false }
+    }
+
+    /// The most that `account` may hold while the others hold what they do now.
+    pub fn allowance_bytes(&self, account: &Account) -> usize {
+        let (all, own) = (self.held_bytes.load(Relaxed), account.held_bytes.load(Relaxed));
+        let parts = 1 + if account.may_write { 1 } else { READERS_PART };
+        self.limit_bytes.saturating_sub(all.saturating_sub(own)) / parts
+    }
+
+    /// Room for up to `most` answers of `each_bytes` that a command gathers before it has a reply,
+    /// and for how many that is. It waits in turn for the first. The others take only what is to
+    /// spare, and half of the allowance is left to the connections.
+    pub async fn reserve(
+        self: &Arc<Budget>,
+        account: &Arc<Account>,
+        (each_bytes, most): (usize, usize),
+        longest_wait: Duration,
+    ) -> Result<(Permit, usize), Reply> {
+        let fitting_in = |parts| {
+            let part_bytes = self.allowance_bytes(account) / parts;
+            usize::saturating_sub(part_bytes, account.held_bytes.load(Relaxed)) / each_bytes.max(1)
+        };
+        let reservation = async {
+            let _turn = account.turn.lock().await;
+            while account.reservations.load(Relaxed) > 0 && fitting_in(2) == 0 {
+                account.released.notified().await;
+            }
+            account.reservations.fetch_add(1, Relaxed);
+            let (budget, count) = (self.clone(), fitting_in(8).min(most).max(1));
+            let mut permit =
+                Permit { budget, account: account.clone(), bytes: 0, is_reservation: true };
+            permit.set_bytes(count * each_bytes);
+            (permit, count)
+        };
+        let refusal = |_| Reply::error("TRYAGAIN too many such commands are waiting");
+        timeout(longest_wait, reservation).await.map_err(refusal)
+    }
+}
+
+impl Permit {
     /// Notes what the connection holds now. False if it has grown too large, and must be closed.
     pub fn hold(&mut self, bytes: usize) -> bool {
-        let budget = &self.budget;
-        let free_bytes =
-            budget.even_share_bytes().clamp(budget.least_free_bytes, BufferBudget::FREE_BYTES);
-        let now = bytes.saturating_sub(free_bytes);
-        let before = std::mem::replace(&mut self.charged_bytes, now);
-        let users_bytes = self.user.as_ref().map(|user| &user.held_bytes);
-        if now < before {
-            budget.held_bytes.fetch_sub(before - now, Relaxed);
-            users_bytes.inspect(|bytes| _ = bytes.fetch_sub(before - now, Relaxed));
-        }
-        if now <= before {
+        let connections = self.budget.connections.load(Relaxed);
+        let [least, most] = UNCHARGED_BYTES;
+        let uncharged_bytes = (self.budget.limit_bytes / 4 / connections).clamp(least, most);
+        let has_grown = bytes.saturating_sub(uncharged_bytes) > self.bytes;
+        self.set_bytes(bytes.saturating_sub(uncharged_bytes));
+        if !has_grown {
             return true;
         }
-        let grow = |bytes: &AtomicUsize| bytes.fetch_add(now - before, Relaxed) + (now - before);
-        let (total, users_total) = (grow(&budget.held_bytes), users_bytes.map(grow));
-        // Those within an even share are spared, or a hog could have others closed in its place.
-        // But shares taken while there were fewer connections add up to far more than the limit, so
-        // that has an end.
-        total <= budget.limit_bytes
-            || total <= 2 * budget.limit_bytes && now <= budget.even_share_bytes()
-            || users_total.zip(self.user.as_ref()).is_some_and(|(bytes, user)| {
-                bytes * user.sharers.load(Relaxed) <= budget.limit_bytes
-            })
+        // A modest one is spared for longer, or a hog could have others closed in its place.
+        let allowed_bytes = self.budget.allowance_bytes(&self.account);
+        let is_modest = self.bytes <= allowed_bytes / connections;
+        let spared_bytes = if is_modest { allowed_bytes / 2 } else { 0 };
+        self.account.held_bytes.load(Relaxed) <= allowed_bytes + spared_bytes
     }
 
-    /// What the connection held at the last call of [`BufferShare::hold`], less what is free.
-    pub fn charged_bytes(&self) -> usize {
-        self.charged_bytes
+    /// Whether the connection should let its commands end before it starts more, so that it is
+    /// slowed down and need not be closed.
+    pub fn is_tight(&self) -> bool {
+        self.is_charged()
+            && self.account.held_bytes.load(Relaxed)
+                > self.budget.allowance_bytes(&self.account) / 4 * 3
+    }
+
+    pub fn is_charged(&self) -> bool {
+        self.bytes > 0
+    }
+
+    fn set_bytes(&mut self, bytes: usize) {
+        let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        if change != 0 {
+            self.budget.held_bytes.fetch_add(change, Relaxed);
+            self.account.held_bytes.fetch_add(change, Relaxed);
+        }
     }
 }
 
-impl Drop for BufferShare {
+impl Drop for Permit {
     fn drop(&mut self) {
-        self.hold(0);
-        self.budget.shares.fetch_sub(1, Relaxed);
+        self.set_bytes(0);
+        if self.is_reservation {
+            self.account.reservations.fetch_sub(1, Relaxed);
+            self.account.released.notify_one();
+        } else {
+            self.budget.connections.fetch_sub(1, Relaxed);
+        }
     }
 }
 
@@ -117,13 +152,39 @@ impl Drop for BufferShare {
 mod tests {
     use super::*;
 
+    const LIMIT_BYTES: usize = 160 << 20;
+
+    /// The connections of one user that are not closed, of so many that each want `bytes`.
+    fn crowd(budget: &Arc<Budget>, may_write: bool, count: usize, bytes: usize) -> Vec<Permit> {
+        let account = Account::new(may_write);
+        let held = |mut permit: Permit| permit.hold(bytes).then_some(permit);
+        (0..count).filter_map(|_| held(budget.connect(account.clone()))).collect()
+    }
+
     #[test]
     fn many_connections_that_each_hold_little_are_bounded_too() {
-        const LIMIT_BYTES: usize = 64 << 20;
-        let budget = BufferBudgets::new(0, LIMIT_BYTES);
-        let held = |mut share: BufferShare| share.hold(BufferBudget::FREE_BYTES).then_some(share);
-        let shares: Vec<_> = (0..18_000).filter_map(|_| held(budget.share(false, None))).collect();
-        assert!(shares.len() * BufferBudget::FREE_BYTES < 4 * LIMIT_BYTES);
-        assert!(budget.share(false, None).hold(4 << 10));
+        let open = crowd(&Budget::new(LIMIT_BYTES), false, 18_000, UNCHARGED_BYTES[1]);
+        assert!(open.len() * UNCHARGED_BYTES[1] < LIMIT_BYTES);
+    }
+
+    #[test]
+    fn each_greedy_user_leaves_room_for_the_next_and_all_of_it_comes_back() {
+        let budget = Budget::new(LIMIT_BYTES);
+        let crowds = [false, true, true, false].map(|it| crowd(&budget, it, 200, 1 << 20));
+        assert_eq!(crowds.each_ref().map(Vec::len), [33, 66, 33, 6]);
+        assert!(crowds[1][0].is_tight());
+        drop(crowds);
+        assert_eq!((budget.held_bytes.load(Relaxed), budget.connections.load(Relaxed)), (0, 0));
+    }
+
+    #[tokio::test]
+    async fn a_reservation_waits_only_for_its_own_users() {
+        let (budget, [busy, other]) = (Budget::new(LIMIT_BYTES), [false; 2].map(Account::new));
+        let reserve =
+            |account, ms| budget.reserve(account, (9 << 20, 9), Duration::from_millis(ms));
+        let first = reserve(&busy, 0).await.unwrap();
+        assert!(reserve(&busy, 1).await.is_err() && reserve(&other, 0).await.is_ok());
+        let (second, ()) = tokio::join!(reserve(&busy, 60_000), async { drop(first) });
+        assert_eq!(second.unwrap().1, 1);
     }
 }

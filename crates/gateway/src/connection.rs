@@ -17,7 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::arrival::Arrival;
-use crate::budget::BufferShare;
+use crate::budget::Permit;
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::limiters::{Limiter, Limiters};
 use crate::resp::{Parsed, Parser};
@@ -71,7 +71,7 @@ pub struct Connection {
     session: Session,
     output: Vec<u8>,
     written: usize,
-    share: BufferShare,
+    share: Permit,
     /// The login that `share` and `revocation` are for.
     login: Option<Arc<Login>>,
     /// Wakes the connection when that login is revoked.
@@ -108,7 +108,7 @@ impl Connection {
             users_limiter: limiters.users,
             session,
             ticket: Ticket::default(),
-            share: shared.buffers.share(false, None),
+            share: shared.budget.connect(shared.unauthenticated.clone()),
             login: None,
             revocation: None,
             permit,
@@ -235,7 +235,9 @@ impl Connection {
         // those who have logged in.
         let pause_at_bytes =
             if self.session.is_logged_in() { PAUSE_AT_OUTPUT_BYTES } else { MIN_READ_BYTES };
-        self.session.wants_commands() && self.output.len() - self.written < pause_at_bytes
+        self.session.wants_commands()
+            && self.output.len() - self.written < pause_at_bytes
+            && !(self.share.is_tight() && self.session.is_waiting())
     }
 
     fn parsed_bytes(&self) -> u64 {
@@ -398,8 +400,7 @@ impl Connection {
         if login.map(Arc::as_ptr) == self.login.as_ref().map(Arc::as_ptr) {
             return;
         }
-        let may_write = login.is_some_and(|login| login.may_write());
-        self.share = self.shared.buffers.share(may_write, login.and_then(|login| login.buffers()));
+        self.share = self.shared.budget.connect(self.session.account());
         self.login = login.cloned();
         self.revocation = login.map(|login| Box::pin(login.clone().revoked()) as BoxFuture<()>);
         // Polled just once, like the last call.
@@ -432,7 +433,7 @@ impl Connection {
         let logged_in = self.session.is_logged_in();
         let is_waiting =
             self.session.is_waiting() || self.session.is_subscribed() && self.output.is_empty();
-        if logged_in && (self.share.charged_bytes() == 0 || is_waiting) {
+        if logged_in && (!self.share.is_charged() || is_waiting) {
             self.deadline = None;
             return Ok(());
         }

@@ -15,20 +15,16 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::budget::BufferBudgets;
+use crate::budget::{Account, Budget};
 use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
 use crate::lease::Lease;
 use crate::limiters::Limiters;
-use crate::room::Rooms;
 use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
 use crate::users::Users;
 
-/// How many `ONETRIP STATUS` commands of each kind of user are under way at most.
-const WRITERS_POLLS: usize = 256;
-const READERS_POLLS: usize = 16;
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a stranger can make TLS hold: 64 KiB of an unfinished message, as much of unread replies,
 /// and a record.
@@ -59,13 +55,12 @@ impl Gateway {
         Gateway(Arc::new(Shared {
             client: services.client.clone(),
             services,
-            buffers: BufferBudgets::new(limits.buffer_bytes, limits.readers_buffer_bytes),
+            budget: Budget::new(limits.buffer_bytes),
+            unauthenticated: Account::new(false),
             buffer_warnings: Default::default(),
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
                 limits.places(),
             ))),
-            writers_rooms: Rooms::new(limits.buffer_bytes, WRITERS_POLLS),
-            readers_rooms: Rooms::new(limits.readers_buffer_bytes, READERS_POLLS),
             limits,
             tls,
             users,

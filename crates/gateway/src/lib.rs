@@ -39,7 +39,6 @@ mod limiters;
 mod members;
 mod replies;
 mod resp;
-mod room;
 mod roster;
 mod scan;
 mod scripts;

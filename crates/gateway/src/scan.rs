@@ -11,6 +11,7 @@ use onetrip_commands::{
 };
 use onetrip_driver::Client;
 
+use crate::budget::Account;
 use crate::cursors::Cursors;
 use crate::replies::page;
 use crate::shared::Shared;
@@ -48,7 +49,7 @@ impl OneTag {
 pub async fn scan(
     shared: Arc<Shared>,
     client: Client,
-    may_write: bool,
+    account: Arc<Account>,
     args: Vec<Bytes>,
 ) -> Result<Reply, Reply> {
     let cursor = parse_cursor(&args[0])?;
@@ -75,19 +76,17 @@ pub async fn scan(
     }
     let at_once = if from.is_empty() && step.limit <= LATER_COUNT { SHARDS_AT_ONCE } else { 1 };
     // One page makes a step. The others only save round trips, so nobody is to wait for their room.
-    let (room, page_bytes) = (&shared.rooms(may_write).pages, step.page_bytes());
-    let _first = room.take(page_bytes, longest_wait(&shared)).await?;
-    let others = at_once.min(shards.saturating_sub(first).into()).saturating_sub(1);
-    let (_others, others) = room.take_spare(page_bytes, others);
+    let wanted = (step.page_bytes(), at_once.min(shards.saturating_sub(first).into()));
+    let (_room, pages) = shared.budget.reserve(&account, wanted, longest_wait(&shared)).await?;
     step.from = from;
     let ask = |shard| (shard, client.submit_to_shard(shard, step.command()));
     let (mut keys, mut cursor) = (Vec::new(), 0);
-    for (shard, asked) in (first..shards).take(1 + others).map(ask).collect::<Vec<_>>() {
+    for (shard, asked) in (first..shards).take(pages).map(ask).collect::<Vec<_>>() {
         let page = page(asked).await?;
         keys.extend(page.keys.iter().cloned().map(Reply::Bulk));
         cursor = match &page.next {
             _ if tag.as_ref().is_some_and(|tag| tag.ends_with(&page)) => 0,
-            Some(next) => shared.admin.cursors().remember(may_write, shard, next.clone()),
+            Some(next) => shared.admin.cursors().remember(account.may_write, shard, next.clone()),
             None => u64::from((shard + 1) % shards),
         };
         if page.next.is_some() || keys.len() >= step.limit as usize {
@@ -138,11 +137,11 @@ pub async fn keys(client: Client, pattern: Bytes) -> Result<Reply, Reply> {
 pub async fn random_key(
     shared: Arc<Shared>,
     client: Client,
-    may_write: bool,
+    account: Arc<Account>,
 ) -> Result<Reply, Reply> {
     let step = Scan { limit: DEFAULT_COUNT, ..Scan::default() };
     let _room =
-        shared.rooms(may_write).pages.take(step.page_bytes(), longest_wait(&shared)).await?;
+        shared.budget.reserve(&account, (step.page_bytes(), 1), longest_wait(&shared)).await?;
     let (began, shards) = (Instant::now(), client.map().shards());
     let ask = |shard, from| {
         (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))

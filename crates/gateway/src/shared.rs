@@ -12,7 +12,7 @@ use onetrip_services::Services;
 use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::budget::BufferBudgets;
+use crate::budget::{Account, Budget};
 use crate::command_counts::CommandCounts;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
@@ -20,7 +20,6 @@ use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
 use crate::lease::Lease;
 use crate::libraries::LibrariesCopy;
-use crate::room::Rooms;
 use crate::roster::Roster;
 use crate::scripts::Scripts;
 use crate::tracking::Tracking;
@@ -32,11 +31,8 @@ use crate::watch_turns::{WatchClaim, WatchTurns};
 pub struct Limits {
     /// Further connections are refused. The limit on open files may lower this.
     pub max_connections: usize,
-    /// Bound on the large buffers of all connections that may write. Beyond it, one that grows past
-    /// an even share is closed.
+    /// Bound on what all connections make the node hold. One user gets half of it at most.
     pub buffer_bytes: usize,
-    /// The same for all other connections.
-    pub readers_buffer_bytes: usize,
     /// Bound on what TLS may hold for connections that have not logged in.
     pub stranger_bytes: usize,
 }
@@ -50,12 +46,7 @@ impl Limits {
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits {
-            max_connections: 18_000,
-            buffer_bytes: 512 << 20,
-            readers_buffer_bytes: 512 << 20,
-            stranger_bytes: 4 << 30,
-        }
+        Limits { max_connections: 18_000, buffer_bytes: 1 << 30, stranger_bytes: 4 << 30 }
     }
 }
 
@@ -133,22 +124,18 @@ pub(crate) struct Shared {
     /// Set when a drain can wait no longer. `last_call` then wakes every connection.
     pub is_out_of_time: AtomicBool,
     pub last_call: Notify,
-    pub buffers: BufferBudgets,
+    pub budget: Arc<Budget>,
+    /// For all connections that have not logged in.
+    pub unauthenticated: Arc<Account>,
     pub buffer_warnings: LogLimiter,
     pub connections: AtomicUsize,
     /// A connection takes one of these when a user who may not write logs in.
     pub readers_places: Arc<Semaphore>,
-    pub writers_rooms: Rooms,
-    pub readers_rooms: Rooms,
     pub accepted: AtomicU64,
     pub refused: AtomicU64,
 }
 
 impl Shared {
-    pub fn rooms(&self, may_write: bool) -> &Rooms {
-        if may_write { &self.writers_rooms } else { &self.readers_rooms }
-    }
-
     pub fn stats(&self) -> GatewayStats {
         GatewayStats {
             connections: self.connections.load(Relaxed) as u64,

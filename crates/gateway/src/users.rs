@@ -10,7 +10,7 @@ use onetrip_transport::{Access, LogLimiter, PasswordHash, User};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::budget::UsersBuffers;
+use crate::budget::Account;
 
 /// Slow hashes run one at a time, off the IO threads, so that guessing costs the node one core at
 /// most.
@@ -32,7 +32,7 @@ pub(crate) struct Login {
     known: OnceLock<[u8; 32]>,
     /// These two are shared by the passwords of one user.
     id: UserId,
-    buffers: Arc<UsersBuffers>,
+    pub account: Arc<Account>,
     is_revoked: AtomicBool,
     revocation: Notify,
 }
@@ -51,13 +51,6 @@ impl Users {
                 None => Arc::new(Login::new(user, old.iter().chain(&*logins))),
             };
             logins.push(login);
-        }
-        for login in logins.iter() {
-            let alike = logins.iter().filter(|other| other.may_write() == login.may_write());
-            let mut names: Vec<_> = alike.map(|other| other.name()).collect();
-            names.sort_unstable();
-            names.dedup();
-            login.buffers.set_sharers(names.len());
         }
         for login in old {
             login.is_revoked.store(true, Ordering::SeqCst);
@@ -106,7 +99,7 @@ impl Login {
         let may_write = user.as_ref().is_none_or(|user| user.access >= Access::ReadWrite);
         Login {
             id: same.map_or_else(|| UserId::fresh(may_write), |other| other.id),
-            buffers: same.map(|other| other.buffers.clone()).unwrap_or_default(),
+            account: same.map_or_else(|| Account::new(may_write), |other| other.account.clone()),
             user,
             known: OnceLock::new(),
             is_revoked: AtomicBool::new(false),
@@ -128,10 +121,6 @@ impl Login {
 
     pub fn user_id(&self) -> UserId {
         self.id
-    }
-
-    pub fn buffers(&self) -> Option<Arc<UsersBuffers>> {
-        self.user.is_some().then(|| self.buffers.clone())
     }
 
     pub fn is_revoked(&self) -> bool {

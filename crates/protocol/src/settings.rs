@@ -140,7 +140,41 @@ pub struct ReplicaSettings {
     pub bounds: Bounds,
 }
 
+/// The bounds of [`ReplicaSettings`] that a node divides among its shards.
+#[derive(Clone, Copy, Debug)]
+pub struct ShardMemory {
+    /// See [`ReplicaSettings::tail_bytes`].
+    pub tail_bytes: usize,
+    /// See [`ReplicaSettings::witness_bytes`].
+    pub witness_bytes: usize,
+    /// See [`ReplicaSettings::token_index_bytes`].
+    pub token_index_bytes: usize,
+}
+
+impl ShardMemory {
+    /// A tail or a witness is not made smaller than this.
+    pub const LEAST_BYTES: usize = 512 << 10;
+
+    /// Each shard's part, if a node that was meant for `planned` shards holds `hosted`.
+    pub fn shared_by(self, planned: usize, hosted: usize) -> ShardMemory {
+        let part = |bytes: usize| {
+            (bytes * planned / hosted.max(planned)).max(bytes.min(ShardMemory::LEAST_BYTES))
+        };
+        ShardMemory {
+            tail_bytes: part(self.tail_bytes),
+            witness_bytes: part(self.witness_bytes),
+            token_index_bytes: part(self.token_index_bytes),
+        }
+    }
+}
+
 impl ReplicaSettings {
+    /// Its bounds that depend on how many shards its node holds.
+    pub fn shard_memory(&self) -> ShardMemory {
+        let ReplicaSettings { tail_bytes, witness_bytes, token_index_bytes, .. } = *self;
+        ShardMemory { tail_bytes, witness_bytes, token_index_bytes }
+    }
+
     /// Takes up the cluster's settings.
     pub fn follow(&mut self, live: &LiveSettings) {
         self.request_timeout_us = live.request_timeout_us;

@@ -53,6 +53,9 @@ use crate::{flush, scan};
 
 /// Replies grow as they are written out, so the budget must be asked again after this much.
 const OUTPUT_BYTES_A_TURN: usize = 256 << 10;
+/// How many `ONETRIP STATUS` commands one user has under way at most.
+const WRITERS_POLLS: usize = 256;
+const READERS_POLLS: usize = 16;
 const LOOK_FOR_A_DRAIN_EVERY: Duration = Duration::from_millis(200);
 
 impl Session {
@@ -247,7 +250,7 @@ impl Session {
             Verb::Config => self.config(&args)?,
             Verb::Scan => {
                 let (shared, client) = (self.shared.clone(), self.client_of_user());
-                return self.answer_in_turn(scan::scan(shared, client, self.may_write(), args));
+                return self.answer_in_turn(scan::scan(shared, client, self.account(), args));
             }
             Verb::DbSize => {
                 return self.answer_in_turn(crate::key_count::dbsize(
@@ -257,7 +260,7 @@ impl Session {
             }
             Verb::RandomKey => {
                 let (shared, client) = (self.shared.clone(), self.client_of_user());
-                return self.answer_in_turn(scan::random_key(shared, client, self.may_write()));
+                return self.answer_in_turn(scan::random_key(shared, client, self.account()));
             }
             Verb::Keys => {
                 return self.answer_in_turn(scan::keys(self.client_of_user(), args[0].clone()));
@@ -351,10 +354,13 @@ impl Session {
         &self,
         ask: BoxFuture<T>,
     ) -> impl Future<Output = Result<T, Reply>> + Send + use<T> {
-        let (shared, may_write) = (self.shared.clone(), self.may_write());
+        let (shared, account) = (self.shared.clone(), self.account());
         async move {
+            // It asks every node, so it is charged for more than the memory of their reports.
+            let at_once = if account.may_write { WRITERS_POLLS } else { READERS_POLLS };
+            let wanted = (shared.budget.allowance_bytes(&account) / 2 / at_once, 1);
             let _room =
-                shared.rooms(may_write).polls.take(1, shared.client.request_timeout()).await?;
+                shared.budget.reserve(&account, wanted, shared.client.request_timeout()).await?;
             Ok(ask.await)
         }
     }

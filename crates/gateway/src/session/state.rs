@@ -20,6 +20,7 @@ use super::caching::Caching;
 use super::pubsub::Subscriber;
 use super::stale_reads::StaleMode;
 use super::watching::WatchLoop;
+use crate::budget::Account;
 use crate::command_counts::{CommandNumber, ThreadCounts};
 use crate::limiters::Limiters;
 use crate::replies::{Purpose, Replies};
@@ -279,6 +280,10 @@ impl Session {
 
     pub(super) fn may_write(&self) -> bool {
         self.login.as_ref().is_some_and(|login| login.may_write())
+    }
+
+    pub fn account(&self) -> Arc<Account> {
+        self.login.as_ref().map_or(&self.shared.unauthenticated, |login| &login.account).clone()
     }
 
     pub(super) fn user(&self) -> UserId {

@@ -65,6 +65,8 @@ pub struct Surroundings {
     /// Bound on this replica's cache of cells if it leads, in place of the one in its settings. The
     /// host knows how many of its replicas lead, and how much memory is free.
     pub cache_bytes: Option<usize>,
+    /// The same for the bounds that depend on how many replicas the host has.
+    pub memory: Option<crate::settings::ShardMemory>,
 }
 
 /// The host empties this after each step, or after several steps of the same replica.

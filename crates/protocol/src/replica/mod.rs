@@ -422,6 +422,11 @@ impl Replica {
     /// Runs the timers. Call it every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, cx: &mut Context) {
         self.tick_cache(cx);
+        if let Some(memory) = cx.surroundings.memory {
+            self.core.settings.tail_bytes = memory.tail_bytes;
+            self.core.settings.token_index_bytes = memory.token_index_bytes;
+            self.core.witness.max_bytes = memory.witness_bytes;
+        }
         self.handoff.tick(&self.core, cx.now);
         self.election.tick(&mut self.core, cx);
         self.send_ballots(None);

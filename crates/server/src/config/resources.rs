@@ -7,16 +7,34 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use nix::unistd::{SysconfVar, sysconf};
+use onetrip_protocol::settings::ShardMemory;
 use onetrip_storage::DiskSettings;
 
 use super::Config;
 
 const MIB: usize = 1 << 20;
 /// The program itself, stacks, and the buffers that every link and thread keeps.
-const FIXED_BYTES: usize = 96 * MIB;
+pub(super) const FIXED_BYTES: usize = 96 * MIB;
 /// A new leader indexes this much of each shard before it serves, which takes a few milliseconds.
 const MAX_APPLY_BATCH_BYTES: usize = 16 * MIB;
 const LEAST_DEFAULT_LOG_BYTES: u64 = 256 << 20;
+
+/// Everything that holds memory, with its percentage of the budget when it is at its bound.
+mod share {
+    pub const STORE: usize = 20;
+    /// The leaders' caches keep this much, and borrow what the others leave unused.
+    pub const CACHES: usize = 8;
+    /// A follower holds twice a shard's tail. A leader holds it once, and half as much again for
+    /// each of the two classes of parked requests.
+    pub const TAILS: usize = 20;
+    pub const WITNESSES: usize = 14;
+    pub const TOKENS: usize = 16;
+    pub const INBOXES: usize = 7;
+    pub const LINKS: usize = 4;
+    pub const PENDING: usize = 4;
+    pub const CONNECTIONS: usize = 6;
+    pub const REFUSALS: usize = 1;
+}
 
 #[derive(Clone, Debug)]
 pub struct Resources {
@@ -26,9 +44,8 @@ pub struct Resources {
     pub is_alone: bool,
     /// How many shards a node has while its region has the nodes that the config lists.
     pub own_shards: usize,
-    /// The whole budget. The shares below add up to far less, because they count bytes of data: a
-    /// leader keeps its tail twice over, a follower may take twice its share, and the allocator has
-    /// its slack. `journal/memory.md` has the measurements.
+    /// The whole budget, which the bounds below add up to. They count bytes of data and not the
+    /// allocator's slack, but they are never all reached at once.
     pub memory_bytes: usize,
     /// The leaders' caches may outgrow their share while the process is well below this. It is the
     /// budget, if the operator gave one.
@@ -41,7 +58,7 @@ pub struct Resources {
     pub inbox_bytes: usize,
     /// The table of commands that were refused for overload.
     pub refusals_bytes: usize,
-    /// The buffers of all Redis connections. Never too small for one request of the largest size.
+    /// The buffers of all Redis connections. Never too small for a few replies of the largest size.
     pub connection_bytes: usize,
     /// What waits on one link for log entries.
     pub link_bytes: usize,
@@ -84,7 +101,7 @@ impl Resources {
             .workers
             .unwrap_or(cores.div_ceil(sharing + 1).min(32))
             .min(config.shards().into());
-        let mut disk = DiskSettings::new(percent(20)).fitted_to(&config.data_dir);
+        let mut disk = DiskSettings::new(percent(share::STORE)).fitted_to(&config.data_dir);
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
         disk.filling_bytes_per_s =
@@ -94,8 +111,9 @@ impl Resources {
         // An operator who asks for less log than any default wants the disk spared.
         let outage_log_bytes =
             if disk.log_bytes < LEAST_DEFAULT_LOG_BYTES { 0 } else { 8 * disk.log_bytes };
-        let link_bytes = (percent(4) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);
-        let tail_bytes_per_shard = (percent(10) / own_shards).clamp(MIB / 2, 256 * MIB);
+        let link_bytes = (percent(share::LINKS) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);
+        let tail_bytes_per_shard =
+            (percent(share::TAILS) / 2 / own_shards).clamp(ShardMemory::LEAST_BYTES, 256 * MIB);
         let cores_an_io_thread = if sharing == 1 { 2 } else { sharing + 2 };
         Resources {
             workers,
@@ -106,22 +124,21 @@ impl Resources {
             ceiling_bytes,
             retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
             outage_log_bytes_per_shard: outage_log_bytes / own_shards as u64,
-            stream_bytes_per_worker: (disk.log_bytes / 8).min(percent(14) as u64) / workers as u64,
+            stream_bytes_per_worker: (disk.log_bytes / 8).min(percent(share::WITNESSES) as u64)
+                / workers as u64,
             disk,
-            inbox_bytes: percent(6).min(1536 * MIB),
-            refusals_bytes: percent(1).min(32 * MIB),
+            inbox_bytes: percent(share::INBOXES).min(2048 * MIB),
+            refusals_bytes: percent(share::REFUSALS).min(32 * MIB),
             link_bytes,
             in_flight_bytes_per_shard: (link_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
-            connection_bytes: percent(5).clamp(64 * MIB, 1024 * MIB),
-            cache_bytes_per_shard: percent(12) / own_shards,
+            connection_bytes: percent(share::CONNECTIONS).clamp(160 * MIB, 2048 * MIB),
+            cache_bytes_per_shard: percent(share::CACHES) / own_shards,
             tail_bytes_per_shard,
             apply_batch_bytes: (tail_bytes_per_shard / 4).min(MAX_APPLY_BATCH_BYTES),
-            witness_bytes_per_shard: (percent(14) / own_shards).clamp(MIB / 2, 1024 * MIB),
-            // The rate of writes decides what tokens need, not the machine's size, and a token that
-            // does not fit costs far more than a smaller cache does. At most rates little of
-            // this is used.
-            token_index_bytes_per_shard: percent(40) / own_shards,
-            pending_bytes_per_shard: (percent(4) / usize::from(config.shards()))
+            witness_bytes_per_shard: (percent(share::WITNESSES) / own_shards)
+                .clamp(ShardMemory::LEAST_BYTES, 1024 * MIB),
+            token_index_bytes_per_shard: percent(share::TOKENS) / own_shards,
+            pending_bytes_per_shard: (percent(share::PENDING) / usize::from(config.shards()))
                 .clamp(MIB / 4, 64 * MIB),
         }
     }

@@ -57,9 +57,6 @@ impl Config {
         Limits {
             max_connections: self.max_connections,
             buffer_bytes: resources.connection_bytes,
-            // Buffers can take several times their budget, which the smallest nodes cannot spare.
-            readers_buffer_bytes: (resources.memory_bytes / 8)
-                .clamp(32 << 20, resources.connection_bytes),
             stranger_bytes: resources.memory_bytes / 2,
         }
     }

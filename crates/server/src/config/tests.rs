@@ -57,6 +57,30 @@ fn bootstrap_nodes_on_one_host_divide_it() {
     assert_eq!((alone.workers, alone.memory_bytes), (12, 24 << 30));
 }
 
+/// The smallest budgets are left out, since each bound has a least size.
+#[test]
+fn a_nodes_bounds_add_up_to_its_budget_however_many_shards_it_comes_to_hold() {
+    let config = Config::parse("name = 'a'\ndata_dir = 'a'\nshards = 8").unwrap();
+    for (machine_gb, hosted) in [8, 32, 64, 512].into_iter().flat_map(|gb| [(gb, 8), (gb, 64)]) {
+        let resources = Resources::new(&config, 8, machine_gb << 30);
+        let replica = config.replica_settings(&resources);
+        let shard = replica.shard_memory().shared_by(resources.own_shards, hosted);
+        let bounds = [
+            resources.disk.memory_bytes,
+            resources.own_shards * replica.cache_bytes,
+            hosted * (2 * shard.tail_bytes + shard.witness_bytes + shard.token_index_bytes),
+            resources.inbox_bytes,
+            config.nodes.len() * resources.link_bytes,
+            usize::from(config.shards()) * config.client_settings(&resources).max_pending_bytes,
+            config.gateway_limits(&resources).buffer_bytes,
+            resources.refusals_bytes,
+            resources::FIXED_BYTES,
+        ];
+        let sum: usize = bounds.iter().sum();
+        assert!(sum <= resources.memory_bytes, "{machine_gb} GB, {hosted} shards: {bounds:?}");
+    }
+}
+
 #[test]
 fn caches_may_outgrow_the_default_budget_but_not_one_that_was_given() {
     let budget_and_ceiling = |line: &str| {

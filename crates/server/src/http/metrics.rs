@@ -28,7 +28,7 @@ pub fn render(server: &Server, feed: &Feed) -> String {
         id: server.id,
         limits: limits(server),
         feed_reach: feed.retention.reach(),
-        witness_bytes_per_shard: server.resources.witness_bytes_per_shard,
+        witness_bytes_per_shard: server.shards.witness_bytes_per_shard(),
     }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("writing to memory cannot fail");

@@ -1,7 +1,7 @@
 //! What the workers and their helper threads share.
 
 use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use onetrip_commands::activity::Activity;
@@ -10,7 +10,7 @@ use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::DiskId;
 use onetrip_protocol::replica::LastChange;
-use onetrip_protocol::settings::ReplicaSettings;
+use onetrip_protocol::settings::{ReplicaSettings, ShardMemory};
 use onetrip_protocol::worker::{Order, Parked};
 use onetrip_storage::Disk;
 use onetrip_transport::{Endpoint, Frame};
@@ -95,6 +95,8 @@ pub struct Host {
     pub malformed: AtomicU64,
     pub warmers: Warmers,
     pub cache_budget: CacheBudget,
+    /// How many replicas it had at the last revision of that.
+    pub hosted: AtomicUsize,
     pub digests: Arc<Digests>,
     pub activity: Arc<Activity>,
     pub backups: Backups,
@@ -163,9 +165,17 @@ impl Host {
                 }
             }
         }
+        let hosted = self.reports.iter().map(|report| report.lock().replicas.len()).sum();
+        self.hosted.store(hosted, Ordering::Relaxed);
         if self.cache_budget.revise(&in_use) {
             heap::return_freed_memory();
         }
+    }
+
+    /// What each replica may hold now.
+    pub fn shard_memory(&self) -> ShardMemory {
+        let ShardsSettings { replica, own_shards, .. } = &self.settings;
+        replica.shard_memory().shared_by(*own_shards, self.hosted.load(Ordering::Relaxed))
     }
 
     pub fn now(&self) -> Now {

@@ -151,9 +151,8 @@ impl Inbox {
     pub fn new(bound_bytes: usize, pacer: Arc<Pacer>) -> Inbox {
         // Clients let a queue of over a second build up before they refuse, and a dropped request
         // costs more.
-        let [control, log, clients] =
-            [1, 5, 6].map(|twelfths| Queue::new(bound_bytes / 12 * twelfths));
-        let answers = Queue::new(bound_bytes.max(LEAST_ANSWERS_BOUND_BYTES));
+        let [control, log, clients] = [1, 5, 7].map(|parts| Queue::new(bound_bytes / 16 * parts));
+        let answers = Queue::new((bound_bytes / 16 * 3).max(LEAST_ANSWERS_BOUND_BYTES));
         let (events, orders) = Default::default();
         let waiting = Waiting { events, orders, answers, control, log, clients, sleeper: None };
         Inbox { waiting: Mutex::new(waiting), pacer }

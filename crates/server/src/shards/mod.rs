@@ -129,6 +129,7 @@ impl Shards {
             snapshots: Snapshots::new(&disk, endpoint.pool()),
             throttle: Throttle::new(disk.clone(), settings.snapshot_bytes_per_s),
             disk,
+            hosted: 0.into(),
             cache_budget: CacheBudget::new(
                 settings.ceiling_bytes,
                 settings.own_shards * settings.replica.cache_bytes,
@@ -173,6 +174,11 @@ impl Shards {
             Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings, bytes)
         };
         client.get_or_init(embed).set_map(map.clone());
+    }
+
+    /// The bound on each replica's witness records.
+    pub fn witness_bytes_per_shard(&self) -> usize {
+        self.host.shard_memory().witness_bytes
     }
 
     /// The way in for the node's own commands, once there is a map.

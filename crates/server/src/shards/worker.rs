@@ -197,7 +197,10 @@ impl Worker {
         let is_ticking = now_us >= self.next_tick_us;
         if is_ticking {
             let cache_bytes = Some(round.host.cache_budget.per_leader_bytes());
-            machine.surroundings_mut().for_each(|(_, it)| it.cache_bytes = cache_bytes);
+            let memory = Some(round.host.shard_memory());
+            machine
+                .surroundings_mut()
+                .for_each(|(_, it)| (it.cache_bytes, it.memory) = (cache_bytes, memory));
             machine.tick(round);
         }
         machine.end_round(round);
@@ -405,7 +408,8 @@ fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {
         owners_by_shard: cluster.owners.clone(),
         neighbours: cluster.neighbours.clone(),
         health: cluster.health.clone(),
-        // Each tick sets it.
+        // Each tick sets these.
         cache_bytes: None,
+        memory: None,
     }
 }

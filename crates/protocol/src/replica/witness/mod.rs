@@ -67,7 +67,7 @@ pub struct Witness {
     pools: SmallVec<[Pool; 1]>,
     records: usize,
     arena: Arena,
-    max_bytes: usize,
+    pub max_bytes: usize,
     seed: u64,
     disk: OnDisk,
     offer_orphans_at_us: u64,
