@@ -72,7 +72,7 @@ impl Delays {
         for kind in &mut self.kinds {
             let [this_us, last_us] = kind.distances_us;
             let this_us = this_us.min(kind.quickest_us);
-            // Reads count only if there are no writes, since some are answered nearby.
+            // Reads count only if there are no writes, since they pass some of the queues.
             if period.completed == 0 && kind.completed > 0 {
                 period.quickest_us = kind.quickest_us;
                 period.queue_us = kind.quickest_us - this_us.min(last_us).min(LONGEST_DISTANCE_US);

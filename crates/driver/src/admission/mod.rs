@@ -83,7 +83,7 @@ impl Admission {
         self.window(shard).lock().holders.add(stream);
     }
 
-    /// `took_us` is `None` if the command has failed.
+    /// `took_us` is `None` if the command has failed, or needed no leader.
     pub fn end(
         &self,
         shard: Option<ShardId>,
