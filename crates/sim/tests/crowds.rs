@@ -106,6 +106,39 @@ fn no_trade_of_five_thousand_clients_among_hundreds_of_keys_times_out() {
     assert_nobody_starves(5_000, 300, |_| None);
 }
 
+/// The queue is longer than the timeout, so at its back a repeat would often time out again.
+#[test]
+fn a_repeat_keeps_the_place_of_its_first_send() {
+    const CLIENTS: usize = 5_000;
+    let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
+    let setup = Setup { shards: 8, ..Setup::calm(5) };
+    let mut world = World::new(&setup, dice.fork(), &mut executor, false);
+    world.run_until(BEGIN_US);
+    // By client: its trade, and when that was first sent.
+    let mut trades = vec![None; CLIENTS];
+    let (mut idle, mut waits_us) = (Vec::from_iter(0..CLIENTS), Vec::new());
+    while world.env.now_us < END_US + 20_000_000 {
+        let now_us = world.env.now_us;
+        for client in idle.drain(..) {
+            let fresh = || (trade(&mut dice, 300, format!("{client}.{now_us}")), now_us);
+            let (command, _) = trades[client].get_or_insert_with(fresh);
+            world.submit(client % GATEWAYS, client as u64, command.clone(), client);
+        }
+        world.run_until(now_us + 100_000);
+        world.env.coverage = Default::default();
+        for notice in std::mem::take(&mut world.env.notices) {
+            let Notice::Answered(client, result) = notice else { continue };
+            if let Some((_, sent_us)) = trades[client].take_if(|_| result.is_ok()) {
+                waits_us.push(world.env.now_us - sent_us);
+            }
+            idle.push(client);
+        }
+    }
+    waits_us.extend(trades.iter().flatten().map(|(_, sent_us)| world.env.now_us - sent_us));
+    let starved = waits_us.iter().filter(|&&us| us >= 30_000_000).count();
+    assert!(starved < waits_us.len() / 40, "{starved} of {} waited for 30 s", waits_us.len());
+}
+
 /// A leading node crashes every 8 s, and is back after 4.
 fn assert_nobody_starves_while_leaders_change(clients: usize) {
     let (mut dead, mut due_us) = (None, BEGIN_US + 2_000_000);

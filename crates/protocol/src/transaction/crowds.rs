@@ -80,7 +80,7 @@ mod tests {
         for count in 1..=2 * FEWEST_OLD {
             let command =
                 Command::parse(&["DEL", "a", &count.to_string()], Moment::default()).unwrap();
-            let id = coordinator.queue.push(Now::default(), count as u64, command, ());
+            let id = coordinator.queue.push(Now::default(), None, count as u64, command, ());
             assert_eq!(coordinator.crowd_to_take(later, id).is_none(), count >= FEWEST_OLD);
         }
     }

@@ -30,6 +30,7 @@ mod hot_keys;
 mod line_checks;
 mod local_reads;
 mod passed_on;
+mod places;
 mod queue;
 mod schedule;
 mod sessions;
@@ -39,16 +40,17 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use onetrip_commands::Command;
 use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::transaction::StepReply;
+use onetrip_commands::{Command, Placement};
 
 use self::attempt::Attempt;
 use self::cleanup::Cleanup;
 use self::hot_keys::HotKeys;
 pub use self::line_checks::LineCheck;
 use self::passed_on::PassedOn;
-use self::queue::{JobId, Queue};
+use self::places::{KeptPlaces, Place};
+use self::queue::{Job, JobId, Queue};
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure};
 use crate::deadline::{NEVER_US, is_ahead};
@@ -58,6 +60,7 @@ use crate::settings::{ClientSettings, LiveSettings};
 
 /// The coordinator serves all shards, so it may hold this many times what one shard's client may.
 const SHARDS_OF_ROOM: usize = 4;
+const NO_KEYS_IN_TIME: &str = "the transaction could not get its keys in time";
 
 /// The client's [`Sessions`], and its callers. No method may call back into the coordinator.
 pub trait Host<T> {
@@ -120,6 +123,9 @@ pub struct Coordinator<T> {
     shards: u16,
     settings: ClientSettings,
     queue: Queue<T>,
+    places: KeptPlaces,
+    /// Until then the queue counts as longer than the timeout.
+    too_long_until_us: u64,
     passed_on: BTreeMap<JobId, PassedOn<T>>,
     /// How many [checks](line_checks) of each line are unanswered.
     open_checks: HashMap<Line, usize>,
@@ -163,6 +169,8 @@ impl<T> Coordinator<T> {
             shards,
             settings,
             queue: Queue::default(),
+            places: KeptPlaces::default(),
+            too_long_until_us: 0,
             passed_on: BTreeMap::new(),
             open_checks: HashMap::default(),
             woken: BTreeSet::new(),
@@ -223,7 +231,12 @@ impl<T> Coordinator<T> {
         let cx = &mut Context { now, host };
         command.keys.iter().for_each(|key| self.hot_keys.note(key));
         let is_stamped = stamp(&mut command, sent_us, self.shards, cx.host);
-        let job = self.queue.push(Now { mono_us: taken_us, ..now }, stream, command, token);
+        // Commands within one shard are passed on, and those must be numbered as they arrive.
+        let kept = self
+            .places
+            .take(&command)
+            .filter(|_| command.placement(self.shards) == Placement::Several);
+        let job = self.queue.push(Now { mono_us: taken_us, ..now }, kept, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
         self.queue[job].deadline_us = self.settings.deadline_us(sent_us);
         self.woken.insert(job);
@@ -272,6 +285,7 @@ impl<T> Coordinator<T> {
     pub fn tick(&mut self, now: Now, resolves: &dyn Fn(ShardId) -> bool, host: &mut dyn Host<T>) {
         let cx = &mut Context { now, host };
         self.hot_keys.tick(now);
+        self.places.tick(now);
         self.give_up_on_old_jobs(cx);
         self.tick_attempts(cx);
         // Nothing tells us when a stream's plain commands complete.
@@ -299,7 +313,7 @@ impl<T> Coordinator<T> {
                     attempt.into_iter().for_each(|serial| self.withdraw(cx, serial));
                     let why = match self.queue[id].unstamped_since_us {
                         Some(_) => "the shard did not answer",
-                        None => "the transaction could not get its keys in time",
+                        None => NO_KEYS_IN_TIME,
                     };
                     self.finish(cx, id, Err(Failure::TryAgain(why)));
                 }
@@ -316,7 +330,15 @@ impl<T> Coordinator<T> {
 
     fn finish(&mut self, cx: &mut Context<T>, id: JobId, result: Result<Completion, Failure>) {
         self.queue.wake_neighbours(id, &mut self.woken);
-        if let Some(token) = self.queue.remove(id).token {
+        let Job { command, born, open_checks, token, .. } = self.queue.remove(id);
+        if cx.now.mono_us >= born.mono_us + self.settings.give_up_after_us {
+            self.too_long_until_us = cx.now.mono_us + self.settings.give_up_after_us;
+        }
+        // The answer to an open check would be taken for the repeat's.
+        if matches!(result, Err(Failure::TryAgain(_))) && open_checks == 0 {
+            self.places.keep(cx.now, &command, Place { id, since: born });
+        }
+        if let Some(token) = token {
             cx.host.finish(token, result);
         }
     }

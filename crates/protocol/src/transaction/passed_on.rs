@@ -35,7 +35,7 @@ impl<T> Coordinator<T> {
         host: &mut dyn Host<T>,
     ) {
         assert!(command.keys.is_empty(), "it has nothing to stay behind");
-        let id = self.queue.push(Now { mono_us: taken_us, ..now }, stream, command, token);
+        let id = self.queue.push(Now { mono_us: taken_us, ..now }, None, stream, command, token);
         self.pass_on(&mut Context { now, host }, id, shard);
     }
 

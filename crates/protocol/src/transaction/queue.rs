@@ -9,6 +9,7 @@ use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use super::Serial;
+use super::places::Place;
 use crate::client::ReadersPart;
 use crate::deadline::NEVER_US;
 use crate::ids::Now;
@@ -19,7 +20,7 @@ const KEY_OVERHEAD: usize = 256;
 /// How often a job is decided in the shard of a [stubborn key](Job::stubborn_key).
 const TRIES_AWAY: u8 = 5;
 
-/// In order of arrival.
+/// In order of arrival, of a repeat's first send if that has [kept its place](super::places).
 pub type JobId = u64;
 
 /// One command that the coordinator has yet to finish.
@@ -28,7 +29,10 @@ pub struct Job<T> {
     pub command: Command,
     /// `None` once the caller has been told that the outcome is unknown.
     pub token: Option<T>,
+    /// When it got its place in the queue.
     pub born: Now,
+    /// When this send of it arrived, from which its timeout counts.
+    pub arrived_us: u64,
     /// If it writes, it must not take effect after this.
     pub deadline_us: u64,
     /// When it may have been sent, if it has a ONCE token and waits for its stamp.
@@ -135,8 +139,18 @@ impl<T> Queue<T> {
         self.readers.against(stream, (self.len(), self.bytes))
     }
 
-    pub fn push(&mut self, now: Now, stream: u64, command: Command, token: T) -> JobId {
-        let id = self.next_id;
+    /// A `kept` place is not used if the job would pass an earlier command of its stream there.
+    pub fn push(
+        &mut self,
+        now: Now,
+        kept: Option<Place>,
+        stream: u64,
+        command: Command,
+        token: T,
+    ) -> JobId {
+        let is_alone = || Line::all(stream, &command.keys).all(|it| self.first_in(it).is_none());
+        let Place { id, since } =
+            kept.filter(|_| is_alone()).unwrap_or(Place { id: self.next_id, since: now });
         self.next_id += 1;
         self.bytes += size(&command);
         self.readers.add(stream, size(&command));
@@ -155,7 +169,8 @@ impl<T> Queue<T> {
                 stream,
                 command,
                 token: Some(token),
-                born: now,
+                born: since,
+                arrived_us: now.mono_us,
                 deadline_us: NEVER_US,
                 unstamped_since_us: None,
                 open_checks: 0,
@@ -269,7 +284,9 @@ impl<T> Queue<T> {
     /// The jobs that arrived by that time, and whose callers are still waiting.
     pub fn unanswered_since(&self, born_by_us: u64) -> Vec<JobId> {
         let old = self.jobs.iter().take_while(|(_, job)| job.born.mono_us <= born_by_us);
-        old.filter(|(_, job)| job.token.is_some()).map(|(&id, _)| id).collect()
+        old.filter(|(_, job)| job.token.is_some() && job.arrived_us <= born_by_us)
+            .map(|(&id, _)| id)
+            .collect()
     }
 }
 
@@ -284,5 +301,26 @@ impl<T> Index<JobId> for Queue<T> {
 impl<T> IndexMut<JobId> for Queue<T> {
     fn index_mut(&mut self, id: JobId) -> &mut Job<T> {
         self.jobs.get_mut(&id).expect("the job is queued")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onetrip_commands::Moment;
+
+    use super::*;
+
+    #[test]
+    fn a_kept_place_passes_other_streams_but_not_its_own() {
+        let (mut queue, now) = (Queue::default(), Now::default());
+        let command = Command::parse(&["DEL", "a", "b"], Moment::default()).unwrap();
+        let [first, second, third] =
+            [1, 2, 3].map(|it| queue.push(now, None, it, command.clone(), ()));
+        let mut repeat = |id, stream| {
+            queue.remove(id);
+            queue.push(now, Some(Place { id, since: now }), stream, command.clone(), ())
+        };
+        assert_eq!(repeat(first, 4), first);
+        assert!(repeat(second, 3) > third);
     }
 }

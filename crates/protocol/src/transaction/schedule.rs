@@ -17,7 +17,7 @@ use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
 use super::queue::{Job, JobId};
-use super::{Context, Coordinator, Serial, stamp};
+use super::{Context, Coordinator, NO_KEYS_IN_TIME, Serial, stamp};
 use crate::client::{Failure, is_readers};
 use crate::ids::ShardId;
 use crate::line::Line;
@@ -96,6 +96,9 @@ impl<T> Coordinator<T> {
         if self.reads_without_locks(id) {
             return self.try_read(cx, id);
         }
+        if self.would_spoil_its_attempt(cx, id) {
+            return self.finish(cx, id, Err(Failure::TryAgain(NO_KEYS_IN_TIME)));
+        }
         if self.is_reader_in_the_way(cx, id) {
             let failure = Failure::TryAgain("too many reads that ask the time want these keys");
             return self.finish(cx, id, Err(failure));
@@ -129,6 +132,16 @@ impl<T> Coordinator<T> {
         );
         self.gather(cx, batch, &mut attempt, crowd);
         self.begin(cx, batch.serial, attempt);
+    }
+
+    /// An attempt ends when any of its jobs times out. In a queue that is longer than the timeout,
+    /// the oldest jobs are always about to. So they fail early, and their repeats
+    /// [take their places](super::places) with time to spare.
+    fn would_spoil_its_attempt(&self, cx: &Context<T>, id: JobId) -> bool {
+        let job = &self.queue[id];
+        cx.now.mono_us < self.too_long_until_us
+            && cx.now.mono_us >= job.arrived_us + self.settings.give_up_after_us / 5 * 3
+            && job.command.keys.iter().any(|key| self.hot_keys.is_contended(key))
     }
 
     /// Whether it is a read-only user's read that asks the time, and has long been competing for
