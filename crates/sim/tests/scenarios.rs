@@ -47,3 +47,13 @@ fn a_frozen_leader_of_a_bare_majority_runs_no_overdue_write() {
                   allow Execute\nwait 1s\nend\n";
     scenario::perform(script, false).verdict.unwrap();
 }
+
+/// The same known issue: until it hears another node's clock, it goes by its old date.
+#[test]
+#[should_panic(expected = "Serializable")]
+fn a_frozen_leader_of_a_bare_majority_shows_no_expired_key() {
+    let script = "cluster regions=3 idle_cutoffs=yes\ncrash n2\nwait 3s\n\
+                  c1 lease red for 2s in x\nwait 500ms\ndrop NodeHeartbeat to=n0\n\
+                  freeze n0 8s\nwait 300ms\nc1 read x\nwait 1s\nend\n";
+    scenario::perform(script, false).verdict.unwrap();
+}

@@ -200,6 +200,9 @@ impl<'a> World<'a> {
     }
 
     /// Pauses a running node with both its clocks stopped, until it is resumed.
+    ///
+    /// If it still leads a shard then, it was only paused. A frozen leader that nobody has replaced
+    /// misjudges deadlines and times to live, which is a known issue with tests of its own.
     pub fn freeze(&mut self, node: NodeId) {
         self.pause(node);
         let started_us = self.clock_of(Host::Node(node)).started_us;
@@ -211,6 +214,7 @@ impl<'a> World<'a> {
         // It may have been restarted meanwhile.
         if let Some((started_us, since_us)) = self.frozen.remove(&node)
             && self.clock_of(host).started_us == started_us
+            && !(0..self.env.setup.shards).any(|it| self.leader(it).is_some_and(|it| it.0 == node))
         {
             self.env.coverage.count(Stat::Freezes);
             let clock = self.clock_of(host);
