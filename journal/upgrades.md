@@ -42,16 +42,26 @@ meaning of old bytes. Only the run with the real old program covers those.
 ## What the runs showed
 
 `onetrip-lab experiment upgrade --server` with the `onetrip` of 0.3.0, on 32 cores that other work
-kept about 92% busy, with a load average near 100. So the times say little.
+kept over 90% busy. So the times say little. No run gave a wrong reply or a wrong final state.
 
-| Cluster | Requests | Wrong | Writes never answered | Replayed by new, by old | Verdict |
-|---|---|---|---|---|---|
-| 5 regions of 1 node, 2,000 writes/s | 804,399 | 0 | 0 | 1,949 and 1,916 | Passed |
-| 3 regions of 2 nodes, 5,000 writes/s | 2,167,259 | 0 | 0 | Both some | Failed |
+| Run | Build | Regions x nodes, writes/s | Load average | Requests | Replayed by new, by old | Verdict |
+|---|---|---|---|---|---|---|
+| 1 | first | 5 x 1, 2,000 | 110 | 804,399 | 1,949 and 1,916 | Passed |
+| 2 | first | 3 x 2, 5,000 | 110 | 2,167,259 | Not printed | Failed |
+| 3 | with the new admission and local reads | 5 x 1, 2,000 | 190 | 802,472 | Not printed | Failed |
+| 4 | the same | 5 x 1, 2,000 | 130 | 805,563 | 1,870 and 1,709 | Passed |
+| 5 | f460aeb1 | 3 x 2, 5,000 | 130 | 2,169,149 | 4,571 and 4,546 | Passed |
 
-In the second run, 13 writes got "could not be run in time", and succeeded when repeated. They fell
-in the step that runs `verify` and `backup`, when no node was restarting and writes took up to 6 s.
-A starved machine is the likely cause, but that was not shown. The check was left as it is.
+In run 2, 13 writes got "could not be run in time", and succeeded when repeated. They fell in the
+step that runs `verify` and `backup`, when no node was restarting and writes took up to 6 s.
+
+Run 3 shared the machine with a soak of four other clusters' tests as well. It collapsed twice, for
+40 s and for over 75 s, each time after a node was restarted or killed. A fifth of all requests were
+refused, mostly as overloaded, and some writes were given up.
+
+A starved machine is the likely cause of both, but that was not shown, and a later pass does not
+show it. No cluster of one release was run beside them as a control. The checks were left as they
+are. A run on cores of its own was cut short after 100 s, with ten of the twelve steps done.
 
 ## Wrong guesses
 

@@ -1,8 +1,13 @@
 //! A few random schedules. `./test` runs many more through the simulator's own command line.
 
 use onetrip_commands::Executor;
+use onetrip_protocol::settings::LocalReads;
+use onetrip_sim::check::Promise;
 use onetrip_sim::coverage::{Coverage, Stat};
+use onetrip_sim::dice::Dice;
 use onetrip_sim::schedule::{self, Options};
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Notice, World};
 
 fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
     let (mut executor, mut coverage) = (Executor::default(), Coverage::default());
@@ -101,4 +106,19 @@ fn old_disks_of_any_age_break_no_promise() {
 fn local_reads_keep_every_promise() {
     let coverage = run_all(0..100, Options { local_reads: true, ..Options::default() });
     assert!(coverage.total(Stat::LocalReads) > 500 && coverage.total(Stat::Freezes) > 10);
+}
+
+/// Local reads have messages of their own. The hosts go on sending them, since they never hear of a
+/// version that falls.
+#[test]
+fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
+    let (mut setup, mut executor) = (Setup::calm(3), Executor::default());
+    setup.set_local_reads(LocalReads::TwoClocks);
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    world.run_until(5_000_000);
+    assert!(world.env.notices.is_empty());
+    world.env.finalized_us = u64::MAX;
+    world.run_until(10_000_000);
+    let noticed = world.env.notices.first();
+    assert!(matches!(noticed, Some(Notice::Broken(it)) if it.promise == Promise::OldFormsOnly));
 }
