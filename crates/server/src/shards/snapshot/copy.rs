@@ -180,6 +180,7 @@ impl Receiver {
         let mut stream = self.host.endpoint.open_stream(source.node()).await?;
         let least_index = self.mandate.borrow().grant.least_index;
         let mut request = Request { shard, source, to, least_index, resume: None };
+        self.filling.take_if(|filling| !filling.can_resume());
         if let Some(filling) = &mut self.filling {
             tracing::info!(shard, ?source, "resuming a snapshot");
             filling.prepare_to_resume()?;

@@ -105,7 +105,8 @@ pub enum Part {
     Advanced,
     /// The next of the [`KEYS`].
     Keys,
-    /// The next of the other cells, which come last and are all of one moment.
+    /// The next of the other cells, which come last and are all of one moment. Before those, a
+    /// state cell alone names the history of the keys that follow it.
     Others,
     /// With the hash of the stream's earlier parts.
     End(u64),

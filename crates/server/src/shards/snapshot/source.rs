@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use onetrip_protocol::ids::Index;
+use onetrip_protocol::lineage::Lineage;
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::{codec, entry};
 use onetrip_storage::{CellsId, Frozen, LogPage};
@@ -47,6 +48,7 @@ async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usiz
         }
         _ => {
             source.send(message(Part::Begin(moment.index))).await?;
+            source.send(history_of(moment.index, &moment.lineage)).await?;
             Position { next: KEYS.0.to_vec(), index: moment.index }
         }
     };
@@ -60,6 +62,7 @@ async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usiz
         if source.send_changes(&position, &newer).await? {
             newer.frozen.replace(&mut moment.frozen);
             (moment.cells, moment.index, position.index) = (newer.cells, newer.index, newer.index);
+            moment.lineage = newer.lineage;
         } else {
             // The earlier moment is still good, but holds on to all that has been overwritten
             // since.
@@ -86,6 +89,7 @@ struct Moment {
     cells: CellsId,
     frozen: Frozen,
     index: Index,
+    lineage: Lineage,
 }
 
 impl Moment {
@@ -99,9 +103,9 @@ impl Moment {
             host.disk.freeze(cells, |frozen| drop(tell.send(frozen)));
             let frozen = frozen.await?;
             let state = frozen.get(STATE_CELL)?.context("this replica has no cells")?;
-            let State { index, members, .. } = codec::decode(&state)?;
+            let State { index, members, lineage, .. } = codec::decode(&state)?;
             if index >= request.least_index && members.contains(request.to) {
-                return Ok(Moment { cells, frozen, index });
+                return Ok(Moment { cells, frozen, index, lineage });
             }
             ensure!(began.elapsed() < STORE_LAG, "this replica is too far behind");
             sleep(Duration::from_millis(20)).await;
@@ -119,6 +123,15 @@ struct Source<'a> {
 /// A message to which cells may be added.
 fn message(part: Part) -> Chunk {
     Chunk { bytes: codec::encode(&part).into(), cells: 0 }
+}
+
+/// Says which log the cells that follow are of. It is a state cell with nothing else in it, which
+/// the real one replaces at the end.
+pub(super) fn history_of(index: Index, lineage: &Lineage) -> Chunk {
+    let (mut state, mut message) = (State::default(), message(Part::Others));
+    (state.index, state.lineage) = (index, lineage.clone());
+    message.push(STATE_CELL, &codec::encode(&state));
+    message
 }
 
 impl Source<'_> {
@@ -156,6 +169,7 @@ impl Source<'_> {
     /// the log cannot tell what has changed.
     async fn send_changes(&mut self, position: &Position, moment: &Moment) -> Result<bool> {
         let Some(names) = self.changed_names(position, moment)? else { return Ok(false) };
+        self.send(history_of(moment.index, &moment.lineage)).await?;
         self.send(message(Part::Advancing(moment.index))).await?;
         let mut names = names.into_iter().peekable();
         while names.peek().is_some() {
