@@ -10,6 +10,7 @@ pub mod deadline;
 pub mod direct_acks;
 pub mod forwarding;
 pub mod local_reads;
+pub mod restarts;
 pub mod shard;
 pub mod tokens;
 pub mod transaction;
@@ -18,6 +19,7 @@ pub fn all_checks() -> Vec<check::Check> {
     [
         shard::checks(),
         direct_acks::checks(),
+        restarts::checks(),
         deadline::checks(),
         forwarding::checks(),
         local_reads::checks(),

@@ -1,7 +1,9 @@
 //! The quick checks. `cargo run --release -p onetrip-model` runs the large ones too.
 
 use onetrip_model::check::{Check, Size};
-use onetrip_model::{deadline, direct_acks, forwarding, local_reads, shard, tokens, transaction};
+use onetrip_model::{
+    deadline, direct_acks, forwarding, local_reads, restarts, shard, tokens, transaction,
+};
 
 fn assert_quick_ones_pass(checks: Vec<Check>) {
     for check in checks.into_iter().filter(|check| check.size == Size::Quick) {
@@ -19,6 +21,11 @@ fn the_fast_path_is_safe_and_needs_each_of_its_rules() {
 #[test]
 fn direct_acks_are_safe_and_need_each_of_their_rules() {
     assert_quick_ones_pass(direct_acks::checks());
+}
+
+#[test]
+fn restarts_and_fences_are_safe_and_need_each_of_their_rules() {
+    assert_quick_ones_pass(restarts::checks());
 }
 
 #[test]

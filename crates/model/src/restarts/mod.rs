@@ -1,0 +1,19 @@
+//! Replicas that restart on old disks, and the fence that lets the others do without a dead one.
+//!
+//! [`log`] checks that no committed entry is lost, and [`witnesses`] that no write of the fast path
+//! is. In both, only a replica that forgets something restarts. One that restarts on a sound disk
+//! is merely counted in fewer quorums, which cannot make anything unsafe.
+
+mod log;
+mod witnesses;
+
+use crate::check::Check;
+
+pub fn checks() -> Vec<Check> {
+    log::checks().into_iter().chain(witnesses::checks()).collect()
+}
+
+/// Every subset of `set`.
+fn subsets(set: u8) -> impl Iterator<Item = u8> {
+    (0..=set).filter(move |subset| subset & !set == 0)
+}
