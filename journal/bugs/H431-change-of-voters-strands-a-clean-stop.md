@@ -10,7 +10,7 @@ operator trusted the disks.
 
 The leader began the change of voters 9 ms after that stop, although it had heard that the node was
 leaving. The change could not commit without that node. And a replica cannot
-[resume](../../docs/protocol/disks.md#clean-stops) while a change is in the log.
+resume while a change is in the log.
 
 There were two siblings. A node stopped at once in the middle of a change. And a stop that waits for
 an election counted every region with a running node as staying, even if the shard's voter there
@@ -53,3 +53,5 @@ change of members. Its assertions are the same.
 
 A review checked that test. With H270's fix undone it failed in three runs of three, with "two copies
 are being sent at once".
+
+In 0.4.0, [the fence](../fence.md) has replaced the notes of clean stops.

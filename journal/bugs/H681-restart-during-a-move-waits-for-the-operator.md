@@ -1,33 +1,31 @@
-# H681: a restart that meets a move can wait for the operator (open)
+# H681: a restart that met a move could wait for the operator
 
-## How it shows
+## How it showed
 
-In each of two cases a shard serves nothing until `onetrip trust-disks` is run for the sound
-disks. No write is lost. Each has a scenario that shows the wait, and goes otherwise once it is
-fixed.
+In each of two cases a shard served nothing until `onetrip trust-disks` was run. No write was lost.
 
-1. A node stops cleanly beside a lost minority, and a change of voters outlasts the 2.5 s for which
-   the stop waits: `clean_stop_in_a_long_change_of_voters_waits`.
-2. Most nodes restart, and one has a copy of its disk from before a shard moved to it, which no
-   peer recognises: `copy_from_before_its_replica_waits`. With an empty folder there, the shard
-   mends itself.
-
-A third case, of a slow custodian that is being removed, is fixed:
-[H821](H821-a-note-confirmed-late-was-of-no-use.md).
+1. A node stopped cleanly beside a lost minority, and a change of voters outlasted the 2.5 s for
+   which the stop waited.
+2. Most nodes restarted, and one had a copy of its folder from before a shard moved to it, which no
+   peer recognised.
 
 ## The cause
 
-The first is what [H431](H431-change-of-voters-strands-a-clean-stop.md) left. A replica can resume
-only with settled voters, and a stop cannot wait for ever.
+In the first, a replica could resume by the note of its stop only with settled voters. In the
+second, the node took a missing replica of its own disk to have retired, and stayed silent.
 
-In the second, the node answers for a lost voter only if that was created on another disk. One of
-its own disk that it no longer has is taken to have retired, and so its region never votes.
+## The fix
 
-## What was tried
+[The fence](../fence.md) replaces the note, and works in a joint configuration too. The second case
+is mended with [H875](H875-a-new-disk-is-taken-for-the-old-one.md).
 
-No code was tried for the first. A longer wait would only move the limit. To resume during a change,
-a replica would have to ask the voters of every configuration that an election could have used,
-which is a new safety rule.
+A copy of the whole machine from before the move also has a note of members that lacks the replica.
+It stays silent, as a machine that was built anew does, and for the same reason
+([O280](O280-removed-node-answers-as-lost.md)). The old scenario restored the note too, so that very
+story still waits.
 
-The second scenario mends itself with the break `RetiredCountsAsLost`, but that gives up a safety
-rule. A fix needs a disk to remember the replicas that it has retired, which is a new format.
+## The test
+
+The scenarios `clean_stop_in_a_long_change_of_voters_mends_itself` and
+`copy_from_before_its_replica_answers_for_it`. Forgetful schedules used to skip the copies from
+before a replica was created, and now put those folders back too.

@@ -1,4 +1,4 @@
-# H875: a new disk is taken for the old one, and a shard waits (open)
+# H875: a new disk is taken for the old one, and a shard waits
 
 ## How it shows
 
@@ -18,18 +18,19 @@ retired from its present disk, for which it must stay silent. The bits came with
 The chance is one in 1,048,576 for each emptied folder. It matters only if an election needs
 everybody before the lost voter has been replaced. Emptying the folder again ends the wait.
 
-## What was considered
+## The fix
 
-No code was tried.
+A node now answers for every replica that its note of members lists and that it does not hold. It no
+longer asks which disk the replica was on.
 
-- More bits for the disk leave fewer than 24 to tell one disk's replicas apart. A repeated replica
-  id would be unsafe, whereas this only waits.
-- To answer for every replica that the node does not hold is the break `RetiredCountsAsLost`.
-- An empty node could draw again if its peers' marks list an earlier disk with the same bits. That
-  is the likely fix. But the server gives the disk's id to its shards before it hears any peer, so
-  this changes how every empty node starts, and needs a review of its own.
+We had kept a retired replica silent because we had not shown its answer to be harmless. It is,
+because an operator may empty a replaced node at any time without that counting as a faulty disk,
+and that node has always answered. What makes both safe is [the note](../members-note.md). So the
+two fixes that we had in mind are needless: drawing the disk's id again, and a stored list of
+retired replicas. The bits stay in the id, where they show a log that is from another disk than its
+node file.
 
 ## The test
 
-The scenario `new_disk_with_an_id_like_the_old_one_waits` shows the wait and the remedy, and goes
-otherwise once this is fixed. With `wipe` in place of `wipe-alike`, the shard mends itself.
+The scenario `new_disk_with_an_id_like_the_old_one_answers_for_it`. `retired_replica_is_not_lost`
+still loses nothing.

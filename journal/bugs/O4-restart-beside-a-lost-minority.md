@@ -16,7 +16,7 @@ has not run since.
 
 The node leaves a note, which names the processes in other regions that saw it stop. The next start
 skips the election if none of these *custodians* has heard a run in between, and if the shard has
-held no election. [The protocol](../../docs/protocol/disks.md#clean-stops) has the rules.
+held no election. The protocol has the rules.
 
 The first design had a custodian in every node of just a minority of regions, asked each which boot
 it had heard last, and relied on the vouching to bring every run to a custodian's notice. It had
@@ -73,3 +73,5 @@ It tried copies of two nodes that had stopped at once, and random schedules with
 found that restarts in turn often met an election
 ([O281](O281-stop-during-an-election-strands-a-shard.md)), and that `onetrip trust-disks` no longer
 ended every wait ([O282](O282-trust-disks-succeeds-and-nothing-serves.md)).
+
+In 0.4.0, [the fence](../fence.md) has replaced the notes of clean stops.

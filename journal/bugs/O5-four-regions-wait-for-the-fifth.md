@@ -49,7 +49,7 @@ cannot be avoided, and whatever excuses `stop-in-turn` must excuse these two epi
 
 ## The fix
 
-No fix is possible after crashes. We keep the writes, and the documents now say that such a cluster
+No fix is possible if the fifth region fails together with the others. We keep the writes, and the documents now say that such a cluster
 waits for the missing region or for `onetrip trust-disks`. The log, `onetrip status` and `/readyz`
 name the missing nodes.
 
@@ -62,7 +62,13 @@ name the missing nodes.
 
 A power cut that one region does not come back from needs the operator.
 
+## Narrowed in 0.4.0
+
+The proof above assumes that the silent region may have acknowledged a write. [The
+fence](../fence.md) rules that out for a region that died earlier, so `stop-in-turn` now serves, and
+we were wrong to class it with `kill-all`.
+
 ## What is still open
 
-The README's [known issues](../../README.md#known-issues) have what is left.
-`known-issues/O5-restart-without-a-region-waits.py` shows it, and is expected to fail.
+A region that fails together with the others, as in `kill-all`, is still waited for. [The known
+issues](../../docs/known-issues.md) say so.

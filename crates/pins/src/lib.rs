@@ -110,6 +110,13 @@ impl Pins {
         self.lines.insert(line.trim_end().into());
     }
 
+    /// Takes over the previous release's lines that begin with `start`, for a form of which today's
+    /// code has no type.
+    pub fn keep_released(&mut self, start: &str) {
+        let released = read(&previous_release().join(&self.file_name));
+        self.lines.extend(released.into_iter().filter(|line| line.starts_with(start)));
+    }
+
     /// Asserts that today's reader accepts all that releases stored as `root`.
     pub fn reads(&mut self, root: &str, mut accepts: impl FnMut(&[u8]) -> bool) {
         for Sample { release, label, bytes } in self.released(root) {

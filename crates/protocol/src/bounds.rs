@@ -52,6 +52,8 @@ pub struct Bounds {
     pub readers_sessions: usize,
     /// A learner that is silent for this many election timeouts is dropped.
     pub learner_timeouts: u64,
+    /// A voter that is silent for this many is [fenced](crate::fence), even if only cut off.
+    pub silent_voter_timeouts: u64,
     /// An idle shard logs a [cutoff](crate::deadline) no more often than this. If its cutoff
     /// lapses, the next read renews it.
     pub idle_cutoff_gap_ms: u64,
@@ -78,6 +80,7 @@ impl Default for Bounds {
             read_bytes_per_ms: 256_000,
             readers_sessions: MAX_SESSIONS / 2,
             learner_timeouts: 16,
+            silent_voter_timeouts: 60,
             idle_cutoff_gap_ms: 250,
             key_hashes: None,
         }

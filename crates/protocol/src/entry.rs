@@ -31,6 +31,7 @@ use smallvec::SmallVec;
 
 use crate::codec::{self, put_varint, take_varint};
 use crate::deadline::RequestSet;
+use crate::fence::Fence;
 use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId};
 use crate::inline_bytes::InlineBytes;
 use crate::replica::raft;
@@ -128,6 +129,8 @@ pub enum Op {
     Backlog(RequestSet),
     /// Takes a write that cannot have completed out of that backlog.
     DropFromBacklog(RequestId),
+    /// The fence from here on. No write comes before it in its entry.
+    Fence(Box<Fence>),
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller

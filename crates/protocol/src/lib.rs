@@ -25,6 +25,7 @@
 //!
 //! - [`message`] and [`shard_message`] define what is sent. Start reading at the first.
 //! - [`entry`] lays out a log entry, and [`state`] and [`tokens`] are what the log builds.
+//! - [`fence`] keeps a dead voter out of the quorums, so that restarts need not wait for it.
 //! - [`lineage`] tells the log from one that grew after the disks went back to earlier copies.
 //! - [`health`], [`geography`] and [`assignment`] decide where leaders and witnesses go.
 //! - [`lease`] explains how a tag's home region answers reads by itself.
@@ -46,6 +47,7 @@ pub mod codec;
 pub mod deadline;
 pub mod dispatcher;
 pub mod entry;
+pub mod fence;
 pub mod forwarding;
 pub mod geography;
 pub mod health;

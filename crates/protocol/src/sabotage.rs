@@ -296,20 +296,28 @@ breaks! {
     UnnotedCountsAsLost,
     /// A process goes on although a peer has heard more from it than it remembers.
     ReceiptsUnchecked,
-    /// A node leaves the note of a clean stop though a replica of it is doubted.
-    DoubtedLeavesNote,
-    /// That note counts although the log beside it is of another age.
-    NoteFitsAnyLog,
-    /// It counts although its custodians have heard the node run since.
-    NoteServesTwice,
-    /// It counts although a custodian has restarted, and so forgotten whom it has heard.
-    RestartedCustodianConfirms,
-    /// It counts although a custodian is silent.
-    SilentCustodianConfirms,
-    /// The operator's word lets a node in that no custodian has heard since its clean stop.
-    TrustBehindCustodians,
-    /// A replica resumes after a clean stop although its shard has moved on.
-    ResumeAfterElection,
+    /// A barred voter is sent the log.
+    SendToBarred,
+    /// A barred voter's vote counts towards a majority.
+    CountBarredVotes,
+    /// A barred voter's record completes a write.
+    CountBarredWitness,
+    /// A voter is excused before a majority knows that it is barred.
+    ExcuseBeforeCommit,
+    /// A voter's bar is lifted before a majority knows that it is no longer excused.
+    UnbarBeforeCommit,
+    /// A restarted replica is readmitted before the entry for that is committed.
+    ReadmitBeforeCommit,
+    /// A readmitted replica is sure before it has that entry.
+    SureOnceReadmitted,
+    /// A readmitted replica commits as far as its earlier run has confirmed the log.
+    CommitByEarlierRun,
+    /// A write that was sent before a witness was readmitted counts that witness.
+    CountEarlierRun,
+    /// A client that sends a write again does not say in which view it first did.
+    ResendLooksNew,
+    /// A witness lists the records on a disk from before its readmission.
+    ListEarlierRun,
     /// A doubted replica confirms the term of a read.
     DoubtedConfirmsReads,
     /// A doubted witness records writes.

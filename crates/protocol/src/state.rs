@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::by_seq::BySeq;
 use crate::deadline::{Replayable, TermTime};
 use crate::entry::Op;
+use crate::fence::Fence;
 use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
 use crate::inline_bytes::InlineBytes;
 use crate::lineage::Lineage;
@@ -77,6 +78,9 @@ pub struct State {
     /// Which of the witnesses' records a new leader may replay.
     #[serde(deserialize_with = "crate::codec::appended")]
     pub replayable: Replayable,
+    /// The voters that do not count. It stays empty while 0.3.0 may have to read the state.
+    #[serde(deserialize_with = "crate::codec::appended", skip_serializing_if = "Fence::is_empty")]
+    pub fence: Fence,
 }
 
 /// The replica that is about to replace its region's voter. Clients send it all that they send the
@@ -182,7 +186,13 @@ impl State {
                     }
                 }
             }
-            Op::Barrier => (self.barrier_term, self.replayable.backlog) = (term, None),
+            Op::Barrier => {
+                if term != self.barrier_term {
+                    self.fence.readmitted.clear();
+                }
+                (self.barrier_term, self.replayable.backlog) = (term, None);
+            }
+            Op::Fence(fence) => self.fence = *fence,
             Op::Cutoff { until_ms, .. } => self.replayable.cutoff = TermTime { term, ms: until_ms },
             Op::Backlog(ids) => self.replayable.backlog = Some(ids),
             Op::DropFromBacklog(id) => {

@@ -55,7 +55,15 @@ fn pins_short_forms() {
 #[test]
 fn pins_replica_state() {
     let mut pins = Pins::new("replica", &[DATA, WIRE]);
-    pins.stored::<State>("State");
+    for (label, mut state) in pins.samples::<State>() {
+        pins.bytes("FencedState", &label, codec::encode(&state));
+        state.fence = Default::default();
+        pins.bytes("State", &label, codec::encode(&state));
+    }
+    pins.keep_released("type State ");
+    for root in ["State", "FencedState"] {
+        pins.reads(root, |bytes| codec::decode::<State>(bytes).is_ok());
+    }
     pins.constant("state-cell", STATE_CELL);
     // A witness's record is its term and these bytes.
     pins.stored::<Request>("Request");

@@ -31,7 +31,7 @@ stats! {
     Crashes GracefulStops ClientDeaths DisksWiped LastBootstrapNodesWiped DisksRolledBack
     RollBacksHidden OldDisksFoundOut DisksTrusted MapChanges Ambushes
     ForwardedToOwners CopiesNotRun LastingFaults Resignations SlowSamples
-    RollBacksUnseen RestartsInOutages TermsForRestarts StartsAsLeft StoppedDisksPutBack
+    RollBacksUnseen RestartsInOutages TermsForRestarts VotersFenced Readmissions StoppedDisksPutBack
     Elections RecoveryQuestions RecoveredWrites ReplaysCompared RepeatedWrites OrphanOffers
     PreVoteCatchUps HandoffsAccepted Forwarded
     TermsReturned ServedDuringReplay IncomingVotersCounted AbortsExpired DecisionsTooOld

@@ -278,14 +278,14 @@ fn with_a_leading_region_cut_off_two_others_share_the_leading() {
 #[test]
 fn a_restarted_node_takes_nothing_back_until_all_its_replicas_have_caught_up() {
     at_peak(|world| {
-        // Its successor logs a barrier, which the node will be told is committed but never be sent.
+        // Its successor logs a barrier, which the node will never be sent.
         let shard =
             leaders(world).iter().position(|&leader| leader == Some(VICTIM)).unwrap() as u16;
         world.cut_power(VICTIM);
         run(world, 5);
-        let confirmations =
-            Filter::losing(&[Kind::Appended], Hosts::from_iter([Host::Node(VICTIM)]), Hosts::ALL);
-        world.env.network.add_filter(Filter { only_shard: Some(shard), ..confirmations });
+        let entries =
+            Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::from_iter([Host::Node(VICTIM)]));
+        world.env.network.add_filter(Filter { only_shard: Some(shard), ..entries });
         world.start(VICTIM);
         assert_eq!(run(world, 15), 0);
         world.heal();

@@ -98,7 +98,7 @@ fn scripts_that_build_keys_keep_every_promise() {
 fn old_disks_of_any_age_break_no_promise() {
     let coverage = run_all(0..300, Options { forgetful: true, ..Options::default() });
     assert!(coverage.total(Stat::RollBacksUnseen) > 100);
-    assert!(coverage.total(Stat::StartsAsLeft) > 20);
+    assert!(coverage.total(Stat::VotersFenced) > 20);
     assert!(coverage.total(Stat::StoppedDisksPutBack) > 10);
 }
 

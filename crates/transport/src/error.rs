@@ -28,20 +28,6 @@ pub enum Error {
     UnknownNode(NodeId),
 }
 
-impl Error {
-    /// Whether a dial reached its machine, or a proxy before it, and no process took it. A link
-    /// that is cut gives silence, or says that there is no route.
-    pub fn is_nobody_there(&self) -> bool {
-        use std::io::ErrorKind::{ConnectionRefused, ConnectionReset, UnexpectedEof};
-        match self {
-            Error::Io(error) => {
-                matches!(error.kind(), ConnectionRefused | ConnectionReset | UnexpectedEof)
-            }
-            other => matches!(other, Error::Closed),
-        }
-    }
-}
-
 impl From<tokio::time::error::Elapsed> for Error {
     fn from(_: tokio::time::error::Elapsed) -> Error {
         Error::TimedOut

@@ -101,7 +101,7 @@ fn a_power_cut_that_costs_a_disk_mends_itself_in_a_region_of_two_nodes() {
     cluster.assert_settles();
 }
 
-/// No leader gives up its term while the log is stalled, so the restarted node stays doubted.
+/// No leader can commit while the log is stalled, so the restarted node stays doubted.
 #[test]
 fn a_doubted_node_says_why_and_keeps_the_cluster_from_being_whole_until_it_is_trusted() {
     let cluster = with_wallet();
@@ -154,28 +154,23 @@ fn a_clean_stop_beside_a_lost_region_serves_again_but_its_copy_does_not() {
 }
 
 #[test]
-fn trust_disks_starts_nodes_that_stopped_in_turn_once_the_last_is_seen_to_have_ended() {
+fn a_bare_majority_survives_crashes_once_status_says_that_it_may_restart() {
     let cluster = with_wallet();
-    let trust = || cluster.onetrip("us-west-1", &["trust-disks"]).unwrap();
-    // Only eu sees us-west stop, and it could still confirm a copy of that disk when it wakes.
-    cluster.apply(Fault::kill(["us-east-1"]));
-    assert!(cluster.insist("eu-1", &["ONCE", "2", "DECRBY", "wallet", "10"]).int().is_some());
-    cluster.apply(Fault::term(["us-west-1"]));
-    cluster.apply(Fault::pause(["eu-1"]));
-    cluster.apply(Fault::start(["us-east-1", "us-west-1"]));
-    // Asked of the node alone, the word and the look at its status come within one of its ticks.
-    eventually("the tool fails, and says why", || {
-        let output = cluster.onetrip("us-west-1", &["trust-disks", "us-west-1"]).unwrap();
-        assert!(!output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
-        String::from_utf8_lossy(&output.stderr).contains("us-west-1 still waits").then_some(())
-    });
-    cluster.assert_silent("us-west-1", "wallet");
-
+    let is_restartable = |more: &[&str]| {
+        let args = [&["status", "--restartable"], more].concat();
+        cluster.onetrip("us-east-1", &args).unwrap().status.success()
+    };
     cluster.apply(Fault::kill(["eu-1"]));
-    eventually("both are trusted", || {
-        let is_served = || cluster.client("us-west-1").call(&["GET", "wallet"]).ok()?.int();
-        trust().status.success().then(is_served)?.map(|gold| assert_eq!(gold, 90))
-    });
+    for (token, victims) in [(2, &["us-west-1"][..]), (3, &["us-east-1", "us-west-1"])] {
+        assert!(is_restartable(&["--wait", "120"]));
+        cluster.apply(Fault::kill(victims));
+        assert!(!is_restartable(&[]));
+        cluster.apply(Fault::start(victims));
+        let pay = ["ONCE", &token.to_string(), "DECRBY", "wallet", "10"];
+        assert_eq!(cluster.insist("us-east-1", &pay).int(), Some(110 - 10 * token));
+    }
+    cluster.apply(Fault::start(["eu-1"]));
+    cluster.assert_settles();
 }
 
 #[test]

@@ -46,7 +46,7 @@ struct Entry {
 
 type Log = SmallVec<[Entry; 8]>;
 
-#[derive(Clone, Copy, Hash, PartialEq)]
+#[derive(Clone, Copy, Hash, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     Sure,
     Mute,
@@ -246,7 +246,35 @@ impl Restarts {
     }
 }
 
-impl Checkable for Restarts {}
+impl Checkable for Restarts {
+    const SYMMETRY: fn(&State) -> State = |state| {
+        let mut order: SmallVec<[usize; 5]> = (0..state.replicas.len()).collect();
+        order.sort_by_cached_key(|&at| {
+            let Replica { term, log, standing } = &state.replicas[at];
+            let seen = state.leaders.iter().map(|it| (it.at == at, it.sent[at], it.matched[at]));
+            (SmallVec::<[_; 4]>::from_iter(seen), *term, end(log).term, log.len(), *standing)
+        });
+        let rename = |set| set_of((0..order.len()).filter(|&new| has(set, order[new])));
+        let place = |at: usize| rename(1 << at).trailing_zeros() as usize;
+        let rename_in = |log: &mut Log| {
+            for entry in log {
+                (entry.barred, entry.excused) = (rename(entry.barred), rename(entry.excused));
+            }
+        };
+        let mut sorted = state.clone();
+        sorted.replicas = order.iter().map(|&at| state.replicas[at].clone()).collect();
+        sorted.replicas.iter_mut().for_each(|replica| rename_in(&mut replica.log));
+        for (leader, before) in sorted.leaders.iter_mut().zip(&state.leaders) {
+            rename_in(&mut leader.log);
+            (leader.at, leader.lost) = (place(leader.at), rename(leader.lost));
+            for (new, &old) in order.iter().enumerate() {
+                (leader.sent[new], leader.matched[new]) = (before.sent[old], before.matched[old]);
+            }
+        }
+        sorted.campaign = state.campaign.map(|(at, votes)| (place(at), rename(votes)));
+        sorted
+    };
+}
 
 impl Model for Restarts {
     type State = State;
@@ -416,7 +444,7 @@ pub fn checks() -> Vec<Check> {
         has_slow_votes: true,
         broken: None,
     };
-    let five = Restarts { replicas: 5, restarts: 2, has_slow_votes: false, ..three };
+    let five = Restarts { replicas: 5, leaders: 2, restarts: 2, has_slow_votes: false, ..three };
     let doubt = [
         Break::CountDoubtedVotes,
         Break::WelcomeBeforeCommit,
@@ -427,10 +455,11 @@ pub fn checks() -> Vec<Check> {
     [
         family(Size::Quick, three, &doubt),
         family(Size::Quick, Restarts { excused: 0b100, ..three }, &fence),
-        family(Size::Large, Restarts { entries: 5, restarts: 2, ..three }, &[]),
-        family(Size::Large, Restarts { leaders: 4, excused: 0b100, ..three }, &[]),
-        family(Size::Large, Restarts { leaders: 2, entries: 3, ..five }, &[]),
+        family(Size::Large, Restarts { entries: 3, ..three }, &[]),
+        family(Size::Large, Restarts { restarts: 2, excused: 0b100, ..three }, &[]),
+        family(Size::Large, five, &[]),
         family(Size::Large, Restarts { excused: 0b11000, ..five }, &[]),
+        family(Size::Large, Restarts { excused: 0b10000, ..five }, &[]),
     ]
     .into_iter()
     .flatten()

@@ -267,8 +267,8 @@ pub fn checks() -> Vec<Check> {
     let breaks = [Break::CountBarredWitness, Break::CountEarlierRun, Break::ListEarlierRun];
     [
         family(Size::Quick, (3, 0b11, 2), (2, 3), &breaks),
-        family(Size::Large, (5, 0b111, 3), (2, 3), &[]),
-        family(Size::Large, (5, 0, 4), (2, 3), &[]),
+        family(Size::Large, (5, 0b111, 3), (2, 2), &[]),
+        family(Size::Large, (5, 0, 4), (2, 2), &[]),
     ]
     .into_iter()
     .flatten()

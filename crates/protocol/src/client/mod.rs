@@ -417,6 +417,7 @@ impl<T> ShardClient<T> {
             began_us: now.mono_us,
             sent_us: now.mono_us,
             asked: Regions::NONE,
+            first_view: Default::default(),
             retries: 0,
             bytes,
         };

@@ -8,7 +8,7 @@ use super::hints::Hint;
 use super::voters::ByVoter;
 use crate::forwarding::ForwardId;
 use crate::ids::{ClientId, Regions, Seq};
-use crate::message::{Position, RequestView, WriteResult};
+use crate::message::{Position, RequestView, ViewVersion, WriteResult};
 
 /// A write by its sequence number, or a read by its ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +50,8 @@ pub struct Pending<T> {
     pub confirmed: ByVoter<bool>,
     /// The witnesses that a write was sent to.
     pub asked: Regions,
+    /// The view in which a write was first sent, in the last term in which it was sent at all.
+    pub first_view: ViewVersion,
     pub began_us: u64,
     /// When it was last sent.
     pub sent_us: u64,

@@ -13,6 +13,7 @@ use super::{Failure, Outbox, ShardClient};
 use crate::deadline::is_ahead;
 use crate::ids::{NodeId, Now, Regions};
 use crate::message::{Class, Execute, ToReplica, View};
+use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
 
 const MAX_RETRY_DOUBLINGS: u32 = 1;
@@ -65,11 +66,14 @@ impl<T> ShardClient<T> {
             }
         };
         pending.asked = witnesses;
+        if pending.first_view.term != view.version.term || broken(Break::ResendLooksNew) {
+            pending.first_view = view.version;
+        }
         let write =
             |record, execute| ToReplica::Write { request: request.clone(), record, execute };
         let asked = view.counted().filter(|voter| witnesses.contains(voter.region()));
         let leader_records = asked.clone().any(|voter| voter == view.leader);
-        let execute = Some(Execute { view: view.version, witnesses });
+        let execute = Some(Execute { view: pending.first_view, witnesses });
         out.to_nodes.push((view.leader.node(), write(leader_records, execute).in_class(class)));
         let others = asked.filter(|&voter| voter != view.leader);
         others.for_each(|voter| out.to_nodes.push((voter.node(), write(true, None))));

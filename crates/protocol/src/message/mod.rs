@@ -35,7 +35,7 @@ pub use self::answers::{
 };
 pub(crate) use self::peers::DETOUR;
 pub use self::peers::{
-    Ballot, Lane, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage,
+    Ballot, Lane, ListRecords, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage,
 };
 use crate::codec;
 use crate::deadline::Deadline;
@@ -336,7 +336,8 @@ impl ToReplica {
 /// What the leader is told along with a write.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Execute {
-    /// The view that the client has. The leader sends its own first if that differs.
+    /// The view in which the client first sent the write in this term, which tells the leader how
+    /// old its records can be. The leader sends its own view first if that differs.
     pub view: ViewVersion,
     /// The witnesses that were asked. If they can't complete the write, the log must hurry.
     pub witnesses: Regions,

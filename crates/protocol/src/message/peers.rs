@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::ToReplica;
+use crate::fence::Fence;
 use crate::ids::{ClientId, Index, NodeId, ReplicaId, RequestId, Term};
 use crate::lease::LeaseMessage;
 use crate::node::BootId;
@@ -63,7 +64,7 @@ pub enum PeerBody {
         /// The run of the receiver that is meant.
         boot: BootId,
     },
-    /// From a voter whose node has stopped cleanly: has the shard held an election since?
+    /// From a voter of 0.3.0 whose node has stopped cleanly: has the shard held an election since?
     Resume {
         /// Its present run.
         boot: BootId,
@@ -80,17 +81,13 @@ pub enum PeerBody {
     /// Grants a pre-vote, and carries the entries that the candidate needs to deserve it.
     PreVoteCatchUp(#[serde(with = "crate::codec::proto")] raft::Message),
     /// A new leader asks a witness for a page of the ids of its records.
+    #[allow(missing_docs, reason = "the fields are those of the struct")]
     ListRecords {
-        /// The new leader's term. The witness answers only once that is on its disk, so it accepts
-        /// nothing more in an older one.
+        /// This and the rest are as in [`ListRecords`].
         term: Term,
-        /// The new leader's present run.
         boot: BootId,
-        /// The term whose records are wanted.
         of_term: Term,
-        /// The last id of the previous page, if there was one.
         after: Option<RequestId>,
-        /// How many records the page should have. The witness sets a least and a most.
         wanted: usize,
     },
     /// The answer to `ListRecords`.
@@ -169,6 +166,38 @@ pub enum PeerBody {
     Hurry,
     /// About a read [lease](crate::lease).
     Lease(LeaseMessage),
+    /// From the leader: a restarted replica may take part again, though no new term has begun.
+    Readmit {
+        /// The leader's term.
+        term: Term,
+        /// The run of the receiver that is meant.
+        boot: BootId,
+        /// It is sure once it has committed this entry.
+        index: Index,
+    },
+    /// `ListRecords`, for a witness that was readmitted in the term whose records are wanted.
+    ListReadmitted {
+        /// The question.
+        question: ListRecords,
+        /// The entry that readmitted it. A disk without that has only records of earlier runs.
+        index: Index,
+    },
+}
+
+/// A new leader's question for a page of a witness's list.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListRecords {
+    /// The new leader's term. The witness answers only once that is on its disk, so it accepts
+    /// nothing more in an older one.
+    pub term: Term,
+    /// The new leader's present run.
+    pub boot: BootId,
+    /// The term whose records are wanted.
+    pub of_term: Term,
+    /// The last id of the previous page, if there was one.
+    pub after: Option<RequestId>,
+    /// How many records the page should have. The witness sets a least and a most.
+    pub wanted: usize,
 }
 
 /// One of Raft's messages about votes, with what is known of its sender's disk.
@@ -239,6 +268,26 @@ pub enum Lane {
 pub(crate) const DETOUR: &[u8] = b"d";
 
 impl PeerBody {
+    /// `question` in the form for `witness`, by the fence at the end of the asker's log.
+    pub(crate) fn list_records(question: ListRecords, witness: ReplicaId, fence: &Fence) -> Self {
+        let ListRecords { term, boot, of_term, after, wanted } = question;
+        match fence.readmission_of(witness) {
+            Some(index) => PeerBody::ListReadmitted { question, index },
+            None => PeerBody::ListRecords { term, boot, of_term, after, wanted },
+        }
+    }
+
+    /// If it asks for a witness's list: the question, and the witness's readmission.
+    pub(crate) fn as_list_records(&self) -> Option<(ListRecords, Option<Index>)> {
+        match *self {
+            PeerBody::ListReadmitted { question, index } => Some((question, Some(index))),
+            PeerBody::ListRecords { term, boot, of_term, after, wanted } => {
+                Some((ListRecords { term, boot, of_term, after, wanted }, None))
+            }
+            _ => None,
+        }
+    }
+
     /// The connection that the message should take.
     pub fn lane(&self) -> Lane {
         match self {

@@ -3,8 +3,8 @@
 //! A log's *sequence number* (LSN) rises with every fsync. Nothing on an old copy says that it is
 //! old, so each node remembers the highest LSN that each peer has reported. A peer that starts with
 //! a lower one has forgotten something that it may have promised. Nodes pass these marks on, so one
-//! that has a cut link or a new disk knows what its peers know. `machine/vouching.rs` says how many
-//! of them a starting node must ask.
+//! that has a cut link or a new disk knows what its peers know. This is only an alarm: an old
+//! copy that nobody notices is harmless too (`replica/standing.rs`).
 
 use std::collections::BTreeMap;
 

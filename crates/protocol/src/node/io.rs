@@ -6,7 +6,6 @@ use super::bootstrap::{BootstrapConfig, BootstrapRecord, BootstrapRequest};
 use super::dates::Dated;
 use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
 use super::load::Lag;
-use super::machine::StopNote;
 use super::map::{ClusterId, ClusterMap, ConfigText};
 use crate::health::NodeHealth;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
@@ -32,8 +31,6 @@ pub struct NodeSettings {
     pub bootstrap_before_ms: u64,
     /// The shards of which the disk had a replica when the process started.
     pub shards_on_disk: Vec<ShardId>,
-    /// What the disk held of [a clean stop](super::Node::stop_note) when the process started.
-    pub stop_note: Option<StopNote>,
     /// Between heartbeats when there is no news.
     pub heartbeat_us: u64,
     /// The least time between two heartbeats that are sent because the log advanced, and between
@@ -64,7 +61,6 @@ impl NodeSettings {
             has_lost_data: false,
             bootstrap_before_ms: 0,
             shards_on_disk: Vec::new(),
-            stop_note: None,
             heartbeat_us: 500_000,
             news_gap_us: 100_000,
             down_after_us: 2_500_000,
@@ -90,6 +86,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// The id of the disk that it is on.
+    pub fn disk(&self) -> DiskId {
+        self.disk
+    }
+
     /// The newest cluster map that was saved, if the node belongs to a cluster.
     pub fn map(&self) -> Option<&ClusterMap> {
         self.formed.as_ref().map(|formed| &formed.map)
@@ -112,12 +113,12 @@ pub struct Holding {
     pub is_voter: bool,
     /// See [`Status::is_doubted`](crate::replica::Status::is_doubted).
     pub is_doubted: bool,
-    /// See [`Status::is_electing`](crate::replica::Status::is_electing).
-    pub is_electing: bool,
+    /// It knows of no leader, and its log bars some voter.
+    pub is_fenced_in: bool,
     /// It knows of a leader. One that is joining does from when it has been admitted.
     pub has_leader: bool,
-    /// See [`Status::is_changing_members`](crate::replica::Status::is_changing_members).
-    pub is_changing_members: bool,
+    /// See [`Status::excused`](crate::replica::Status::excused).
+    pub excused: usize,
 }
 
 /// What the host measures of its own machine.
@@ -169,17 +170,10 @@ pub enum Action {
     SaveInBackground(Record),
     /// The disk is fit for use: open the replicas on it. Until now the log's LSN must not
     /// advance. These, and those of [`Action::Bootstrap`], are to be trusted if
-    /// [`Node::is_disk_current`](super::Node::is_disk_current). Otherwise they
-    /// [resume](crate::replica::Replica::resume) if
-    /// [`Node::is_disk_as_left`](super::Node::is_disk_as_left).
+    /// [`Node::is_disk_current`](super::Node::is_disk_current).
     Run,
-    /// Delete the note of the last clean stop. That need not be durable.
-    DropStopNote,
-    /// Call [`Replica::trust`](crate::replica::Replica::trust) on every replica.
+    /// Call [`Replica::stop_waiting`](crate::replica::Replica::stop_waiting) on every replica.
     TrustReplicas,
-    /// Call [`Replica::resume`](crate::replica::Replica::resume) on every replica. The note of the
-    /// last clean stop was confirmed only after they had opened.
-    ResumeReplicas,
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
     /// region. Either none of them survives a crash and the LSN is still zero, or all do. Their
     /// gates are shut if [`Node::awaits_restore`](super::Node::awaits_restore).
@@ -264,6 +258,7 @@ pub(super) struct Echo {
     pub sent_us: u64,
     pub held_us: u64,
     pub opinion: Opinion,
-    /// How often the process that the sender hears from the receiver has changed.
+    /// How often the process that the sender hears from the receiver has changed. Only a
+    /// receiver of 0.3.0 needs that, after a clean stop.
     pub restarts: u64,
 }

@@ -175,7 +175,7 @@ impl Replica {
                 | Op::Expiring(_)
                 | Op::StoreReplies { .. }
                 | Op::DeleteReplies { .. } => {}
-                Op::NameVoters { .. } | Op::NameWitnesses { .. } => {}
+                Op::NameVoters { .. } | Op::NameWitnesses { .. } | Op::Fence(_) => {}
             }
             core.committed.apply(entry.term, entry.index, op);
         }

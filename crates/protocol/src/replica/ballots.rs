@@ -8,6 +8,10 @@
 //! the shard for good. So its node [says that it is lost](super::lost), which counts towards
 //! everybody but is no vote.
 //!
+//! A voter that the candidate's log [bars](crate::fence) is no part of a majority. One that it
+//! excuses is no part of everybody either, if all the others really vote. Were some of those lost,
+//! the fence might have been lifted in their name.
+//!
 //! A winner by everybody's votes takes it that all its rivals have given up. But a voter that is
 //! being replaced, or that replaces one, may be none of the winner's voters. Such a candidate
 //! must therefore win two terms in a row.
@@ -17,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::raft::{Message, MessageType, Role};
 use super::roll_call::Roll;
 use super::{Context, Core, Replica, vote_piggyback};
+use crate::fence::Fence;
 use crate::ids::{ReplicaId, Term, majority};
 use crate::message::{Ballot, LostVote, PeerBody};
 use crate::node::BootId;
@@ -45,13 +50,15 @@ impl Tally {
             && core.term() + Term::from(is_pre_vote) == term
     }
 
-    fn has_sure_majority(&self, core: &Core) -> bool {
+    fn has_sure_majority(&self, core: &Core, fence: &Fence) -> bool {
+        let counts_barred = core.is_fence_overruled() || broken(Break::CountBarredVotes);
         let is_sure = |id: &&ReplicaId| {
             **id == core.id
-                || self
-                    .grants
-                    .get(id)
-                    .is_some_and(|&(_, is_sure)| is_sure || broken(Break::CountDoubtedVotes))
+                || (counts_barred || !fence.barred.contains(id))
+                    && self
+                        .grants
+                        .get(id)
+                        .is_some_and(|&(_, is_sure)| is_sure || broken(Break::CountDoubtedVotes))
         };
         let members = &core.committed.members;
         (core.is_sure() || broken(Break::DoubtedCandidateWins))
@@ -60,12 +67,12 @@ impl Tally {
             })
     }
 
-    fn has_everybody(&self, core: &Core) -> bool {
+    fn has_everybody(&self, core: &Core, fence: &Fence) -> bool {
         let members = &core.committed.members;
-        let has_answered = |id: &ReplicaId| {
-            *id == core.id || self.grants.contains_key(id) || self.lost.contains(id)
-        };
-        members.voters.iter().chain(&members.outgoing).all(has_answered)
+        let voters = members.voters.iter().chain(&members.outgoing);
+        let mut missing = voters.filter(|&id| *id != core.id && !self.grants.contains_key(id));
+        missing.clone().all(|id| self.lost.contains(id))
+            || missing.all(|id| fence.excused.contains(id))
     }
 
     /// Whether a sure majority's votes give us only the right to ask for the next term.
@@ -115,12 +122,13 @@ impl Replica {
         is_named: bool,
     ) {
         let Ballot { raft: request, sender, is_sure, .. } = ballot;
-        let core = &mut self.core;
+        let (is_barred, core) = (self.bars(from), &mut self.core);
         // The entries count as our pre-vote, so they wait for our disk as our vote will. Otherwise,
         // with our disk hung, the candidate would go ahead on them, never get our vote, and miss
         // the entries of a voter that it does need. A sure candidate would take them for a sure
         // pre-vote. A doubted one needs them most, since the longest log may not reach everybody.
         if (core.is_sure() || !is_sure)
+            && !is_barred
             && let Some(append) = core.raft.offer_catch_up(&request, catch_up_bytes(core))
         {
             self.saves.send_when_synced(from, PeerBody::PreVoteCatchUp(append));
@@ -169,8 +177,9 @@ impl Replica {
 
     /// Shows Raft the votes, if they suffice. It still wants a majority of real ones.
     fn count_votes(&mut self, cx: &mut Context) {
-        let by_everybody = self.tally.has_everybody(&self.core);
-        if !by_everybody && !self.tally.has_sure_majority(&self.core) {
+        let fence = self.core.last_fence();
+        let by_everybody = self.tally.has_everybody(&self.core, &fence);
+        if !by_everybody && !self.tally.has_sure_majority(&self.core, &fence) {
             return;
         }
         if !by_everybody && self.tally.must_win_again(&self.core) {
@@ -179,7 +188,7 @@ impl Replica {
             self.tally.follows_a_win = true;
             return;
         }
-        let Tally { is_pre_vote, roll, grants, .. } = std::mem::take(&mut self.tally);
+        let Tally { is_pre_vote, roll, grants, lost, .. } = std::mem::take(&mut self.tally);
         for (vote, _) in grants.into_values() {
             if by_everybody && !is_pre_vote {
                 self.vote_piggyback.note_vote(&self.core, &vote);
@@ -188,6 +197,7 @@ impl Replica {
         }
         if self.core.raft.role() == Role::Leader {
             self.roll_call.note_won(&mut self.core, roll, by_everybody);
+            self.core.lost_voters = lost;
         }
         self.vote_piggyback.skip_probes(&mut self.core);
         self.follow_raft_role(cx);

@@ -107,8 +107,8 @@ impl Handoff {
 
     /// Makes us Raft's leader if a handoff entry that names us has been synced.
     pub fn accept_if_due(&mut self, core: &mut Core) {
-        // A voter may catch us up with an entry that our earlier run has accepted and forgotten.
-        if core.standing.is_mute() && !broken(Break::AcceptHandoffAfterRestart) {
+        // We may be caught up with an entry that our earlier run has accepted and forgotten.
+        if !core.is_sure() && !broken(Break::AcceptHandoffAfterRestart) {
             return;
         }
         let is_due = |it: &mut IncomingHandoff| core.raft.can_accept_handoff(it.term, it.index);

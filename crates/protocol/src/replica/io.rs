@@ -156,6 +156,16 @@ pub enum Milestone {
     },
     /// The leader is asking for votes, so that a replica that has restarted can take part again.
     CampaigningForRestarted,
+    /// The leader has logged the entry that lets a restarted replica back in.
+    Readmitting {
+        /// That replica's node.
+        node: NodeId,
+    },
+    /// The leader has logged that restarts need not wait for a dead voter.
+    Fenced {
+        /// That voter's node.
+        node: NodeId,
+    },
     /// It has won.
     Elected {
         /// The last index of its log.
@@ -274,14 +284,19 @@ pub struct Status {
     pub leader: Option<ReplicaId>,
     /// False while it is joining, or is a learner.
     pub is_voter: bool,
-    /// It has restarted, and does not count towards a majority until a later term has let it in.
+    /// It has restarted, and does not count towards a majority until it has been let back in.
     pub is_doubted: bool,
-    /// It knows of no leader, or has no entry of that leader's term yet.
-    pub is_electing: bool,
-    /// Its log holds a change of members that is not complete. Only its own node needs to know.
+    /// It serves, and would soon serve again by itself if any one voter restarted now. It takes the
+    /// place of a field that 0.3.0 reads from no peer, and that is false in its serving leaders.
+    #[serde(rename = "is_electing")]
+    pub bears_restart: bool,
+    /// If it knows of no leader: the voters that its log bars. Only its own node needs to know.
     #[serde(skip)]
-    pub is_changing_members: bool,
-    /// It votes, and its log ends short of what its leader last said was committed.
+    pub barred: Vec<ReplicaId>,
+    /// How many voters its committed log excuses. Only its own node needs to know.
+    #[serde(skip)]
+    pub excused: usize,
+    /// It votes, and is doubted or lacks entries that its leader has said are committed.
     pub is_behind: bool,
     /// It leads, but may still be recovering.
     pub is_leader: bool,

@@ -12,14 +12,11 @@
 use super::Replica;
 use super::ballots::{is_pre_vote, is_request};
 use crate::ids::{Index, ReplicaId, Term};
-use crate::message::{Ballot, LostVote, PeerBody, PeerMessage, Recipient, RecordPage};
-use crate::node::DiskId;
+use crate::message::{Ballot, ListRecords, LostVote, PeerBody, PeerMessage, Recipient, RecordPage};
 use crate::sabotage::{Break, broken};
 
 /// What a node has, of all that bears on one shard's lost voters.
 pub struct Site<'a> {
-    /// The disk that it runs on.
-    pub disk: DiskId,
     /// Calls [`MembersNote::log_end_of`](super::MembersNote::log_end_of) for this shard.
     pub noted: &'a dyn Fn(ReplicaId) -> Option<(Term, Index)>,
     /// Its replica of the shard. A host that has yet to open it must not answer.
@@ -39,7 +36,11 @@ impl Site<'_> {
                 let (term, is_pre_vote) = (raft.term, is_pre_vote(raft));
                 PeerBody::Lost(LostVote { boot: sender, term, is_pre_vote })
             }
-            PeerBody::ListRecords { term, after, boot, .. } if self.has_lost(lost) => {
+            ref body
+                if let Some((question, _)) = body.as_list_records()
+                    && self.has_lost(lost) =>
+            {
+                let ListRecords { term, after, boot, .. } = question;
                 let page = RecordPage { after, records: Vec::new(), more: false, is_sure: false };
                 PeerBody::RecordIds { term, boot, page }
             }
@@ -55,8 +56,8 @@ impl Site<'_> {
         }
     }
 
-    /// A replica that has merely retired is not lost, and stays silent.
+    /// A replica that has retired is as lost as if its node had been emptied after the replacement.
     fn has_lost(&self, id: ReplicaId) -> bool {
-        self.replica.is_none_or(|replica| replica.id() != id) && !id.is_of_disk(self.disk)
+        self.replica.is_none_or(|replica| replica.id() != id)
     }
 }

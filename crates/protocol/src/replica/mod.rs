@@ -16,6 +16,7 @@ mod ballots;
 mod caching;
 mod election;
 mod feed;
+mod fencing;
 mod handoff;
 mod io;
 mod leader;
@@ -44,6 +45,7 @@ use bytes::Bytes;
 use self::applying::Applier;
 use self::ballots::Tally;
 use self::election::Election;
+use self::fencing::Ended;
 use self::handoff::Handoff;
 pub use self::io::*;
 pub use self::leader::STANDBY_PARTS;
@@ -53,7 +55,6 @@ pub use self::lost::Site;
 pub use self::members_note::{LastChange, MembersNote};
 use self::raft::{Log, Raft, Role};
 use self::references::Held;
-use self::resuming::Resuming;
 use self::retention::Retention;
 use self::roll_call::RollCall;
 use self::saving::Saves;
@@ -70,11 +71,11 @@ use crate::calendar::is_too_old_to_record;
 use crate::codec;
 use crate::deadline::TermTime;
 use crate::entry::Marker;
-use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, RequestId, ShardId, Term};
+use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, ShardId, Term};
 use crate::lease;
 use crate::message::{
-    ClientBody, PeerBody, PeerMessage, Recipient, RecordPage, RequestView, ToClient, ToReplica,
-    View,
+    ClientBody, ListRecords, PeerBody, PeerMessage, Recipient, RecordPage, RequestView, ToClient,
+    ToReplica, View,
 };
 use crate::sabotage::{Break, broken};
 use crate::settings::{LiveSettings, ReplicaSettings};
@@ -91,7 +92,6 @@ pub struct Replica {
     election: Election,
     tally: Tally,
     roll_call: RollCall,
-    resuming: Option<Resuming>,
     vote_piggyback: VotePiggyback,
     handoff: Handoff,
     held: Held,
@@ -115,6 +115,11 @@ struct Core {
     standing: Standing,
     /// The nodes whose replicas were mute when last heard. They are up, but of no use to a leader.
     mute_peers: BTreeSet<NodeId>,
+    /// The voters that were lost in the last election that this run has won.
+    lost_voters: BTreeSet<ReplicaId>,
+    ended: Ended,
+    /// Where the log ended when the operator last [overruled](Core::is_fence_overruled) the fence.
+    overruled_at: Option<Index>,
     /// The state as of the last committed entry that is on our disk.
     committed: State,
     witness: Witness,
@@ -174,10 +179,17 @@ impl Core {
         self.standing.is_sure(&self.committed)
     }
 
-    /// A page of the list of our witness's records of `term`.
-    fn list_records(&self, term: Term, after: Option<RequestId>, wanted: usize) -> RecordPage {
-        let (records, more) = self.witness.list(term, after, self.settings.page_ids(wanted));
-        RecordPage { after, records, more, is_sure: self.is_sure() }
+    /// A page of the list of our witness's records. `readmission` is the entry that has last
+    /// readmitted us in their term. A disk from before it may hold a rival of a write that a later
+    /// run has recorded, and holds nothing that a completed write still needs.
+    fn list_records(&self, question: ListRecords, readmission: Option<Index>) -> RecordPage {
+        let (ListRecords { of_term, after, wanted, .. }, is_sure) = (question, self.is_sure());
+        let is_earlier_run = readmission.is_some_and(|it| self.raft.log_end() < (of_term, it));
+        let (records, more) = match is_earlier_run && !is_sure && !broken(Break::ListEarlierRun) {
+            true => (Vec::new(), false),
+            false => self.witness.list(of_term, after, self.settings.page_ids(wanted)),
+        };
+        RecordPage { after, records, more, is_sure }
     }
 
     fn report(&self, cx: &mut Context, milestone: Milestone) {
@@ -233,6 +245,9 @@ impl Replica {
             raft,
             standing,
             mute_peers: BTreeSet::new(),
+            lost_voters: BTreeSet::new(),
+            ended: Ended::default(),
+            overruled_at: None,
             committed,
             witness,
             refused: Refused::default(),
@@ -246,7 +261,6 @@ impl Replica {
             election: Election::new(seed, now),
             tally: Tally::default(),
             roll_call: RollCall::default(),
-            resuming: Some(Resuming::open(&core)),
             vote_piggyback: VotePiggyback::default(),
             handoff: Handoff::open(&core),
             held: Held::default(),
@@ -265,6 +279,14 @@ impl Replica {
     /// operator says so.
     pub fn trust(&mut self) {
         self.core.standing.trust();
+    }
+
+    /// The operator says that the disk is no old copy, and that the missing nodes are gone.
+    pub fn stop_waiting(&mut self) {
+        self.trust();
+        if self.core.known_leader().is_none() {
+            self.core.overruled_at = Some(self.core.raft.last_index());
+        }
     }
 
     /// Takes up the cluster's settings.
@@ -427,6 +449,7 @@ impl Replica {
             self.core.settings.token_index_bytes = memory.token_index_bytes;
             self.core.witness.max_bytes = memory.witness_bytes;
         }
+        self.core.ended.tick(cx, self.core.id.node());
         self.handoff.tick(&self.core, cx.now);
         self.election.tick(&mut self.core, cx);
         self.send_ballots(None);
@@ -519,9 +542,10 @@ impl Replica {
             leader: core.known_leader(),
             is_voter: core.raft.is_voter(),
             is_doubted: !core.is_sure(),
-            is_electing: core.known_leader().is_none() || core.raft.log_end().0 < core.term(),
-            is_changing_members: resuming::settled_voters(core).is_none(),
-            is_behind: core.raft.is_voter() && core.raft.last_index() < self.leader_commit,
+            barred: core.known_leader().map_or_else(|| core.last_fence().barred, |_| Vec::new()),
+            excused: core.committed.fence.excused.len(),
+            is_behind: core.raft.is_voter()
+                && (core.raft.last_index() < self.leader_commit || !core.is_sure()),
             voters: core.committed.members.voters.clone(),
             outgoing: core.committed.members.outgoing.clone(),
             learners: core.committed.members.learners.clone(),

@@ -1,14 +1,17 @@
-//! Lets a restarted replica back in, by a term that began after its restart.
+//! Lets a restarted replica back in, by an entry or a term that began after its restart.
 //!
-//! A replica that is not [sure](super::standing) *calls* the others with its boot. As a candidate's
-//! real campaign begins, it copies the boots that it has heard. That is its *roll*, and every run
-//! on it is older than the term. The winner welcomes those runs. A leader that is called by another
-//! campaigns for the next term, so each restart costs the shard one election.
+//! A replica that is not [sure](super::standing) *calls* the others with its boot. A leader that is
+//! called *readmits* it within its term (`leader/fencer.rs`).
+//!
+//! Without a leader it takes an election. As a candidate's real campaign begins, it copies the
+//! boots that it has heard. That is its *roll*, and every run on it is older than the term. The
+//! winner welcomes those runs. While the active version is 0.3 that is the only way, so a leader
+//! that is called campaigns for the next term.
 
 use std::collections::BTreeMap;
 
 use super::{Context, Core, Milestone, Replica};
-use crate::ids::{NodeId, ReplicaId, Term};
+use crate::ids::{Index, NodeId, ReplicaId, Term};
 use crate::message::{PeerBody, PeerMessage, Recipient};
 use crate::node::BootId;
 use crate::sabotage::{Break, broken};
@@ -101,15 +104,25 @@ impl Replica {
             Some(won) if won.may_welcome(core) => {
                 core.tell_peer(cx, from, PeerBody::Welcome { term: won.term, boot })
             }
-            None if core.committed.members.contains(from) => leader.ask_for_new_term(cx.now),
+            None if core.committed.members.contains(from) => leader.let_in(core, cx, from, boot),
             _ => {}
         }
     }
 
-    pub(super) fn handle_welcome(&mut self, cx: &mut Context, term: Term, boot: BootId) {
+    /// `readmission` is the entry to commit, if `term` may be older than this run.
+    pub(super) fn handle_welcome(
+        &mut self,
+        cx: &mut Context,
+        term: Term,
+        boot: BootId,
+        readmission: Option<Index>,
+    ) {
         let core = &mut self.core;
         if boot == core.standing.boot && core.standing.is_mute() {
-            core.standing.welcome(term);
+            match readmission {
+                Some(index) => core.standing.readmit(index),
+                None => core.standing.welcome(term),
+            }
             // From now on, no earlier leader can use us.
             core.raft.enter_term(term);
             self.follow_raft_role(cx);
@@ -123,9 +136,7 @@ impl Replica {
         if !core.is_sure() && now_us >= roll_call.call_at_us {
             roll_call.call_at_us = now_us + timeout_us;
             core.tell_all(cx, core.standing.call());
-            self.ask_if_unchanged(cx);
         }
-        let (core, roll_call) = (&mut self.core, &mut self.roll_call);
         if now_us >= roll_call.campaign_at_us
             && self.leader.as_mut().is_some_and(|leader| leader.prepare_new_term(core, cx))
         {

@@ -158,6 +158,8 @@ impl Replica {
     /// Sends each of Raft's messages, or queues it behind the next save.
     fn route_messages(&mut self, cx: &mut Context, ready: &mut Ready) {
         let core = &self.core;
+        self.withhold_from_barred(&mut ready.send_now);
+        self.withhold_from_barred(&mut ready.send_when_synced);
         for message in ready.send_now.drain(..) {
             send(core, cx, to_peer(message));
         }

@@ -61,13 +61,16 @@ impl Replica {
     }
 
     /// The copy for a [`Task::SendSnapshot`](super::Task::SendSnapshot) is now as of `index`, or
-    /// without one is about to begin. `None` if we no longer lead, or the member needs no snapshot.
+    /// without one is about to begin. `None` if we no longer lead, or the member is to get none.
     pub fn handle_snapshot_progress(
         &mut self,
         cx: &mut Context,
         to: ReplicaId,
         index: Option<Index>,
     ) -> Option<Grant> {
+        if self.bars(to) {
+            return None;
+        }
         let (core, followers) = (&mut self.core, self.leader.as_ref()?.followers());
         let after = self.retention.rebuilds.note_progress(core, cx, to, index)?;
         let Surroundings { geography, health, .. } = cx.surroundings;

@@ -5,21 +5,19 @@
 //!
 //! 1. It is *mute*. It takes part in elections and lists its records, marked as doubted, and does
 //!    nothing else.
-//! 2. It is *welcomed* by the leader of a term that began after its restart ([`super::roll_call`]).
-//!    Every acknowledgement and record names its term, so that voids all that the earlier process
-//!    promised. Raft now treats it as any other follower.
-//! 3. It is *sure* once it has committed that term's barrier, or a later one. All that completed
+//! 2. It is *welcomed* ([`super::roll_call`]), by an entry or a term that began after its restart.
+//!    Nothing after that relies on what the earlier process promised. Raft now treats it as any
+//!    other follower.
+//! 3. It is *sure* once it has committed that entry, or that term's barrier. All that completed
 //!    before its restart is then in its log. Only now does it record writes and confirm reads.
 //!
 //! An election needs a majority of sure votes, or everybody's ([`super::ballots`]), and recovery
 //! needs as many lists. Either includes, of each earlier majority, a replica that remembers, as
 //! long as only a minority of the disks are old or lost. None of this is saved.
-//!
-//! After a clean stop there is a second way, which needs no election: [`super::resuming`].
 
 use siphasher::sip::SipHasher13;
 
-use crate::ids::Term;
+use crate::ids::{Index, Term};
 use crate::message::PeerBody;
 use crate::node::BootId;
 use crate::sabotage::{Break, broken};
@@ -38,6 +36,7 @@ pub struct Standing {
 enum Stage {
     Mute,
     Welcomed(Term),
+    Readmitted(Index),
     Trusted,
 }
 
@@ -56,6 +55,9 @@ impl Standing {
             Stage::Mute => false,
             Stage::Welcomed(term) => {
                 committed.barrier_term >= term || broken(Break::SureOnceWelcomed)
+            }
+            Stage::Readmitted(index) => {
+                committed.index >= index || broken(Break::SureOnceReadmitted)
             }
             Stage::Trusted => true,
         }
@@ -77,6 +79,12 @@ impl Standing {
         if self.is_mute() {
             self.stage = Stage::Welcomed(term);
         }
+    }
+
+    /// Call only while mute, once an entry up to `index` has been logged after this run began, and
+    /// committed.
+    pub fn readmit(&mut self, index: Index) {
+        self.stage = Stage::Readmitted(index);
     }
 
     /// No earlier run has promised anything that the disk lacks.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::Core;
 use super::raft::{EntryId, Message, MessageType, Role};
 use crate::ids::{ReplicaId, Term};
-use crate::message::PeerBody;
+use crate::message::{ListRecords, PeerBody};
 use crate::sabotage::{Break, broken};
 
 /// What the voters have told us in one candidacy: at most one list and one log end each.
@@ -30,8 +30,9 @@ pub fn early_question(core: &Core, request: &Message) -> Option<PeerBody> {
     let of_term = core.committed.barrier_term;
     let is_certain = request.log_term == of_term || broken(Break::AskEarlyForCommittedBarrier);
     let (term, boot) = (request.term, core.standing.boot);
+    let question = ListRecords { term, boot, of_term, after: None, wanted: 0 };
     (request.msg_type == MessageType::MsgRequestVote && is_certain && !broken(Break::SkipBarrier))
-        .then_some(PeerBody::ListRecords { term, boot, of_term, after: None, wanted: 0 })
+        .then(|| PeerBody::list_records(question, ReplicaId(request.to), &core.last_fence()))
 }
 
 impl VotePiggyback {

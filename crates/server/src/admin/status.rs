@@ -44,6 +44,9 @@ pub struct ClusterStatus {
     pub serving: bool,
     pub whole: bool,
     pub settled: bool,
+    /// Any one region's nodes may be restarted now, even if another region is down.
+    #[serde(default)]
+    pub restartable: bool,
     pub writes: Writes,
     /// The requests of the last `recent_s` seconds, over the running gateways.
     pub recent: Requests,
@@ -147,6 +150,9 @@ pub struct ShardStatus {
     /// It would go on serving after the loss of any minority of regions: it needs only its voters,
     /// and they are working, caught up, and on the nodes that the map gives it to.
     pub whole: bool,
+    /// It would serve again by itself after a restart of any one voter, and none is restarting.
+    #[serde(default)]
+    pub restartable: bool,
     /// Its leader has no wish to move, to rename witnesses or to change members.
     pub settled: bool,
     /// Entries that the leader has logged and not yet committed.
@@ -223,8 +229,10 @@ impl ClusterStatus {
                 .into_iter()
                 .for_each(|replicas| replicas.push(replica));
         }
-        let shards: Vec<_> =
-            (0..).zip(by_shard).map(|(shard, all)| ShardStatus::new(map, shard, &all)).collect();
+        let shards: Vec<_> = (0..)
+            .zip(by_shard)
+            .map(|(shard, all)| ShardStatus::new(map, &node_state.up, shard, &all))
+            .collect();
         let config = server.cluster_config();
         let describe = |node: &Member| NodeStatus {
             disk_nearly_full: server.full_disks.is_nearly_full(node.id),
@@ -251,6 +259,7 @@ impl ClusterStatus {
             serving: !restoring && shards.iter().all(|shard| shard.serving),
             whole: shards.iter().all(|shard| shard.whole),
             settled: shards.iter().all(|shard| shard.settled),
+            restartable: shards.iter().all(|shard| shard.restartable),
             writes: Writes {
                 fast: nodes.iter().map(|node| node.writes.fast).sum(),
                 ordered: nodes.iter().map(|node| node.writes.ordered).sum(),
@@ -453,7 +462,12 @@ impl ShardStatus {
         !self.serving || self.needs.iter().any(|needed| needed == node)
     }
 
-    fn new(map: &ClusterMap, shard: ShardId, replicas: &[&ReplicaStatus]) -> ShardStatus {
+    fn new(
+        map: &ClusterMap,
+        up: &[NodeId],
+        shard: ShardId,
+        replicas: &[&ReplicaStatus],
+    ) -> ShardStatus {
         let owners = map.owners(shard).iter().filter_map(|&node| map.node(node));
         let owners = owners.map(|node| node.name.clone()).collect();
         let leaders = replicas.iter().filter(|replica| replica.status.is_leader);
@@ -477,6 +491,10 @@ impl ShardStatus {
         let is_in_place = |voter: &VoterStatus| {
             voter.committed.is_some() && map.owners(shard).contains(&voter.replica.node())
         };
+        // The leader takes a moment to notice that a voter has gone, or that the map is new.
+        let whole = status.is_whole && voters.iter().all(is_in_place);
+        let is_restarting =
+            |voter: &VoterStatus| voter.committed.is_none() && up.contains(&voter.replica.node());
         ShardStatus {
             shard,
             leader: Some(name(leader.id)),
@@ -485,8 +503,8 @@ impl ShardStatus {
             serving: status.serving,
             owners,
             needs: status.needed.iter().copied().map(name).collect(),
-            // The leader takes a moment to notice that a voter has gone, or that the map is new.
-            whole: status.is_whole && voters.iter().all(is_in_place),
+            whole,
+            restartable: whole || status.bears_restart && !voters.iter().any(is_restarting),
             settled: status.settled,
             lag: status.last_index.saturating_sub(status.committed),
             unordered_writes: status.unordered_writes,

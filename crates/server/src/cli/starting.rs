@@ -1,20 +1,16 @@
 //! `onetrip bootstrap` and `onetrip trust-disks`: the two things that nodes cannot decide for
 //! themselves.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{anyhow, ensure};
 use onetrip_commands::restore::RESTORING;
 use onetrip_protocol::ids::majority;
-use onetrip_protocol::node::StopNote;
 
 use super::choosing::{for_up_to, keep_trying};
 use super::connection::Target;
-use crate::admin::{NodeStatus, ShardStatus};
+use crate::admin::ShardStatus;
 
-const ASK_EVERY: Duration = Duration::from_millis(200);
-/// Time for a node to find out whether the peers that saw it stop have ended.
-const OBEY_WITHIN: Duration = Duration::from_secs(10);
 const EXISTS: &str = "this node belongs to a cluster already; nothing was changed";
 
 /// What shows that a request for a new cluster is no repeat of an earlier one.
@@ -99,18 +95,6 @@ pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
 pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     let target = &args.target;
     let trusted = send_trust(target, &args.names)?;
-    let deadline = Instant::now() + OBEY_WITHIN;
-    // One that has obeyed is not looked at again, since it may be silent while it opens its disk.
-    let mut left = trusted.clone();
-    while let waiting = yet_to_obey(target.status()?.nodes, &left)
-        && let Some((name, why)) = waiting.first()
-    {
-        ensure!(Instant::now() < deadline, "{name} still waits: {why}");
-        left = waiting.into_iter().map(|(name, _)| name).collect();
-        // The next look tells what has come of it.
-        _ = send_trust(target, &left);
-        std::thread::sleep(ASK_EVERY);
-    }
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
         if let Some(caveat) = target.status()?.caveat() {
@@ -129,30 +113,4 @@ fn send_trust(target: &Target, names: &[String]) -> anyhow::Result<Vec<String>> 
         let names = names.iter().map(String::as_str);
         node.poll(&Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names)))
     })
-}
-
-/// Those of `trusted` that the note of their last stop may still hold back, and why.
-fn yet_to_obey(nodes: Vec<NodeStatus>, trusted: &[String]) -> Vec<(String, String)> {
-    let waiting = |node: NodeStatus| {
-        let why = match node.up {
-            true => node.waiting_for.filter(|why| why.starts_with(StopNote::NOT_TRUSTED))?,
-            false => "it has not said that it obeys".into(),
-        };
-        Some((node.name, why))
-    };
-    nodes.into_iter().filter(|node| trusted.contains(&node.name)).filter_map(waiting).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_that_misses_the_look_at_its_status_has_not_obeyed() {
-        let disobeys = |up| {
-            let node = NodeStatus { name: "a".into(), up, ..NodeStatus::default() };
-            !yet_to_obey(vec![node], &["a".into()]).is_empty()
-        };
-        assert_eq!([true, false].map(disobeys), [false, true]);
-    }
 }

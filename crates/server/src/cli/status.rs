@@ -25,15 +25,22 @@ pub struct Args {
     /// fails if that takes longer
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u64>,
+    /// Fails unless the next node may be restarted. Unlike a plain --wait, this can succeed while a
+    /// region is down. With --wait, it waits for that
+    #[arg(long)]
+    restartable: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let mut notice = Notice::default();
+    let is_awaited = |status: &ClusterStatus| {
+        !status.restoring && if args.restartable { status.restartable } else { status.whole }
+    };
     let status = loop {
         let outcome = args.target.status();
         let may_wait = args.wait.is_some_and(|seconds| began.elapsed().as_secs() < seconds);
-        if !may_wait || outcome.as_ref().is_ok_and(|status| status.whole && !status.restoring) {
+        if !may_wait || outcome.as_ref().is_ok_and(is_awaited) {
             break outcome?;
         }
         outcome.err().into_iter().for_each(|error| notice.show(&error));
@@ -45,8 +52,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         render(&status, args.shards)
     };
     println!("{}", text.trim_end());
-    anyhow::ensure!(args.wait.is_none() || !status.restoring, RESTORING);
-    anyhow::ensure!(args.wait.is_none() || status.whole, "some shards still lack a replica");
+    if (args.wait.is_some() || args.restartable) && !is_awaited(&status) {
+        anyhow::ensure!(!status.restoring, RESTORING);
+        anyhow::ensure!(args.restartable, "some shards still lack a replica");
+        anyhow::bail!("restart no node yet: some shards could not let it back in");
+    }
     Ok(())
 }
 
@@ -103,6 +113,12 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
     }
     if let Some(step) = status.next_upgrade_step() {
         text += &format!("\nthe active version is {}: {step}\n", status.active_version);
+    }
+    if !status.whole {
+        text += match status.restartable {
+            true => "\nThe nodes of one more region may be restarted now.\n",
+            false => "\nDo not restart another node now.\n",
+        };
     }
     let notable = |shard: &&ShardStatus| all_shards || !shard.whole || shard.hot_key.is_some();
     let rows: Vec<_> = status.shards.iter().filter(notable).map(shard_row).collect();

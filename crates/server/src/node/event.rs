@@ -18,11 +18,7 @@ pub enum Event {
         date_ms: Option<u64>,
         answer: mpsc::Sender<bool>,
     },
-    /// No process listens at that node's address.
-    Ended(NodeId),
     Leave,
     /// Answers whether the peers that stay have heard of that.
     MayStop(mpsc::Sender<bool>),
-    /// The replicas have stopped for good. Answers once the note of that is saved.
-    Stopped(mpsc::Sender<()>),
 }

@@ -68,7 +68,6 @@ impl Server {
             geography: Geography::default(),
             health: Arc::default(),
             up: vec![id],
-            awaited_custodians: Vec::new(),
         }));
         let directory = Arc::new(Directory::new(id));
 
@@ -147,17 +146,7 @@ impl Server {
 
     /// Ends this node's wait for peers to confirm its disk. False if it was not waiting.
     pub async fn trust_disk(&self, date_ms: Option<u64>) -> bool {
-        let was_waiting = self.ask_driver(|answer| Event::TrustDisk { date_ms, answer }).await;
-        for &node in &self.node_state().awaited_custodians {
-            let (endpoint, events) = (self.endpoint.clone(), self.events.clone());
-            tokio::spawn(async move {
-                // If the driver has no room for this, the tool asks again.
-                if endpoint.open_calls(node).await.is_err_and(|error| error.is_nobody_there()) {
-                    _ = events.try_send(Event::Ended(node));
-                }
-            });
-        }
-        was_waiting
+        self.ask_driver(|answer| Event::TrustDisk { date_ms, answer }).await
     }
 
     pub async fn ask_driver<T>(&self, event: impl Fn(mpsc::Sender<T>) -> Event) -> T {

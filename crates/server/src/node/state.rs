@@ -18,8 +18,6 @@ pub struct NodeState {
     pub health: Arc<Health>,
     /// This node among them.
     pub up: Vec<NodeId>,
-    /// Those that saw its last stop, until one has heard it again.
-    pub awaited_custodians: Vec<NodeId>,
 }
 
 impl NodeState {

@@ -5,7 +5,7 @@
 //! gives it ticks and events, carries out its actions in order, and publishes what it knows.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use onetrip_commands::restore::GateState;
@@ -141,11 +141,8 @@ impl Driver {
                         "the operator says that this disk is current; it waits for no more peers"
                     );
                 }
-                // The tool's next question is whether we have put its word off.
-                self.publish();
                 _ = answer.try_send(was_waiting);
             }
-            Event::Ended(node) => self.node.handle_ended(node, &mut self.actions),
             Event::Leave => self.node.leave(now_us, &mut self.actions),
             Event::MayStop(answer) => {
                 if self.node.phase() == Phase::Running {
@@ -154,26 +151,6 @@ impl Driver {
                 }
                 _ = answer.try_send(self.node.may_stop(now_us));
             }
-            Event::Stopped(answer) => {
-                self.leave_note(now_us);
-                _ = answer.try_send(());
-            }
-        }
-    }
-
-    fn leave_note(&self, now_us: u64) {
-        let disk = &self.server.disk;
-        if self.node.stop_note(now_us, disk.lsn()).is_none() {
-            return;
-        }
-        // An empty save is synced after all that the replicas have left in the log's queue.
-        let (done, synced) = mpsc::channel();
-        disk.save(Vec::new(), move || _ = done.send(()));
-        if synced.recv().is_ok()
-            && let Some(note) = self.node.stop_note(now_us, disk.lsn())
-            && let Err(error) = self.folder.save_stop_note(&note)
-        {
-            tracing::warn!(%error, "cannot save the note of a clean stop");
         }
     }
 
@@ -204,18 +181,11 @@ impl Driver {
             Action::SaveInBackground(record) => self.node_file.save_in_background(record),
             Action::Run => {
                 self.publish();
-                let is_as_left = self.node.is_disk_as_left();
-                self.server.shards.open_saved(self.node.is_disk_current(), is_as_left)?;
+                self.server.shards.open_saved(self.node.is_disk_current())?;
                 let replicas = self.server.disk.replicas().len();
-                tracing::info!(replicas, after_clean_stop = is_as_left, "running");
-            }
-            Action::DropStopNote => {
-                if let Err(error) = self.folder.drop_stop_note() {
-                    tracing::warn!(%error, "cannot delete the note of the last clean stop");
-                }
+                tracing::info!(replicas, "running");
             }
             Action::TrustReplicas => self.server.shards.trust_replicas(),
-            Action::ResumeReplicas => self.server.shards.resume_replicas(),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");
                 let gate = self.node.awaits_restore().then_some(GateState::Awaiting);
@@ -242,10 +212,10 @@ impl Driver {
             let status = status.map(|replica| &replica.status);
             let is_voter = status.is_some_and(|status| status.is_voter);
             let is_doubted = status.is_none_or(|status| status.is_doubted);
-            let is_electing = status.is_none_or(|status| status.is_electing);
+            let is_fenced_in = status.is_some_and(|status| !status.barred.is_empty());
             let has_leader = status.is_some_and(|status| status.leader.is_some());
-            let is_changing_members = status.is_some_and(|status| status.is_changing_members);
-            Holding { shard, is_voter, is_doubted, is_electing, has_leader, is_changing_members }
+            let excused = status.map_or(0, |status| status.excused);
+            Holding { shard, is_voter, is_doubted, is_fenced_in, has_leader, excused }
         };
         self.server.disk.replicas().into_iter().map(holding).collect()
     }
@@ -292,7 +262,6 @@ impl Driver {
         let new = NodeState {
             phase: node.phase(),
             waiting_for: node.waiting_for(now_us),
-            awaited_custodians: node.awaited_custodians(),
             map: match node.map() {
                 Some(map) if map_is_new => Some(Arc::new(server.config.with_listed_addresses(map))),
                 _ => old.map.clone(),

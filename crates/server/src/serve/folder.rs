@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! node               whose folder this is, the cluster map, and how far the peers' logs have got
-//! stopped            the note of a clean stop, until the next start has used it up
 //! set-aside/<time>/  earlier contents that could not be trusted, and a file WHY
 //! set-aside/next/    exists while contents are being moved there
 //! ```
@@ -16,7 +15,7 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{Record, RecordV4, StopNote};
+use onetrip_protocol::node::{Record, RecordV4};
 use onetrip_protocol::version::Version;
 use onetrip_storage::durable::{replace_file, seal, sync_dir, unseal};
 use serde::{Deserialize, Serialize};
@@ -24,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::Config;
 
 const NODE_FILE: &str = "node";
+const STOP_NOTE: &str = "stopped";
 const NODE_DRAFT: &str = "node.new";
 pub const NODE_FILE_VERSION: u8 = node_file_version(Version::NEWEST);
 const SET_ASIDE: &str = "set-aside";
@@ -220,25 +220,13 @@ impl DataFolder {
         replace_file(&self.path.join(NODE_FILE), &seal(bytes))
     }
 
-    /// A note that is torn counts as none, so the stop counts as a crash.
-    pub fn load_stop_note(&self) -> anyhow::Result<Option<StopNote>> {
-        let bytes = match fs::read(self.path.join(StopNote::FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            bytes => {
-                bytes.with_context(|| format!("cannot read `{}` in {self}", StopNote::FILE))?
-            }
-        };
-        Ok(unseal(&bytes).and_then(|body| codec::decode(body).ok()))
-    }
-
-    pub fn save_stop_note(&self, note: &StopNote) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        codec::encode_into(note, &mut bytes);
-        replace_file(&self.path.join(StopNote::FILE), &seal(bytes))
-    }
-
-    pub fn drop_stop_note(&self) -> io::Result<()> {
-        fs::remove_file(self.path.join(StopNote::FILE))
+    /// Deletes what 0.3.0 leaves at a clean stop. If that release is gone back to, the note must
+    /// not tell it that nothing has run since.
+    pub fn drop_stop_note(&self) -> anyhow::Result<()> {
+        match fs::remove_file(self.path.join(STOP_NOTE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome.with_context(|| format!("cannot delete `{STOP_NOTE}` in {self}")),
+        }
     }
 
     /// Makes the next [`DataFolder::open`] set the contents aside. By then no thread is writing to
@@ -333,7 +321,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let config = Config::parse(&format!("name = 'a'\ndata_dir = {:?}", dir.path())).unwrap();
         let mut folder = DataFolder::open(&config).unwrap();
-        let (file, note) = (dir.path().join(NODE_FILE), dir.path().join(StopNote::FILE));
+        let (file, note) = (dir.path().join(NODE_FILE), dir.path().join(STOP_NOTE));
         let mut pins = onetrip_pins::Pins::new("node-file", &[onetrip_pins::NODE_FILE]);
         for (label, (identity, id, record)) in pins.samples::<(Identity, NodeId, Record)>() {
             folder.identity = identity;
@@ -346,13 +334,12 @@ mod tests {
             fs::write(&file, bytes).unwrap();
             matches!(folder.load().unwrap(), Found::Saved(1, record) if record.map().is_some())
         });
-        for (label, stop_note) in pins.samples() {
-            folder.save_stop_note(&stop_note).unwrap();
-            pins.bytes(StopNote::FILE, &label, fs::read(&note).unwrap());
+        for start in ["bytes stopped ", "type Custodian ", "type StopNote ", "type root StopNote"] {
+            pins.keep_released(start);
         }
-        pins.reads(StopNote::FILE, |bytes| {
+        pins.reads(STOP_NOTE, |bytes| {
             fs::write(&note, bytes).unwrap();
-            folder.load_stop_note().unwrap().is_some()
+            folder.drop_stop_note().is_ok() && !note.exists()
         });
         pins.check();
     }

@@ -21,7 +21,7 @@ const POLL: Duration = Duration::from_millis(20);
 /// News of leaving goes out, a leader commits new witnesses, and clients hear of them.
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
 /// A disk that hangs must not keep the node from stopping.
-const NOTE_TIMEOUT: Duration = Duration::from_secs(3);
+const CONSENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The thread needs little. And with a size of its own it starts whatever `RUST_MIN_STACK` says, by
 /// which a test makes the disk's first thread fail.
 const SIGNALS_STACK_BYTES: usize = 1 << 20;
@@ -91,16 +91,13 @@ pub fn may_yet_answer(server: &Server, told_at: Instant) -> bool {
             >= majority(server.config.regions.len())
 }
 
-/// Stops the replicas, and leaves the note by which they can resume without an election.
+/// Stops the replicas, once the nodes that stay could let them back in.
 pub async fn stop_replicas(server: &Server) {
     let heard = async {
         while !server.ask_driver(Event::MayStop).await {
             tokio::time::sleep(POLL).await;
         }
     };
-    let is_heard = tokio::time::timeout(NOTE_TIMEOUT, heard).await.is_ok();
+    _ = tokio::time::timeout(CONSENT_TIMEOUT, heard).await;
     server.shards.stop();
-    if is_heard {
-        _ = tokio::time::timeout(NOTE_TIMEOUT, server.ask_driver(Event::Stopped)).await;
-    }
 }

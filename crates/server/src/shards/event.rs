@@ -28,8 +28,6 @@ pub enum Event {
     HungUp(NodeId),
     /// The operator says that the disk is no old copy.
     Trust,
-    /// The disk has turned out to be as a clean stop left it.
-    Resume,
     RequestDigest {
         shard: ShardId,
         id: u64,

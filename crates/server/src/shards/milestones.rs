@@ -15,6 +15,10 @@ pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
         Milestone::CampaigningForRestarted => {
             info!(shard, term, "campaigning, to let a restarted replica in")
         }
+        Milestone::Readmitting { node } => {
+            info!(shard, term, node, "readmitting a restarted replica")
+        }
+        Milestone::Fenced { node } => info!(shard, term, node, "fenced a voter that is down"),
         Milestone::Elected { last_index } => info!(shard, term, last_index, "elected"),
         Milestone::HandoffAccepted => info!(shard, term, "taking over"),
         Milestone::Listed { records, missing } => {

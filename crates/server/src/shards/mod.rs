@@ -187,19 +187,19 @@ impl Shards {
     }
 
     /// Starts every replica on the disk. Call it once, before making any. They are doubted unless
-    /// the disk `is_current`, and try to resume if it `is_as_left` by a clean stop. Blocks.
+    /// the disk `is_current`. Blocks.
     ///
     /// None starts until all have read their logs back, on every core. The first ones would
     /// otherwise take the disk and the cores for their backlogs, and leave the last ones, and the
     /// node's heartbeats, waiting far longer.
-    pub fn open_saved(&self, is_current: bool, is_as_left: bool) -> Result<(), StorageError> {
+    pub fn open_saved(&self, is_current: bool) -> Result<(), StorageError> {
         self.host.disk.prefetch();
         let saved = self.host.disk.replicas();
         let threads =
             thread::available_parallelism().map_or(1, usize::from).max(self.host.threads());
         let loaded: Vec<_> = thread::scope(|scope| {
             let load_all = |share: &[(ShardId, ReplicaId)]| -> Vec<_> {
-                share.iter().map(|&(shard, _)| self.load(shard, is_current, is_as_left)).collect()
+                share.iter().map(|&(shard, _)| self.load(shard, is_current)).collect()
             };
             let shares = saved.chunks(saved.len().div_ceil(threads).max(1));
             let threads: Vec<_> =
@@ -239,11 +239,6 @@ impl Shards {
     /// The operator says that the disk is no old copy.
     pub fn trust_replicas(&self) {
         self.tell_all(|| Event::Trust);
-    }
-
-    /// The disk has turned out to be as a clean stop left it.
-    pub fn resume_replicas(&self) {
-        self.tell_all(|| Event::Resume);
     }
 
     /// Has every replica take up the cluster's settings, also those that are opened later.
@@ -362,7 +357,7 @@ impl Shards {
         if !replicas.is_empty() {
             self.host.disk.create(&replicas)?;
         }
-        let loaded = replicas.iter().map(|new| self.load(new.shard, is_trusted, false));
+        let loaded = replicas.iter().map(|new| self.load(new.shard, is_trusted));
         self.open(loaded.collect::<Result<_, _>>()?)?;
         Ok(replicas.iter().map(|new| new.id).collect())
     }
@@ -374,12 +369,7 @@ impl Shards {
     }
 
     /// Reads the replica back, and returns the event that starts it.
-    fn load(
-        &self,
-        shard: ShardId,
-        is_trusted: bool,
-        resumes: bool,
-    ) -> Result<(ShardId, Event), StorageError> {
+    fn load(&self, shard: ShardId, is_trusted: bool) -> Result<(ShardId, Event), StorageError> {
         let host = &self.host;
         let found = host.disk.load(shard)?.expect("only its worker removes a replica");
         let settings = host.settings.replica.clone();
@@ -395,8 +385,6 @@ impl Shards {
         .map_err(|damaged| StorageError::Corrupt(format!("shard {shard}: {damaged}")))?;
         if is_trusted {
             replica.trust();
-        } else if resumes {
-            replica.resume();
         }
         host.note_change(shard, replica.last_change());
         Ok((shard, Event::Open { shard, replica: Box::new(replica), cells: found.cells }))

@@ -51,7 +51,7 @@ impl worker::Host<Waiter> for Round<'_> {
     ) -> Option<PeerMessage> {
         let noted = &|lost| self.host.note_file.log_end_of(shard, lost);
         let is_on_disk = || self.host.disk.replicas().iter().any(|it| it.0 == shard);
-        let site = Site { disk: self.host.settings.disk, noted, replica };
+        let site = Site { noted, replica };
         site.answer_for_lost(message).filter(|_| replica.is_some() || !is_on_disk())
     }
 

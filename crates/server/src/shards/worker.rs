@@ -304,8 +304,7 @@ fn handle_event(
         Event::HungUp(node) => {
             machine.step_all(round, |replica, cx| replica.handle_hang_up(cx, node))
         }
-        Event::Trust => machine.step_all(round, |replica, _| replica.trust()),
-        Event::Resume => machine.step_all(round, |replica, _| replica.resume()),
+        Event::Trust => machine.step_all(round, |replica, _| replica.stop_waiting()),
         Event::RequestDigest { shard, id } => machine.request_digest(round, shard, id),
         // If the coordinator has given up, the pause ends at its time limit.
         Event::LogMarker { shard, id, done } => {

@@ -7,7 +7,7 @@
 use onetrip_protocol::ids::NodeId;
 
 use super::{Fault, Faults, Plan};
-use crate::world::{Cue, Disk, Kind, World};
+use crate::world::{Cue, Kind, World};
 
 const CUES: &[Cue] = &[
     Cue::FastWrite,
@@ -48,14 +48,14 @@ impl Faults {
             return;
         }
         let machine = &world.machines[usize::from(node)];
-        // A copy from before a replica was created is seconds old, and is left to `roll_back`.
-        let has_all_replicas = |copy: &&Disk| machine.disk.has_no_replica_beyond(copy);
-        let copies: Vec<_> = machine.copies.iter().flatten().filter(has_all_replicas).collect();
+        let copies = machine.copies.iter().flatten();
+        let copies: Vec<_> = copies.filter(|copy| copy.is_copy_of(&machine.disk)).collect();
         if copies.is_empty() || !self.disks.claim(world, node) {
             return;
         }
         let any = self.dice.below(copies.len());
-        let copy = copies[self.dice.pick(&[copies.len() - 1, any, any])].copy(None);
+        let mut copy = copies[self.dice.pick(&[copies.len() - 1, any, any])].copy(None);
+        world.spare_note_if_needed(node, &mut copy);
         world.env.note(format_args!("n{node} goes back from {} to {}", machine.disk.lsn, copy.lsn));
         match self.dice.chance(0.75) {
             true => world.roll_back_unseen(node, copy),

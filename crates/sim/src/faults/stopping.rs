@@ -29,9 +29,9 @@ impl Faults {
 
     /// Call with a node that has just exited.
     pub(super) fn copy_if_stopped(&mut self, world: &World, node: NodeId) {
-        let disk = &world.machines[usize::from(node)].disk;
-        if disk.stop_note.is_some() {
-            self.stopped.insert(node, disk.copy(None));
+        let machine = &world.machines[usize::from(node)];
+        if machine.has_stopped_cleanly {
+            self.stopped.insert(node, machine.disk.copy(None));
             let at_us = world.env.now_us + self.dice.between(0..=5_000_000);
             // Often just as the regions that have missed its last run come back.
             let back_us = self.away.values().copied().max().filter(|&it| it > world.env.now_us);
@@ -41,9 +41,12 @@ impl Faults {
     }
 
     pub(super) fn put_back(&mut self, world: &mut World, node: NodeId) {
-        let (machine, now_us) = (&world.machines[usize::from(node)], world.env.now_us);
-        let copy = self.stopped[&node].copy(None);
-        if !machine.disk.has_no_replica_beyond(&copy) || !self.disks.claim(world, node) {
+        let now_us = world.env.now_us;
+        let mut copy = self.stopped[&node].copy(None);
+        world.spare_note_if_needed(node, &mut copy);
+        if !copy.is_copy_of(&world.machines[usize::from(node)].disk)
+            || !self.disks.claim(world, node)
+        {
             return;
         }
         world.env.note(format_args!("n{node} goes back to its clean stop, at {}", copy.lsn));

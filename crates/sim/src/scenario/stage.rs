@@ -237,6 +237,11 @@ impl<'a> Stage<'a> {
         let machine = &mut world.machines[usize::from(node)];
         match verb {
             "crash" => world.cut_power(node),
+            "kill" => {
+                world.cut_power(node);
+                world.hang_up(node);
+            }
+            "hang-up" => world.hang_up(node),
             "start" => world.start(node),
             "pause" => world.pause(node),
             "resume" => world.resume(node),
@@ -279,12 +284,14 @@ impl<'a> Stage<'a> {
             "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
             "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
             "restore-unseen" => world.roll_back_unseen(node, self.backups.remove(&node)?),
-            "restore-beside-note" => {
-                let stop_note = machine.disk.stop_note.take();
+            "restore-folder" => {
+                let note = machine.disk.members_note.clone();
                 world.roll_back_unseen(node, self.backups.remove(&node)?);
-                // Peers cannot tell, but the note still can.
-                world.machines[usize::from(node)].disk.lsn += 1;
-                world.machines[usize::from(node)].disk.stop_note = stop_note;
+                world.machines[usize::from(node)].disk.members_note = note;
+            }
+            "swap-with-backup" => {
+                let copy = self.backups.insert(node, machine.disk.copy(None))?;
+                world.roll_back_unseen(node, copy);
             }
             "replace" | "move-back" => {
                 let drained =

@@ -9,7 +9,7 @@ use onetrip_commands::{Key, key_of_cell};
 use onetrip_protocol::codec;
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
-use onetrip_protocol::node::{DiskId, Record, StopNote};
+use onetrip_protocol::node::{DiskId, Record};
 use onetrip_protocol::replica::raft::{Entry, HardState};
 use onetrip_protocol::replica::{
     Accepted, LogReader, MembersNote, Save, Saved, StreamBatch, StreamIndex, split_stream,
@@ -27,7 +27,6 @@ pub type Progress = (DiskId, u64);
 #[derive(Default)]
 pub struct Disk {
     pub record: Option<Record>,
-    pub stop_note: Option<StopNote>,
     /// Beside the folder, so emptying that leaves it. A copy has it too, as one of a machine does.
     pub members_note: MembersNote,
     /// What the node had heard of its peers' disks when it saved `record`. The simulator's own
@@ -130,19 +129,16 @@ impl Disk {
         *self = self.copy(luck);
     }
 
-    /// Whether it has replicas, and `copy` has every one of them.
-    pub fn has_no_replica_beyond(&self, copy: &Disk) -> bool {
-        let is_in_copy = |(shard, files): (&ShardId, &ReplicaFiles)| {
-            copy.replicas.get(shard).is_some_and(|old| old.id == files.id)
-        };
-        !self.replicas.is_empty() && self.replicas.iter().all(is_in_copy)
+    /// Whether both have the same disk id.
+    pub fn is_copy_of(&self, other: &Disk) -> bool {
+        let id = |it: &Disk| it.record.as_ref().map(Record::disk);
+        id(self).is_some() && id(self) == id(other)
     }
 
     /// What a backup of the running node would hold.
     pub fn copy(&self, mut luck: Option<&mut Dice>) -> Disk {
         Disk {
             record: self.record.clone(),
-            stop_note: self.stop_note.clone(),
             members_note: self.members_note.clone(),
             heard: self.heard.clone(),
             lsn: self.lsn,

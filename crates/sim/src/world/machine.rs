@@ -57,6 +57,8 @@ pub struct Machine {
     pub next_disk_id: Option<DiskId>,
     /// It will never start again.
     pub destroyed: bool,
+    /// Its last process has ended because it was asked to.
+    pub has_stopped_cleanly: bool,
     pub process: Option<Process>,
     /// Counts the processes started.
     pub life: u32,
@@ -113,6 +115,7 @@ impl Machine {
             copies: None,
             next_disk_id: None,
             destroyed: false,
+            has_stopped_cleanly: false,
             process: None,
             life: 0,
             backlog: None,
@@ -131,14 +134,13 @@ impl Machine {
             return;
         }
         env.note(format_args!("n{} starts", self.id));
-        self.life += 1;
+        (self.life, self.has_stopped_cleanly) = (self.life + 1, false);
         self.clock.started_us = env.now_us;
         let mut actions = Vec::new();
         let version = ActiveVersion::new(Version::OLDEST);
         let settings = NodeSettings {
             version: version.clone(),
             shards_on_disk: self.disk.replicas.keys().copied().collect(),
-            stop_note: self.disk.stop_note.clone(),
             ..env.setup.node_settings(self.id, self.region)
         };
         let random = [self.next_disk_id.take().unwrap_or(env.dice.bits()), env.dice.bits()];
@@ -281,7 +283,7 @@ impl Machine {
         for (shard, change) in process.unnoted.drain(..) {
             self.disk.members_note.add(shard, change);
         }
-        let mut round = Round::of_node(env, self.id, &self.disk, process.node.boot().disk);
+        let mut round = Round::of_node(env, self.id, &self.disk);
         for answer in answers {
             round.send_answer(answer.first.session.client, answer.shard, answer.message());
         }
@@ -318,18 +320,9 @@ impl Machine {
         let is_due = process.ticks % HOLDINGS_EVERY == 0;
         if is_due || process.stop_by_us.is_some() {
             let holding = |(shard, replica): (ShardId, &Replica)| {
-                let Status {
-                    is_voter, is_doubted, is_electing, is_changing_members, leader, ..
-                } = replica.status();
-                let has_leader = leader.is_some();
-                Holding {
-                    shard,
-                    is_voter,
-                    is_doubted,
-                    is_electing,
-                    has_leader,
-                    is_changing_members,
-                }
+                let Status { is_voter, is_doubted, barred, excused, leader, .. } = replica.status();
+                let (has_leader, is_fenced_in) = (leader.is_some(), !barred.is_empty());
+                Holding { shard, is_voter, is_doubted, is_fenced_in, has_leader, excused }
             };
             let holdings: Vec<_> = process.worker.replicas().map(holding).collect();
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
@@ -365,14 +358,7 @@ impl Machine {
 
     fn stop_cleanly(&mut self, env: &mut Env) {
         env.coverage.count(Stat::GracefulStops);
-        if let Some(process) = &self.process
-            && env.now_us >= self.log_stalled_until_us
-        {
-            self.disk.sync(self.disk.unsynced());
-            let note = process.node.stop_note(self.clock.read(env.now_us).mono_us, self.disk.lsn);
-            env.note(format_args!("n{} stops, and leaves {note:?}", self.id));
-            self.disk.stop_note = note.or(self.disk.stop_note.take());
-        }
+        self.has_stopped_cleanly = true;
         self.exit(env);
     }
 
@@ -454,13 +440,8 @@ impl Machine {
                     self.disk.heard.clone_from(&process.heard);
                 }
                 Action::Run => self.run(env),
-                Action::DropStopNote => self.disk.stop_note = None,
-                Action::TrustReplicas => {
-                    self.drive(env, |worker, round| worker.step_all(round, |it, _| it.trust()))
-                }
-                Action::ResumeReplicas => {
-                    self.drive(env, |worker, round| worker.step_all(round, |it, _| it.resume()))
-                }
+                Action::TrustReplicas => self
+                    .drive(env, |worker, round| worker.step_all(round, |it, _| it.stop_waiting())),
                 Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {
                         let id = voters[usize::from(self.region)];

@@ -22,8 +22,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use onetrip_commands::{Command, Executor};
-use onetrip_protocol::ids::{NodeId, Region, Regions, ReplicaId, ShardId, majority};
-use onetrip_protocol::node::{ClusterMap, MapChange, Phase};
+use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId, majority};
+use onetrip_protocol::node::{ClusterMap, MapChange};
 use onetrip_protocol::replica::Status;
 use onetrip_protocol::settings::TICK_US;
 
@@ -290,11 +290,20 @@ impl<'a> World<'a> {
         self.crash(node);
         self.env.coverage.count(Stat::RollBacksUnseen);
         let machine = &mut self.machines[usize::from(node)];
-        if let Some(note) = copy.stop_note.as_mut().filter(|note| note.lsn == copy.lsn) {
-            note.lsn = machine.disk.lsn;
-        }
         copy.lsn = machine.disk.lsn;
         (machine.disk, machine.rolled_back) = (copy, true);
+    }
+
+    /// Makes `copy` one of the data folder alone, if the node has a replica that it lacks. With a
+    /// note of members that old too, the node would be as silent as one that was built anew.
+    pub fn spare_note_if_needed(&self, node: NodeId, copy: &mut Disk) {
+        let disk = &self.machines[usize::from(node)].disk;
+        let is_in_copy = |shard, id| copy.replicas.get(shard).is_some_and(|old| old.id == id);
+        if disk.replicas.is_empty()
+            || !disk.replicas.iter().all(|(shard, it)| is_in_copy(shard, it.id))
+        {
+            copy.members_note = disk.members_note.clone();
+        }
     }
 
     /// The node never starts again.
@@ -313,31 +322,24 @@ impl<'a> World<'a> {
         });
     }
 
-    /// What the operator does if all who saw that node's clean stop are gone for good.
-    pub fn delete_orphaned_note(&mut self, node: NodeId) {
-        let note = self.machines[usize::from(node)].disk.stop_note.as_ref();
-        let is_gone = |id: NodeId| self.machines[usize::from(id)].destroyed;
-        if note.is_some_and(|note| note.custodians().all(is_gone)) {
-            self.crash(node);
-            self.machines[usize::from(node)].disk.stop_note = None;
-        }
-    }
-
-    /// True if that node is in the one wait that is promised, before it runs or after.
+    /// True if that node is in the one wait that is promised.
     pub fn waits_for_the_dead(&self, node: NodeId) -> bool {
-        self.starts_without_the_dead(node)
-            || (0..self.env.setup.shards).any(|shard| self.is_doubted_without_the_dead(node, shard))
+        (0..self.env.setup.shards).any(|shard| self.is_doubted_without_the_dead(node, shard))
     }
 
-    /// Its replica is doubted, a lost voter's node is gone for good or cannot answer, and no
-    /// majority of the voters, or of the old ones in a joint configuration, is sure.
+    /// Its replica is doubted or bars a voter, a lost voter's node is gone for good or cannot
+    /// answer, and no majority of the voters, or of the old ones in a joint configuration, is sure
+    /// and not barred.
     fn is_doubted_without_the_dead(&self, node: NodeId, shard: ShardId) -> bool {
         let machine = |id: &ReplicaId| &self.machines[usize::from(id.node())];
         let is_held = |id: &ReplicaId| {
             machine(id).disk.replicas.get(&shard).is_some_and(|files| files.id == *id)
         };
+        let statuses = || self.machines.iter().filter_map(|machine| machine.status(shard));
         let is_sure = |id: &&ReplicaId| {
-            is_held(id) && machine(id).status(shard).is_some_and(|status| !status.is_doubted)
+            is_held(id)
+                && statuses().all(|status| !status.barred.contains(id))
+                && machine(id).status(shard).is_some_and(|status| !status.is_doubted)
         };
         // The node of a lost voter answers, but only to those that have all that it has noted.
         let is_unanswered = |id: &ReplicaId| {
@@ -351,41 +353,12 @@ impl<'a> World<'a> {
         let lacks_majority = |half: &[ReplicaId]| {
             !half.is_empty() && half.iter().filter(is_sure).count() < majority(half.len())
         };
-        let statuses = self.machines.iter().filter_map(|machine| machine.status(shard));
-        self.machines[usize::from(node)].status(shard).is_some_and(|status| status.is_doubted)
-            && statuses.max_by_key(|status| status.committed).is_some_and(|newest| {
+        let own = self.machines[usize::from(node)].status(shard);
+        own.is_some_and(|status| status.is_doubted || !status.barred.is_empty())
+            && statuses().max_by_key(|status| status.committed).is_some_and(|newest| {
                 newest.voters.iter().chain(&newest.outgoing).any(is_unanswered)
                     && (lacks_majority(&newest.voters) || lacks_majority(&newest.outgoing))
             })
-    }
-
-    /// It is starting, a node of another region is gone for good, and one of its shards has no
-    /// majority of running voters in the other regions.
-    fn starts_without_the_dead(&self, node: NodeId) -> bool {
-        let machine = &self.machines[usize::from(node)];
-        let Some(map) = machine.map() else { return false };
-        let others = || {
-            map.present()
-                .map(|it| &self.machines[usize::from(it.id)])
-                .filter(|it| it.region != machine.region)
-        };
-        let lacks_voters = |shard: ShardId| {
-            let votes = |it: &&Machine| it.status(shard).is_some_and(|status| status.is_voter);
-            let voting: Regions = others().filter(votes).map(|other| other.region).collect();
-            voting.len() <= self.env.setup.regions() / 2
-        };
-        let initial_map = self.env.setup.bootstrap_config().map(0);
-        let initial = initial_map.shards_of(node).filter(|_| machine.disk.lsn == 0);
-        machine.process.as_ref().is_some_and(|process| process.node.phase() == Phase::Checking)
-            && others().any(|other| other.destroyed)
-            && machine
-                .disk
-                .replicas
-                .keys()
-                .copied()
-                .chain(initial)
-                .chain(machine.disk.replicas.is_empty().then_some(0))
-                .any(lacks_voters)
     }
 
     /// What SIGTERM does.

@@ -6,7 +6,6 @@ use onetrip_protocol::codec;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::node::DiskId;
 use onetrip_protocol::replica::{Accepted, Replica, Run, Site, Store, StreamBatch, Task};
 use onetrip_protocol::worker::{self, News};
 
@@ -46,7 +45,7 @@ pub struct Round<'a, 'e> {
     env: &'a mut Env<'e>,
     here: Host,
     /// Only a node has one.
-    disk: Option<(&'a Disk, DiskId)>,
+    disk: Option<&'a Disk>,
     /// Only a gateway has one.
     client: Option<ClientId>,
     pub tasks: Vec<(ShardId, Task)>,
@@ -55,8 +54,8 @@ pub struct Round<'a, 'e> {
 }
 
 impl<'a, 'e> Round<'a, 'e> {
-    pub fn of_node(env: &'a mut Env<'e>, node: NodeId, disk: &'a Disk, id: DiskId) -> Self {
-        let (here, disk) = (Host::Node(node), Some((disk, id)));
+    pub fn of_node(env: &'a mut Env<'e>, node: NodeId, disk: &'a Disk) -> Self {
+        let (here, disk) = (Host::Node(node), Some(disk));
         Round { env, here, disk, client: None, tasks: Vec::new(), records: None, news: Vec::new() }
     }
 
@@ -68,7 +67,7 @@ impl<'a, 'e> Round<'a, 'e> {
 
 impl worker::Host<Ticket> for Round<'_, '_> {
     fn lend<R>(&mut self, shard: ShardId, step: impl FnOnce(&dyn Store, &mut Executor) -> R) -> R {
-        let (disk, _) = self.disk.expect("only a node has replicas");
+        let disk = self.disk.expect("only a node has replicas");
         let (contents, Env { cache, weather, executor, .. }) =
             (disk.replicas[&shard].contents(), &mut *self.env);
         step(&Reader { contents, cache, miss_chance: weather.miss_chance }, executor)
@@ -80,9 +79,9 @@ impl worker::Host<Ticket> for Round<'_, '_> {
         replica: Option<&Replica>,
         message: &PeerMessage,
     ) -> Option<PeerMessage> {
-        let (files, disk) = self.disk?;
+        let files = self.disk?;
         let noted = &|lost| files.members_note.log_end_of(shard, lost);
-        let answer = Site { disk, noted, replica }.answer_for_lost(message);
+        let answer = Site { noted, replica }.answer_for_lost(message);
         answer.filter(|_| replica.is_some() || !files.replicas.contains_key(&shard))
     }
 

@@ -193,7 +193,7 @@ impl<'a> Nemesis<'a> {
                 && others().all(|other| other.up || is_dead(&other))
                 && unsure.collect::<BTreeSet<_>>().len() >= self.minority()
         };
-        if let Some(node) = status.nodes.iter().find(waits_for_the_dead) {
+        for node in Vec::from_iter(status.nodes.iter().filter(waits_for_the_dead)) {
             self.note(format!("onetrip trust-disks {}", node.name));
             self.lab.onetrip(&node.name, &["trust-disks", &node.name])?;
         }

@@ -4,12 +4,11 @@ mod contacts;
 mod heartbeats;
 mod starting;
 mod stopping;
-mod vouching;
+mod waiting;
 
 use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
-pub use self::stopping::StopNote;
 use super::bootstrap::BootstrapRequest;
 use super::dates::Dates;
 use super::disks::{Boot, BootId, Marks, Opinion};
@@ -46,12 +45,6 @@ pub struct Node {
     foreign: Regions,
     /// The operator has said that the disk is current. That holds for this process alone.
     is_disk_trusted: bool,
-    /// The operator has said so too soon: see `stopping.rs`.
-    is_trust_put_off: bool,
-    /// The note of the last clean stop is still on the disk.
-    has_note: bool,
-    /// The replicas have been told that the note is confirmed.
-    has_resumed: bool,
     /// When it began to leave.
     left_us: Option<u64>,
     /// By the wall clock at the last tick, [`NodeSettings::bootstrap_before_ms`] has yet to come.
@@ -70,10 +63,10 @@ pub struct Node {
     leaderless_since_us: BTreeMap<ShardId, u64>,
     /// The shards whose local replicas are doubted.
     doubted: Vec<ShardId>,
-    /// One of the local voters is in the middle of an election.
-    is_electing: bool,
-    /// One of the local replicas is in the middle of a change of members.
-    is_changing_members: bool,
+    /// The shards that have excused less than a whole minority.
+    unfenced: Vec<ShardId>,
+    /// Since when some local replica has known no leader, while its log bars a voter.
+    fenced_in_since_us: Option<u64>,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     dates: Dates,
@@ -112,8 +105,6 @@ impl Node {
             config_hash: settings.bootstrap_config.hash(),
             doubted: settings.shards_on_disk.clone(),
             monitor: Monitor::new(settings.heartbeat_us),
-            has_note: settings.stop_note.is_some(),
-            has_resumed: false,
             settings,
             boot: Boot { id: random[1], disk: record.disk, lsn },
             fresh,
@@ -123,7 +114,6 @@ impl Node {
             hearsay: None,
             foreign: Regions::NONE,
             is_disk_trusted: false,
-            is_trust_put_off: false,
             left_us: None,
             is_before_deadline: false,
             bootstrap_until_us: 0,
@@ -132,8 +122,8 @@ impl Node {
             own_health: NodeHealth::default(),
             held: BTreeMap::new(),
             leaderless_since_us: BTreeMap::new(),
-            is_electing: false,
-            is_changing_members: false,
+            unfenced: Vec::new(),
+            fenced_in_since_us: None,
             peers: BTreeMap::new(),
             distances: Distances::default(),
             dates: Dates::new(),
@@ -312,8 +302,10 @@ impl Node {
         if self.phase == Phase::Running {
             self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
         }
-        self.is_electing = holdings.iter().any(|holding| holding.is_voter && holding.is_electing);
-        self.is_changing_members = holdings.iter().any(|holding| holding.is_changing_members);
+        let unfenced = holdings.iter().filter(|it| it.excused < self.regions() / 2);
+        self.unfenced = unfenced.map(|it| it.shard).collect();
+        let is_fenced_in = holdings.iter().any(|it| it.is_voter && it.is_fenced_in);
+        self.fenced_in_since_us = is_fenced_in.then(|| self.fenced_in_since_us.unwrap_or(now_us));
         self.note_voting();
         let can_join =
             self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;

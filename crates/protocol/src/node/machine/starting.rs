@@ -69,9 +69,11 @@ impl Node {
     pub fn waiting_for(&self, now_us: u64) -> Option<String> {
         match self.phase {
             Phase::Stopped => None,
-            _ if self.has_note && self.is_trust_put_off => self.why_trust_is_put_off(),
-            Phase::Running => self.why_doubted(now_us).or_else(|| self.why_undated(now_us)),
-            Phase::Checking => Some(self.why_unconfirmed()),
+            Phase::Running => self
+                .why_doubted(now_us)
+                .or_else(|| self.why_undated(now_us))
+                .or_else(|| self.why_fenced_in(now_us)),
+            Phase::Checking => Some("it is asking its peers whether its disk is current".into()),
             Phase::Unformed => Some(self.sign_of_cluster(now_us).unwrap_or_else(|| {
                 let obstacle = self.obstacle_to_bootstrap().map(|why| format!(" Also, {why}"));
                 format!(
@@ -150,7 +152,9 @@ impl Node {
         let Some(peer) = member else { return };
         self.foreign = self.foreign.with(peer.region);
         // One stranger proves nothing: it may be the one with the wrong folder.
-        if self.phase == Phase::Checking && self.foreign.len() > self.regions() / 2 {
+        let is_unproven = self.phase == Phase::Checking
+            || self.phase == Phase::Running && !self.doubted.is_empty();
+        if is_unproven && self.foreign.len() > self.regions() / 2 {
             self.stop(
                 Action::Refuse("the data belongs to another cluster than this node's peers".into()),
                 out,
@@ -219,13 +223,12 @@ impl Node {
                 self.form(Formed { bootstrap_record, map }, out);
             }
         }
-        self.drop_note_if_spent(out);
-        self.resume_if_confirmed(out);
+        // A peer that knows the disk for an old copy gets a moment to say so before it is used.
         if self.phase == Phase::Checking {
             let answered = |&id: &NodeId| self.has_answered(id);
             let waited = now_us >= self.started_us + self.settings.grace_us
                 || self.targets().iter().all(answered);
-            if self.fresh || (waited && (self.is_disk_trusted || self.is_disk_confirmed())) {
+            if self.fresh || waited {
                 self.run(out);
                 self.has_news = true;
             }
@@ -245,8 +248,10 @@ impl Node {
     fn run(&mut self, out: &mut Vec<Action>) {
         assert_eq!(self.phase, Phase::Checking, "a disk is checked before it is used");
         self.phase = Phase::Running;
-        self.has_resumed = self.is_disk_as_left();
         out.push(Action::Run);
+        if self.is_disk_trusted {
+            out.push(Action::TrustReplicas);
+        }
         let bootstrap_record =
             &self.record.formed.as_ref().expect("only a formed node is checked").bootstrap_record;
         // A log that has ever held the initial replicas has an LSN, even if they have all

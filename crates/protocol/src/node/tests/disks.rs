@@ -41,20 +41,30 @@ fn peers_remember_across_a_restart_of_the_whole_cluster() {
 }
 
 #[test]
-fn a_sound_disk_runs_once_a_majority_of_the_regions_without_its_own_vouches() {
-    for (regions, may_be_down) in [(3, 0), (5, 1), (7, 2)] {
-        let (mut world, last) = (World::running(regions, 1, 1), regions - 1);
-        (0..may_be_down).for_each(|id| world.kill(id));
-        assert!(world.accepts(last, world.hosts[last].disk.clone()));
-        world.kill(may_be_down);
-        world.in_flight.clear();
-        assert!(!world.accepts(last, world.hosts[last].disk.clone()));
-        let why = world.node(last).waiting_for(world.now_us).unwrap();
-        assert!(why.contains("from: n0") && why.ends_with(&format!("n{may_be_down}")), "{why}");
-        world.step(last, |node, _, out| assert!(node.trust_disk(out)));
-        world.run_ms(10);
-        assert!(world.hosts[last].has_run);
-    }
+fn a_node_runs_without_its_peers_and_says_for_whom_its_replicas_wait() {
+    let mut world = World::running(5, 1, 1);
+    (0..2).for_each(|id| world.kill(id));
+    world.in_flight.clear();
+    let mut disk = world.hosts[4].disk.clone();
+    disk.holdings.iter_mut().for_each(|holding| holding.is_doubted = true);
+    assert!(world.accepts(4, disk));
+    let why = world.node(4).waiting_for(world.now_us).unwrap();
+    assert!(why.contains("trust-disks") && why.ends_with("from: n0, n1"), "{why}");
+    world.step(4, |node, _, out| assert!(node.trust_disk(out)));
+}
+
+#[test]
+fn a_node_says_for_whom_it_waits_to_lift_a_fence() {
+    let mut world = World::running(3, 1, 1);
+    world.kill(0);
+    world.step(2, |node, _, out| assert!(!node.trust_disk(out)));
+    world.hosts[2].disk.holdings[0].is_fenced_in = true;
+    world.run_ms(3000);
+    assert_eq!(world.node(2).waiting_for(world.now_us), None, "it may be a mere election");
+    world.run_ms(3000);
+    let why = world.node(2).waiting_for(world.now_us).unwrap();
+    assert!(why.contains("fenced") && why.ends_with("from: n0"), "{why}");
+    world.step(2, |node, _, out| assert!(node.trust_disk(out)));
 }
 
 #[test]
@@ -69,30 +79,7 @@ fn a_whole_cluster_restarts_by_itself() {
 }
 
 #[test]
-fn four_regions_that_restart_together_wait_for_the_fifth_or_the_operator() {
-    for is_trusted in [false, true] {
-        let mut world = World::running(5, 2, 1);
-        [0, 5].into_iter().for_each(|id| world.kill(id));
-        world.run_ms(5000);
-        world.in_flight.clear();
-        let back = || (0..10).filter(|id| id % 5 != 0);
-        back().for_each(|id| world.start(id));
-        world.run_ms(30_000);
-        assert!(back().all(|id| !world.hosts[id].has_run));
-        assert!(world.node(1).waiting_for(world.now_us).unwrap().ends_with("from: n0, n5"));
-        match is_trusted {
-            true => {
-                back().for_each(|id| world.step(id, |node, _, out| assert!(node.trust_disk(out))))
-            }
-            false => [0, 5].into_iter().for_each(|id| world.start(id)),
-        }
-        world.run_ms(1000);
-        assert!(back().all(|id| world.hosts[id].has_run && !world.hosts[id].disk.has_lost_data));
-    }
-}
-
-#[test]
-fn two_old_copies_wait_for_the_only_peer_that_knows_better() {
+fn two_old_copies_are_found_out_by_the_only_peer_that_knows_better() {
     let mut world = World::running(5, 1, 1);
     let copies = [1, 2].map(|id| world.hosts[id].disk.clone());
     [3, 4].into_iter().for_each(|id| world.kill(id));
@@ -101,61 +88,10 @@ fn two_old_copies_wait_for_the_only_peer_that_knows_better() {
     world.in_flight.clear();
     [3, 4].into_iter().for_each(|id| world.start(id));
     world.restart_with(1, copies[0].clone());
-    assert!(!world.accepts(2, copies[1].clone()) && !world.hosts[1].has_run);
+    assert!(world.accepts(2, copies[1].clone()));
     world.start(0);
     world.run_ms(3000);
     assert!(world.hosts[1].disk.has_lost_data && world.hosts[2].disk.has_lost_data);
-}
-
-#[test]
-fn a_restart_of_all_but_one_node_holds_up_only_the_nodes_that_share_its_shards() {
-    let mut world = World::running(3, 8, 1);
-    world.kill(0);
-    world.in_flight.clear();
-    (1..24).for_each(|id| world.start(id));
-    world.run_ms(3000);
-    let map = world.node(1).map().unwrap();
-    for id in 1..24 {
-        let shares = map.shards_of(id).any(|shard| map.owners(shard).contains(&0));
-        assert_eq!(world.hosts[usize::from(id)].has_run, !shares, "n{id}");
-    }
-}
-
-#[test]
-fn an_added_node_that_is_no_voter_is_not_awaited() {
-    for (has_run, restarted) in [(false, 1..3), (false, 0..3), (true, 1..3), (true, 0..3)] {
-        let mut world = World::running(3, 1, 1);
-        let add = MapChange::Add { name: "new".into(), region: "r0".into(), address: "a:1".into() };
-        let map = world.node(0).map().unwrap().changed(&add).unwrap();
-        world.hosts.push(Host::default());
-        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
-        if has_run {
-            world.start(3);
-        }
-        world.run_ms(5000);
-        assert_eq!(world.hosts[3].has_run, has_run);
-        world.kill(3);
-        world.in_flight.clear();
-        restarted.for_each(|id| world.start(id));
-        world.run_ms(3000);
-        assert!([1, 2].iter().all(|&id| world.hosts[id].has_run));
-    }
-}
-
-#[test]
-fn a_node_that_was_away_does_not_vouch_for_its_whole_region() {
-    let mut world = World::running(3, 2, 1);
-    [0, 1, 3].into_iter().for_each(|id| world.kill(id));
-    let copy = world.copy_then_write(2);
-    [2, 4, 5].into_iter().for_each(|id| world.kill(id));
-    world.in_flight.clear();
-    for id in [0, 1, 3] {
-        world.start(id);
-        world.step(id, |node, _, out| _ = node.trust_disk(out));
-    }
-    world.run_ms(2000);
-    assert!(!world.accepts(2, copy));
-    assert!(world.node(2).waiting_for(world.now_us).unwrap().ends_with("from: n4"));
 }
 
 #[test]
@@ -184,20 +120,6 @@ fn a_large_cluster_soon_learns_of_a_disk_that_one_node_hears() {
 }
 
 #[test]
-fn a_wiped_peer_does_not_vouch_however_often_it_is_asked() {
-    let mut world = World::running(3, 1, 1);
-    let copy = world.copy_then_write(2);
-    world.kill(2);
-    world.in_flight.clear();
-    world.restart_with(1, Disk::default());
-    world.run_ms(1000);
-    world.kill(0);
-    world.in_flight.clear();
-    assert!(!world.accepts(2, copy.clone()));
-    assert!(!world.accepts(2, copy));
-}
-
-#[test]
 fn a_copy_from_before_the_bootstrap_does_not_repeat_it() {
     let mut world = World::new(bootstrap_config(3, 1), 1);
     (0..3).for_each(|id| world.start(id));
@@ -223,10 +145,7 @@ fn a_late_objection_stops_a_node_that_is_already_running() {
     world.kill(0);
     world.in_flight.clear();
     world.start(1);
-    assert!(!world.accepts(2, copy), "node 1 was down for the write, so its word is not enough");
-    world.step(2, |node, _, out| _ = node.trust_disk(out));
-    world.run_ms(10);
-    assert!(world.hosts[2].has_run);
+    assert!(world.accepts(2, copy), "node 1 was down for the write");
     world.start(0);
     world.run_ms(500);
     assert!(world.hosts[2].disk.has_lost_data);
@@ -294,30 +213,6 @@ fn a_node_that_is_spared_is_not_refused_for_ever() {
 }
 
 #[test]
-fn a_disk_that_was_lost_long_ago_holds_up_no_restart_while_one_region_is_down() {
-    for was_wiped in [false, true] {
-        let mut world = World::running(5, 2, 1);
-        if was_wiped {
-            world.restart_with(6, Disk::default());
-            world.run_ms(10_000);
-            world.hosts[6].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = true);
-        }
-        // The new node is given some shards of n1 and n6, but never starts.
-        let add = MapChange::Add { name: "new".into(), region: "r1".into(), address: "a:1".into() };
-        let map = world.node(0).map().unwrap().changed(&add).unwrap();
-        world.hosts.push(Host { region: 1, ..Host::default() });
-        world.step(0, |node, now_us, out| node.handle_map(now_us, map, out));
-        world.run_ms(5000);
-        [0, 5].into_iter().for_each(|id| world.kill(id));
-        for id in [2, 7] {
-            world.start(id);
-            world.run_ms(60_000);
-            assert!(world.hosts[id].has_run, "{was_wiped}");
-        }
-    }
-}
-
-#[test]
 fn a_receipt_contradicts_only_a_process_that_has_forgotten_its_heartbeat_or_its_log() {
     let mut world = World::running(3, 1, 1);
     world.cut.push((2, 0));
@@ -346,17 +241,16 @@ fn a_receipt_contradicts_only_a_process_that_has_forgotten_its_heartbeat_or_its_
 }
 
 #[test]
-fn a_stop_waits_for_an_election_though_the_missing_voters_neighbour_runs() {
+fn a_stop_waits_for_a_fence_though_the_missing_voters_neighbour_runs() {
     let mut world = World::running(3, 2, 1);
     let owners = world.node(0).map().unwrap().owners(0).to_vec();
     let (missing, stopping) = (usize::from(owners[0]), usize::from(owners[1]));
     world.kill(missing);
-    world.hosts[stopping].disk.holdings.iter_mut().for_each(|holding| holding.is_electing = true);
     world.run_ms(5000);
     world.step(stopping, |node, now_us, out| node.leave(now_us, out));
     world.run_ms(1000);
     assert!(!world.node(stopping).may_stop(world.now_us));
-    world.hosts[stopping].disk.holdings.iter_mut().for_each(|holding| holding.is_electing = false);
+    world.hosts[stopping].disk.holdings.iter_mut().for_each(|holding| holding.excused = 1);
     world.run_ms(500);
     assert!(world.node(stopping).may_stop(world.now_us));
 }

@@ -175,7 +175,7 @@ impl World {
                     (host.disk.record, host.saves) = (Some(record), host.saves + 1)
                 }
                 Action::Run => host.has_run = true,
-                Action::TrustReplicas | Action::ResumeReplicas | Action::DropStopNote => {}
+                Action::TrustReplicas => {}
                 Action::Bootstrap(replicas) => {
                     host.disk.lsn += 1;
                     for (shard, voters) in replicas {
@@ -188,9 +188,9 @@ impl World {
                             shard,
                             is_voter: true,
                             is_doubted: false,
-                            is_electing: false,
+                            is_fenced_in: false,
                             has_leader: true,
-                            is_changing_members: false,
+                            excused: 0,
                         });
                     }
                 }
@@ -200,9 +200,9 @@ impl World {
                         shard,
                         is_voter: false,
                         is_doubted: false,
-                        is_electing: false,
+                        is_fenced_in: false,
                         has_leader: true,
-                        is_changing_members: false,
+                        excused: 0,
                     });
                 }
                 Action::SetAside(_) => {

@@ -20,12 +20,14 @@
 //! | [`recovery`] | Finds and replays the writes that completed on the fast path alone |
 //! | [`handoff`] | Passes the lead to another replica without an election |
 //! | [`placement`] | Decides which region should lead, and which should be witnesses |
+//! | [`fencer`] | Shuts dead voters out of the quorums, and lets restarted ones back in |
 //! | [`membership`] | Adds learners and replaces voters |
 //! | [`replication`] | Sends the log to the followers, and tracks how they are doing |
 //! | [`shard`] | Logs changes to keys, and keeps the indexes by key up to date |
 //! | [`parked`] | The requests that cannot run yet |
 //! | [`tail`] | The open log entry, and the shard's contents as of the end of the log |
 
+mod fencer;
 mod handoff;
 mod leases;
 mod maintenance;
@@ -47,6 +49,7 @@ use std::sync::Arc;
 
 use onetrip_commands::transaction::Step;
 
+use self::fencer::Fencer;
 use self::handoff::OutgoingHandoff;
 use self::leases::Leases;
 use self::maintenance::{Maintenance, orphans};
@@ -68,12 +71,15 @@ use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
 use crate::deadline::Deadline;
 use crate::entry::{Marker, Op};
+use crate::fence::Fence;
 use crate::ids::{ClientId, Index, LeaderEpoch, Now, ReplicaId};
 use crate::lease::LeaseMessage;
 use crate::message::{
     Class, ClientBody, Execute, PeerBody, Read, Request, ToReplica, View, ViewVersion,
 };
+use crate::node::BootId;
 use crate::sabotage::{Break, broken};
+use crate::version::Version;
 
 /// One replica's time as the leader of its shard.
 pub struct Leader {
@@ -88,6 +94,7 @@ pub struct Leader {
     followers: Followers,
     sender: Sender,
     membership: Membership,
+    fencer: Fencer,
     rebalancer: Rebalancer,
     /// Set once a member has restarted in this term.
     new_term: Option<NewTerm>,
@@ -95,6 +102,8 @@ pub struct Leader {
     is_settled: bool,
     /// At the last tick, every voter was in its place and at work.
     voters_are_fit: bool,
+    /// At the last tick, any one voter could have restarted and been let back in.
+    bears_restart: bool,
     /// As of the last slice of work. Until the date is known, the queues wait for ticks.
     knows_date: bool,
 }
@@ -135,10 +144,12 @@ impl Leader {
             followers: Followers::new(core, cx.now, old_leader),
             sender: Sender::default(),
             membership: Membership::new(core),
+            fencer: Fencer::new(epoch.first_index, cx.now),
             rebalancer: Rebalancer::default(),
             new_term: None,
             is_settled: false,
             voters_are_fit: false,
+            bears_restart: false,
             knows_date: cx.now.knows_date(),
         };
         if leader.phase.has_logged_barrier() {
@@ -176,7 +187,9 @@ impl Leader {
         {
             return self.shard.views.tell(core, cx, request.id.session.client);
         }
-        let write = Write { class, ..Write::new(request, execute.witnesses) };
+        let first_view = execute.view.index.filter(|_| execute.view.term == core.term());
+        let first_view = first_view.unwrap_or(0);
+        let write = Write { class, first_view, ..Write::new(request, execute.witnesses) };
         self.pipeline(core, cx).admit(Work::Write(write));
     }
 
@@ -264,6 +277,9 @@ impl Leader {
         }
         self.shard.handle_committed(core.committed.index);
         self.transactions.handle_committed(core, cx);
+        if self.fencer.awaits_commit(self.fence()) {
+            self.advance_fence(core, cx);
+        }
         // While an incoming voter counts, a write needs two replicas of its region, which is a
         // little slower. So the replacement's remaining steps do not wait for ticks.
         if self.shard.tail.state().incoming.is_some_and(|incoming| incoming.counts)
@@ -348,6 +364,8 @@ impl Leader {
         self.flusher.tick(cx.now, &mut self.shard.parked);
         self.maintenance.tick(core, cx, &self.phase, &mut self.shard);
         self.voters_are_fit = membership::are_voters_fit(core, cx, &self.followers);
+        self.advance_fence(core, cx);
+        self.bears_restart = fencer::bears_restart(core, cx, &self.followers, self.fence());
         self.rebalance(core, cx);
     }
 
@@ -435,12 +453,55 @@ impl Leader {
         self.phase.handoff().is_none() && self.rebalancer.must_resign(core, cx, &self.followers)
     }
 
-    /// A member has restarted, and can take part again only in a later term.
-    pub fn ask_for_new_term(&mut self, now: Now) {
-        self.new_term.get_or_insert(NewTerm::new(now));
+    /// The fence at the end of the log.
+    pub fn fence(&self) -> &Fence {
+        &self.shard.tail.state().fence
     }
 
-    /// Whether to campaign for that term now.
+    /// Notes the signs of life of barred and mute members. True if Raft must not see `body`.
+    pub fn screen(&mut self, now: Now, from: ReplicaId, body: &PeerBody) -> bool {
+        let is_withheld = matches!(body, PeerBody::Raft(it) if it.term <= self.epoch.term)
+            && self.fence().barred.contains(&from)
+            && !broken(Break::SendToBarred);
+        if is_withheld || matches!(body, PeerBody::Call { .. }) {
+            self.fencer.note_seen(from, now);
+        }
+        is_withheld
+    }
+
+    /// Whether all that `id` has confirmed to us may be the word of a run that it has forgotten.
+    pub fn doubts(&self, core: &Core, id: ReplicaId) -> bool {
+        fencer::is_catching_up(core, self.fence(), id)
+    }
+
+    /// A mute member has called, and is not on our roll.
+    pub fn let_in(&mut self, core: &mut Core, cx: &mut Context, from: ReplicaId, boot: BootId) {
+        if self.needs_term_to_let_in(core) {
+            self.new_term.get_or_insert(NewTerm::new(cx.now));
+        } else if self.phase.has_logged_barrier() {
+            let group =
+                &mut Group::new(&mut self.shard, &self.followers, self.phase.is_serving(core));
+            self.fencer.handle_call(core, cx, group, from, boot);
+        }
+    }
+
+    /// A recovery may need the member's list, which it gives only in a term that it has voted in.
+    fn needs_term_to_let_in(&self, core: &Core) -> bool {
+        matches!(self.phase, Phase::Recovering(_)) || !core.settings.version.has(Version::V0_4)
+    }
+
+    fn advance_fence(&mut self, core: &mut Core, cx: &mut Context) {
+        if !self.needs_term_to_let_in(core) {
+            self.new_term = None;
+        }
+        if self.phase.handoff().is_none() {
+            let group =
+                &mut Group::new(&mut self.shard, &self.followers, self.phase.is_serving(core));
+            self.fencer.advance(core, cx, group);
+        }
+    }
+
+    /// Whether to campaign now, for a term that lets a restarted member in.
     pub fn prepare_new_term(&mut self, core: &mut Core, cx: &Context) -> bool {
         let Leader { new_term, phase, shard, .. } = self;
         new_term.as_mut().is_some_and(|it| it.prepare(core, cx.now, phase, &mut shard.tail))
@@ -460,7 +521,9 @@ impl Leader {
         let is_steady = status.serving && self.new_term.is_none();
         status.settled = is_steady && self.is_settled && status.learners.is_empty();
         status.needed = self.membership.needed(core);
-        status.is_whole = is_steady && self.voters_are_fit && status.needed == status.voters;
+        let counts_all = self.voters_are_fit && core.committed.fence.barred.is_empty();
+        status.is_whole = is_steady && counts_all && status.needed == status.voters;
+        status.bears_restart = is_steady && self.bears_restart;
         status.unordered_writes = self.shard.tail.unordered_writes();
         status.cache_bytes = self.shard.tail.cache_bytes();
         let hot_key = self.shard.conflicts.hot_key().and_then(|key| key.user_name());

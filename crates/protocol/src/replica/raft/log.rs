@@ -186,7 +186,7 @@ impl Log {
     }
 
     /// The entries that the store does not have yet, oldest first.
-    pub fn tail(&self) -> impl Iterator<Item = &Entry> {
+    pub fn tail(&self) -> impl DoubleEndedIterator<Item = &Entry> {
         self.tail.iter()
     }
 

@@ -23,7 +23,9 @@
 //! - [`Raft::screen`]: In Raft, disks forget nothing (3.8). Here a replica stops if a leader's
 //!   message shows that one did.
 //! - [`Raft::take_ballots`], [`Raft::enter_term`]: In Raft, a restarted replica counts at once
-//!   (3.8). Here it is doubted until a later term has welcomed it.
+//!   (3.8). Here it is doubted until a later term or entry has let it back in.
+//! - [`Raft::doubt_match`], [`Raft::doubt_commit`]: In Raft, a follower has all that it has
+//!   confirmed (3.8). Here one that has restarted within the term may not.
 //! - [`Raft::campaign_again`]: In Raft, a candidate with a majority leads (3.4). Here one that is
 //!   in only one half of a joint configuration must win the next term too.
 //! - [`Raft::handle_synced`]: raft-rs counts an entry as saved once any copy of it is. Here a copy
@@ -171,6 +173,14 @@ impl Raft {
     /// [`Raft::take_ready`].
     pub fn log(&self) -> &Log {
         self.node.store()
+    }
+
+    /// The entries after `index`, newest first, whether or not they have been handed to the disk.
+    /// The store must not have passed `index`.
+    pub fn newest_after(&self, index: Index) -> impl Iterator<Item = &Entry> {
+        let unstable = &self.node.raft.raft_log.unstable;
+        let saved = self.log().tail().rev().filter(|entry| entry.index < unstable.offset);
+        unstable.entries.iter().rev().chain(saved).take_while(move |entry| entry.index > index)
     }
 
     /// For releasing and compacting old entries. Only this module adds any.

@@ -45,6 +45,16 @@ impl Raft {
         }
     }
 
+    /// Takes the commit index out of a heartbeat, unless our log is known to match up to there.
+    /// The leader goes by what we have confirmed, which an earlier run may have done.
+    pub fn doubt_commit(&self, message: &mut Message) {
+        if message.msg_type == MessageType::MsgHeartbeat
+            && !self.has_entry(message.term, message.commit)
+        {
+            message.commit = 0;
+        }
+    }
+
     /// The first index at which `append` differs from what we know to be committed.
     fn first_contradiction(&self, append: &Message) -> Option<Index> {
         let entries = append.entries.iter().map(|entry| (entry.index, entry.term));

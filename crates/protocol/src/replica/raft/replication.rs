@@ -114,6 +114,17 @@ impl Raft {
         progress.next_idx = (progress.next_idx - 1).min(index).max(progress.matched) + 1;
     }
 
+    /// Believes `rejection` even about entries that an earlier run of its sender has confirmed.
+    ///
+    /// raft-rs would take it for a late message, and never send those again. Counting fewer entries
+    /// as confirmed commits nothing.
+    pub fn doubt_match(&mut self, rejection: &Message) {
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(rejection.from) {
+            let may_match = rejection.reject_hint.min(rejection.index.saturating_sub(1));
+            progress.matched = progress.matched.min(may_match);
+        }
+    }
+
     /// Gives a streaming follower back to raft-rs, which sends it a snapshot if it needs entries
     /// that are gone. This forgets only what was in flight.
     pub fn probe(&mut self, to: ReplicaId) {

@@ -40,10 +40,10 @@ struct Change {
 impl Membership {
     /// Takes up whatever change the inherited log has.
     pub fn new(core: &Core) -> Membership {
-        let changes =
+        let mut changes =
             core.raft.log().tail().filter(|entry| entry.entry_type != EntryType::EntryNormal);
         let last_change =
-            changes.last().map(|entry| Change { index: entry.index, published_at: None });
+            changes.next_back().map(|entry| Change { index: entry.index, published_at: None });
         let former_voters = core.committed.members.outgoing.clone();
         Membership { last_change, former_voters, incoming_known_at_us: None }
     }
@@ -146,8 +146,7 @@ pub fn are_voters_fit(core: &Core, cx: &Context, followers: &Followers) -> bool 
 }
 
 /// Whether a majority of the voters keep up with the log, and are not about to stop. Otherwise a
-/// change of members might stay in the log uncommitted, and keep the voter that it lacks from
-/// [resuming](crate::replica::resuming).
+/// change of members might stay half done, and the next election would need both halves.
 fn has_lasting_majority(core: &Core, cx: &Context, followers: &Followers) -> bool {
     let lasts = |&&id: &&ReplicaId| {
         followers.is_nearly_caught_up(core, id)

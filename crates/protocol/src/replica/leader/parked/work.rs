@@ -35,6 +35,8 @@ pub struct Write {
     pub request: Request,
     /// The witnesses that its client has sent it to.
     pub witnesses: Regions,
+    /// The entry of the view in which its client first sent it in this term, or else zero.
+    pub first_view: Index,
     /// If it is an early decision: the same with the values that the other shards have sent, once
     /// they all have. This runs in its place.
     pub completed: Option<Command>,
@@ -91,6 +93,7 @@ impl Write {
         Write {
             request,
             witnesses,
+            first_view: 0,
             completed: None,
             with_built_keys: None,
             class,
@@ -176,7 +179,8 @@ impl Work {
     /// The client that sent it, and the message that it would send to a leader with this `view`.
     pub fn into_message(self, view: ViewVersion) -> Option<(ClientId, ToReplica)> {
         match self {
-            Work::Write(Write { request, witnesses, .. }) => {
+            Work::Write(Write { request, witnesses, first_view, .. }) => {
+                let view = ViewVersion { index: Some(first_view).filter(|&it| it > 0), ..view };
                 let (client, execute) =
                     (request.id.session.client, Some(Execute { view, witnesses }));
                 Some((

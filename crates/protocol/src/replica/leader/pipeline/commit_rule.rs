@@ -11,9 +11,10 @@
 
 use onetrip_commands::transaction::Step;
 
-use crate::ids::{Regions, majority};
+use crate::ids::{Index, Regions, majority};
 use crate::message::{CommitRule, Quorum, Read, Request};
 use crate::replica::Core;
+use crate::replica::leader::fencer;
 use crate::replica::leader::shard::{HomeSet, Shard};
 use crate::replica::leader::tail::tokens;
 use crate::sabotage::{Break, broken};
@@ -69,6 +70,31 @@ pub fn for_write(
             .map_or(CommitRule::Fast(quorum), |index| CommitRule::FastAfter(quorum, index));
     }
     ordered(&core.settings)
+}
+
+/// Keeps [barred and restarted](fencer) witnesses out of a write's `rule`. `first_view` is the
+/// entry of the view in which the write was first sent.
+#[inline]
+pub fn within_fence(
+    core: &Core,
+    shard: &Shard,
+    first_view: Index,
+    mut rule: CommitRule,
+) -> CommitRule {
+    let state = shard.tail.state();
+    if !state.fence.is_empty()
+        && let CommitRule::Fast(quorum) | CommitRule::FastAfter(quorum, _) = &mut rule
+    {
+        let unfit = fencer::unfit_witnesses(core, state, first_view);
+        let fit = Regions::all(core.settings.regions).without(unfit);
+        if !quorum.is_met_by(fit) {
+            return ordered(&core.settings);
+        }
+        if !unfit.is_empty() && !quorum.is_met_by(quorum.named) {
+            quorum.named = fit;
+        }
+    }
+    rule
 }
 
 /// The rule for a read that has seen only committed values, apart from its own session's writes. It

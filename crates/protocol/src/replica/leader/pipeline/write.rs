@@ -67,6 +67,8 @@ impl Pipeline<'_, '_> {
         }
         let executed = self.execute_write(write, mode)?;
         let commit_rule = self.choose_commit_rule(request, &executed);
+        let commit_rule =
+            commit_rule::within_fence(self.core, self.shard, write.first_view, commit_rule);
         let (reply, position, advice) = self.append(write, executed, commit_rule);
         self.reply(request.id, WriteResult::Reply(reply), position, advice);
         Ok(())

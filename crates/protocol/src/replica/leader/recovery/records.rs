@@ -6,7 +6,9 @@
 //!
 //! A majority's lists suffice only if their witnesses are [sure](crate::replica::standing).
 //! Otherwise we wait for everybody's, of which any minority may have forgotten a request. It then
-//! counts as held by those who list it and by any minority more, as if those had been silent.
+//! counts as held by those who list it and by any minority more, as if those had been silent. An
+//! [excused](crate::fence) witness is not waited for. No request that our log lacks has completed
+//! with its help, so it counts as holding none.
 //!
 //! The witnesses first send the ids of their records, which are small. Most of those are in our log
 //! or our own witness already, so only the rest have their bodies [fetched](super::fetching).
@@ -20,7 +22,7 @@ use super::backlog::{Backlog, Bodies};
 use super::fetching::{Fetching, GROWTH, Held};
 use crate::codec;
 use crate::ids::{Region, Regions, ReplicaId, RequestId, majority};
-use crate::message::{ListedRecord, PeerBody, RecordPage};
+use crate::message::{ListRecords, ListedRecord, PeerBody, RecordPage};
 use crate::replica::leader::shard::HomeSet;
 use crate::replica::{Context, Core, Milestone};
 use crate::sabotage::{Break, broken};
@@ -34,6 +36,8 @@ pub struct Recovery {
     held: BTreeMap<RequestId, Held>,
     /// The voters whose whole list we have.
     answered: Regions,
+    /// Those that may hold any request, since we do without their lists. Set as the listing ends.
+    silent: Regions,
     /// Those that were not sure when they sent some page of their list.
     doubted: Regions,
     /// How many of those in `answered` may have forgotten a request. Zero until the listing ends.
@@ -79,6 +83,7 @@ impl Recovery {
             voters: witnesses_to_ask(core, state),
             held: BTreeMap::new(),
             answered: Regions::NONE,
+            silent: Regions::NONE,
             doubted: Regions::NONE,
             forgetful: 0,
             listed_to: Vec::new(),
@@ -105,8 +110,7 @@ impl Recovery {
     /// counts as a holder of all.
     pub fn take_backlog(&mut self, core: &Core) -> Backlog {
         assert!(self.is_done(), "a request whose body is missing may have completed");
-        let silent = Regions::all(core.settings.regions).without(self.answered);
-        let silent = if broken(Break::SilenceIsAbsence) { Regions::NONE } else { silent };
+        let silent = if broken(Break::SilenceIsAbsence) { Regions::NONE } else { self.silent };
         let held = std::mem::take(&mut self.held).into_iter();
         let mut backlog = Backlog::new(
             held.map(|(id, held)| (id, held.holders.union(silent))).collect(),
@@ -129,7 +133,7 @@ impl Recovery {
     fn ask_for_lists(&mut self, core: &Core, cx: &mut Context, state: &State) {
         let sure = self.answered.without(self.doubted);
         for &voter in self.voters.iter().filter(|&&v| v != core.id && !sure.contains(v.region())) {
-            self.ask_for_list(core, cx, voter, 0);
+            self.ask_for_list(core, cx, state, voter, 0);
         }
         self.retry_at_us = cx.now.mono_us + core.settings.election_timeout_us / 2;
         if !sure.contains(core.id.region()) {
@@ -138,18 +142,31 @@ impl Recovery {
         }
     }
 
-    fn ask_for_list(&self, core: &Core, cx: &mut Context, voter: ReplicaId, wanted: usize) {
+    fn ask_for_list(
+        &self,
+        core: &Core,
+        cx: &mut Context,
+        state: &State,
+        voter: ReplicaId,
+        wanted: usize,
+    ) {
+        let question = self.question(core, voter, wanted);
+        core.tell_peer(cx, voter, PeerBody::list_records(question, voter, &state.fence));
+    }
+
+    /// For the next page of that voter's list.
+    fn question(&self, core: &Core, voter: ReplicaId, wanted: usize) -> ListRecords {
         let after = self.listed_to[usize::from(voter.region())];
         let (term, boot, of_term) = (core.term(), core.standing.boot, self.bodies.of_term);
-        core.tell_peer(cx, voter, PeerBody::ListRecords { term, boot, of_term, after, wanted });
+        ListRecords { term, boot, of_term, after, wanted }
     }
 
     /// Takes the next page of our own witness's list. All at once, a long one would hold up the
     /// heartbeats.
     pub fn list_own_records(&mut self, core: &Core, cx: &mut Context, state: &State) {
         let Some(wanted) = self.own_wanted.take() else { return };
-        let after = self.listed_to[usize::from(core.id.region())];
-        let page = core.list_records(self.bodies.of_term, after, wanted);
+        let question = self.question(core, core.id, wanted);
+        let page = core.list_records(question, state.fence.readmission_of(core.id));
         self.handle_list(core, cx, state, core.id, page);
     }
 
@@ -184,14 +201,19 @@ impl Recovery {
         let wanted = GROWTH * records.len();
         match more {
             true if from == core.id => return self.own_wanted = Some(wanted),
-            true => return self.ask_for_list(core, cx, from, wanted),
+            true => return self.ask_for_list(core, cx, state, from, wanted),
             false => {}
         }
         self.answered = self.answered.with(region);
         let (sure, regions) = (self.answered.without(self.doubted), self.voters.len());
+        let excused = self.voters.iter().filter(|id| state.fence.excused.contains(id));
+        let excused: Regions = excused.map(|id| id.region()).collect();
         if sure.len() >= majority(regions) || broken(Break::RecoverFromMinority) {
             (self.answered, self.forgetful) = (sure, 0);
-        } else if self.answered.len() == regions {
+            self.silent = Regions::all(regions).without(sure);
+        } else if self.answered.union(excused).len() == regions {
+            self.silent = Regions::NONE;
+            self.held.values_mut().for_each(|held| held.holders = held.holders.without(excused));
             self.forgetful = if broken(Break::DoubtedListVetoes) { 0 } else { regions / 2 };
         } else {
             return;
@@ -200,13 +222,12 @@ impl Recovery {
     }
 
     fn end_listing(&mut self, core: &Core, cx: &mut Context, state: &State) {
-        let (answered, forgetful) = (self.answered, self.forgetful);
+        let (answered, silent, forgetful) = (self.answered, self.silent, self.forgetful);
         // Which quorum is a request's own only its body can tell, but it is not worth fetching if
         // none is met.
         let homes = (0..state.voters.len() as Region).map(Some).chain([None]);
         let quorums: Vec<_> =
             homes.map(|home| HomeSet::default().with(home).quorum(state)).collect();
-        let silent = Regions::all(state.voters.len()).without(answered);
         self.held.retain(|_, &mut Held { holders, .. }| {
             holders.iter().any(|region| answered.contains(region))
                 && (quorums.iter().any(|it| it.shortfall(holders.union(silent)) <= forgetful)

@@ -2,7 +2,9 @@ use onetrip_commands::Reply;
 
 use crate::codec;
 use crate::ids::Region;
-use crate::message::{CommitRule, ListedRecord, PeerBody, PeerMessage, RecordPage, Request};
+use crate::message::{
+    CommitRule, ListRecords, ListedRecord, PeerBody, PeerMessage, RecordPage, Request,
+};
 use crate::replica::leader::Leader;
 use crate::replica::leader::phase::Phase;
 use crate::replica::leader::testing::{Answer, Host, Leading, TERM, at, id, request, voter};
@@ -86,7 +88,8 @@ fn round_trips_to_recover(count: u64, line: &str) -> (usize, usize) {
         for PeerMessage { to, body, .. } in questions.into_iter().filter(|it| it.to.node() <= 2) {
             let answer = match body {
                 PeerBody::ListRecords { term, boot, of_term, after, wanted } => {
-                    let page = holder.list_records(of_term, after, wanted);
+                    let question = ListRecords { term, boot, of_term, after, wanted };
+                    let page = holder.list_records(question, None);
                     PeerBody::RecordIds { term, boot, page }
                 }
                 PeerBody::FetchRecords { term, of_term, ids, max_bytes } => {

@@ -1,0 +1,122 @@
+//! What a node tells the operator while its shards wait for missing peers, and how the operator
+//! ends that wait. The waiting itself is its replicas': see `replica/standing.rs`.
+
+use super::Node;
+use crate::calendar::offset_ms;
+use crate::ids::NodeId;
+use crate::node::io::{Action, Phase};
+use crate::node::map::{ClusterMap, MemberState};
+
+impl Node {
+    /// How a node says, after their number, that some of its replicas are doubted.
+    pub const DOUBTED: &str = "of its replicas have restarted";
+
+    /// The operator knows that the disk is no old copy, so the node and its replicas do without the
+    /// peers that they wait for. A peer that knows better still stops it. False unless any waited.
+    pub fn trust_disk(&mut self, out: &mut Vec<Action>) -> bool {
+        let has_waiting = self.phase == Phase::Running
+            && (!self.doubted.is_empty() || self.fenced_in_since_us.is_some());
+        if has_waiting {
+            out.push(Action::TrustReplicas);
+        }
+        let was_waiting = self.phase == Phase::Checking || has_waiting;
+        self.is_disk_trusted |= was_waiting;
+        was_waiting || self.dates.awaits_clocks()
+    }
+
+    /// The operator's own clock shows `date_ms`. If too few nodes are heard to give the date,
+    /// theirs will do as long as they agree with it.
+    pub fn handle_operators_date(&mut self, now_us: u64, date_ms: u64) {
+        self.dates.operator_ms = Some(offset_ms(date_ms, now_us));
+    }
+
+    /// Whether the operator has answered for the disk in this run.
+    pub fn is_disk_trusted(&self) -> bool {
+        self.is_disk_trusted
+    }
+
+    /// Whether the disk cannot be an old copy, however recent. Peers cannot vouch for that.
+    pub fn is_disk_current(&self) -> bool {
+        self.fresh || self.is_disk_trusted
+    }
+
+    /// Whether the disk has done no harm and can do none, though it once was `seen` further on than
+    /// it started. Its region no longer counts as faulty then, so it must not be given up.
+    pub(super) fn has_made_up_for(&self, seen: u64) -> bool {
+        self.phase == Phase::Running
+            && !self.is_disk_trusted
+            && self.doubted.is_empty()
+            && self.lsn > seen
+    }
+
+    pub(super) fn why_doubted(&self, now_us: u64) -> Option<String> {
+        let count = Some(self.doubted.len()).filter(|&count| count > 0)?;
+        let why = format!(
+            "{count} {}, and take part only once they are let in by a majority that has not, or by \
+             every region that is not fenced",
+            Node::DOUBTED
+        );
+        Some(match self.names(|id, _| !self.is_up(id, now_us)) {
+            None => format!(
+                "{why}. If this lasts, an emptied node may be unable to answer for its lost \
+                 replicas; see \"A node waits for its peers\" in docs/operating.md"
+            ),
+            Some(names) => format!(
+                "{why}. If this lasts, the missing nodes are gone, and this disk was not restored \
+                 from a copy, run `onetrip trust-disks`; no answer from: {names}"
+            ),
+        })
+    }
+
+    pub(super) fn why_fenced_in(&self, now_us: u64) -> Option<String> {
+        self.fenced_in_since_us
+            .filter(|at_us| now_us >= at_us + 2 * self.settings.down_after_us)?;
+        let names = self.names(|id, _| !self.is_up(id, now_us))?;
+        Some(format!(
+            "some of its shards have no leader, and have fenced voters, which count only once a \
+             majority of the others has let them back in. If the missing nodes are gone, run \
+             `onetrip trust-disks`; no answer from: {names}"
+        ))
+    }
+
+    pub(super) fn why_undated(&self, now_us: u64) -> Option<String> {
+        if !self.dates.awaits_clocks() || !self.dates.is_lost(now_us) {
+            return None;
+        }
+        let names = self.names(|id, _| self.dates.missing().any(|it| it == id))?;
+        Some(format!(
+            "it cannot learn the date from the clocks that it hears. If the missing nodes are \
+             gone, set those clocks, and run `onetrip trust-disks` on a machine whose own is \
+             right, since they must agree with it; no answer from: {names}"
+        ))
+    }
+
+    /// Keeps on the disk which shards it is a voter of, for its heartbeats.
+    pub(super) fn note_voting(&mut self) {
+        if self.phase != Phase::Running {
+            return;
+        }
+        let voting = self.held.iter().filter(|(_, is_voter)| **is_voter);
+        let voter_of: Vec<_> = voting.map(|(&shard, _)| shard).collect();
+        self.marks_unsaved |= voter_of != self.record.voter_of;
+        self.record.voter_of = voter_of;
+    }
+
+    /// An added node becomes a voter only by the consent of a majority, which has then heard it
+    /// run, and which passes that on with its answers.
+    fn may_vote(&self, node: NodeId) -> bool {
+        usize::from(node) < self.settings.bootstrap_config.bootstrap_nodes.len()
+            || self.record.marks.has_run(node)
+    }
+
+    /// The other nodes that have run, and are not being removed.
+    pub(super) fn active_peers(&self) -> Vec<NodeId> {
+        let nodes = self.map().into_iter().flat_map(ClusterMap::present);
+        let active = nodes.filter(|node| node.state == MemberState::Active).map(|node| node.id);
+        active.filter(|&id| id != self.settings.id && self.may_vote(id)).collect()
+    }
+
+    pub(super) fn has_answered(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.has_answered)
+    }
+}
