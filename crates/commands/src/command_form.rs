@@ -128,9 +128,15 @@ impl<'a> CommandRef<'a> {
         Some(())
     }
 
-    /// The source of the first script in the `encoded` command, if it is a user's and has any.
-    pub fn find_script(encoded: &[u8]) -> Option<&[u8]> {
-        crate::program::first_script(Reader(encoded.get(1..)?).bytes()?)
+    /// The program of the `encoded` command.
+    #[inline]
+    pub fn find_program(encoded: &[u8]) -> Option<&[u8]> {
+        Reader(encoded.get(1..)?).bytes()
+    }
+
+    /// The source of the first script in `program`, if it is a user's and has any.
+    pub fn find_script(program: &[u8]) -> Option<&[u8]> {
+        crate::program::first_script(program)
     }
 
     /// As [`Command::clock_ms`].

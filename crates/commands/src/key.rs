@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::limits;
+use crate::wire::find_byte;
 
 /// A user's key or a hidden one. The first byte says which, so the two can never collide.
 ///
@@ -60,11 +61,13 @@ impl Key {
         self.user_name().unwrap_or_else(|| &self.0[self.tag_range().end..])
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 
     /// The name that a user knows it by, unless it is hidden.
+    #[inline]
     pub fn user_name(&self) -> Option<&[u8]> {
         self.0.strip_prefix(&[Space::User as u8])
     }
@@ -75,6 +78,7 @@ impl Key {
     }
 
     /// Whether it names a ONCE token.
+    #[inline]
     pub fn is_token(&self) -> bool {
         self.0.first() == Some(&(Space::Token as u8))
     }
@@ -112,8 +116,8 @@ impl Key {
     pub(crate) fn tag_range(&self) -> Range<usize> {
         match &*self.0 {
             [0, name @ ..] => {
-                let braced = name.iter().position(|&byte| byte == b'{').and_then(|open| {
-                    let length = name[open + 1..].iter().position(|&byte| byte == b'}')?;
+                let braced = find_byte(name, b'{').and_then(|open| {
+                    let length = find_byte(&name[open + 1..], b'}')?;
                     (length > 0).then_some(open + 2..open + 2 + length)
                 });
                 braced.unwrap_or(1..self.0.len())

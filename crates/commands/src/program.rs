@@ -193,11 +193,19 @@ impl<'a> Program<'a> {
     }
 }
 
-/// The source of a user's program's first script. A program without one is not decoded.
+/// The source of a user's program's first script. Only a block with one is decoded.
 pub fn first_script(bytes: &[u8]) -> Option<&[u8]> {
     let reader = &mut Reader(bytes);
-    let (_kind, _now_ms, _seed) = (reader.byte()?, reader.number()?, reader.number()?);
-    reader.byte().filter(|flags| flags & MAY_BUILD_KEYS != 0)?;
+    let (kind, _now_ms, _seed) = (reader.byte()?, reader.number()?, reader.number()?);
+    let flags = reader.byte().filter(|flags| flags & MAY_BUILD_KEYS != 0)?;
+    if kind == kind::SINGLE {
+        if flags & HAS_TOKEN != 0 {
+            let (_life_ms, _stamp) = (reader.number()?, reader.take(late::STAMP_BYTES)?);
+        }
+        // It has no watches and one call, whose first argument is the source.
+        let (_counts_and_verb, _arguments) = (reader.take(3)?, reader.number()?);
+        return reader.bytes();
+    }
     Program::decode(bytes)?.calls.iter().find_map(|call| match call {
         Call::Run(spec, args) if spec.is_script() => args.first().copied(),
         _ => None,

@@ -32,7 +32,7 @@ pub const PACK_CELLS: (&[u8], &[u8]) = (&[layout::TOKEN_PACKS], &[layout::TOKEN_
 /// taken for a used one about once in 250 million years. The slot lets a restore deal tokens to
 /// another number of shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TokenId([u8; 14]);
+pub struct TokenId(pub [u8; 14]);
 
 impl TokenId {
     /// A leader asks for one id several times in a row, so the last is remembered.

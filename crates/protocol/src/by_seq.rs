@@ -50,7 +50,17 @@ impl<T> BySeq<T> {
     }
 
     /// Returns the value that had this number, if any.
+    #[inline]
     pub fn insert(&mut self, seq: Seq, value: T) -> Option<T> {
+        if Some(seq) <= self.last {
+            return self.insert_out_of_order(seq, value);
+        }
+        self.queue.push_back((seq, value));
+        self.last = Some(seq);
+        None
+    }
+
+    fn insert_out_of_order(&mut self, seq: Seq, value: T) -> Option<T> {
         let at = match self.find(seq) {
             Ok(at) => return Some(std::mem::replace(&mut self.queue[at].1, value)),
             Err(0) if self.older.last_key_value().is_some_and(|(&last, _)| seq <= last) => {
@@ -58,11 +68,7 @@ impl<T> BySeq<T> {
             }
             Err(at) => self.bring_near_an_end(at),
         };
-        match at == self.queue.len() {
-            true => self.queue.push_back((seq, value)),
-            false => self.queue.insert(at, (seq, value)),
-        }
-        self.last = self.last.max(Some(seq));
+        self.queue.insert(at, (seq, value));
         None
     }
 
@@ -85,7 +91,9 @@ impl<T> BySeq<T> {
 
     /// Gives each value below `limit` to `take`.
     pub fn take_below(&mut self, limit: Seq, mut take: impl FnMut(T)) {
-        while let Some(first) = self.older.first_entry().filter(|first| *first.key() < limit) {
+        while !self.older.is_empty()
+            && let Some(first) = self.older.first_entry().filter(|first| *first.key() < limit)
+        {
             take(first.remove());
         }
         while let Some((_, value)) = self.queue.pop_front_if(|(seq, _)| *seq < limit) {
@@ -132,7 +140,7 @@ impl<T> BySeq<T> {
     /// A witness's memory is counted by its records, so a few that linger must not keep the room
     /// of many.
     fn give_back_room(&mut self) {
-        if self.queue.capacity() > 4 * self.queue.len() + 4 {
+        if self.queue.capacity() > 4 * self.queue.len() + 16 {
             self.queue.shrink_to(2 * self.queue.len());
         }
     }

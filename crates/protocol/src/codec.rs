@@ -5,6 +5,7 @@
 //! variant only at the end.
 
 use bytes::Bytes;
+pub use onetrip_commands::take_varint;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
@@ -88,20 +89,6 @@ pub fn put_varint(buffer: &mut Vec<u8>, mut number: u64) {
         number >>= 7;
     }
     buffer.push(number as u8);
-}
-
-/// Takes a number that [`put_varint`] wrote off the front of `bytes`.
-#[inline]
-pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
 }
 
 /// Encodes an `Option<Index>` in the bytes of an index alone. Logs begin at index 1, so zero is

@@ -25,6 +25,7 @@ use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut, Bytes};
 use onetrip_commands::Effects;
+use onetrip_commands::token::TokenId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -207,7 +208,8 @@ impl Builder {
         let (id, completed_below, reply) = match op {
             Op::Write { id, completed_below, reply } => (id, completed_below, reply),
             Op::Token(TokenOp::Keep { id, header }) if LastHeader::has_short_form(header) => {
-                codec::encode_into(&(KEEP, id), &mut self.ops);
+                self.ops.push(KEEP);
+                self.ops.extend_from_slice(&id.0);
                 self.kept.until = None;
                 return self.kept.header.put(header, &mut self.ops);
             }
@@ -300,11 +302,13 @@ fn put_part(buffer: &mut Vec<u8>, part: &[u8]) {
     buffer.extend_from_slice(part);
 }
 
+#[inline]
 fn take_part<'a>(data: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_number(data);
     (length != DELETED).then(|| data.split_off(..length as usize - 1).expect("a whole entry"))
 }
 
+#[inline]
 fn take_number(data: &mut &[u8]) -> u64 {
     take_varint(data).expect("a whole entry")
 }
@@ -350,10 +354,10 @@ pub fn ops(data: &[u8]) -> impl Iterator<Item = Op> {
                 (number, false)
             }
             [KEEP, ref after @ ..] => {
+                let (&id, after) = after.split_first_chunk().expect("a whole id");
                 (rest, kept.until) = (after, None);
-                let id = take_value(&mut rest);
                 let header = kept.header.take(&mut rest).expect("a whole header").into();
-                return Some(Op::Token(TokenOp::Keep { id, header }));
+                return Some(Op::Token(TokenOp::Keep { id: TokenId(id), header }));
             }
             _ => {
                 let op = take_value(&mut rest);
@@ -399,6 +403,7 @@ pub fn effect_list(data: &Bytes) -> Bytes {
 }
 
 /// Takes the first effect off an [`effect_list`].
+#[inline]
 pub fn take_effect<'a>(list: &mut &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
     (take_part(list).expect("a cell's name"), take_part(list))
 }
@@ -406,7 +411,6 @@ pub fn take_effect<'a>(list: &mut &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
 #[cfg(test)]
 mod tests {
     use onetrip_commands::Key;
-    use onetrip_commands::token::TokenId;
 
     use super::*;
 

@@ -33,15 +33,14 @@ impl LastHeader {
 
     /// Adds the short form of `header` to `ops`, and makes it the last.
     pub fn put(&mut self, header: &[u8], ops: &mut Vec<u8>) {
-        let (mut mask, mut differing, mut count) = (0u16, [0; COMPARED], 0);
-        for (at, (&byte, &last)) in header[..COMPARED].iter().zip(&self.bytes).enumerate() {
-            mask |= u16::from(byte != last) << at;
-            differing[count] = byte;
-            count += usize::from(byte != last);
+        let first: &[u8; COMPARED] = header.first_chunk().expect("it has the short form");
+        let differs = |at: usize| u16::from(first[at] != self.bytes[at]) << at;
+        let mut mask = (0..COMPARED).fold(0, |mask, at| mask | differs(at));
+        ops.extend([header.len() as u8, mask as u8, (mask >> 8) as u8]);
+        while mask != 0 {
+            ops.push(first[mask.trailing_zeros() as usize]);
+            mask &= mask - 1;
         }
-        ops.push(header.len() as u8);
-        ops.extend(mask.to_le_bytes());
-        ops.extend_from_slice(&differing[..count]);
         ops.extend_from_slice(&header[COMPARED..]);
         self.len = header.len();
         self.bytes[..self.len].copy_from_slice(header);

@@ -21,14 +21,21 @@ pub struct Line(u64);
 impl Line {
     /// The line of the commands that `stream` sends on the tag of `key`.
     pub fn of(stream: u64, key: &Key) -> Line {
-        let name = if broken(Break::OrderByKeyAlone) { key.as_bytes() } else { key.tag() };
-        Line(FixedState::default().hash_one((stream, name)))
+        Line::named(stream, name_of(key))
     }
 
     /// The lines of a command with these keys. One may come more than once.
     pub fn all(stream: u64, keys: &[Key]) -> impl Iterator<Item = Line> {
         let mut last = None;
-        let lines = keys.iter().map(move |key| Line::of(stream, key));
-        lines.filter(move |&line| last.replace(line) != Some(line))
+        let names = keys.iter().map(name_of).filter(move |&name| last.replace(name) != Some(name));
+        names.map(move |name| Line::named(stream, name))
     }
+
+    fn named(stream: u64, name: &[u8]) -> Line {
+        Line(FixedState::default().hash_one((stream, name)))
+    }
+}
+
+fn name_of(key: &Key) -> &[u8] {
+    if broken(Break::OrderByKeyAlone) { key.as_bytes() } else { key.tag() }
 }

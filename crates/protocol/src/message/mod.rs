@@ -37,7 +37,7 @@ pub(crate) use self::peers::DETOUR;
 pub use self::peers::{
     Ballot, Lane, ListRecords, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage,
 };
-use crate::codec;
+use crate::codec::{self, take_varint};
 use crate::deadline::Deadline;
 use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
 use crate::lease::{ClockReading, CompleteWrite};
@@ -82,6 +82,19 @@ impl Origin {
     pub fn id(&self) -> RequestId {
         RequestId { session: self.session, seq: self.seq }
     }
+
+    /// A request begins with the same fields.
+    #[inline(always)]
+    fn take(bytes: &mut &[u8]) -> Option<Origin> {
+        let client = u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?);
+        let session = SessionId { client, born_ms: take_varint(bytes)? };
+        let (seq, completed_below) = (take_varint(bytes)?, take_varint(bytes)?);
+        let mut follows = SmallVec::new();
+        for _ in 0..take_varint(bytes)? {
+            follows.push(take_varint(bytes)?);
+        }
+        Some(Origin { session, seq, completed_below, follows })
+    }
 }
 
 impl Request {
@@ -104,10 +117,8 @@ impl<'a> RequestView<'a> {
     /// `None` unless `encoded` is exactly one request.
     #[inline]
     pub fn parse(encoded: &'a [u8]) -> Option<RequestView<'a>> {
-        let ((id, completed_below, follows, region, origin), mut rest) =
-            codec::decode_prefix::<Head>(encoded).ok()?;
-        let (command, deadline) = Default::default();
-        let mut view = Request { id, completed_below, follows, region, origin, command, deadline };
+        let mut rest = encoded;
+        let mut view = RequestView::take_head(&mut rest)?;
         CommandRef::read(&mut view.command, &mut rest)?;
         // Onetrip 0.1.0 recorded requests without a deadline.
         if !rest.is_empty() {
@@ -118,15 +129,34 @@ impl<'a> RequestView<'a> {
 
     /// Where the `encoded` request has the source of its first script, if it has any.
     pub fn find_script(encoded: &[u8]) -> Option<Range<usize>> {
-        let (_, command) = codec::decode_prefix::<Head>(encoded).ok()?;
-        let source = CommandRef::find_script(command)?;
+        let source = CommandRef::find_script(RequestView::find_program(encoded)?)?;
         let start = source.as_ptr().addr() - encoded.as_ptr().addr();
         Some(start..start + source.len())
     }
+
+    /// The program of the `encoded` request. Its keys are not read.
+    pub fn find_program(mut encoded: &[u8]) -> Option<&[u8]> {
+        Request::<()>::take_head(&mut encoded)?;
+        CommandRef::find_program(encoded)
+    }
 }
 
-/// The fields of a [`Request`] before its command.
-type Head = (RequestId, Seq, SmallVec<[Seq; 2]>, Region, Option<Origin>);
+impl<C: Default> Request<C> {
+    /// Reads the fields before the command. Each write has this done about seven times, so it is
+    /// written out by hand.
+    #[inline(always)]
+    fn take_head(bytes: &mut &[u8]) -> Option<Request<C>> {
+        let Origin { session, seq, completed_below, follows } = Origin::take(bytes)?;
+        let (id, region) = (RequestId { session, seq }, *bytes.split_off_first()?);
+        let origin = match bytes.split_off_first()? {
+            0 => None,
+            1 => Some(Origin::take(bytes)?),
+            _ => return None,
+        };
+        let (command, deadline) = Default::default();
+        Some(Request { id, completed_below, follows, region, origin, command, deadline })
+    }
+}
 
 impl From<RequestView<'_>> for Request {
     fn from(request: RequestView) -> Request {

@@ -165,3 +165,11 @@ impl<V> ByShard<V> {
         (0..).zip(&mut self.0).filter_map(|(shard, place)| Some((shard, place.as_deref_mut()?)))
     }
 }
+
+/// Most of an outbox's lists are empty after most steps, and draining even those takes time.
+#[inline(always)]
+fn take_each<T>(items: &mut Vec<T>, take: impl FnMut(T)) {
+    if !items.is_empty() {
+        items.drain(..).for_each(take);
+    }
+}

@@ -1,7 +1,7 @@
 //! Steps a worker's replicas, and passes what they say to the host or to the node's own sessions.
 
 use super::reply_pause::ReplyPause;
-use super::{Host, Worker};
+use super::{Host, Worker, take_each};
 use crate::entry::Marker;
 use crate::ids::{ClientId, ShardId, Term};
 use crate::message::{ClientBody, PeerMessage, ToClient, ToReplica};
@@ -221,8 +221,9 @@ impl<T> Worker<T> {
         let has_sessions = self.are_sessions_parked || self.clients.get(shard).is_some();
         let own = self.own.filter(|_| has_sessions).map(|(_, client)| client);
         let (out, mut has_ended) = (&mut self.replica_out, false);
-        for task in out.tasks.drain(..) {
+        take_each(&mut out.tasks, |task| {
             match &task {
+                _ if has_ended => return,
                 Task::Announce(view) if own.is_some() => {
                     let (from, body) = (hosted.replica.id(), ClientBody::View(view.clone()));
                     self.local.answers.push_back((shard, ToClient { from, body }));
@@ -235,25 +236,20 @@ impl<T> Worker<T> {
                 _ => {}
             }
             host.start(shard, task);
-            if has_ended {
-                break;
-            }
-        }
+        });
         if let Some(pause) = &mut hosted.pause {
             pause.withheld.append(&mut out.to_clients);
             pause.withheld_from_shards.append(&mut out.to_shards);
         }
-        out.to_peers.drain(..).for_each(|message| host.send_to_peer(shard, message));
-        out.to_shards.drain(..).for_each(|(shard, message)| host.send_to_peer(shard, message));
+        take_each(&mut out.to_peers, |message| host.send_to_peer(shard, message));
+        take_each(&mut out.to_shards, |(shard, message)| host.send_to_peer(shard, message));
         if let Some(runs) = &mut out.runs {
-            runs.drain(..).for_each(|run| host.note_run(shard, run));
+            take_each(runs, |run| host.note_run(shard, run));
         }
-        for (client, message) in out.to_clients.drain(..) {
-            match own == Some(client) {
-                true => self.local.answers.push_back((shard, message)),
-                false => host.send_answer(client, shard, message),
-            }
-        }
+        take_each(&mut out.to_clients, |(client, message)| match own == Some(client) {
+            true => self.local.answers.push_back((shard, message)),
+            false => host.send_answer(client, shard, message),
+        });
         if has_ended && let Some(ended) = self.replicas.remove(shard) {
             self.due.retain(|&(_, due)| due != shard);
             out.stream.withdraw(shard);

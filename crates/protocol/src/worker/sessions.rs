@@ -1,6 +1,8 @@
 //! Steps the node's sessions with a worker's shards.
 
-use super::{Host, News, Order, Route, Worker};
+use smallvec::SmallVec;
+
+use super::{Host, News, Order, Route, Worker, take_each};
 use crate::client::{Outbox, Role};
 use crate::forwarding::Forwarding;
 use crate::ids::{NodeId, Now, ShardId};
@@ -8,11 +10,13 @@ use crate::message::{ClientBody, ToClient, ToReplica};
 use crate::prefetch::prefetch;
 use crate::transaction::{LineCheck, Sessions, Token};
 
+type Probes = SmallVec<[(NodeId, u64); 4]>;
+
 /// The node as a client of one shard.
 pub struct Client<T> {
     sessions: Sessions<T>,
     /// The round's newest probe of each session, for each node. It confirms the earlier reads too.
-    probes: Vec<(NodeId, u64)>,
+    probes: Probes,
     /// The checks that are to be answered once their lines are idle.
     watched: Vec<LineCheck>,
     /// Whether it is in [`Worker::unfinished`].
@@ -173,23 +177,20 @@ impl<T> Worker<T> {
         let Some(client) = self.clients.get_mut(shard) else { return };
         let (now, own, out) = (self.time.now, self.own.map(|(node, _)| node), &mut self.client_out);
         call(&mut client.sessions, now, out);
-        for (node, message) in out.to_nodes.drain(..) {
-            match message {
-                ToReplica::Probe { ticket } => add_probe(&mut client.probes, node, ticket),
-                _ if own == Some(node) => self.local.send_request(shard, message, now.mono_us),
-                _ => self.sent_scripts.abridge((node, shard), message, now.mono_us, |message| {
-                    host.send_request(node, shard, message)
-                }),
+        take_each(&mut out.to_nodes, |(node, message)| match message {
+            ToReplica::Probe { ticket } => add_probe(&mut client.probes, node, ticket),
+            _ if own == Some(node) => self.local.send_request(shard, message, now.mono_us),
+            _ => {
+                let send = |message| host.send_request(node, shard, message);
+                self.sent_scripts.abridge((node, shard), message, now.mono_us, send)
             }
-        }
-        out.to_owners.drain(..).for_each(|(node, it)| host.send_to_owner(node, shard, it));
-        out.to_gateways.drain(..).for_each(|(to, it)| host.send_to_gateway(to, shard, it));
-        for (token, result) in out.done.drain(..) {
-            match token {
-                Token::Caller(token) => host.finish(shard, token, result),
-                Token::Step(ticket) => host.report(shard, News::Step(ticket, result)),
-            }
-        }
+        });
+        take_each(&mut out.to_owners, |(node, it)| host.send_to_owner(node, shard, it));
+        take_each(&mut out.to_gateways, |(to, it)| host.send_to_gateway(to, shard, it));
+        take_each(&mut out.done, |(token, result)| match token {
+            Token::Caller(token) => host.finish(shard, token, result),
+            Token::Step(ticket) => host.report(shard, News::Step(ticket, result)),
+        });
         let has_work = !client.probes.is_empty()
             || !client.watched.is_empty()
             || client.sessions.has_local_reads_to_ask();
@@ -199,7 +200,7 @@ impl<T> Worker<T> {
     }
 }
 
-fn add_probe(probes: &mut Vec<(NodeId, u64)>, node: NodeId, ticket: u64) {
+fn add_probe(probes: &mut Probes, node: NodeId, ticket: u64) {
     let series = (node, Role::of_ticket(ticket));
     match probes.iter_mut().find(|(node, ticket)| (*node, Role::of_ticket(*ticket)) == series) {
         Some((_, earlier)) => *earlier = ticket.max(*earlier),

@@ -76,6 +76,43 @@ pub struct References {
     /// In the order of the log.
     list: Vec<Reference>,
     sent: Index,
+    /// The entries after `sent` that have been abridged for some follower.
+    outlines: Vec<Outline>,
+}
+
+/// What all abridged forms of one entry have in common.
+struct Outline {
+    index: Index,
+    hash: u64,
+    /// The short forms of its names, back to back.
+    names: Vec<u8>,
+    effects: Vec<OutlinedEffect>,
+}
+
+struct OutlinedEffect {
+    name_bytes: usize,
+    /// Where its value is among the entry's effects.
+    value: Range<usize>,
+    is_deletion: bool,
+}
+
+impl Outline {
+    fn of(index: Index, whole: &[u8]) -> Outline {
+        let (all, mut halves) = (entry::effect_bytes(whole), Names::default());
+        let mut names = Vec::with_capacity(32 + all.len().min(1 << 16) / 8);
+        let (mut effects, mut rest) = (Vec::with_capacity(names.capacity() / 16), all);
+        while !rest.is_empty() {
+            let ((name, value), before) = (entry::take_effect(&mut rest), names.len());
+            halves.put(whole, name, &mut names);
+            let end = all.len() - rest.len();
+            effects.push(OutlinedEffect {
+                name_bytes: names.len() - before,
+                value: end - value.map_or(0, <[u8]>::len)..end,
+                is_deletion: value.is_none(),
+            });
+        }
+        Outline { index, hash: xxh3_64(whole), names, effects }
+    }
 }
 
 impl References {
@@ -97,7 +134,7 @@ impl References {
     }
 
     /// Abridges `entry` for the follower in `region`, unless it is old or would gain little.
-    pub fn abridge(&self, entry: &mut Entry, region: Region) {
+    pub fn abridge(&mut self, entry: &mut Entry, region: Region) {
         if entry.index <= self.sent {
             return;
         }
@@ -109,26 +146,27 @@ impl References {
         if references.peek().is_none() && !has_many_names {
             return;
         }
+        let outline = match self.outlines.iter().rposition(|it| it.index == entry.index) {
+            Some(position) => &self.outlines[position],
+            None => self.outlines.push_mut(Outline::of(entry.index, whole)),
+        };
         let effects_at = whole.len() - entry::effect_bytes(whole).len();
         let referred: usize = references.clone().map(|it| it.in_effects.len()).sum();
         let mut data = Vec::with_capacity(whole.len() - referred + 8);
         data.extend_from_slice(&whole[..effects_at]);
         let mut context = Vec::with_capacity(64 + referred.min(1 << 20) / 32);
-        context.put_u64_le(xxh3_64(whole));
+        context.put_u64_le(outline.hash);
         codec::encode_into(&(whole.len(), effects_at), &mut context);
 
-        let (mut last_ids, mut names) = (LastIds::new(), Names::default());
-        let mut rest = &whole[effects_at..];
-        while !rest.is_empty() {
-            let (name, value) = entry::take_effect(&mut rest);
-            names.put(whole, name, &mut data);
-            let end = whole.len() - rest.len() - effects_at;
-            let referred = (references.next_if(|it| it.in_effects.end == end))
+        let (mut last_ids, mut names) = (LastIds::new(), &outline.names[..]);
+        for OutlinedEffect { name_bytes, value, is_deletion } in &outline.effects {
+            data.extend_from_slice(names.split_off(..*name_bytes).expect("each effect has one"));
+            let referred = (references.next_if(|it| it.in_effects.end == value.end))
                 .filter(|it| it.put(&mut context, &mut last_ids))
                 .map_or(0, |it| it.in_effects.len());
-            let length = value.map_or(0, |value| value.len() as u64 + 1);
+            let length = if *is_deletion { 0 } else { value.len() as u64 + 1 };
             put_varint(&mut data, length << 1 | u64::from(referred > 0));
-            data.extend_from_slice(value.map_or(&[], |value| &value[..value.len() - referred]));
+            data.extend_from_slice(&whole[effects_at..][value.start..value.end - referred]);
         }
         (entry.data, entry.context) = (data.into(), context.into());
     }
@@ -138,6 +176,7 @@ impl References {
         if std::mem::replace(&mut self.sent, index) < index {
             self.list.retain(|it| it.index > index);
             self.list.shrink_to(1024);
+            self.outlines.clear();
         }
     }
 }
@@ -228,14 +267,13 @@ fn restore<'a>(
     }
     let mut referred = referred.into_iter().map(|(request, part)| match request {
         [] if is_lax => [b'?'; 1 << 12].get(..part.len()),
-        _ => RequestView::parse(request)?.command.program.get(part),
+        _ => RequestView::find_program(request)?.get(part),
     });
 
     let (mut whole, mut data) = (Vec::with_capacity(whole_bytes), &entry.data[..]);
     whole.extend_from_slice(data.split_off(..effects_at)?);
     let mut names = Names::default();
     while !data.is_empty() && whole.len() <= whole_bytes {
-        prefetch(whole.spare_capacity_mut());
         names.take(&mut data, &mut whole)?;
         let form = usize::try_from(take_varint(&mut data)?).ok()?;
         let (value_length, value_end) =
@@ -313,7 +351,7 @@ mod tests {
     #[test]
     fn each_follower_is_spared_what_it_was_sent_and_restores_the_entry() {
         for (sessions, referred) in [(1, [0, 240, 120]), (7, [0, 240, 120]), (240, [0, 100, 100])] {
-            let (whole, references, requests) = logged(240, sessions);
+            let (whole, mut references, requests) = logged(240, sessions);
             for (region, writes) in (0..).zip(referred) {
                 let mut entry = whole.clone();
                 references.abridge(&mut entry, region);
@@ -327,7 +365,7 @@ mod tests {
     #[test]
     fn pins_abridged_entries() {
         let mut pins = onetrip_pins::Pins::new("abridged-entries", &[onetrip_pins::WIRE]);
-        let (mut entry, references, _) = logged(2, 1);
+        let (mut entry, mut references, _) = logged(2, 1);
         references.abridge(&mut entry, 1);
         pins.bytes("entry", "context", &entry.context);
         pins.bytes("entry", "data", &entry.data);
@@ -345,7 +383,7 @@ mod tests {
 
     #[test]
     fn no_other_entry_comes_of_another_record_or_of_damage() {
-        let (mut entry, references, requests) = logged(3, 2);
+        let (mut entry, mut references, requests) = logged(3, 2);
         let whole = entry.data.clone();
         references.abridge(&mut entry, 1);
         let (&last, request) = requests.last_key_value().unwrap();

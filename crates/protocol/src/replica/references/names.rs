@@ -45,7 +45,7 @@ impl Names {
         let middle = tag_of_cell(name).map_or(start, end_of);
         for (halves, half) in self.0.iter_mut().zip([start..middle, middle..end]) {
             let bytes = &whole[half.clone()];
-            let shares = halves.recent.iter().map(|it| common_prefix(bytes, &whole[it.clone()]));
+            let shares = halves.recent.iter().map(|it| common_prefix(whole, &half, it));
             let best = shares.enumerate().fold(0, |best, (at, it)| best.max(RECENT * it + at));
             let shared = best / RECENT;
             put_varint(data, best as u64);
@@ -74,10 +74,20 @@ impl Names {
     }
 }
 
-fn common_prefix(one: &[u8], other: &[u8]) -> usize {
-    fn count<T: PartialEq>(one: &[T], other: &[T]) -> usize {
-        one.iter().zip(other).take_while(|(a, b)| a == b).count()
+/// Of two parts of `whole`. It compares eight bytes at a time, even where that passes their ends.
+#[inline]
+fn common_prefix(whole: &[u8], one: &Range<usize>, other: &Range<usize>) -> usize {
+    let (most, mut shared) = (one.len().min(other.len()), 0);
+    let word = |at: usize| whole.get(at..)?.first_chunk().map(|it| u64::from_le_bytes(*it));
+    while shared < most {
+        let Some((ours, theirs)) = word(one.start + shared).zip(word(other.start + shared)) else {
+            let differs = |&at: &usize| whole[one.start + at] != whole[other.start + at];
+            return (shared..most).find(differs).unwrap_or(most);
+        };
+        shared += (ours ^ theirs).trailing_zeros() as usize / 8;
+        if ours != theirs {
+            break;
+        }
     }
-    let bytes = 8 * count(one.as_chunks::<8>().0, other.as_chunks().0);
-    bytes + count(&one[bytes..], &other[bytes..])
+    shared.min(most)
 }

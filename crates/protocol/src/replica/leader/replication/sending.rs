@@ -220,7 +220,7 @@ impl Window {
         to: ReplicaId,
         now: Now,
         demand: Demand,
-        references: &References,
+        references: &mut References,
     ) -> bool {
         let (settings, raft) = (&core.settings, &mut core.raft);
         let Progress { matched, mut next, .. } = raft.take_over_stream(to);
