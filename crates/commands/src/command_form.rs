@@ -151,9 +151,10 @@ impl<'a> CommandRef<'a> {
     }
 }
 
-impl From<CommandRef<'_>> for Command {
-    fn from(CommandRef { keys, read_only, program }: CommandRef) -> Command {
-        Command { keys: keys.into_vec(), read_only, program: Bytes::copy_from_slice(program) }
+impl From<&CommandRef<'_>> for Command {
+    #[inline]
+    fn from(&CommandRef { ref keys, read_only, program }: &CommandRef) -> Command {
+        Command { keys: keys.to_vec(), read_only, program: Bytes::copy_from_slice(program) }
     }
 }
 
@@ -236,7 +237,7 @@ mod tests {
     /// Both readers must agree.
     fn decode(bytes: &[u8]) -> Option<Command> {
         let (owned, mut borrowed) = (postcard::from_bytes(bytes).ok(), CommandRef::default());
-        assert_eq!(borrowed.read(&mut &bytes[..]).map(|()| borrowed.into()), owned);
+        assert_eq!(borrowed.read(&mut &bytes[..]).map(|()| (&borrowed).into()), owned);
         owned
     }
 

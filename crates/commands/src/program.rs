@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::op::{Form, Op};
-use crate::table::{COMMANDS, Spec};
+use crate::table::{COMMANDS, Spec, Verb};
 use crate::wire::{Put, Reader};
 use crate::{Moment, Once, Watch, late, limits};
 
@@ -193,18 +193,46 @@ impl<'a> Program<'a> {
     }
 }
 
+/// The command of a program that has exactly one, and its arguments, which are not checked.
+fn only_call(bytes: &[u8]) -> Option<(&'static Spec, Reader<'_>)> {
+    let mut reader = Reader(bytes.strip_prefix(&[kind::SINGLE])?);
+    let (_now_ms, _seed) = (reader.number()?, reader.number()?);
+    if reader.byte()? & HAS_TOKEN != 0 {
+        let (_life_ms, _stamp) = (reader.number()?, reader.take(late::STAMP_BYTES)?);
+    }
+    let (&[0, 1, verb], _arguments) = (reader.take(3)?, reader.number()?) else { return None };
+    Some((COMMANDS.get(usize::from(verb))?, reader))
+}
+
+/// A guess at what a program will do, from its first bytes.
+pub struct Glance<'a> {
+    pub writes: bool,
+    /// The first field that it uses of a hash.
+    pub field: Option<&'a [u8]>,
+}
+
+impl Glance<'_> {
+    pub fn at(program: &[u8]) -> Glance<'_> {
+        let Some((spec, mut args)) = only_call(program) else {
+            return Glance { writes: true, field: None };
+        };
+        let field = match spec.verb {
+            Verb::HSet | Verb::HGet | Verb::HDel | Verb::HExists | Verb::HIncrBy => {
+                args.bytes().and_then(|_key| args.bytes()).filter(|field| field.len() <= 64)
+            }
+            _ => None,
+        };
+        Glance { writes: spec.writes, field }
+    }
+}
+
 /// The source of a user's program's first script. Only a block with one is decoded.
 pub fn first_script(bytes: &[u8]) -> Option<&[u8]> {
     let reader = &mut Reader(bytes);
-    let (kind, _now_ms, _seed) = (reader.byte()?, reader.number()?, reader.number()?);
-    let flags = reader.byte().filter(|flags| flags & MAY_BUILD_KEYS != 0)?;
-    if kind == kind::SINGLE {
-        if flags & HAS_TOKEN != 0 {
-            let (_life_ms, _stamp) = (reader.number()?, reader.take(late::STAMP_BYTES)?);
-        }
-        // It has no watches and one call, whose first argument is the source.
-        let (_counts_and_verb, _arguments) = (reader.take(3)?, reader.number()?);
-        return reader.bytes();
+    let (_kind, _now_ms, _seed) = (reader.byte()?, reader.number()?, reader.number()?);
+    reader.byte().filter(|flags| flags & MAY_BUILD_KEYS != 0)?;
+    if let Some((spec, mut args)) = only_call(bytes) {
+        return args.bytes().filter(|_| spec.is_script());
     }
     Program::decode(bytes)?.calls.iter().find_map(|call| match call {
         Call::Run(spec, args) if spec.is_script() => args.first().copied(),

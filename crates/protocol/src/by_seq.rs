@@ -12,6 +12,7 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ids::Seq;
+use crate::prefetch::prefetch_beyond;
 
 /// The most values that one insertion or removal moves within the queue.
 const MOST_MOVED: usize = 128;
@@ -41,6 +42,11 @@ impl<T> BySeq<T> {
         }
     }
 
+    /// One that has about so many before it, if that is quick to find.
+    pub fn near_front(&self, before: usize) -> Option<&T> {
+        self.queue.get(before).map(|(_, value)| value)
+    }
+
     pub fn last(&self) -> Option<Seq> {
         self.last
     }
@@ -55,7 +61,7 @@ impl<T> BySeq<T> {
         if Some(seq) <= self.last {
             return self.insert_out_of_order(seq, value);
         }
-        self.queue.push_back((seq, value));
+        prefetch_beyond(self.queue.push_back_mut((seq, value)));
         self.last = Some(seq);
         None
     }
@@ -74,7 +80,10 @@ impl<T> BySeq<T> {
 
     pub fn remove(&mut self, seq: Seq) -> Option<T> {
         let value = match self.find(seq) {
-            Ok(0) => self.queue.pop_front()?.1,
+            Ok(0) => {
+                self.queue.front().inspect(|&it| prefetch_beyond(it));
+                self.queue.pop_front()?.1
+            }
             Ok(at) => {
                 let at = self.bring_near_an_end(at);
                 self.queue.remove(at)?.1
@@ -97,6 +106,7 @@ impl<T> BySeq<T> {
             take(first.remove());
         }
         while let Some((_, value)) = self.queue.pop_front_if(|(seq, _)| *seq < limit) {
+            self.queue.front().inspect(|&it| prefetch_beyond(it));
             take(value);
         }
         self.last = self.last.filter(|&last| last >= limit);

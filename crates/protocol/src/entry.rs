@@ -35,6 +35,7 @@ use crate::deadline::RequestSet;
 use crate::fence::Fence;
 use crate::ids::{ClientId, Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId};
 use crate::inline_bytes::InlineBytes;
+use crate::prefetch::{prefetch, prefetch_room};
 use crate::replica::raft;
 use crate::state::IncomingVoter;
 use crate::token_headers::LastHeader;
@@ -265,6 +266,14 @@ impl Builder {
     /// The effects so far, as [`effect_list`] will find them in the entry.
     pub fn effects(&self) -> &[u8] {
         &self.effects
+    }
+
+    /// Starts to fetch the memory for a write with about so many bytes of effects.
+    pub fn prefetch(&self, bytes: usize) {
+        prefetch(&self.clients);
+        prefetch(&self.sessions);
+        prefetch_room(&self.ops, 64);
+        prefetch_room(&self.effects, bytes);
     }
 
     /// About how long the entry is so far.

@@ -13,16 +13,30 @@ pub fn prefetch<T>(items: &[T]) {
 /// The same for any value, though not for what it points to.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    prefetch_at(std::ptr::from_ref(value).cast(), size_of_val(value));
+    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    if bytes == align_of_val(value) { prefetch_line(start) } else { prefetch_at(start, bytes) }
 }
 
-/// The same for so many bytes at any address, which need not be valid.
+/// Starts to fetch the room that so many more bytes would take in `buffer`.
+#[inline]
+pub fn prefetch_room(buffer: &Vec<u8>, bytes: usize) {
+    prefetch_at(buffer.as_ptr_range().end, bytes.min(buffer.capacity() - buffer.len()));
+}
+
+/// Starts to fetch what comes a little after an `item` of a queue that is walked a few at a time.
+#[inline]
+pub fn prefetch_beyond<T>(item: &T) {
+    prefetch_line(std::ptr::from_ref(item).cast::<u8>().wrapping_add(3 * LINE_BYTES));
+}
+
+/// Starts to fetch so many bytes at any address, which need not be valid.
 #[inline]
 pub fn prefetch_at(start: *const u8, bytes: usize) {
-    let skew = start.addr() % LINE_BYTES;
-    for offset in (0..skew + bytes.min(MAX_BYTES)).step_by(LINE_BYTES) {
-        prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));
+    let Some(last) = bytes.min(MAX_BYTES).checked_sub(1) else { return };
+    for line in 0..last.div_ceil(LINE_BYTES) {
+        prefetch_line(start.wrapping_add(line * LINE_BYTES));
     }
+    prefetch_line(start.wrapping_add(last));
 }
 
 #[inline]

@@ -23,6 +23,7 @@ use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, maj
 use crate::inline_bytes::InlineBytes;
 use crate::lineage::Lineage;
 use crate::message::WriteResult;
+use crate::prefetch::prefetch_value;
 use crate::sabotage::{Break, broken};
 use crate::seq_set::SeqSet;
 use crate::tokens::Periods;
@@ -262,6 +263,16 @@ impl State {
     /// Whether clients take this replica's answers for its region's, with no successor in sight.
     pub fn counts_alone(&self, id: ReplicaId) -> bool {
         self.voters.contains(&id) && self.incoming.is_none_or(|it| it.id.region() != id.region())
+    }
+
+    /// Starts to fetch the way to the sessions.
+    pub(crate) fn prefetch_sessions(&self) {
+        prefetch_value(&self.sessions);
+    }
+
+    /// Starts to fetch what is known of one of them.
+    pub(crate) fn prefetch_session(&self, id: SessionId) {
+        self.sessions.get(&id).inspect(|&session| prefetch_value(session));
     }
 
     /// Says whether the request has run, and with what result.

@@ -66,6 +66,12 @@ pub fn field_cell(header: &[u8], generation: u64, field: &[u8]) -> Cell {
     [header, &[1 + digits.len() as u8], digits, field].concat()
 }
 
+/// Turns a header's name into a field's, for a key that has never been left to the sweep.
+pub fn extend_to_usual_field(header: &mut InlineCell, field: &[u8]) {
+    header.push(1);
+    header.extend_from_slice(field);
+}
+
 /// After those of every generation.
 pub fn after_fields(header: &[u8]) -> Cell {
     [header, &[u8::MAX]].concat()

@@ -172,7 +172,7 @@ impl Node {
             }
             for (Label(_, shard, from), bytes) in of_kind(Kind::Request) {
                 let request = ToReplica::decode_short(bytes, from.into(), &mut self.scratch);
-                worker.handle_request(host, shard, from.into(), request.expect("whole"));
+                worker.queue_request(host, shard, from.into(), request.expect("whole"));
             }
             if time.now.mono_us.is_multiple_of(TICK_US) {
                 worker.tick(host);

@@ -158,10 +158,13 @@ impl<C: Default> Request<C> {
     }
 }
 
-impl From<RequestView<'_>> for Request {
-    fn from(request: RequestView) -> Request {
-        let Request { id, completed_below, follows, region, origin, command, deadline } = request;
-        Request { id, completed_below, follows, region, origin, command: command.into(), deadline }
+impl From<&RequestView<'_>> for Request {
+    #[inline]
+    fn from(request: &RequestView) -> Request {
+        let Request { id, completed_below, region, deadline, .. } = *request;
+        let (follows, origin) = (SmallVec::from_slice(&request.follows), request.origin.clone());
+        let command = (&request.command).into();
+        Request { id, completed_below, follows, region, origin, command, deadline }
     }
 }
 
@@ -329,6 +332,35 @@ pub enum Class {
 }
 
 impl<B> ToReplica<B> {
+    /// The same message, with each of its runs of bytes in another form.
+    #[inline]
+    pub fn map<'a, C>(&'a self, mut convert: impl FnMut(&'a B) -> C) -> ToReplica<C> {
+        match *self {
+            ToReplica::Write { ref request, record, execute } => {
+                ToReplica::Write { request: convert(request), record, execute }
+            }
+            ToReplica::Read { ref read, view } => ToReplica::Read { read: convert(read), view },
+            ToReplica::Probe { ticket } => ToReplica::Probe { ticket },
+            ToReplica::AskView => ToReplica::AskView,
+            ToReplica::AskAge => ToReplica::AskAge,
+            ToReplica::ReadersWrite { ref request, record, execute } => {
+                ToReplica::ReadersWrite { request: convert(request), record, execute }
+            }
+            ToReplica::ReadersRead { ref read, view } => {
+                ToReplica::ReadersRead { read: convert(read), view }
+            }
+            ToReplica::LocalReads { ticket, ref commands, sent } => {
+                ToReplica::LocalReads { ticket, commands: convert(commands), sent }
+            }
+            ToReplica::Complete(ref write) => ToReplica::Complete(write.clone()),
+            ToReplica::Script { ref source } => ToReplica::Script { source: convert(source) },
+            ToReplica::AbridgedWrite { ref before, script, ref after, record, execute } => {
+                let (before, after) = (convert(before), convert(after));
+                ToReplica::AbridgedWrite { before, script, after, record, execute }
+            }
+        }
+    }
+
     /// The message as it is sent for a user of that class.
     pub fn in_class(self, class: Class) -> ToReplica<B> {
         match (self, class) {

@@ -12,6 +12,7 @@
 //! the simulator.
 
 mod applying;
+mod arriving;
 mod ballots;
 mod caching;
 mod election;
@@ -31,6 +32,7 @@ mod resuming;
 mod retention;
 mod roll_call;
 mod saving;
+mod slots;
 mod snapshot;
 mod standing;
 mod vote_piggyback;
@@ -43,12 +45,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::applying::Applier;
+pub(crate) use self::arriving::Carried;
 use self::ballots::Tally;
 use self::election::Election;
 use self::fencing::Ended;
 use self::handoff::Handoff;
 pub use self::io::*;
 pub use self::leader::STANDBY_PARTS;
+pub(crate) use self::leader::Sought;
 use self::leader::{Leader, Standby};
 use self::local_reads::Holder;
 pub use self::lost::Site;
@@ -311,11 +315,12 @@ impl Replica {
     }
 
     /// Acts on a client's message. One that is malformed, or speaks for another client, is dropped.
-    pub fn handle_client(
+    pub(crate) fn handle_client(
         &mut self,
         cx: &mut Context,
         from: ClientId,
-        message: ToReplica<impl AsRef<[u8]>>,
+        message: ToReplica<&[u8]>,
+        carried: &mut Carried,
     ) {
         let core = &mut self.core;
         if !core.has_state() {
@@ -327,17 +332,16 @@ impl Replica {
                 unreachable!("the class has been split off")
             }
             ToReplica::Write { request: bytes, record, execute } => {
-                let bytes = bytes.as_ref();
-                let Some(request) = RequestView::parse(bytes) else { return };
+                let Carried::Write(request) = carried else { return };
                 if !request.is_well_formed(core.settings.regions) {
                     return;
                 }
                 if record {
-                    self.record(cx, &request, bytes);
+                    self.record(cx, request, bytes);
                 }
                 match (execute, &mut self.leader) {
                     (Some(execute), Some(leader)) => {
-                        leader.handle_write(&mut self.core, cx, request.into(), execute, class)
+                        leader.handle_write(&mut self.core, cx, (&*request).into(), execute, class)
                     }
                     (Some(_), None) => {
                         let request = Bytes::copy_from_slice(bytes);
@@ -349,10 +353,10 @@ impl Replica {
             }
             ToReplica::Read { read, view } => {
                 let Some(leader) = &mut self.leader else {
-                    let read = ToReplica::Read { read: read.as_ref().to_vec().into(), view };
+                    let read = ToReplica::Read { read: read.to_vec().into(), view };
                     return self.forward_to_transferee(cx, from, read, class);
                 };
-                if let Ok(read) = codec::decode(read.as_ref()) {
+                if let Carried::Read(read) = std::mem::replace(carried, Carried::Nothing) {
                     leader.handle_read(core, cx, read, view, class)
                 }
             }
@@ -364,7 +368,7 @@ impl Replica {
             // The worker takes these, and passes on whole writes.
             ToReplica::Script { .. } | ToReplica::AbridgedWrite { .. } => {}
             ToReplica::LocalReads { ticket, commands, sent } => {
-                self.holder.handle_reads(core, cx, (from, ticket), sent, commands.as_ref())
+                self.holder.handle_reads(core, cx, (from, ticket), sent, commands)
             }
             ToReplica::Complete(write) => self.holder.handle_complete(core, cx, from, write),
             ToReplica::AskView => {
@@ -566,9 +570,4 @@ impl Replica {
         }
         status
     }
-}
-
-/// Widens a hash that is kept in 32 bits for a `HashTable`, which looks at both ends of its 64.
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }

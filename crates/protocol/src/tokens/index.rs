@@ -82,7 +82,9 @@ impl Index {
 
     /// Notes that the token is in that pack.
     pub fn insert(&mut self, id: TokenId, pack: u64) {
-        self.batch.push((self.hash(id), pack));
+        let hash = self.hash(id);
+        self.tables.back().inspect(|table| table.prefetch(hash));
+        self.batch.push((hash, pack));
         if self.batch.len() < BATCH {
             return;
         }

@@ -11,6 +11,7 @@ use super::index::Index as TokenIndex;
 use super::{Periods, TokenOp};
 use crate::codec;
 use crate::ids::Index;
+use crate::prefetch::prefetch_beyond;
 use crate::state::{STATE_CELL, State};
 
 /// The packs that the store may lack, as of some point in the log.
@@ -25,7 +26,10 @@ impl Packs {
     /// `periods` must be as they were before `op`, which is in entry `index`.
     pub fn apply(&mut self, periods: &Periods, index: Index, op: &TokenOp) {
         match op {
-            TokenOp::Keep { id, header } => token::push_record(&mut self.open, *id, header),
+            TokenOp::Keep { id, header } => {
+                token::push_record(&mut self.open, *id, header);
+                self.open.last().inspect(|&end| prefetch_beyond(end));
+            }
             TokenOp::SealPack => {
                 assert!(!self.open.is_empty(), "only a pack with records is sealed");
                 // `sealed` finds them by binary search.

@@ -71,7 +71,7 @@ impl<T> Worker<T> {
             let waited_us = self.time.now.mono_us - sent_us;
             self.local.longest_wait_us = self.local.longest_wait_us.max(waited_us);
             bytes += cost_bytes(&message);
-            self.handle_request(host, shard, client, message);
+            self.queue_request(host, shard, client, message);
         }
         if self.local.requests.is_empty() {
             // This starts the ring again at its beginning, which is in the cache.

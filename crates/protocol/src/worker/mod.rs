@@ -9,6 +9,7 @@
 //! a session takes it for a time by which the leader's word of its clock had come.
 //!
 //! - `replicas` steps and flushes the replicas, and `reply_pause` holds their answers for a backup.
+//! - `requests` gives clients' messages to the replicas.
 //! - `sessions` carries out the [dispatcher's](crate::dispatcher) orders.
 //! - `local` carries messages between the two, which therefore are never encoded.
 //! - `scripts` leaves scripts' sources out of the writes that go to other nodes.
@@ -22,6 +23,7 @@ mod local;
 mod parking;
 mod replicas;
 mod reply_pause;
+mod requests;
 mod scripts;
 mod sessions;
 
@@ -31,6 +33,7 @@ pub use self::io::{Host, News, Order, Route};
 use self::local::Local;
 pub use self::parking::Parked;
 use self::replicas::Hosted;
+use self::requests::Queued;
 use self::scripts::{HeldScripts, SentScripts};
 use self::sessions::Client;
 use crate::calendar::ClusterTime;
@@ -59,6 +62,8 @@ pub struct Worker<T> {
     /// The sessions that have work left for the end of the round.
     unfinished: Vec<ShardId>,
     local: Local,
+    /// Invariant: there are none between rounds.
+    queued: Option<Box<Queued>>,
     sent_scripts: SentScripts,
     held_scripts: HeldScripts,
     /// Both are empty between steps, so all shards share them and they stay in the cache.
@@ -81,6 +86,7 @@ impl<T> Worker<T> {
             due: BTreeSet::new(),
             unfinished: Vec::new(),
             local: Local::default(),
+            queued: None,
             sent_scripts: SentScripts::default(),
             held_scripts: HeldScripts::default(),
             replica_out: replica::Outbox::default(),
@@ -116,6 +122,7 @@ impl<T> Worker<T> {
     pub fn end_round(&mut self, host: &mut impl Host<T>) {
         self.finish_sessions(host);
         self.deliver_local_requests(host);
+        self.run_requests(host);
         self.flush_replicas(host);
         self.deliver_local_answers(host);
         self.finish_sessions(host);

@@ -5,7 +5,8 @@ use super::{Host, Worker, take_each};
 use crate::entry::Marker;
 use crate::ids::{ClientId, ShardId, Term};
 use crate::message::{ClientBody, PeerMessage, ToClient, ToReplica};
-use crate::replica::{Context, Replica, Surroundings, Task};
+use crate::prefetch::prefetch_value;
+use crate::replica::{Carried, Context, Replica, Surroundings, Task};
 use crate::settings::LiveSettings;
 
 pub struct Hosted {
@@ -19,6 +20,14 @@ pub struct Hosted {
     /// nothing.
     last_digest: Option<(u64, Term)>,
     pause: Option<ReplyPause>,
+}
+
+impl Hosted {
+    pub fn prefetch_fields<B>(&self, message: &ToReplica<B>) {
+        prefetch_value(&self.pause);
+        prefetch_value(&self.is_unflushed);
+        self.replica.prefetch_fields(message);
+    }
 }
 
 impl<T> Worker<T> {
@@ -67,10 +76,16 @@ impl<T> Worker<T> {
         shard: ShardId,
         call: impl FnOnce(&mut Replica, &mut Context) -> R,
     ) -> Option<R> {
-        if !std::mem::replace(&mut self.replicas.get_mut(shard)?.is_unflushed, true) {
+        self.note_unflushed(shard);
+        self.step_without_flush(host, shard, call)
+    }
+
+    fn note_unflushed(&mut self, shard: ShardId) {
+        if let Some(hosted) = self.replicas.get_mut(shard)
+            && !std::mem::replace(&mut hosted.is_unflushed, true)
+        {
             self.unflushed.push(shard);
         }
-        self.step_without_flush(host, shard, call)
     }
 
     fn step_without_flush<R>(
@@ -97,16 +112,14 @@ impl<T> Worker<T> {
     pub(super) fn step_with_request(
         &mut self,
         host: &mut impl Host<T>,
-        shard: ShardId,
-        from: ClientId,
-        message: ToReplica<impl AsRef<[u8]>>,
+        (shard, from): (ShardId, ClientId),
+        message: ToReplica<&[u8]>,
+        carried: &mut Carried,
     ) {
-        let needs_flush = self.replica(shard).is_some_and(|it| it.needs_flush_after(&message));
-        let call = |it: &mut Replica, cx: &mut Context| it.handle_client(cx, from, message);
-        match needs_flush {
-            true => self.step(host, shard, call),
-            false => self.step_without_flush(host, shard, call),
-        };
+        if self.replica(shard).is_some_and(|it| it.needs_flush_after(&message)) {
+            self.note_unflushed(shard);
+        }
+        self.step_without_flush(host, shard, |it, cx| it.handle_client(cx, from, message, carried));
     }
 
     /// Takes another replica's message. It may be for one that this node has lost with a disk.

@@ -268,7 +268,7 @@ fn handle_arrival(machine: &mut Machine, round: &mut Round, is_own: &[bool], arr
         let handled = match arrival.source {
             Source::Client(client) => REQUEST.with_borrow_mut(|scratch| {
                 let message = ToReplica::decode_short(message, client, scratch);
-                message.map(|message| machine.handle_request(round, shard, client, message))
+                message.map(|message| machine.queue_request(round, shard, client, message))
             }),
             Source::Answers(_) => return,
             Source::Peer(node, _) => codec::decode::<PeerMessage>(message)

@@ -47,6 +47,7 @@ mod transactions;
 
 use std::sync::Arc;
 
+use onetrip_commands::Key;
 use onetrip_commands::transaction::Step;
 
 use self::fencer::Fencer;
@@ -65,6 +66,7 @@ pub use self::replication::Followers;
 use self::replication::{Balance, Demand, Group, Sender};
 use self::shard::{Flusher, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
+pub use self::tail::Sought;
 pub(super) use self::tail::Unstored;
 pub use self::tail::{STANDBY_PARTS, Standby};
 use self::transactions::Transactions;
@@ -78,8 +80,12 @@ use crate::message::{
     Class, ClientBody, Execute, PeerBody, Read, Request, ToReplica, View, ViewVersion,
 };
 use crate::node::BootId;
+use crate::prefetch::prefetch_value;
 use crate::sabotage::{Break, broken};
 use crate::version::Version;
+
+/// The processor can wait for only so many places at once.
+const PREFETCHED_KEYS: usize = 4;
 
 /// One replica's time as the leader of its shard.
 pub struct Leader {
@@ -156,6 +162,29 @@ impl Leader {
             leader.log_barrier(core, cx);
         }
         leader
+    }
+
+    /// Starts to fetch the fields that every request uses.
+    pub fn prefetch_fields(&self) {
+        let Shard { tail, views, conflicts, parked, .. } = &self.shard;
+        prefetch_value(&self.throttles);
+        prefetch_value(views.current());
+        prefetch_value(conflicts);
+        prefetch_value(parked);
+        tail.prefetch_fields();
+    }
+
+    /// Starts to fetch what a command will look up.
+    pub fn prefetch_slots(&self, core: &Core, keys: &[Key], program: &[u8]) -> Sought {
+        let keys = &keys[..keys.len().min(PREFETCHED_KEYS)];
+        prefetch_value(&self.view().version);
+        self.shard.conflicts.prefetch(keys);
+        self.shard.tail.prefetch_slots(core, keys, program)
+    }
+
+    /// Waits for those slots, and starts to fetch their cells' names, or else the whole cells.
+    pub fn prefetch_cells(&self, sought: &Sought, is_whole: bool) {
+        self.shard.tail.prefetch_cells(sought, is_whole);
     }
 
     /// Handles a client's write. See [`pipeline::write`].

@@ -140,6 +140,10 @@ impl Raft {
         self.node.raft.term
     }
 
+    pub fn prefetch_term(&self) {
+        crate::prefetch::prefetch_value(&self.node.raft.term);
+    }
+
     pub fn role(&self) -> Role {
         self.node.raft.state
     }

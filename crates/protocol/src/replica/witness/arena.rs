@@ -43,6 +43,11 @@ impl Arena {
         self.bytes
     }
 
+    /// Starts to fetch the room for a request whose program has so many bytes.
+    pub fn prefetch(&self, bytes: usize) {
+        crate::prefetch::prefetch_room(&self.pages[self.open as usize].data, bytes + 64);
+    }
+
     pub fn put(&mut self, body: &[u8]) -> Span {
         let data = &self.pages[self.open as usize].data;
         // A long body gets a page of its own, so no page is left more than an eighth empty.

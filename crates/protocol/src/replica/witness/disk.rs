@@ -40,6 +40,10 @@ pub struct OnDisk {
 }
 
 impl OnDisk {
+    pub fn prefetch(&self) {
+        self.streamed.newest().inspect(|&batch| crate::prefetch::prefetch_value(batch));
+    }
+
     /// Puts a new record in the stream.
     pub fn append(
         &mut self,

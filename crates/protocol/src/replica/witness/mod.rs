@@ -94,6 +94,13 @@ impl Witness {
         has_room || committed.knows(session)
     }
 
+    /// Starts to fetch what recording a write on these keys, of about so many bytes, will need.
+    pub fn prefetch(&self, keys: &[Key], bytes: usize) {
+        self.pools.last().inspect(|pool| pool.prefetch(keys));
+        self.disk.prefetch();
+        self.arena.prefetch(bytes);
+    }
+
     /// Records a write. The client may finish on our answer, so the caller may say "accepted" only
     /// once the stream's open batch is synced. That holds for a repeat too, since its first copy
     /// may not be on disk yet.

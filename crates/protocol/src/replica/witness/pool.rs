@@ -3,7 +3,6 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hashbrown::HashTable;
 use onetrip_commands::Key;
 use smallvec::SmallVec;
 
@@ -11,7 +10,8 @@ use super::arena::{Arena, Span};
 use crate::by_seq::BySeq;
 use crate::ids::{RequestId, Seq, SessionId, Term};
 use crate::message::RequestView;
-use crate::replica::spread;
+use crate::prefetch::prefetch;
+use crate::replica::slots::Slots;
 
 /// A purchase has three keys: two of the player's, and a ONCE token.
 const INLINE_HASHES: usize = 3;
@@ -46,16 +46,10 @@ pub struct Record {
 ///
 /// Invariant: it is there for as long as any of them is. They need not go in order, since a client
 /// may withhold from the leader a write that it has given to the witnesses.
+#[derive(Clone, Copy, Default)]
 struct Claim {
-    hash: u32,
     session: u32,
     records: u32,
-}
-
-impl Claim {
-    fn place(&self) -> u64 {
-        spread(self.hash)
-    }
 }
 
 struct Session {
@@ -73,7 +67,7 @@ pub struct Pool {
     sessions: Vec<Session>,
     /// The numbers that sessions have given back. Together with those in use, they count from zero.
     unused_numbers: Vec<u32>,
-    claims: HashTable<Claim>,
+    claims: Slots<Claim>,
     hasher: FixedState,
 }
 
@@ -89,7 +83,9 @@ impl Pool {
     }
 
     pub fn hashes(&self, keys: &[Key]) -> Hashes {
-        keys.iter().map(|key| self.hash(key)).collect()
+        let mut hashes = Hashes::new();
+        keys.iter().for_each(|key| hashes.push(self.hash(key)));
+        hashes
     }
 
     fn find(&self, session: SessionId) -> Result<usize, usize> {
@@ -112,18 +108,25 @@ impl Pool {
 
     /// How many records are on `key`, or on another with its hash.
     pub fn records_on(&self, key: &Key) -> usize {
-        let hash = self.hash(key);
-        let claims = self.claims.iter_hash(spread(hash)).filter(|claim| claim.hash == hash);
-        claims.map(|claim| claim.records as usize).sum()
+        let mut records = 0;
+        self.claims.find(self.hash(key), |claim| {
+            records += claim.records as usize;
+            false
+        });
+        records
     }
 
     /// Whether another session has a record on one of the keys.
     pub fn conflicts_with(&self, session: SessionId, hashes: &[u32]) -> bool {
         let own = || self.find(session).ok().map(|at| self.sessions[at].number);
-        hashes.iter().any(|&hash| {
-            let is_rival = |claim: &Claim| claim.hash == hash && Some(claim.session) != own();
-            self.claims.find(spread(hash), is_rival).is_some()
-        })
+        let is_rival = |claim: Claim| Some(claim.session) != own();
+        hashes.iter().any(|&hash| self.claims.find(hash, is_rival).is_some())
+    }
+
+    /// Starts to fetch what recording a write on these keys will need.
+    pub fn prefetch(&self, keys: &[Key]) {
+        prefetch(&self.sessions);
+        keys.iter().take(INLINE_HASHES).for_each(|key| self.claims.prefetch(self.hash(key)));
     }
 
     /// Adds the record of a request that has none here, and claims its keys.
@@ -140,9 +143,10 @@ impl Pool {
         assert!(replaced.is_none(), "a repeat is not recorded again");
         let session = session.number;
         for &hash in hashes {
-            let is_ours = |claim: &Claim| (claim.hash, claim.session) == (hash, session);
-            let entry = self.claims.entry(spread(hash), is_ours, Claim::place);
-            entry.or_insert(Claim { hash, session, records: 0 }).get_mut().records += 1;
+            match self.claims.find(hash, |claim| claim.session == session) {
+                Some((at, it)) => self.claims.replace(at, Claim { records: it.records + 1, ..it }),
+                None => self.claims.insert(hash, Claim { session, records: 1 }),
+            }
         }
     }
 
@@ -157,6 +161,10 @@ impl Pool {
         let at = self.find(id.session).ok()?;
         let Session { number: session, ref mut records, .. } = self.sessions[at];
         let record = records.remove(id.seq)?;
+        // A session's records go in order, and several with each entry.
+        for hash in records.near_front(2).map_or([NO_HASH; _], |soon| soon.hashes) {
+            self.claims.prefetch(hash);
+        }
         if records.is_empty() {
             self.sessions.remove(at);
             self.unused_numbers.push(session);
@@ -171,21 +179,16 @@ impl Pool {
             self.release(hash, session);
         }
         // A claim that outlived its record would keep its key off the fast path for the whole term.
-        assert!(!self.sessions.is_empty() || self.claims.is_empty());
-        if self.claims.capacity() > 4096.max(16 * self.claims.len()) {
-            self.claims.shrink_to(2 * self.claims.len(), Claim::place);
-        }
+        assert!(!self.sessions.is_empty() || self.claims.len() == 0);
         Some(record)
     }
 
     #[inline]
     fn release(&mut self, hash: u32, session: u32) {
-        let is_ours = |claim: &Claim| (claim.hash, claim.session) == (hash, session);
-        let found = self.claims.find_entry(spread(hash), is_ours).ok();
-        let mut claim = found.expect("a record has claimed its keys");
-        claim.get_mut().records -= 1;
-        if claim.get().records == 0 {
-            claim.remove();
+        let found = self.claims.find(hash, |claim| claim.session == session);
+        match found.expect("a record has claimed its keys") {
+            (at, Claim { records: 1, .. }) => self.claims.remove(at),
+            (at, it) => self.claims.replace(at, Claim { records: it.records - 1, ..it }),
         }
     }
 
@@ -264,7 +267,7 @@ mod tests {
         for seq in 1..=3 {
             pool.remove(&arena, request(1, seq, &[]).id);
         }
-        assert!(pool.claims.is_empty());
+        assert_eq!(pool.claims(), 0);
     }
 
     #[test]

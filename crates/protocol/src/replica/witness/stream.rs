@@ -15,8 +15,8 @@ use crate::ids::{ReplicaId, RequestId, ShardId, Term};
 use crate::message::{ClientBody, ToClient};
 use crate::sabotage::{Break, broken};
 
-/// A batch begins with room for twice as much as the last one had, up to this.
-const MOST_RESERVED_BYTES: usize = 256 << 10;
+/// The most room that the open batch keeps from round to round.
+const MOST_KEPT_BYTES: usize = 256 << 10;
 /// The most that the witnesses move out of the stream in one round. All of them may want to at
 /// once, and writes wait for the same disk.
 const MOVED_BYTES_A_ROUND: usize = 2 << 20;
@@ -107,9 +107,9 @@ impl RecordStream {
             return None;
         }
         self.taken_bytes += self.records.len() as u64;
-        let (records, needs) = (take_with_room(&mut self.records), std::mem::take(&mut self.needs));
+        let (records, needs) = (take_copy(&mut self.records), std::mem::take(&mut self.needs));
         let batch = StreamBatch { records: records.into(), made_us: self.made_us, needs };
-        Some((batch, take_with_room(&mut self.answers)))
+        Some((batch, take_copy(&mut self.answers)))
     }
 
     /// The shard's replica has ended, perhaps without its last save. So it promises nothing more,
@@ -157,9 +157,15 @@ impl RecordStream {
     }
 }
 
-fn take_with_room<T>(items: &mut Vec<T>) -> Vec<T> {
-    let room = (2 * items.len()).min(MOST_RESERVED_BYTES / size_of::<T>());
-    std::mem::replace(items, Vec::with_capacity(room))
+/// The open batch keeps its memory, which is in the processor's cache. New memory is far quicker to
+/// fill in one go than a record at a time.
+fn take_copy<T: Copy>(items: &mut Vec<T>) -> Vec<T> {
+    if items.capacity() * size_of::<T>() > MOST_KEPT_BYTES {
+        return std::mem::take(items);
+    }
+    let copy = items.clone();
+    items.clear();
+    copy
 }
 
 /// By replica: the terms and bodies of its records, oldest first.

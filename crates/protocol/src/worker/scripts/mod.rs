@@ -14,10 +14,13 @@ mod sent;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 use onetrip_commands::sha1_hex;
 
 pub use self::held::HeldScripts;
 pub use self::sent::SentScripts;
+use super::requests::Queued;
 use super::{Host, Worker};
 use crate::ids::{ClientId, ShardId};
 use crate::message::{ClientBody, ScriptHash, ToClient, ToReplica};
@@ -30,34 +33,30 @@ fn hash(source: &[u8]) -> ScriptHash {
 }
 
 impl<T> Worker<T> {
-    /// Takes a client's message to the shard's replica.
-    pub fn handle_request(
+    /// Copies a client's message to `queued`, with its script put back. `None` if it is not for the
+    /// replica, or the script is not here.
+    pub(super) fn with_script(
         &mut self,
         host: &mut impl Host<T>,
-        shard: ShardId,
-        from: ClientId,
+        (shard, from): (ShardId, ClientId),
         message: ToReplica<impl AsRef<[u8]>>,
-    ) {
+        queued: &mut Queued,
+    ) -> Option<ToReplica<Range<usize>>> {
         let body = match message {
             ToReplica::Script { source } => {
-                let kept = self.held_scripts.keep(source.as_ref(), self.time.now.mono_us);
-                let Some(script) = kept else { return };
+                let script = self.held_scripts.keep(source.as_ref(), self.time.now.mono_us)?;
                 ClientBody::Script { script, is_held: true }
             }
             ToReplica::AbridgedWrite { before, script, after, record, execute } => {
                 if let Some(source) = self.held_scripts.get(script) {
-                    let request = [before.as_ref(), source, after.as_ref()].concat();
-                    let write = ToReplica::Write { request: &request[..], record, execute };
-                    return self.step_with_request(host, shard, from, write);
+                    let request = queued.keep(&[before.as_ref(), source, after.as_ref()]);
+                    return Some(ToReplica::Write { request, record, execute });
                 }
                 ClientBody::Script { script, is_held: false }
             }
-            _ => {
-                return self.step_with_request(host, shard, from, message);
-            }
+            _ => return Some(message.map(|bytes| queued.keep(&[bytes.as_ref()]))),
         };
-        if let Some(replica) = self.replica(shard) {
-            host.send_answer(from, shard, ToClient { from: replica.id(), body });
-        }
+        host.send_answer(from, shard, ToClient { from: self.replica(shard)?.id(), body });
+        None
     }
 }

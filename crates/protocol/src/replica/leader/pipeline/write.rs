@@ -54,7 +54,6 @@ impl Pipeline<'_, '_> {
     /// Runs a write and answers it, unless something is in its way.
     pub(super) fn write(&mut self, write: &Write, mode: ExecutionMode) -> Result<(), Blocker> {
         let request = &write.request;
-        self.shard.tail.prefetch(self.core, &request.command.keys);
         if write.class == Class::Readers
             && logged_reads::crowd_writers(self.core, &self.shard.tail)
             && !write.is_readers_decision()

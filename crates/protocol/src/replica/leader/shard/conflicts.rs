@@ -10,6 +10,7 @@
 use foldhash::HashMap;
 use onetrip_commands::Key;
 
+use super::recent_keys::RecentKeys;
 use crate::ids::{Index, Now, RequestId, Seq, SessionId};
 use crate::message::Origin;
 use crate::sabotage::{Break, broken};
@@ -23,7 +24,7 @@ const HOT_KEY_SHOWN_US: u64 = 10_000_000;
 #[derive(Default)]
 pub struct Conflicts {
     /// Entries at or below the commit index mean nothing, and are pruned now and then.
-    newest: HashMap<Key, Newest>,
+    newest: RecentKeys<Newest>,
     /// The forwarded writes by their origins, each with the copy that ran and its entry. They are
     /// pruned likewise.
     copies: HashMap<RequestId, (RequestId, Index)>,
@@ -48,6 +49,11 @@ struct Newest {
 }
 
 impl Conflicts {
+    /// Starts to fetch the keys' slots.
+    pub fn prefetch(&self, keys: &[Key]) {
+        keys.iter().for_each(|key| self.newest.prefetch(key));
+    }
+
     /// The last uncommitted entry that the keys' values rest on, other than `session`'s own writes
     /// below `before`.
     ///
@@ -109,7 +115,7 @@ impl Conflicts {
     /// release writes what the home shard has made durable, which a successor waits for before it
     /// runs or replays anything on the key.
     pub fn note_lock(&mut self, key: &Key, index: Index) {
-        self.newest.entry(key.clone()).or_default().lock_index = index;
+        self.newest.use_in(key, index).lock_index = index;
     }
 
     /// Notes a write, and says whether the key is hot.
@@ -124,10 +130,7 @@ impl Conflicts {
         index: Index,
         committed: Index,
     ) -> bool {
-        let newest = match self.newest.get_mut(key) {
-            Some(newest) => newest,
-            None => self.newest.entry(key.clone()).or_default(),
-        };
+        let newest = self.newest.use_in(key, index);
         assert!(index > committed && index >= newest.index, "a write goes at the end of the log");
         (newest.index, newest.writer) = (index, writer);
         if newest.last_session_change <= committed {
@@ -159,8 +162,7 @@ impl Conflicts {
     pub fn prune(&mut self, committed: Index, now: Now) {
         self.hot_key.take_if(|(_, found_us)| now.mono_us > *found_us + HOT_KEY_SHOWN_US);
         if std::mem::replace(&mut self.pruned_at, committed) != committed {
-            self.newest.retain(|_, newest| newest.index.max(newest.lock_index) > committed);
-            self.newest.shrink_to(4 * self.newest.len() + 256);
+            self.newest.forget_through(committed);
             self.copies.retain(|_, (_, index)| *index > committed);
             self.copies.shrink_to(4 * self.copies.len() + 256);
         }

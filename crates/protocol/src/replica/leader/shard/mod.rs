@@ -12,6 +12,7 @@ mod homes;
 mod peeked;
 mod pins;
 mod readers;
+mod recent_keys;
 mod tag_collection;
 mod views;
 mod warming;

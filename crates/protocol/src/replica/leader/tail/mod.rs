@@ -20,7 +20,6 @@ mod overlay;
 #[cfg(test)]
 mod overlay_tests;
 pub mod replies;
-mod slots;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -31,7 +30,10 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Effects, Key, inline_header_cell, start_timers, tag_cell_of};
+use onetrip_commands::{
+    Command, Effects, Glance, Key, extend_to_usual_field, inline_header_cell, start_timers,
+    tag_cell_of,
+};
 use smallvec::SmallVec;
 
 use self::age::Age;
@@ -42,6 +44,7 @@ pub use self::standby::{STANDBY_PARTS, Standby};
 pub use self::unstored::Unstored;
 use crate::entry::{self, Builder, Op};
 use crate::ids::{ClientId, Index, Now, Term};
+use crate::prefetch::prefetch_value;
 use crate::replica::raft::EntryType;
 use crate::replica::references::{Recorded, References};
 use crate::replica::{Core, Store};
@@ -58,6 +61,9 @@ const LOG_AGE_EVERY_MS: u64 = 1_000;
 const LOG_LEAD_EVERY_MS: u64 = 60_000;
 /// The processor can wait for only so many places at once.
 const PREFETCHED_KEYS: usize = 4;
+
+/// The cache's slots that are being fetched for one request.
+pub type Sought = SmallVec<[cache::Hash; 4]>;
 
 /// What the leader has logged beyond the store.
 pub struct Tail {
@@ -175,21 +181,41 @@ impl Tail {
         cached.or_else(|| self.cells.get(self.open.effects(), cell))
     }
 
-    /// Starts to fetch what a write on `keys` will look up, so that those waits for memory overlap.
-    pub fn prefetch(&self, core: &Core, keys: &[Key]) {
-        let (cache, mut hashes) =
-            (self.cache.borrow(), SmallVec::<[_; 2 * PREFETCHED_KEYS]>::new());
-        let keys = &keys[..keys.len().min(PREFETCHED_KEYS)];
+    /// Starts to fetch the fields that lead to the tables.
+    pub fn prefetch_fields(&self) {
+        self.state.prefetch_sessions();
+        prefetch_value(&self.cache);
+    }
+
+    /// Starts to fetch the slots of the cells that a command will probably use.
+    pub fn prefetch_slots(&self, core: &Core, keys: &[Key], program: &[u8]) -> Sought {
+        let (cache, mut sought) = (self.cache.borrow(), Sought::new());
+        let Glance { writes, field } = Glance::at(program);
         for key in keys.iter().filter(|key| !key.is_token()) {
-            let cell = inline_header_cell(key);
-            if hashes.is_empty() {
-                hashes.push(cache.prefetch_slot(tag_cell_of(&cell)));
+            let mut cell = inline_header_cell(key);
+            if writes && sought.is_empty() {
+                sought.push(cache.prefetch_slot(tag_cell_of(&cell)));
             }
-            hashes.push(cache.prefetch_slot(&cell));
-            self.cells.prefetch(&cell);
+            sought.push(cache.prefetch_slot(&cell));
+            if let Some(field) = field {
+                extend_to_usual_field(&mut cell, field);
+                sought.push(cache.prefetch_slot(&cell));
+            }
+            if writes {
+                self.cells.prefetch(&cell);
+            }
         }
-        tokens::prefetch(core, keys);
-        hashes.iter().for_each(|&hash| cache.prefetch_record(hash));
+        if writes {
+            tokens::prefetch(core, keys);
+            self.open.prefetch(program.len());
+        }
+        sought
+    }
+
+    /// Waits for those slots, and starts to fetch their cells' names, or else the whole cells.
+    pub fn prefetch_cells(&self, sought: &Sought, is_whole: bool) {
+        let cache = &mut self.cache.borrow_mut();
+        sought.iter().for_each(|&hash| cache.prefetch_record(hash, is_whole));
     }
 
     /// Empties the cache. It takes a key with no header to have no fields, which need not be so in

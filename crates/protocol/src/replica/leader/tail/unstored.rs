@@ -14,9 +14,9 @@ use bytes::Bytes;
 use foldhash::fast::RandomState;
 use onetrip_commands::{Cell, TagsInRange, tag_of_cell, tags_in_range};
 
-use super::slots::{Position, Slots};
 use crate::entry;
 use crate::ids::Index;
+use crate::replica::slots::{Position, Slots};
 
 /// A scan of one tag sorts one in this many of the cells that wait.
 const TAG_GROUPS: usize = 64;

@@ -28,7 +28,7 @@ use onetrip_commands::split_cell;
 use self::directory::Directory;
 pub use self::gaps::Gaps;
 use self::records::{HEADER_BYTES, Location, Records};
-use super::slots::Slots;
+use crate::replica::slots::Slots;
 
 /// A cell's slot in the index, with its part of the spare ones.
 const SLOT_BYTES: usize = 24;
@@ -133,10 +133,11 @@ impl Cache {
         hash
     }
 
-    /// Waits for that slot, and starts to fetch the record.
-    pub fn prefetch_record(&self, hash: Hash) {
+    /// Waits for that slot, and starts to fetch the record's beginning, or else all of it.
+    pub fn prefetch_record(&mut self, hash: Hash, is_whole: bool) {
         if let Some((_, at)) = self.index[hash.table].find(hash.within, |_| true) {
-            self.records.prefetch(at);
+            let bytes = if is_whole { self.records.get(at).bytes() } else { 64 };
+            self.records.prefetch(at, bytes);
         }
     }
 

@@ -70,11 +70,11 @@ impl Records {
         (!self.segments.is_empty()).then_some(self.front)
     }
 
-    /// Starts to fetch the record's name, and its value if that is short.
-    pub fn prefetch(&self, at: Location) {
+    /// Starts to fetch so many of the record's bytes.
+    pub fn prefetch(&self, at: Location, bytes: usize) {
         let segment = &self.segments[at.segment.wrapping_sub(self.front.segment) as usize];
         let rest = &segment[at.offset as usize..];
-        prefetch(&rest[..rest.len().min(128)]);
+        prefetch(&rest[..rest.len().min(bytes)]);
     }
 
     pub fn get(&mut self, at: Location) -> Record<'_> {

@@ -7,6 +7,8 @@
 use crate::prefetch::prefetch;
 
 const MIN_SLOTS: usize = 8;
+/// A table this small would soon grow again if it shrank.
+const KEPT_SLOTS: usize = 256;
 
 /// Maps hashes to places. Several places may have one hash, so the caller tells them apart.
 #[derive(Clone, Default)]
@@ -24,6 +26,11 @@ pub struct Position(usize);
 impl<P: Copy + Default> Slots<P> {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// Whether the next insertion would make it grow.
+    pub fn is_full(&self) -> bool {
+        self.len >= self.slots.len() / 4 * 3
     }
 
     /// Starts to fetch the slots that a search for `hash` will probably read.
@@ -48,7 +55,7 @@ impl<P: Copy + Default> Slots<P> {
     }
 
     pub fn insert(&mut self, hash: u32, place: P) {
-        if self.len >= self.slots.len() / 4 * 3 {
+        if self.is_full() {
             self.rebuild(self.len + 1, |_| true);
         }
         let hash = hash.max(1);
@@ -73,7 +80,7 @@ impl<P: Copy + Default> Slots<P> {
             at = self.wrap(at + 1);
         }
         (self.slots[hole].0, self.len) = (0, self.len - 1);
-        if self.len < self.slots.len() / 5 {
+        if self.len < self.slots.len() / 5 && self.slots.len() > KEPT_SLOTS {
             self.rebuild(self.len, |_| true);
         }
     }
