@@ -1,10 +1,13 @@
 //! What the workers of five regions spend on a write, with no threads, sockets or disks:
 //!
-//! `cargo run --release -p onetrip-protocol --example worker_cost -- [MIX [RATE [SHARDS [MS]]]]`
+//! `cargo run --release -p onetrip-protocol --example worker_cost -- [MIX RATE SHARDS MS REST_US]`
 //!
 //! One thread runs the real workers and dispatchers, in rounds of a simulated millisecond. Every
 //! run does the same work however busy the machine is, so its instructions can be counted too:
 //! `valgrind --tool=callgrind --toggle-collect='*measured*'`.
+//!
+//! A server's thread wakes to cold caches in each round. With `REST_US`, this one sleeps so long
+//! before each node's part. A rate of 20,000 on 8 shards then gives it about one thread's work.
 
 mod host;
 mod load;
@@ -40,6 +43,7 @@ struct Cluster {
     nodes: Vec<Node>,
     links: Links,
     now_ms: u64,
+    rest: Duration,
     totals: Totals,
 }
 
@@ -52,7 +56,10 @@ impl Cluster {
             totals.dispatchers += timed(|| node.dispatch(time, commands));
             node.receive(&mut self.links, self.now_ms);
             match is_measured {
-                true => totals.workers[region] += measured(|| node.work(time)),
+                true => {
+                    std::thread::sleep(self.rest);
+                    totals.workers[region] += measured(|| node.work(time))
+                }
                 false => node.work(time),
             }
             for outcome in node.send(&mut self.links, self.now_ms) {
@@ -87,7 +94,13 @@ fn main() {
     let (rate, shards, length_ms) = (number(2, 100_000), number(3, 32), number(4, 2_000));
     let mut load = Load::new(&mix, rate as usize, shards as u16);
     let nodes = (0..node::REGIONS).map(|region| Node::new(region as u8, shards as u16)).collect();
-    let mut cluster = Cluster { nodes, links: Links::new(), now_ms: 0, totals: Totals::default() };
+    let mut cluster = Cluster {
+        nodes,
+        links: Links::new(),
+        now_ms: 0,
+        rest: Duration::from_micros(number(5, 0)),
+        totals: Totals::default(),
+    };
 
     (0..SETTLING_MS).for_each(|_| cluster.run_round(&mut load, false));
     while load.create_players(CREATIONS_A_MS, node::time_at(cluster.now_ms)) {

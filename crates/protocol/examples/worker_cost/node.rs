@@ -21,8 +21,6 @@ use crate::host::{Host, Kind, Label, Memory, Messages, NoLog};
 
 pub const REGIONS: usize = 5;
 pub const ONCE_TTL_MS: u64 = 8_000;
-/// As many as a node of the lab has on 32 cores.
-const WORKERS: usize = 12;
 const LEADING: Regions = Regions(0b11);
 /// Those of `topologies/five-regions.toml`.
 const RTT_MS: [[u32; REGIONS]; REGIONS] = [
@@ -38,10 +36,6 @@ const HORIZON_MS: usize = 128;
 pub fn time_at(ms: u64) -> ClusterTime {
     let now = Now { mono_us: ms * 1000, wall_ms: 1_800_000_000_000 + ms };
     ClusterTime { now, is_date_known: true }
-}
-
-fn worker_of(shard: ShardId) -> usize {
-    usize::from(shard) % WORKERS
 }
 
 /// The messages under way, by the millisecond of their arrival and by node.
@@ -94,7 +88,9 @@ impl Node {
             ..ReplicaSettings::new(REGIONS)
         };
         let new_worker = |_| (Worker::new(Some(own), time_at(0)), Input::default());
-        let mut workers = Vec::from_iter((0..WORKERS).map(new_worker));
+        // A node of the lab has twelve on 32 cores.
+        let count = (3 * usize::from(shards)).div_ceil(8).min(12);
+        let mut workers = Vec::from_iter((0..count).map(new_worker));
         for shard in 0..shards {
             let state = Some(codec::encode(&State::initial(voters.clone())));
             let (id, saved) = (voters[usize::from(region)], Saved { state, ..Saved::default() });
@@ -103,7 +99,7 @@ impl Node {
                 Replica::open(id, shard, settings.clone(), saved, Box::new(NoLog), seed, now);
             let mut replica = replica.expect("it is new");
             replica.trust();
-            workers[worker_of(shard)].0.open(shard, replica, surroundings.clone());
+            workers[usize::from(shard) % count].0.open(shard, replica, surroundings.clone());
         }
 
         let member = |region: Region| {
@@ -127,7 +123,7 @@ impl Node {
 
     /// The dispatcher's part of a round.
     pub fn dispatch(&mut self, time: ClusterTime, commands: Vec<Submission<()>>) {
-        let dispatcher = &mut self.dispatcher;
+        let (dispatcher, count) = (&mut self.dispatcher, self.workers.len());
         self.host.news.drain(..).for_each(|(shard, news)| dispatcher.handle(time, shard, news));
         commands.into_iter().for_each(|command| dispatcher.submit(time, command));
         if time.now.mono_us.is_multiple_of(TICK_US) {
@@ -135,14 +131,15 @@ impl Node {
         }
         self.host.done.extend(dispatcher.outbox().done.drain(..).map(|((), outcome)| outcome));
         for order in dispatcher.outbox().orders.drain(..) {
-            self.workers[worker_of(order.0)].1.orders.push(order);
+            self.workers[usize::from(order.0) % count].1.orders.push(order);
         }
     }
 
     pub fn receive(&mut self, links: &mut Links, now_ms: u64) {
         let arrived = &mut links.arriving[now_ms as usize % HORIZON_MS][usize::from(self.region)];
+        let count = self.workers.len();
         for (label, bytes) in arrived.iter() {
-            let input = &mut self.workers[worker_of(label.1)].1;
+            let input = &mut self.workers[usize::from(label.1) % count].1;
             input.messages.push(label, |out| out.extend_from_slice(bytes));
         }
         arrived.clear();
@@ -184,7 +181,7 @@ impl Node {
 
     /// Does what the workers have asked for, and returns the outcomes of commands.
     pub fn send(&mut self, links: &mut Links, now_ms: u64) -> Vec<Result<Completion, Failure>> {
-        let (host, from) = (&mut self.host, usize::from(self.region));
+        let (host, from, count) = (&mut self.host, usize::from(self.region), self.workers.len());
         for (Label(kind, shard, to), bytes) in host.sent.iter() {
             let (to, label) = (usize::from(to), Label(kind, shard, from as NodeId));
             let at_ms = now_ms as usize + 1 + RTT_MS[from][to] as usize / 2;
@@ -195,7 +192,7 @@ impl Node {
         host.sent.clear();
         host.records.clear();
         for (shard, task) in host.tasks.drain(..) {
-            let input = &mut self.workers[worker_of(shard)].1;
+            let input = &mut self.workers[usize::from(shard) % count].1;
             match task {
                 Task::Save(save) => input.synced.push((shard, save.number)),
                 Task::ApplyBatch(batch) => {
