@@ -78,6 +78,12 @@ const ONCE_TTL_MS: u64 = 600_000;
 /// link needs room for one beyond the window.
 pub(crate) const FULL_MESSAGE_BYTES: usize = 256 << 10;
 
+/// The [gap between entries](ReplicaSettings::entry_gap_us) on a node with so many shards. It is
+/// longer where they are many, so that all of them together make no more than some 2,000 a second.
+pub fn entry_gap_us(own_shards: usize) -> u64 {
+    (600 * own_shards as u64).clamp(50_000, 150_000)
+}
+
 /// The settings of one replica. Sizes are for one shard.
 #[derive(Clone, Debug)]
 pub struct ReplicaSettings {
@@ -216,7 +222,7 @@ impl ReplicaSettings {
             leader_regions: Regions::NONE,
             election_timeout_us: 500_000,
             batch_delay_us: 10_000,
-            entry_gap_us: 50_000,
+            entry_gap_us: entry_gap_us(1),
             batch_bytes: FULL_MESSAGE_BYTES,
             apply_delay_us: 250_000,
             apply_batch_bytes: 1 << 20,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use onetrip_gateway::Limits;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::NodeSettings;
-use onetrip_protocol::settings::{ClientSettings, ReplicaSettings};
+use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, entry_gap_us};
 
 use super::{ClusterConfig, Config, Resources, Versions};
 
@@ -30,6 +30,7 @@ impl Config {
     pub fn replica_settings(&self, resources: &Resources) -> ReplicaSettings {
         ReplicaSettings {
             election_timeout_us: self.election_timeout_ms * 1000,
+            entry_gap_us: entry_gap_us(resources.own_shards),
             tail_bytes: resources.tail_bytes_per_shard,
             // Under load the size decides. This only keeps an idle shard from holding entries for
             // ever.
