@@ -168,8 +168,7 @@ impl Command {
             crate::keyspace::layout::owner_of(cell)
                 .is_some_and(|(key, _)| key.user_name().is_some())
         };
-        matches!(self.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
-            && effects.iter().any(|(cell, _)| is_users(cell))
+        program::is_users_program(&self.program) && effects.iter().any(|(cell, _)| is_users(cell))
     }
 
     /// Whether it is a user's request that may add to the stored data. Any script that writes may.

@@ -193,6 +193,12 @@ impl<'a> Program<'a> {
     }
 }
 
+/// Whether it is a user's command or block, and not a WATCH, a transaction's step or the like.
+#[inline]
+pub fn is_users_program(bytes: &[u8]) -> bool {
+    matches!(bytes.first(), Some(&(kind::SINGLE | kind::BLOCK)))
+}
+
 /// The command of a program that has exactly one, and its arguments, which are not checked.
 fn only_call(bytes: &[u8]) -> Option<(&'static Spec, Reader<'_>)> {
     let mut reader = Reader(bytes.strip_prefix(&[kind::SINGLE])?);

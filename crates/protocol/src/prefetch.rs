@@ -17,6 +17,13 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     if bytes == align_of_val(value) { prefetch_line(start) } else { prefetch_at(start, bytes) }
 }
 
+/// As [`prefetch_value`], for a large value whose fields are used in no order.
+#[inline]
+pub fn prefetch_whole<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>()).step_by(LINE_BYTES).for_each(|at| prefetch_line(start.wrapping_add(at)));
+}
+
 /// Starts to fetch the room that so many more bytes would take in `buffer`.
 #[inline]
 pub fn prefetch_room(buffer: &Vec<u8>, bytes: usize) {

@@ -13,7 +13,7 @@ use onetrip_protocol::ids::{NodeId, Now, Region, Regions, ReplicaId, ShardId};
 use onetrip_protocol::message::{ToClient, ToReplica};
 use onetrip_protocol::node::{ClusterMap, Member, MemberState};
 use onetrip_protocol::replica::{Replica, Saved, Surroundings, Task};
-use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, TICK_US};
+use onetrip_protocol::settings::{ClientSettings, ReplicaSettings, TICK_US, entry_gap_us};
 use onetrip_protocol::state::State;
 use onetrip_protocol::worker::{Order, Worker};
 
@@ -81,6 +81,7 @@ impl Node {
         }
         let settings = ReplicaSettings {
             leader_regions: LEADING,
+            entry_gap_us: entry_gap_us(shards.into()),
             apply_delay_us: 8_000_000,
             apply_batch_bytes: (64 << 20) / usize::from(shards),
             cache_bytes: 1 << 30,
@@ -109,7 +110,9 @@ impl Node {
         let names = regions.clone().map(|it| it.to_string()).collect();
         let map =
             ClusterMap::initial(Default::default(), names, shards, regions.map(member).collect());
-        let settings = ClientSettings { once_ttl_ms: ONCE_TTL_MS, ..ClientSettings::default() };
+        let hint_slots = (1 << 23) / usize::from(shards.max(32));
+        let settings =
+            ClientSettings { once_ttl_ms: ONCE_TTL_MS, hint_slots, ..ClientSettings::default() };
         let (executor, stores) =
             (Executor::default(), (0..shards).map(|_| Memory::default()).collect());
         Node {
@@ -155,7 +158,7 @@ impl Node {
             for (Label(_, shard, from), bytes) in of_kind(Kind::Answer) {
                 input.answers.push((shard, ToClient::decode_short(bytes, from).expect("whole")));
             }
-            input.answers.iter().for_each(|(shard, it)| worker.prefetch_for_answer(*shard, it));
+            worker.prefetch_for_answers(&input.answers);
             input.orders.drain(..).for_each(|(shard, it)| worker.handle_order(host, shard, it));
             input.answers.drain(..).for_each(|(shard, it)| worker.handle_answer(host, shard, it));
             for (shard, number) in input.synced.drain(..) {

@@ -4,15 +4,13 @@
 //! that it last used a round trip ago. So a worker shows it a whole round's messages first, and
 //! those waits overlap. None of this changes any state.
 
-use std::slice::from_ref;
-
 use onetrip_commands::Command;
 
 use super::ShardClient;
 use super::pending::Id;
 use crate::ids::Seq;
 use crate::message::{ClientBody, ToClient};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_value};
 
 /// An answer about more requests than this is rare.
 const MOST_REQUESTS: usize = 8;
@@ -20,7 +18,7 @@ const MOST_REQUESTS: usize = 8;
 impl<T> ShardClient<T> {
     /// This command is about to be submitted.
     pub(crate) fn prefetch_for_command(&self, stream: u64, command: &Command) {
-        self.prefetch_itself();
+        self.prefetch_view();
         self.pending.prefetch_next(command.read_only);
         let Some(keys @ [first, ..]) = command.keys.get(..command.keys.len().min(4)) else {
             return;
@@ -36,12 +34,19 @@ impl<T> ShardClient<T> {
         }
     }
 
-    /// This answer is about to be handled.
-    pub(crate) fn prefetch_for_answer(&self, answer: &ToClient) {
-        self.prefetch_itself();
-        let fetch = |id| _ = self.pending.get(id).inspect(|&pending| prefetch(from_ref(pending)));
+    /// This answer is about to be handled. A first call fetches the way to its requests, and one
+    /// that `is_whole` fetches those.
+    pub(crate) fn prefetch_for_answer(&self, answer: &ToClient, is_whole: bool) {
+        match is_whole {
+            true => self.prefetch_view(),
+            false => _ = self.view.as_deref().inspect(|&view| prefetch_value(view)),
+        }
+        let fetch = |id| self.pending.prefetch(id, is_whole);
         match answer.body {
-            ClientBody::Executed { id, .. } => fetch(Id::Write(id.seq)),
+            ClientBody::Executed { id, .. } => {
+                self.awaiting_order.back().inspect(|&last| prefetch_value(last));
+                fetch(Id::Write(id.seq))
+            }
             ClientBody::ReadValue { ticket, .. } => fetch(Id::Read(ticket)),
             ClientBody::Recorded { id, count, .. } => {
                 let run = (id.seq..=Seq::MAX).take(MOST_REQUESTS.min(count.into()));
@@ -55,8 +60,7 @@ impl<T> ShardClient<T> {
         }
     }
 
-    fn prefetch_itself(&self) {
-        prefetch(from_ref(self));
+    fn prefetch_view(&self) {
         if let Some(view) = &self.view {
             prefetch(&view.voters);
             prefetch(&view.witnesses);

@@ -46,6 +46,16 @@ impl<V> Numbered<V> {
         self.places.back().inspect(|&place| prefetch(from_ref(place)));
     }
 
+    /// Starts to fetch a value's place in the queue, or else the whole value.
+    #[inline]
+    fn prefetch(&self, number: u64, is_whole: bool) {
+        match self.places.get(self.place(number)) {
+            Some(place) if !is_whole => prefetch(from_ref(place)),
+            Some(Some(value)) => prefetch(from_ref(&**value)),
+            _ => {}
+        }
+    }
+
     pub fn oldest(&self) -> Option<u64> {
         (self.len > 0).then_some(self.first)
     }
@@ -108,6 +118,14 @@ impl<T> Requests<T> {
         match id {
             Id::Write(seq) => self.writes.get(seq),
             Id::Read(ticket) => self.reads.get(ticket),
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, id: Id, is_whole: bool) {
+        match id {
+            Id::Write(seq) => self.writes.prefetch(seq, is_whole),
+            Id::Read(ticket) => self.reads.prefetch(ticket, is_whole),
         }
     }
 

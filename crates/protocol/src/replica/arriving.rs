@@ -4,10 +4,10 @@
 //! wait for memory. So a worker takes several requests through each of those steps together, and
 //! their waits overlap. None of this changes any state.
 
-use onetrip_commands::CommandRef;
+use onetrip_commands::{CommandRef, is_users_program};
 
 use super::Replica;
-use super::leader::Sought;
+use super::leader::{LogMark, Sought};
 use crate::codec;
 use crate::message::{Read, RequestView, ToReplica};
 use crate::prefetch::prefetch_value;
@@ -49,13 +49,45 @@ impl<B> ToReplica<B> {
     }
 }
 
+/// A replica that a message will probably leave with nothing for [`Replica::flush`] to do.
+pub enum Calm {
+    /// The message concerns neither Raft nor the leader.
+    AsWitness,
+    /// It is a user's plain request, and the leader's log was as this shows.
+    AsLeader(LogMark),
+}
+
 impl Replica {
+    /// Most requests need no flush, which would fetch nearly all of a replica from memory. A wrong
+    /// guess here costs only the wait for the next tick.
+    pub(crate) fn calm_before<B>(&self, message: &ToReplica<B>, carried: &Carried) -> Option<Calm> {
+        let program = match carried {
+            // A record concerns Raft only while an append waits for one.
+            _ if !message.is_for_leader() => {
+                return (!self.held.has_appends()).then_some(Calm::AsWitness);
+            }
+            Carried::Write(write) => write.command.program,
+            Carried::Read(read) => &read.command.program,
+            Carried::Nothing => return None,
+        };
+        self.leader.as_ref().filter(|_| is_users_program(program))?.calm().map(Calm::AsLeader)
+    }
+
+    /// Whether the message has indeed left nothing to flush.
+    pub(crate) fn is_still(&self, before: Calm) -> bool {
+        match before {
+            Calm::AsWitness => true,
+            Calm::AsLeader(mark) => self.leader.as_ref().and_then(|it| it.calm()) == Some(mark),
+        }
+    }
+
     /// The first step, which fetches the replica's own fields.
     pub(crate) fn prefetch_fields<B>(&self, message: &ToReplica<B>) {
         let core = &self.core;
         prefetch_value(&core.id);
         prefetch_value(&core.standing);
         prefetch_value(&self.held);
+        prefetch_value(&self.leader);
         prefetch_value(&core.committed.index);
         core.raft.prefetch_term();
         if message.is_for_witness() {
@@ -64,11 +96,15 @@ impl Replica {
             prefetch_value(&core.witness);
             core.committed.prefetch_sessions();
         }
+    }
+
+    /// The same for its leader, which lies elsewhere.
+    pub(crate) fn prefetch_leader<B>(&self, message: &ToReplica<B>) {
         if message.is_for_leader()
             && let Some(leader) = &self.leader
         {
-            prefetch_value(&core.settings);
-            prefetch_value(&core.tokens.index);
+            prefetch_value(&self.core.settings);
+            prefetch_value(&self.core.tokens.index);
             leader.prefetch_fields();
         }
     }

@@ -10,7 +10,7 @@ impl Replica {
     pub(super) fn stop_leading(&mut self, cx: &Context) -> Option<Leader> {
         let mut leader = self.leader.take()?;
         self.core.standby = leader.leave_cache(&self.core, cx.now);
-        Some(leader)
+        Some(*leader)
     }
 
     /// Follows the host's bound, and the chances of leading next.

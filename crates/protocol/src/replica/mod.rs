@@ -92,7 +92,7 @@ pub struct Replica {
     core: Core,
     /// Invariant: it is present exactly while Raft says that we lead and that term is on disk. Each
     /// [`LeaderEpoch`] gets a new one.
-    leader: Option<Leader>,
+    leader: Option<Box<Leader>>,
     election: Election,
     tally: Tally,
     roll_call: RollCall,
@@ -311,7 +311,7 @@ impl Replica {
     /// `None` unless this replica leads. If two calls give the same epoch, it led all the time in
     /// between.
     pub fn leader_epoch(&self) -> Option<LeaderEpoch> {
-        self.leader.as_ref().map(Leader::epoch)
+        self.leader.as_deref().map(Leader::epoch)
     }
 
     /// Acts on a client's message. One that is malformed, or speaks for another client, is dropped.
@@ -384,14 +384,6 @@ impl Replica {
         }
     }
 
-    /// False for a message that concerns neither Raft nor the leader, so that
-    /// [`Replica::handle_client`] leaves nothing for [`Replica::flush`] to do. A record concerns
-    /// Raft only while an append waits for one.
-    pub fn needs_flush_after<B>(&self, message: &ToReplica<B>) -> bool {
-        !matches!(message, ToReplica::Write { execute: None, .. } | ToReplica::Probe { .. })
-            || self.held.has_appends()
-    }
-
     /// The witness's part in a write. A refusal is not sent: the write then completes by the
     /// ordered path, for which the client is waiting anyway.
     fn record(&mut self, cx: &mut Context, request: &RequestView, bytes: &[u8]) {
@@ -458,7 +450,8 @@ impl Replica {
         self.election.tick(&mut self.core, cx);
         self.send_ballots(None);
         self.follow_raft_role(cx);
-        if self.leader.as_ref().and_then(Leader::handoff).is_some_and(|it| it.is_overdue(cx.now)) {
+        if self.leader.as_deref().and_then(Leader::handoff).is_some_and(|it| it.is_overdue(cx.now))
+        {
             self.yield_to_transferee(cx);
         }
         if let Some(leader) = &mut self.leader {

@@ -16,6 +16,7 @@ use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway, ToOwner};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::line::Line;
 use crate::message::{ClientBody, ToClient};
+use crate::prefetch::prefetch_value;
 use crate::sabotage::{Break, broken};
 use crate::settings::{ClientSettings, LiveSettings};
 
@@ -262,6 +263,11 @@ impl<T> Sessions<T> {
         }
     }
 
+    pub(crate) fn prefetch_fields(&self) {
+        prefetch_value(&self.forwarder);
+        prefetch_value(&self.plain);
+    }
+
     pub(crate) fn prefetch_for_command(&self, stream: u64, command: &Command) {
         match self.forwarder.has_owner() {
             true => self.forwarder.prefetch_for_command(),
@@ -269,8 +275,8 @@ impl<T> Sessions<T> {
         }
     }
 
-    pub(crate) fn prefetch_for_answer(&self, answer: &ToClient) {
-        self.plain.prefetch_for_answer(answer);
+    pub(crate) fn prefetch_for_answer(&self, answer: &ToClient, is_whole: bool) {
+        self.plain.prefetch_for_answer(answer, is_whole);
     }
 
     pub(crate) fn prefetch_for_forwarding(&self, message: &Forwarding) {

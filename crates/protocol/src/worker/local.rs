@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Host, Worker};
+use super::{Host, Worker, take_each};
 use crate::ids::ShardId;
 use crate::message::{ToClient, ToReplica};
 
@@ -21,7 +21,7 @@ const MOST_REQUESTS: usize = 1 << 16;
 pub struct Local {
     /// Each with the time at which it was sent.
     requests: VecDeque<(ShardId, ToReplica, u64)>,
-    pub answers: VecDeque<(ShardId, ToClient)>,
+    pub answers: Vec<(ShardId, ToClient)>,
     is_disk_behind: bool,
     longest_wait_us: u64,
 }
@@ -84,10 +84,10 @@ impl<T> Worker<T> {
         if self.are_sessions_parked {
             return;
         }
-        self.local.answers.iter().for_each(|(shard, it)| self.prefetch_for_answer(*shard, it));
-        while let Some((shard, message)) = self.local.answers.pop_front() {
-            self.handle_answer(host, shard, message);
-        }
-        self.local.answers.clear();
+        let mut answers = std::mem::take(&mut self.local.answers);
+        self.prefetch_for_answers(&answers);
+        take_each(&mut answers, |(shard, message)| self.handle_answer(host, shard, message));
+        assert!(self.local.answers.is_empty(), "only replicas answer");
+        self.local.answers = answers;
     }
 }

@@ -39,6 +39,7 @@ use self::sessions::Client;
 use crate::calendar::ClusterTime;
 use crate::ids::{ClientId, NodeId, ShardId};
 use crate::node::BootId;
+use crate::prefetch::prefetch_whole;
 use crate::settings::LiveSettings;
 use crate::transaction::Token;
 use crate::{client, replica};
@@ -61,6 +62,8 @@ pub struct Worker<T> {
     due: BTreeSet<(u64, ShardId)>,
     /// The sessions that have work left for the end of the round.
     unfinished: Vec<ShardId>,
+    /// A bit for each shard whose sessions this round has fetched from memory. Some share one.
+    prefetched: [u64; 8],
     local: Local,
     /// Invariant: there are none between rounds.
     queued: Option<Box<Queued>>,
@@ -85,6 +88,7 @@ impl<T> Worker<T> {
             unflushed: Vec::new(),
             due: BTreeSet::new(),
             unfinished: Vec::new(),
+            prefetched: [0; _],
             local: Local::default(),
             queued: None,
             sent_scripts: SentScripts::default(),
@@ -97,7 +101,7 @@ impl<T> Worker<T> {
     /// Sets the time of every step from here on.
     pub fn begin_round(&mut self, time: ClusterTime) {
         assert!(time.now.mono_us >= self.time.now.mono_us, "the monotonic clock went back");
-        self.time = time;
+        (self.time, self.prefetched) = (time, [0; _]);
     }
 
     /// Runs all timers. Call it every [`TICK_US`](crate::settings::TICK_US), after the round's
@@ -105,6 +109,7 @@ impl<T> Worker<T> {
     pub fn tick(&mut self, host: &mut impl Host<T>) {
         self.held_scripts.tick(self.time.now.mono_us);
         for shard in self.replicas.shards() {
+            self.replicas.prefetch_after(shard);
             self.step(host, shard, |replica, cx| replica.tick(cx));
         }
         self.tick_sessions(host);
@@ -114,6 +119,7 @@ impl<T> Worker<T> {
     pub fn tick_sessions(&mut self, host: &mut impl Host<T>) {
         self.sent_scripts.tick(self.time.now.mono_us);
         for shard in self.clients.shards() {
+            self.clients.prefetch_after(shard);
             self.tick_sessions_with(host, shard);
         }
     }
@@ -157,6 +163,13 @@ impl<V> ByShard<V> {
 
     fn get_mut(&mut self, shard: ShardId) -> Option<&mut V> {
         self.0.get_mut(usize::from(shard))?.as_deref_mut()
+    }
+
+    /// If `shard` has a value, starts to fetch all of the next one.
+    fn prefetch_after(&self, shard: ShardId) {
+        if let Some([Some(_), later @ ..]) = self.0.get(usize::from(shard)..) {
+            later.iter().flatten().take(1).for_each(|next| prefetch_whole(&**next));
+        }
     }
 
     /// Every shard that may have a value.

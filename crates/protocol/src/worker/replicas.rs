@@ -116,10 +116,14 @@ impl<T> Worker<T> {
         message: ToReplica<&[u8]>,
         carried: &mut Carried,
     ) {
-        if self.replica(shard).is_some_and(|it| it.needs_flush_after(&message)) {
+        let needs_flush = self.step_without_flush(host, shard, |replica, cx| {
+            let before = replica.calm_before(&message, carried);
+            replica.handle_client(cx, from, message, carried);
+            !before.is_some_and(|calm| replica.is_still(calm))
+        });
+        if needs_flush == Some(true) {
             self.note_unflushed(shard);
         }
-        self.step_without_flush(host, shard, |it, cx| it.handle_client(cx, from, message, carried));
     }
 
     /// Takes another replica's message. It may be for one that this node has lost with a disk.
@@ -239,7 +243,7 @@ impl<T> Worker<T> {
                 _ if has_ended => return,
                 Task::Announce(view) if own.is_some() => {
                     let (from, body) = (hosted.replica.id(), ClientBody::View(view.clone()));
-                    self.local.answers.push_back((shard, ToClient { from, body }));
+                    self.local.answers.push((shard, ToClient { from, body }));
                 }
                 Task::Retire => has_ended = true,
                 Task::DiskIsStale | Task::Diverged(_) => {
@@ -260,7 +264,7 @@ impl<T> Worker<T> {
             take_each(runs, |run| host.note_run(shard, run));
         }
         take_each(&mut out.to_clients, |(client, message)| match own == Some(client) {
-            true => self.local.answers.push_back((shard, message)),
+            true => self.local.answers.push((shard, message)),
             false => host.send_answer(client, shard, message),
         });
         if has_ended && let Some(ended) = self.replicas.remove(shard) {

@@ -73,6 +73,9 @@ impl<T> Worker<T> {
         let whole = |message: &ToReplica<Range<usize>>| message.map(|it| &queued.bytes[it.clone()]);
         let mut carried = SmallVec::<[Carried; GROUP]>::new();
         let mut sought = SmallVec::<[(ShardId, Sought); GROUP]>::new();
+        for (shard, _, message) in &queued.messages {
+            self.replica(*shard).inspect(|replica| replica.prefetch_leader(message));
+        }
         for (position, &(shard, _, ref message)) in queued.messages.iter().enumerate() {
             carried.push(Carried::by(&whole(message)));
             if let Some(replica) = self.replica(shard) {

@@ -7,7 +7,7 @@ use crate::client::{Outbox, Role};
 use crate::forwarding::Forwarding;
 use crate::ids::{NodeId, Now, ShardId};
 use crate::message::{ClientBody, ToClient, ToReplica};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_value};
 use crate::transaction::{LineCheck, Sessions, Token};
 
 type Probes = SmallVec<[(NodeId, u64); 4]>;
@@ -72,7 +72,7 @@ impl<T> Worker<T> {
     /// Takes a message from one of the shard's replicas to this node's client.
     pub fn handle_answer(&mut self, host: &mut impl Host<T>, shard: ShardId, message: ToClient) {
         if self.are_sessions_parked {
-            return self.local.answers.push_back((shard, message));
+            return self.local.answers.push((shard, message));
         }
         if let ClientBody::Script { script, is_held } = message.body {
             let node = message.from.node();
@@ -101,11 +101,13 @@ impl<T> Worker<T> {
         });
     }
 
-    /// Starts to fetch from memory what these orders will need.
+    /// Starts to fetch from memory what these orders will need. The sessions must not be parked.
     pub fn prefetch_for_orders(&mut self, orders: &[(ShardId, Order<T>)]) {
+        assert!(!self.are_sessions_parked);
         if !orders.is_empty() {
             self.client_out.encoder.prefetch();
         }
+        orders.iter().for_each(|&(shard, _)| self.prefetch_sessions(shard));
         let commands = orders.iter().filter_map(|(shard, order)| match order {
             Order::Submit { stream, command: (command, _), .. } => {
                 Some((self.clients.get(*shard)?, *stream, command))
@@ -121,8 +123,25 @@ impl<T> Worker<T> {
     }
 
     /// Starts to fetch what [`Worker::handle_answer`] will need.
-    pub fn prefetch_for_answer(&self, shard: ShardId, message: &ToClient) {
-        self.clients.get(shard).inspect(|it| it.sessions.prefetch_for_answer(message));
+    pub fn prefetch_for_answers(&mut self, answers: &[(ShardId, ToClient)]) {
+        answers.iter().for_each(|&(shard, _)| self.prefetch_sessions(shard));
+        for is_whole in [false, true] {
+            for (shard, answer) in answers {
+                let client = self.clients.get(*shard);
+                client.inspect(|it| it.sessions.prefetch_for_answer(answer, is_whole));
+            }
+        }
+    }
+
+    fn prefetch_sessions(&mut self, shard: ShardId) {
+        let (word, bit) = (&mut self.prefetched[usize::from(shard / 64) % 8], 1 << (shard % 64));
+        if std::mem::replace(word, *word | bit) & bit == 0
+            && let Some(client) = self.clients.get(shard)
+        {
+            prefetch_value(&client.probes);
+            prefetch_value(&client.watched);
+            client.sessions.prefetch_fields();
+        }
     }
 
     /// Starts to fetch what [`Worker::handle_forwarding`] will need.

@@ -31,8 +31,8 @@ impl ToSessions {
         frame.addressed().map(decode).filter(Option::is_none).count() as u64
     }
 
-    pub fn prefetch<T>(&self, worker: &Worker<T>) {
-        self.answers.iter().for_each(|(shard, it)| worker.prefetch_for_answer(*shard, it));
+    pub fn prefetch<T>(&self, worker: &mut Worker<T>) {
+        worker.prefetch_for_answers(&self.answers);
         self.forwarding
             .iter()
             .for_each(|(shard, _, it)| worker.prefetch_for_forwarding(*shard, it));

@@ -154,7 +154,6 @@ impl Worker {
         let round = &mut Round { host, executor, replicas, outgoing, outcomes };
         machine.begin_round(time);
         input.arrivals.iter().for_each(|arrival| arrival.frame.prefetch());
-        machine.prefetch_for_orders(&input.orders);
         for Arrival { source, frame, .. } in &input.arrivals {
             if let Source::Answers(node) = *source
                 && let malformed @ 1.. = self.to_sessions.decode(node, frame)
@@ -162,9 +161,10 @@ impl Worker {
                 round.host.malformed.fetch_add(malformed, Ordering::Relaxed);
             }
         }
-        self.to_sessions.prefetch(machine);
         let Sessions { parked, next_tick_us, .. } = &mut *sessions;
         machine.with_sessions(round, parked, |machine, round| {
+            machine.prefetch_for_orders(&input.orders);
+            self.to_sessions.prefetch(machine);
             // Orders go first, since the first of them makes the sessions that answers are for.
             for (shard, order) in input.orders.drain(..) {
                 machine.handle_order(round, shard, order);
@@ -321,7 +321,6 @@ fn handle_event(
             }
         }
         Event::Accepted(answers) => {
-            answers.iter().for_each(|it| machine.prefetch_for_answer(it.shard, &it.message()));
             answers.iter().for_each(|it| machine.handle_answer(round, it.shard, it.message()))
         }
         Event::Done { shard, id, what } => handle_done(machine, round, (shard, id), what),

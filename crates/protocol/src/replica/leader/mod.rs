@@ -66,9 +66,8 @@ pub use self::replication::Followers;
 use self::replication::{Balance, Demand, Group, Sender};
 use self::shard::{Flusher, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
-pub use self::tail::Sought;
 pub(super) use self::tail::Unstored;
-pub use self::tail::{STANDBY_PARTS, Standby};
+pub use self::tail::{LogMark, STANDBY_PARTS, Sought, Standby};
 use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
 use crate::deadline::Deadline;
@@ -162,6 +161,11 @@ impl Leader {
             leader.log_barrier(core, cx);
         }
         leader
+    }
+
+    /// `None` while any request is parked, since the next may wake it.
+    pub fn calm(&self) -> Option<LogMark> {
+        self.shard.parked.is_empty().then(|| self.shard.tail.mark())
     }
 
     /// Starts to fetch the fields that every request uses.

@@ -35,7 +35,7 @@ pub fn replay<'a>(
                 && state.is_new(request.id)
                 && !state.replayable.cuts_off(request.deadline)
             {
-                requests.insert(request.id, Request::from(request));
+                requests.insert(request.id, Request::from(&request));
             }
         }
     }

@@ -67,6 +67,11 @@ fn writes_from(id: RequestId) -> RangeInclusive<WorkId> {
 }
 
 impl Parked {
+    /// Whether nothing is parked.
+    pub fn is_empty(&self) -> bool {
+        self.work.is_empty()
+    }
+
     /// Whether this work, or an earlier try of it, is parked.
     pub fn holds(&self, work: &Work) -> bool {
         self.work.contains_key(&work.id())

@@ -65,6 +65,13 @@ const PREFETCHED_KEYS: usize = 4;
 /// The cache's slots that are being fetched for one request.
 pub type Sought = SmallVec<[cache::Hash; 4]>;
 
+/// It changes when a request closes an entry, or sets a time for that.
+#[derive(PartialEq)]
+pub struct LogMark {
+    uncommitted: usize,
+    close_at_us: Option<u64>,
+}
+
 /// What the leader has logged beyond the store.
 pub struct Tail {
     /// As of the end of the log, the open entry included.
@@ -351,6 +358,11 @@ impl Tail {
         self.is_awaited = true;
         self.close_by(core, now, 0);
         index
+    }
+
+    /// For telling whether a request has left anything to flush.
+    pub fn mark(&self) -> LogMark {
+        LogMark { uncommitted: self.uncommitted.len(), close_at_us: self.close_at_us() }
     }
 
     /// When the open entry must be closed.

@@ -58,7 +58,7 @@ struct EffectLists {
 struct Order {
     sorted: BTreeMap<Cell, Location>,
     /// By group of tags, oldest first.
-    waiting: [VecDeque<Location>; TAG_GROUPS],
+    waiting: Vec<VecDeque<Location>>,
 }
 
 impl EffectLists {
@@ -84,8 +84,7 @@ impl EffectLists {
 impl Unstored {
     /// An index of nothing.
     pub fn new() -> Unstored {
-        let order =
-            Order { sorted: BTreeMap::new(), waiting: std::array::from_fn(|_| VecDeque::new()) };
+        let order = Order { sorted: BTreeMap::new(), waiting: vec![VecDeque::new(); TAG_GROUPS] };
         Unstored {
             effects: EffectLists::default(),
             newest: Slots::default(),
