@@ -1,10 +1,11 @@
 //! Keys, their hash tags, and the shard that a tag lives in.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 
 use crate::limits;
 use crate::wire::find_byte;
@@ -12,12 +13,24 @@ use crate::wire::find_byte;
 /// A user's key or a hidden one. The first byte says which, so the two can never collide.
 ///
 /// A user's key goes on with its name; a hidden one with its tag's length, its tag and its name.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(SmallVec<[u8; INLINE_BYTES]>);
+#[derive(Clone)]
+pub struct Key(Form);
+
+#[derive(Clone)]
+enum Form {
+    /// A write asks for its keys' tags dozens of times, so the tag's bounds are kept.
+    Inline {
+        len: u8,
+        tag: [u8; 2],
+        bytes: [u8; INLINE_BYTES],
+    },
+    Long(Box<[u8]>),
+}
 
 /// Most keys fit, which spares each map that holds one an allocation, and each look at it a wait
 /// for memory.
-const INLINE_BYTES: usize = 40;
+const INLINE_BYTES: usize = 44;
+const _: () = assert!(size_of::<Option<Key>>() == 48);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Space {
@@ -44,43 +57,60 @@ impl Key {
 
     #[inline]
     pub(crate) fn from_parts(parts: &[&[u8]]) -> Key {
-        Key(crate::wire::inline_concat(parts))
+        let (mut bytes, mut len) = ([0; INLINE_BYTES], 0);
+        for part in parts {
+            let Some(room) = bytes.get_mut(len..len + part.len()) else {
+                return Key(Form::Long(parts.concat().into()));
+            };
+            room.copy_from_slice(part);
+            len += part.len();
+        }
+        let tag = match parts {
+            // The copy cannot be read by words until its writes have reached the cache.
+            [[0], name] => users_tag_range(name),
+            _ => tag_range(&bytes[..len]),
+        };
+        Key(Form::Inline { len: len as u8, tag: [tag.start as u8, tag.end as u8], bytes })
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Key {
-        Key(SmallVec::from_slice(bytes))
+        Key::from_parts(&[bytes])
     }
 
     /// The Redis hash tag: the unit that has a shard and a home region.
+    #[inline]
     pub fn tag(&self) -> &[u8] {
-        &self.0[self.tag_range()]
+        &self.as_bytes()[self.tag_range()]
     }
 
     /// The name that it was made of: a user's key, or what follows a hidden key's tag.
     pub fn name(&self) -> &[u8] {
-        self.user_name().unwrap_or_else(|| &self.0[self.tag_range().end..])
+        self.user_name().unwrap_or_else(|| &self.as_bytes()[self.tag_range().end..])
     }
 
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Form::Inline { len, bytes, .. } => &bytes[..usize::from(*len)],
+            Form::Long(bytes) => bytes,
+        }
     }
 
     /// The name that a user knows it by, unless it is hidden.
     #[inline]
     pub fn user_name(&self) -> Option<&[u8]> {
-        self.0.strip_prefix(&[Space::User as u8])
+        self.as_bytes().strip_prefix(&[Space::User as u8])
     }
 
     /// Whether it is one of the cluster's own keys, which only nodes may touch.
     pub fn is_system(&self) -> bool {
-        self.0.first() == Some(&(Space::System as u8))
+        self.as_bytes().first() == Some(&(Space::System as u8))
     }
 
     /// Whether it names a ONCE token.
     #[inline]
     pub fn is_token(&self) -> bool {
-        self.0.first() == Some(&(Space::Token as u8))
+        self.as_bytes().first() == Some(&(Space::Token as u8))
     }
 
     /// `None` for bytes that are no key of any space, or are beyond the limits. The names of cells
@@ -104,7 +134,7 @@ impl Key {
 
     /// The tag and name from which [`Key::hidden`] would make it again in that space.
     pub(crate) fn parts_in(&self, space: Space) -> Option<(&[u8], &[u8])> {
-        let (length, rest) = self.0.strip_prefix(&[space as u8])?.split_first_chunk()?;
+        let (length, rest) = self.as_bytes().strip_prefix(&[space as u8])?.split_first_chunk()?;
         rest.split_at_checked(usize::from(u16::from_be_bytes(*length)))
     }
 
@@ -112,41 +142,75 @@ impl Key {
         shard_of_tag(self.tag(), shards)
     }
 
-    /// Defined for any bytes, since keys arrive from the network.
+    #[inline]
     pub(crate) fn tag_range(&self) -> Range<usize> {
-        match &*self.0 {
-            [0, name @ ..] => {
-                let braced = find_byte(name, b'{').and_then(|open| {
-                    let length = find_byte(&name[open + 1..], b'}')?;
-                    (length > 0).then_some(open + 2..open + 2 + length)
-                });
-                braced.unwrap_or(1..self.0.len())
-            }
-            [_, high, low, rest @ ..] => {
-                3..3 + usize::from(u16::from_be_bytes([*high, *low])).min(rest.len())
-            }
-            _ => 0..0,
+        match &self.0 {
+            Form::Inline { tag: [start, end], .. } => usize::from(*start)..usize::from(*end),
+            Form::Long(bytes) => tag_range(bytes),
         }
     }
 }
 
-// The derived one would copy a byte at a time.
-impl Clone for Key {
-    fn clone(&self) -> Key {
-        Key::from_bytes(&self.0)
+/// Defined for any bytes, since keys arrive from the network.
+#[inline]
+fn tag_range(key: &[u8]) -> Range<usize> {
+    match key {
+        [0, name @ ..] => users_tag_range(name),
+        [_, high, low, rest @ ..] => {
+            3..3 + usize::from(u16::from_be_bytes([*high, *low])).min(rest.len())
+        }
+        _ => 0..0,
+    }
+}
+
+/// In the key that has this name after its first byte.
+fn users_tag_range(name: &[u8]) -> Range<usize> {
+    let braced = find_byte(name, b'{').and_then(|open| {
+        let length = find_byte(&name[open + 1..], b'}')?;
+        (length > 0).then_some(open + 2..open + 2 + length)
+    });
+    braced.unwrap_or(1..1 + name.len())
+}
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Key) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
+impl Eq for Key {}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        self.as_bytes().cmp(other.as_bytes())
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.as_bytes().hash(state);
     }
 }
 
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "\"{}\"", self.user_name().unwrap_or(&self.0).escape_ascii())
+        write!(f, "\"{}\"", self.user_name().unwrap_or(self.as_bytes()).escape_ascii())
     }
 }
 
 // As one run of bytes: the derived form would go through them one at a time.
 impl Serialize for Key {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 
@@ -228,7 +292,11 @@ mod tests {
         for (name, tag) in
             [("a{b}c", "b"), ("a{}{b}", "a{}{b}"), ("{{a}}", "{a"), ("a{b", "a{b"), ("", "")]
         {
-            assert_eq!(Key::user(name.as_bytes()).tag(), tag.as_bytes());
+            let key = Key::user(name.as_bytes());
+            assert_eq!([key.tag(), Key::from_bytes(key.as_bytes()).tag()], [tag.as_bytes(); 2]);
+        }
+        for length in 0..2 * INLINE_BYTES {
+            assert_eq!(Key::user(format!("{}{{t}}", "k".repeat(length)).as_bytes()).tag(), b"t");
         }
         assert_eq!(slot_of_tag(b"123456789"), 0x31c3);
         assert_eq!(Key::hidden(Space::Token, b"a}b", b"{c}").tag(), b"a}b");

@@ -27,7 +27,10 @@ pub(crate) fn concat(head: &[u8], tail: &[u8]) -> Bytes {
         return [head, tail].concat().into();
     }
     BUFFER.with_borrow_mut(|buffer| {
-        if !buffer.try_reclaim(BUFFER_BYTES) && buffer.capacity() < length {
+        if buffer.capacity() < BUFFER_BYTES * 3 / 4
+            && !buffer.try_reclaim(BUFFER_BYTES)
+            && buffer.capacity() < length
+        {
             *buffer = BytesMut::with_capacity(BUFFER_BYTES);
         }
         buffer.extend_from_slice(head);
@@ -40,7 +43,7 @@ pub(crate) fn concat(head: &[u8], tail: &[u8]) -> Bytes {
 
 #[test]
 fn a_value_that_is_kept_stays_whole_and_dropped_ones_leave_their_room() {
-    let address = copy(b"first").as_ptr();
+    let address = copy(&[1; BUFFER_BYTES / 3]).as_ptr();
     let kept = concat(b"ke", b"pt");
     assert_eq!(kept.as_ptr(), address);
     for length in 0..2 * BUFFER_BYTES {
