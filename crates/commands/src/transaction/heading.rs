@@ -80,6 +80,13 @@ impl Step {
         matches!(body(command), Some([tag::RELEASE, ..]))
     }
 
+    /// Whether the command is a step that no caller and no lock waits for, given what it has done.
+    /// A client's release finds nothing to do if the leaders have passed theirs on already.
+    pub fn only_tidies(command: &Command, effects: &crate::Effects) -> bool {
+        matches!(body(command), Some([tag::FORGET, ..]))
+            || Step::is_release(command) && effects.is_empty()
+    }
+
     /// Whether the command is a step that only finds or ends attempts that are under way.
     pub(crate) fn cleans_up(command: &Command) -> bool {
         use tag::{FORGET, RELEASE, RESOLVE, SCAN_LEDGER, VERIFY};

@@ -13,7 +13,6 @@ use crate::message::{Read, RequestView, ToReplica};
 use crate::prefetch::prefetch_value;
 
 /// The request that a client's message carries.
-#[expect(clippy::large_enum_variant, reason = "a box would cost each write an allocation")]
 pub enum Carried<'a> {
     /// A write.
     Write(RequestView<'a>),

@@ -193,6 +193,7 @@ impl Pipeline<'_, '_> {
     ) -> (Bytes, Position, Advice) {
         let (request, index) = (&write.request, self.shard.tail.open_index(self.core));
         self.shard.show_run(self.cx, request, Some(commit_rule), &executed.output);
+        let only_tidies = Step::only_tidies(&request.command, &executed.output.effects);
         let hot = self.note_keys(request, &executed, index);
         let was_at_home = executed.homes == HomeSet::default().with(Some(request.region));
         // A hot key has writers in several regions, and its home would only go back and forth.
@@ -235,7 +236,10 @@ impl Pipeline<'_, '_> {
             let recorded = Recorded { index, id, witnesses, program };
             self.shard.tail.note_recorded(self.core, recorded, offset);
         }
-        let delay_us = if completes_without_log { self.core.settings.batch_delay_us } else { 0 };
+        // Nobody waits for a step that only tidies up, until another step follows it.
+        let follows_a_step = Step::is_step(&request.command) && !request.follows.is_empty();
+        let may_wait = only_tidies || completes_without_log && !follows_a_step;
+        let delay_us = if may_wait { self.core.settings.batch_delay_us } else { 0 };
         self.shard.tail.notify(request.id.session.client);
         self.shard.tail.close_by(self.core, self.cx.now, delay_us);
         if let Some(follow_up) = executed.follow_up {
