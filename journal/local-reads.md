@@ -75,7 +75,8 @@ A killed follower did not hold up the other regions' own writes.
   struck a leader that nobody replaced, which then served by a date that was behind. The same
   happens with the setting off: [known issues](../docs/known-issues.md) has it, and a scenario
   that is expected to fail keeps it in sight. The schedules now stop a clock only if its node leads
-  no shard on waking. 200,000 seeds have not been run.
+  no shard on waking. Another 17,500 then passed, 12,500 of them with dead voters fenced. 200,000
+  seeds have not been run.
 - **The lab's fault check** failed at first: three reads were answered about 190 ms after a
   majority was killed. That is what a lease is, so the promise now says that with the setting on,
   reads go on for up to 0.8 s, and the judge allows that and no more. It then passed with both
