@@ -89,7 +89,14 @@ covers.
 | 5 witnesses, 3 named, 3 old disks (run once; 2 are kept) | 65,566,338 |
 | 5 witnesses, a superquorum, 2 old disks | 13,658,488 |
 
-Each of the eleven new breaks in the code gives a wrong answer in a scenario.
+Each of the eleven new breaks in the code gives a wrong answer in a scenario. After seed 1266 was
+mended, 6,800 schedules passed, of which 1,700 were `--harsh --forgetful`. The outside checker
+passed three episodes of `stop-in-turn`, over 186,581 requests.
+
+Two checks changed with the rules, and want a second reader. The simulator's operator now also ends
+a wait in which barred voters are lacking beside a destroyed node. And
+`a_restarted_node_takes_nothing_back_until_all_its_replicas_have_caught_up` now drops the node's
+entries, where it dropped its answers: without a new term, it was sent those entries anyway.
 
 On real processes, one run of each, on a crowded machine. The time is that of the first write after
 the last node was started:
