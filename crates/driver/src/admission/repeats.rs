@@ -17,11 +17,16 @@ const TIME_MASK: u32 = 0xffff;
 const FORGOTTEN_AFTER_US: u64 = 60_000_000;
 /// A younger repeat takes its chance like a first send.
 const LEAST_OLD_US: u64 = 500_000;
+/// One that is this much older than those that are having their turns has missed its own.
+const PASSED_OVER_US: u64 = 2_000_000;
+
+/// A name may have any place of its bucket.
+type Bucket = [AtomicU32; 4];
 
 /// When each command was first refused by this node.
 pub struct FirstRefusals {
     /// Made when it is first needed. Zero is no entry.
-    entries: OnceLock<Box<[AtomicU32]>>,
+    entries: OnceLock<Box<[Bucket]>>,
     count: usize,
     hasher: RandomState,
     now: AtomicU32,
@@ -39,7 +44,7 @@ pub struct Entry<'a> {
 impl FirstRefusals {
     pub fn new(bytes: usize) -> FirstRefusals {
         let (entries, hasher, now) = Default::default();
-        FirstRefusals { entries, count: (bytes / size_of::<u32>()).max(1), hasher, now }
+        FirstRefusals { entries, count: (bytes / size_of::<Bucket>()).max(1), hasher, now }
     }
 
     pub fn set_time(&self, now_us: u64) {
@@ -47,14 +52,20 @@ impl FirstRefusals {
     }
 
     pub fn entry(&self, name: &[u8]) -> Entry<'_> {
-        let entries = self.entries.get_or_init(|| (0..self.count).map(|_| 0.into()).collect());
+        let entries =
+            self.entries.get_or_init(|| (0..self.count).map(|_| Bucket::default()).collect());
         let hash = self.hasher.hash_one(name);
-        let place = &entries[(hash >> 32) as usize % entries.len()];
+        let bucket = &entries[(hash >> 32) as usize % entries.len()];
         let fresh = (hash as u32 & !TIME_MASK).max(TIME_MASK + 1) | self.now.load(Relaxed);
-        let held = place.load(Relaxed);
-        let age_us = u64::from(fresh.wrapping_sub(held) & TIME_MASK) * UNIT_US;
-        let is_held = held != 0 && age_us < FORGOTTEN_AFTER_US;
-        Entry { place, fresh, found: is_held.then_some((held ^ fresh <= TIME_MASK, age_us)) }
+        let entries = bucket.iter().map(|place| {
+            let held = place.load(Relaxed);
+            let age_us = u64::from(fresh.wrapping_sub(held) & TIME_MASK) * UNIT_US;
+            let is_held = held != 0 && age_us < FORGOTTEN_AFTER_US;
+            Entry { place, fresh, found: is_held.then_some((held ^ fresh <= TIME_MASK, age_us)) }
+        });
+        // Its own place is best, and then a free one.
+        let rank = |entry: &Entry| entry.found.map_or(1, |(is_own, _)| 2 * u8::from(is_own));
+        entries.max_by_key(rank).expect("a bucket has places")
     }
 }
 
@@ -63,7 +74,7 @@ impl Entry<'_> {
         if let Some((true, age_us)) = self.found { age_us } else { 0 }
     }
 
-    /// Of two names with one place, the older keeps it.
+    /// In a full bucket the older names keep their places.
     pub fn note(self) {
         if self.found.is_none() {
             self.place.store(self.fresh, Relaxed);
@@ -91,18 +102,18 @@ impl Seniority {
     }
 
     pub fn has_turn(&self, age_us: u64) -> bool {
-        age_us >= self.old_from_us && self.turns_left > 0
+        age_us >= self.old_from_us + if self.turns_left > 0 { 0 } else { PASSED_OVER_US }
     }
 
     pub fn note_admitted(&mut self, age_us: u64) {
-        self.turns_left -= u64::from(self.has_turn(age_us));
+        self.turns_left = self.turns_left.saturating_sub(self.has_turn(age_us).into());
     }
 
     /// So many commands complete in a tick.
     pub fn tick(&mut self, completed: u64) {
         let step_us = UNIT_US / 2;
         self.old_from_us = match self.turns_left {
-            0 => self.old_from_us + step_us,
+            0 => self.old_from_us + 2 * step_us,
             _ => (self.old_from_us - step_us).max(LEAST_OLD_US),
         };
         self.turns_left = (completed / 2).max(1);

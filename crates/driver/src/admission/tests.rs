@@ -280,8 +280,7 @@ fn the_oldest_repeats_go_first() {
     world.run(10_000, 1, 10);
     let waiting = world.repeats.iter().flatten().flat_map(|(_, sends)| sends);
     let (old, young): (Vec<&Send>, _) = waiting.partition(|send| send.first_sent_ms < 4_000);
-    // A few share their entry with another command.
-    assert!(old.len() < young.len() / 100, "{} old, {} young", old.len(), young.len());
+    assert!(old.is_empty() && young.len() > 10_000, "{} old, {} young", old.len(), young.len());
     world.run(13_000, 1, 10);
     assert_eq!(world.run(1_000, 1, 10).refused, 0);
 }
