@@ -63,9 +63,11 @@ repository.
 - [leader-under-load](leader-under-load.md): the first collapses. Its admission rule was
   **replaced**.
 - [overload](overload.md): when requests are refused, and when they only wait.
+- [twice-the-best-rate](twice-the-best-rate.md): cheap refusals, pauses, and old repeats.
 - [memory](memory.md): keeping a node within its budget.
 - [costly-requests](costly-requests.md): requests that are short to send and costly to run.
 - [budgets](budgets.md): bounding what one client can take.
+- [one-budget](one-budget.md): shares that add up, and how users share the buffers.
 - [growing-without-end](growing-without-end.md): four things that used to fill the disk.
 - [ageing](ageing.md): whether memory, descriptors and files level off.
 

@@ -59,8 +59,7 @@ an older one on it is stuck. Trades that meet nobody are not affected, and no fo
 ## What is still open
 
 Turns serve 400 to 900 such trades a second. If the queue is longer than the timeout, trades get
-`TRYAGAIN`, and a repeat is a new request at its back. We did not try to give it the old place,
-since a gateway's queue is also the order of its pipelines.
+`TRYAGAIN`. A repeat [keeps its place](#repeats-keep-their-places) only at the same node.
 `no_trade_of_five_thousand_clients_among_hundreds_of_keys_times_out` is expected to fail.
 
 ## The review
@@ -105,3 +104,19 @@ tries, and so did suspecting a lock after 1.6 s, which would abort more live att
 It measured what going back costs when no leader hears from another. Over four seeds of 40 s, 5 to
 100 clients got 7% to 24% fewer trades through, and 50 clients on 30 keys had 47 timeouts where they
 had had 2. With one link between two leaders cut, the rule made no clear difference.
+
+## Repeats keep their places
+
+A gateway keeps the number and the age of a failed trade for 10 s, under its token. The repeat takes
+them, unless it would pass a command of its own connection. That alone helped little, since an
+attempt ends when any of its jobs times out, and the oldest jobs are always about to. So while the
+queue is longer than the timeout, a job that has waited for three fifths of it fails at once.
+
+| 5,000 clients, 300 keys, 40 simulated seconds | Trades completed | Waited for 30 s |
+|---|---|---|
+| Before | 11,400 | about 2,600 |
+| Kept places alone | 13,000 | about 1,200 |
+| Early failure alone | 17,400 | 1,256 |
+| Both | 18,100 | 28 |
+
+The test is `a_repeat_keeps_the_place_of_its_first_send`.

@@ -1,4 +1,4 @@
-# H755: a full log serves the nearest gateways first (open)
+# H755: a full log serves the nearest gateways first
 
 ## How it shows
 
@@ -7,7 +7,7 @@ one of 50,000 to fail, and it gives no wrong answer.
 
 ## The cause
 
-A leader whose log is full drops a write, and keeps no place for it. This schedule's log holds 1,500
+A leader whose log is full dropped a write, and kept no place for it. This schedule's log holds 1,500
 bytes, which is two writes. Its gateways send a dropped write again after 700 ms and give up after
 800 ms. The judge has all eight write at once, in four rounds. Each round acknowledges the first two
 writes to arrive, and the farthest gateway is left over. Its last write runs when it is sent again,
@@ -42,9 +42,19 @@ first seed, so it was left as it is.
 ## What was tried
 
 A gentler judge was tried and taken out again, which is
-[T751](T751-the-judges-probes-overload-a-tiny-log.md). A leader could keep room for those whose writes
-it has dropped, oldest first. That is a new rule of the protocol, and has not been built.
+[T751](T751-the-judges-probes-overload-a-tiny-log.md).
+
+## The fix
+
+A write that finds the log full is parked, and the oldest runs first when there is room, ahead of
+new arrivals. Its client is still told that the log is full. Parking alone did not pass the test,
+since the nearest gateways then took the room for parked writes. So each session has one place
+beyond that room.
+
+The first version failed seed 2063. The answers to parked writes now follow the word that the log is
+full, and made the client forget that others had been dropped. It then sent those again eight times
+more slowly. It now remembers for a second.
 
 ## The test
 
-`every_gateway_gets_a_turn_at_a_tiny_log` in `crates/sim/src/ending.rs` is expected to fail.
+`every_gateway_gets_a_turn_at_a_tiny_log` in `crates/sim/src/ending.rs` failed before.

@@ -126,9 +126,9 @@ pub(super) fn overload(harness: &mut Harness) -> Result<()> {
     let outcome = offer(harness, "cold start", &cold)?;
     judge_excess(harness, "cold start", &outcome, Span { from: 0, to: cold.seconds }, best);
 
-    // At half the best rate, the repeats take twice as long to drain as the surge has lasted.
+    // At half the best rate, the repeats take at least twice as long to drain as the surge lasted.
     let span = Span { from: CALM_SECONDS, to: CALM_SECONDS + first.seconds };
-    let seconds = span.to + 2 * first.seconds + 3 * CALM_SECONDS;
+    let seconds = span.to + 3 * first.seconds + 3 * CALM_SECONDS;
     let mut surge = Load { rate: (best / 2.0) as u32, seconds, ..first };
     (surge.shape.surge, surge.shape.surge_factor) = (Some(span), 4.0);
     let outcome = offer(harness, "surge", &surge)?;

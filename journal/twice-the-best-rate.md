@@ -1,0 +1,103 @@
+# Twice the best rate, with repeats
+
+[overload.md](overload.md) ended with a window in each session, which had been tried without
+repeats. With them, 0.3.0 lost up to half of its rate, and a change of leader at the peak was
+answered with "the shard is overloaded".
+
+All figures here are single runs on one machine, with the nodes of five regions on five cores
+together, the generator and the proxies on nine others, and the data in memory. The best rate was
+about 42,000 writes/s with as many reads. Other work kept the machine busy, and one build completed
+56,000 and then 68,000 a second a minute apart. So only large differences mean anything.
+
+| Offered | 0.3.0 completed | Now | Median of a served repeat, before and now |
+|---|---|---|---|
+| 46,000, after 2 s of warm-up | 24,000 | not run | |
+| 90,000 for 10 s from a cold start | 34,000 | 37,000 | 660 to 1,180 ms, 300 to 460 ms |
+| 72,000 for 10 s as a surge, two nodes a region | 30,000 | 44,000 | 1,140 to 1,590 ms, 250 to 310 ms |
+| 90,000 for 10 s as a surge | not run | 33,000 | 230 to 330 ms |
+
+After that last surge, with 12,000 still offered, the repeats drained in 23 s and latency was back in
+the next second. No run of either version lost a connection, so the 2.1 million requests that did on
+forty machines are not explained here.
+
+The generator repeats writes and not reads, so under overload writes take some of the reads' share.
+With no repeats, 90,000 offered from a cold start completed 32,000 writes and 41,000 reads a second,
+and 60,000 offered completed 41,000 and 39,000. That is 91% of the requests, but 77% of the writes.
+
+## The causes, in the order in which they showed
+
+**We suspected resends.** They were 2% of the writes that reached leaders in the surge of the third
+row, and are none now. They follow from queues of over 0.7 s, and needed no rule of their own.
+
+**Refusals cost too much.** A write is repeated after half its age, so the nodes saw up to 13 sends
+for each write that they completed. Each was parsed, built, dispatched to a worker and often
+forwarded, before a session refused it. The first change moved the window to the node that reads the
+command. It also sees the whole delay there, whichever queue has caused it.
+
+**Shards began to refuse one by one.** The first real run of the new window had queues of 5 s, which
+its model of one queue had not shown. Shards share threads, so whatever a limited shard gave up went
+to those that were still open, and kept their delay from growing. Also, the creation of the players
+had passed for a pause. Now one limited shard shortens the others' patience, and an excuse ends as
+soon as all shards are calm. Refusals then began after 1.3 s instead of 3 to 5.
+
+**Even an early refusal took 3.5 µs,** and the network threads had 47% of the processor time. Much
+of that was in splitting words, reading the clock, and making and queueing a reply. `resp/glance.rs`
+finds the key and the token in the unparsed input, and a run of refusals is one entry among the
+replies. Those threads then had about 35%.
+
+| Each change by itself, at 80,000 to 88,000 offered | Completed from the fifth second | Median of a served repeat, ms |
+|---|---|---|
+| The window at the first gateway | 52,000, on a quieter machine | 620 to 1,340 |
+| Shards limit together | 30,000, 32,000 and 33,000 | 270 to 620 |
+| Refusing before parsing | 77,000, in part because the machine was quicker | 180 to 260 |
+| The same, and a refused connection rests for 30 ms | 56,000 | 220 to 310 |
+
+**Resting did not pay.** It was meant to put more requests into each system call. The kernel's share
+was 15.6% with it and 14.4% without, since most connections have a request or two in that time. It
+was taken out.
+
+## How long a queue to keep
+
+The target changed every 4 s within one run at 90,000 offered, with no repeats.
+
+| Queue | Writes/s | Median of a refusal from us-east, which waits for the replies ahead of it |
+|---|---|---|
+| 30 ms | 32,200 | 208 ms |
+| 60 ms | 32,100 | 210 ms |
+| 120 ms | 36,100 | 289 ms |
+
+The cores were busy throughout, so a longer queue gains only by larger batches. We kept 30 ms,
+because refusals are meant to be prompt too.
+
+## A pause or a shortage
+
+| Sign | Verdict |
+|---|---|
+| More is offered than was lately carried | Not built. A node whose neighbour has died is offered twice as much, just during the pause. |
+| Tolerate 3 s of queue always | Not built. Every surge would begin with 6 s of it, and with witnesses offering their records. |
+| Hold commands unsent until it is clear | Not built. They would need their places in each key's order. |
+| **A silence of a shard that was flowing excuses twice its length** | Built. It holds for all shards, since they share threads. |
+| **The number of commands under way must grow too** | Built. A bulk load keeps it fixed. |
+
+The distance is the quickest command of the last 5 to 10 s, so that the loss of a region during an
+overload does not keep the refusals going for good. A standing queue would creep into that, so all
+nodes drain it at the same moments, as BBR does.
+
+## Old repeats
+
+Strictly oldest first would refuse every read and every first send, so half of the places go by age.
+With one entry for each name and a fixed number of turns in a tick, over 1% of the writes still
+waited until the overload had ended, the slowest for 44 s. In the model the cause was mostly not
+collisions, as we had guessed, but repeats that came after a tick's turns had run out. One that has
+been passed over now needs no turn. In the next run, with less load after the surge, no write
+took over 29 s, and those of the surge's first seconds were done well before the overload ended.
+
+## What is still short
+
+- Replies come in order, so a refusal behind a served write takes that write's time: 100 to 150 ms
+  over the floor at the median here. After the replies ahead of it, it took 13 to 210 ms at p99,
+  by region and run. Three runs were also timed from their fifth second alone, and had 6 to 48 ms.
+- Nothing is refused for the first 1.3 s, and those commands wait for up to 2 or 3 s.
+- Age counts only within a node. Regions get about equal shares, whatever they offer, so the repeats
+  of a large far region drain last.
+- The table of throttles still has 34 rows. Admission grew from 314 lines to 849, without tests.
