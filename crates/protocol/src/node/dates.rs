@@ -198,13 +198,14 @@ impl Dates {
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let (mut walls, mut regions, mut nodes, mut missed) = (0, Regions::NONE, 0, 0);
-        let mut by_region = Vec::new();
+        let (mut by_region, oldest) = (Vec::new(), self.oldest_readings());
         for node in map.present() {
             let heard = self.heard.get(&node.id).map(|heard| heard.wall);
             if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
                 walls += 1;
-                by_region
-                    .extend((!self.is_newer_than_others(node.id)).then_some((node.region, wall)));
+                by_region.extend(
+                    (!self.is_newer_than_others(node.id, &oldest)).then_some((node.region, wall)),
+                );
                 regions = regions.with(node.region);
             } else {
                 // A dead node that has been replaced stays in the map until the shards have let it
@@ -266,11 +267,20 @@ impl Dates {
         (is_later && !broken(Break::FrozenCountIsKept)).then_some(latest_ms)
     }
 
+    /// The two peers whose clocks may have been read first. At least one is not any given node.
+    fn oldest_readings(&self) -> Vec<(u64, NodeId)> {
+        let mut readings =
+            Vec::from_iter(self.heard.iter().map(|(&id, it)| (it.read_after_us, id)));
+        readings.sort_unstable();
+        readings.truncate(2);
+        readings
+    }
+
     /// Whether the clock of this node, or of a peer that was heard, may have stepped since some
     /// other's was read.
-    fn is_newer_than_others(&self, node: NodeId) -> bool {
+    fn is_newer_than_others(&self, node: NodeId, oldest: &[(u64, NodeId)]) -> bool {
         let since_us = self.heard.get(&node).map_or(self.steady.0, |it| it.steady_since_us);
-        self.heard.iter().any(|(&id, it)| id != node && it.read_after_us < since_us)
+        oldest.iter().any(|&(read_after_us, id)| id != node && read_after_us < since_us)
             && !broken(Break::ClocksOfTwoMomentsAgree)
     }
 

@@ -54,13 +54,14 @@ impl Node {
         peer.is_some_and(|peer| peer.map_version.is_none_or(|version| version < map.version))
     }
 
-    /// A few of the nodes, and others for each sender, broadcast and `offset`.
+    /// A few of the nodes, and others for each sender, round and `offset`.
     ///
     /// If each heartbeat told of all nodes, a node's traffic would grow with the square of their
     /// number. It hears from every peer, so it still hears of each node several times in a round.
     pub(super) fn in_turn(&self, offset: NodeId) -> impl Iterator<Item = NodeId> {
-        let nodes = self.map().map_or(0, |map| map.nodes.len());
-        let turn = usize::from(self.settings.id) + usize::from(offset) + self.broadcasts;
+        let bootstrap_nodes = &self.settings.bootstrap_config.bootstrap_nodes;
+        let nodes = self.map().map_or(bootstrap_nodes, |map| &map.nodes).len();
+        let turn = usize::from(self.settings.id) + usize::from(offset) + self.rounds;
         (turn * NODES_A_TURN..).take(NODES_A_TURN.min(nodes)).map(move |it| (it % nodes) as NodeId)
     }
 }

@@ -1,5 +1,7 @@
 //! Sending heartbeats, and learning from those of others.
 
+use std::collections::BTreeSet;
+
 use super::Node;
 use crate::health::Condition;
 use crate::ids::{MAX_REGIONS, NodeId, majority};
@@ -7,9 +9,6 @@ use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
 use crate::node::io::{Action, Echo, Formed, Heartbeat, Phase};
 use crate::node::peer::Peer;
-
-/// Between heartbeats while starting, when a lost one holds the node up.
-const STARTING_HEARTBEAT_US: u64 = 100_000;
 
 impl Node {
     /// `arrived_us` is when it came off the network: time spent in the host's queue is not
@@ -138,17 +137,30 @@ impl Node {
     }
 
     pub(super) fn broadcast(&mut self, now_us: u64, out: &mut Vec<Action>) {
-        let interval_us = if self.phase == Phase::Running {
-            self.settings.heartbeat_us
-        } else {
-            STARTING_HEARTBEAT_US
-        };
-        self.next_heartbeat_us = now_us + interval_us;
-        self.broadcasts += 1;
+        self.next_heartbeat_us = now_us + self.settings.heartbeat_us;
         self.judge_health(now_us);
         self.has_news = false;
+        self.send_round(now_us, self.targets(), out);
+    }
+
+    /// Sends a heartbeat to the nodes that share a shard with this one, and to a few others. A busy
+    /// node has minor news all the time, and the rest can wait for their regular heartbeat.
+    pub(super) fn tell_close_peers(&mut self, now_us: u64, out: &mut Vec<Action>) {
+        let mut close: BTreeSet<_> = self.in_turn(0).collect();
+        if let Some(map) = self.map() {
+            close.extend(map.shards_of(self.settings.id).flat_map(|shard| map.owners(shard)));
+        }
+        match self.targets().into_iter().partition::<Vec<_>, _>(|node| close.contains(node)) {
+            (_, others) if others.is_empty() => self.broadcast(now_us, out),
+            (close, _) => self.send_round(now_us, close, out),
+        }
+    }
+
+    fn send_round(&mut self, now_us: u64, nodes: Vec<NodeId>, out: &mut Vec<Action>) {
+        self.rounds += 1;
+        self.has_minor_news = false;
         self.distances.hear_own(now_us, self.settings.region);
-        for node in self.targets() {
+        for node in nodes {
             self.send(now_us, node, out);
         }
     }

@@ -73,10 +73,12 @@ pub struct Node {
     /// When the first bootstrap node was last found to have a new disk.
     first_node_since_us: u64,
     next_heartbeat_us: u64,
-    /// How often it has sent a heartbeat to every peer.
-    broadcasts: usize,
+    /// How many rounds of heartbeats it has sent.
+    rounds: usize,
     /// Peers have yet to hear of a change. They are told at the next tick from `next_news_us` on.
     has_news: bool,
+    /// The same for a change that [few peers](Node::tell_close_peers) need to hear at once.
+    has_minor_news: bool,
     next_news_us: u64,
     marks_unsaved: bool,
     next_save_us: u64,
@@ -129,8 +131,9 @@ impl Node {
             dates: Dates::new(),
             first_node_since_us: 0,
             next_heartbeat_us: now_us,
-            broadcasts: 0,
+            rounds: 0,
             has_news: false,
+            has_minor_news: false,
             next_news_us: now_us,
             marks_unsaved: false,
             next_save_us: now_us,
@@ -191,7 +194,10 @@ impl Node {
         if self.dates.is_lost(now_us) {
             health.condition = health.condition.max(Condition::Stalled);
         }
-        self.has_news |= health != self.own_health;
+        // Links come and go all the time in a large cluster that is starting or overloaded.
+        let major = |it: &NodeHealth| (it.condition, it.load, it.freeze, it.is_cordoned);
+        self.has_news |= major(&health) != major(&self.own_health);
+        self.has_minor_news |= health != self.own_health;
         self.own_health = health;
     }
 
@@ -272,18 +278,22 @@ impl Node {
 
     /// Call this every `settings::TICK_US` or more often, with the log's synced LSN.
     pub fn tick(&mut self, now_us: u64, lsn: u64, out: &mut Vec<Action>) {
-        self.has_news |= lsn > self.lsn;
+        // A lost heartbeat would hold a starting node up.
+        self.has_minor_news |= lsn > self.lsn || self.phase != Phase::Running;
         self.lsn = lsn;
         self.advance(now_us, out);
         if self.phase == Phase::Stopped {
             return;
         }
         self.judge_health(now_us);
-        if self.has_news && now_us >= self.next_news_us {
+        let tells_news = (self.has_news || self.has_minor_news) && now_us >= self.next_news_us;
+        if tells_news {
             self.next_news_us = now_us + self.settings.news_gap_us;
+        }
+        if tells_news && self.has_news || now_us >= self.next_heartbeat_us {
             self.broadcast(now_us, out);
-        } else if now_us >= self.next_heartbeat_us {
-            self.broadcast(now_us, out);
+        } else if tells_news {
+            self.tell_close_peers(now_us, out);
         }
         if self.marks_unsaved && now_us >= self.next_save_us {
             self.next_save_us = now_us + self.settings.news_gap_us;

@@ -196,3 +196,21 @@ fn a_heartbeat_hardly_grows_with_the_cluster_even_while_a_region_is_down() {
     let (small, large) = (mean_bytes(2), mean_bytes(8));
     assert!(large < small * 5 / 4, "{small} bytes among 10 nodes, and {large} among 40");
 }
+
+#[test]
+fn a_busy_node_tells_of_its_log_at_once_only_to_a_few_peers() {
+    let mut world = World::running(5, 8, 1);
+    let mut received = [0; 40];
+    for _ in 0..100 {
+        world.hosts[0].disk.lsn += 1;
+        world.run_ms(STEP_US / 1000);
+        let sent =
+            world.in_flight.iter().filter(|(.., it)| (it.from, it.sent_us) == (0, world.now_us));
+        sent.for_each(|&(_, to, _)| received[usize::from(to)] += 1);
+    }
+    let map = world.node(0).map().unwrap();
+    let mut close = map.shards_of(0).flat_map(|shard| map.owners(shard));
+    assert!(close.all(|&node| node == 0 || received[usize::from(node)] >= 10), "{received:?}");
+    assert!(received[1..].iter().all(|&count| count >= 2), "{received:?}");
+    assert!(received.iter().sum::<usize>() < 200, "{received:?}");
+}
