@@ -65,13 +65,20 @@ pub struct Disk {
     missed: Flag<bool>,
 }
 
+impl Disk {
+    fn note_read(&self) {
+        self.missed.set(self.missed.get() || self.is_cold && !self.may_read.get());
+    }
+}
+
 impl Cells for Disk {
     fn get(&self, cell: &[u8]) -> Option<Bytes> {
-        self.missed.set(self.missed.get() || self.is_cold && !self.may_read.get());
+        self.note_read();
         Cells::get(&self.cells, cell)
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.note_read();
         self.cells.scan(from, until, visit);
     }
 }

@@ -108,6 +108,7 @@ impl Maintenance {
         shard: &mut Shard,
         id: WarmId,
     ) {
+        shard.handle_tag_warmed(id);
         for sweeper in &mut self.sweepers {
             if sweeper.take_warming(id)
                 && let Some(step) = cx.executor.begin_background(true)

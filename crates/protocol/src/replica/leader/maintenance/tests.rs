@@ -32,6 +32,25 @@ fn an_expired_key_goes_unasked_and_later_its_tag() {
 }
 
 #[test]
+fn a_cold_tag_is_checked_in_a_paced_step_after_its_dry_run_and_not_in_a_tick() {
+    let mut shard = Leading::serving();
+    let has_home = |it: &Leading| it.leader.shard.tail.in_memory(&tag_cell(b"gold")) != Some(None);
+    shard.write(request(id(1, 1), "SET gold 10"));
+    shard.write(request(id(1, 2), "DEL gold"));
+    shard.commit();
+    shard.host.disk.is_cold = true;
+    maintain(&mut shard, 7_000_000);
+    maintain(&mut shard, 7_100_000);
+    assert!(has_home(&shard), "the thread has waited for the disk");
+    for task in std::mem::take(&mut shard.host.out.tasks) {
+        let crate::replica::Task::Warm(warm) = task else { continue };
+        shard.step(|leader, core, cx| leader.handle_warmed(core, cx, warm.id));
+    }
+    maintain(&mut shard, 7_200_000);
+    assert!(!has_home(&shard));
+}
+
+#[test]
 fn a_session_is_closed_when_a_write_has_long_waited_for_a_missing_one() {
     let mut shard = Leading::serving();
     let status = |it: &Leading| it.leader.shard.tail.state().dedup_status(id(1, 1));

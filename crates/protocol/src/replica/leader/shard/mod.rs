@@ -39,7 +39,7 @@ use super::tail::{Tail, replies, tokens};
 use crate::entry::Op;
 use crate::ids::{Index, Now, RequestId, Seq};
 use crate::message::{CommitRule, Origin, Request, WriteResult};
-use crate::replica::{Context, Core, Run};
+use crate::replica::{Context, Core, Run, WarmId};
 use crate::sabotage::{Break, broken};
 use crate::state::DedupStatus;
 
@@ -291,7 +291,12 @@ impl Shard {
 
     /// Whether [`Shard::collect_empty_tags`] has more to do than a tick does.
     pub fn has_tags_to_check(&self, now: Now) -> bool {
-        self.tags.has_due(now)
+        self.tags.has_work(now)
+    }
+
+    /// A dry run has ended, which may have been for one of those tags.
+    pub fn handle_tag_warmed(&mut self, id: WarmId) {
+        self.tags.handle_warmed(id);
     }
 
     /// Whether sweeps and flushes may go on. Otherwise the tags that they emptied would not fit in

@@ -17,7 +17,7 @@ use super::homes::Homes;
 use super::warming::{Cold, Warming};
 use crate::ids::{Now, Region};
 use crate::replica::leader::tail::Tail;
-use crate::replica::{Context, Core, Task, Warm, WarmWork};
+use crate::replica::{Context, Core, Task, Warm, WarmId, WarmWork};
 
 const MAX_QUEUED: usize = 1 << 16;
 /// All of a thread's shards tick together, so each does little.
@@ -37,10 +37,12 @@ const RESUMED_PER_TICK: usize = 2;
 pub struct TagCollector {
     /// Oldest first, each with the time of its check.
     queue: VecDeque<(u64, Box<[u8]>)>,
-    /// The tags in `queue`, `warming` and `paused`. Invariant: each has a mark.
+    /// The tags in `queue`, `warming`, `warmed` and `paused`. Invariant: each has a mark.
     queued: HashSet<Box<[u8]>>,
-    /// Those that were not in memory, and are being fetched for the next tick.
-    warming: Vec<TagSearch>,
+    /// Those that were not in memory, and are being fetched.
+    warming: Vec<(WarmId, TagSearch)>,
+    /// Those that have been, for the next step. A tick has no bound on its time, and takes none.
+    warmed: Vec<TagSearch>,
     /// Those that have more deleted cells than one step passes.
     paused: VecDeque<TagSearch>,
     /// The marks from here on may be of tags that are not queued.
@@ -59,6 +61,7 @@ impl TagCollector {
             queue: VecDeque::new(),
             queued: HashSet::default(),
             warming: Vec::new(),
+            warmed: Vec::new(),
             paused: VecDeque::new(),
             unread_from: Some(MARKS.0.to_vec()),
             are_marks_warming: false,
@@ -108,9 +111,19 @@ impl TagCollector {
         self.queue.len() > MAX_QUEUED / 4 * 3
     }
 
+    /// A dry run has ended, which may be one of ours.
+    pub fn handle_warmed(&mut self, id: WarmId) {
+        self.warmed.extend(self.warming.extract_if(.., |it| it.0 == id).map(|it| it.1));
+    }
+
+    /// Whether a step would have something to do.
+    pub fn has_work(&self, now: Now) -> bool {
+        !self.warmed.is_empty() || self.has_due(now)
+    }
+
     /// Whether the next tag's time has come, or the queue has too many to wait for that.
-    pub fn has_due(&self, now: Now) -> bool {
-        self.warming.len() < MOST_WARMING
+    fn has_due(&self, now: Now) -> bool {
+        self.warming.len() + self.warmed.len() < MOST_WARMING
             && (self.queue.len() > HURRY_FROM
                 || self.queue.front().is_some_and(|(at_us, _)| *at_us <= now.mono_us))
     }
@@ -128,11 +141,13 @@ impl TagCollector {
         let mut checks = Vec::new();
         if is_tick {
             self.read_marks(core, cx, tail, warming);
-            checks.extend(self.warming.drain(..).map(|search| (search, true)));
             let resumed = self.paused.drain(..self.paused.len().min(RESUMED_PER_TICK));
             checks.extend(resumed.map(|search| (search, false)));
+        } else {
+            let warmed = self.warmed.drain(..self.warmed.len().min(CHECKS_PER_STEP));
+            checks.extend(warmed.map(|search| (search, true)));
         }
-        for _ in 0..if is_tick { CHECKS_PER_TICK } else { CHECKS_PER_STEP } {
+        for _ in 0..if is_tick { CHECKS_PER_TICK } else { CHECKS_PER_STEP - checks.len() } {
             let is_due = self.has_due(cx.now);
             let Some((_, tag)) = self.queue.pop_front_if(|_| is_due) else { break };
             checks.push((TagSearch::new(tag), false));
@@ -146,7 +161,7 @@ impl TagCollector {
             };
             if let Err(Cold(id)) = warming.check(cx) {
                 cx.out.tasks.push(Task::Warm(Warm { id, work: WarmWork::Tag(search.clone()) }));
-                self.warming.push(search);
+                self.warming.push((id, search));
                 continue;
             }
             let tag = search.tag;
