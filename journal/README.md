@@ -102,6 +102,9 @@ repository.
 - [store-tuning](store-tuning.md): what RocksDB costs, and its options.
 - [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
 - [big-data](big-data.md): more data than memory, at light load and at the peak.
+- [warm-leaders](warm-leaders.md): followers that keep a cache, and what still waits for the disk.
+- [garbage](garbage.md): the space of overwritten values.
+- [many-nodes](many-nodes.md): heartbeats among a hundred nodes.
 - [cache-misses](cache-misses.md): what the leaders' caches keep, and where their memory comes from.
 - [leader-and-store](leader-and-store.md): caching what is absent, and compressing the store.
 

@@ -33,8 +33,9 @@ It still hands them over for slow syncs, for a slow network, or if its host stop
 
 ## What is left
 
-The silence that began the run's first handoff is unexplained. A leader is still slow while its
-cache fills, which the README lists.
+The silence that began the run's first handoff is unexplained. Likely successors now [keep a
+cache](../warm-leaders.md), which `a_new_leader_starts_warm_after_a_handoff_a_death_and_a_return`
+checks. A leader is still slow when every cache is empty, which the known issues list.
 
 ## The review
 
