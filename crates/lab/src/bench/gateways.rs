@@ -85,8 +85,8 @@ pub(super) struct Gateways<R> {
     /// Which of them each region has.
     by_region: Vec<Range<usize>>,
     own: usize,
-    /// Whether a request goes to another region when all of its own are down.
-    falls_back: bool,
+    /// How many of them, from the first, a request may go to when all of its region's are down.
+    fallbacks: usize,
     /// A connection whose oldest request has waited this long is stuck behind something.
     overdue: Duration,
 }
@@ -147,7 +147,11 @@ impl<R> Gateways<R> {
             gateways,
             by_region: by_region.collect(),
             own,
-            falls_back: load.repeats(),
+            fallbacks: match plan.standby {
+                _ if !load.repeats() => 0,
+                Some(_) => own + 1,
+                None => addresses.len(),
+            },
             overdue,
         }
     }
@@ -174,7 +178,7 @@ impl<R> Gateways<R> {
     ) -> Option<usize> {
         let local = self.by_region[region].clone();
         let local = (0..local.len()).map(|step| local.start + (affinity + step) % local.len());
-        let anywhere = 0..if self.falls_back { self.gateways.len() } else { 0 };
+        let anywhere = 0..self.fallbacks;
         let mut up = local.chain(anywhere).filter(|&index| self.gateways[index].down_until <= now);
         let ready = up.clone().find(|&index| self.gateways[index].readiness.is_ready());
         let gateway = ready.or_else(|| up.next())?;

@@ -199,7 +199,7 @@ pub struct Share {
     /// Avoids a node while its /readyz fails, as a load balancer does
     #[arg(long)]
     pub health_checks: bool,
-    /// The Redis address to use first while the cluster file has no working node for a region
+    /// Where players go while their region's nodes do not work, in place of the other regions
     #[arg(long, value_name = "HOST:PORT")]
     pub standby: Option<String>,
 }

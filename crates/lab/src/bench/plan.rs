@@ -107,7 +107,7 @@ pub(super) struct Plan {
     pub slot_maps: Vec<SlotMap>,
     /// By Redis address: the HTTP address of each node that is asked, and its last answer.
     pub health_checks: BTreeMap<SocketAddr, (SocketAddr, Readiness)>,
-    standby: Option<SocketAddr>,
+    pub standby: Option<SocketAddr>,
     connections: Option<u32>,
     /// The cluster's setting `local_reads` is on.
     pub has_local_reads: bool,
