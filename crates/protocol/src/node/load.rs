@@ -64,6 +64,10 @@ const BUSY_MARGIN_US: u64 = 30_000;
 /// And for the queues and links of a full one. Its queues are no fault of its machine until they
 /// are far longer than a shard's time on a core, and than the distance to a region that has room.
 const FULL_MARGIN_US: u64 = 75_000;
+/// A busy node is also slow if its stops are this long, and [`SLOW_FACTOR`] times its peers' median.
+/// Stops do not follow a shard to its next node, so they need less caution than queues. One of 40 ms
+/// may show as half that, since it begins while the thread that times it is asleep.
+const BUSY_STOP_US: u64 = 20_000;
 const SLOW_FACTOR: u64 = 3;
 /// What is usual falls by this part at each sample, and so by half in about four seconds.
 const USUAL_FADES_BY: u64 = 32;
@@ -284,8 +288,11 @@ impl LoadTracker {
             exceeds(self.lag.cores_us, theirs.cores_us, &mut self.usual.cores_us, queue_margin_us);
         let lacks_disk =
             exceeds(self.lag.sync_us, theirs.sync_us, &mut self.usual.sync_us, margin_us);
+        let median = Lag::ranked(peers.lags.iter().copied(), peers.lags.len() / 2);
+        let busy_stop_us = median.stop_us.saturating_mul(SLOW_FACTOR).max(BUSY_STOP_US);
         let is_stopped =
-            exceeds(self.lag.stop_us, theirs.stop_us, &mut self.usual.stop_us, margin_us);
+            exceeds(self.lag.stop_us, theirs.stop_us, &mut self.usual.stop_us, margin_us)
+                || self.load > Load::Light && self.lag.stop_us >= busy_stop_us;
         let lacks_network =
             exceeds(self.lag.links_us, theirs.links_us, &mut self.usual.links_us, queue_margin_us);
         let is_spreading = self.load > Load::Light && now_us < self.busy_from_us + SPREADING_US;
@@ -390,6 +397,15 @@ mod tests {
             assert!(!is_slow_after(20, &mut node, at_peak(), noise));
             assert!(is_slow_after(2, &mut node, fault, noise), "{fault:?}");
         }
+    }
+
+    #[test]
+    fn short_stops_make_a_busy_node_slow_unless_its_peers_have_them_too() {
+        let is_slow_among = |stop_us| {
+            let (mut node, usual) = (Default::default(), Lag { stop_us, ..Lag::default() });
+            is_slow_after(20, &mut node, Sample { stop_us: 22_000, ..at_peak() }, usual)
+        };
+        assert_eq!([6_000, 15_000].map(is_slow_among), [true, false]);
     }
 
     #[test]

@@ -170,8 +170,8 @@ impl CoreTimes {
     /// How long the host's stops of single cores have probably been since `earlier`. Each holds up
     /// whichever thread ran there, which is seldom the one whose wake-ups we time.
     fn stop_since(self, earlier: CoreTimes, seconds: f64) -> Duration {
-        /// Hosts ration processor time over periods of about this length.
-        const PERIOD: Duration = Duration::from_millis(100);
+        /// With this, a busy node that loses a third of its time counts as slow.
+        const PERIOD: Duration = Duration::from_millis(60);
         let all = self.cores as f64 * seconds;
         // A machine with little to do loses a large share of that little, merely in being woken.
         let wanted = (all - (self.idle - earlier.idle)).max(all / 2.0);
@@ -188,5 +188,5 @@ fn stolen_time_counts_as_a_stop_by_its_share_of_the_time_that_was_wanted() {
         let times = CoreTimes::parse(&stat, |core| core == 0, 100.0).unwrap();
         times.stop_since(CoreTimes::default(), 1.0).as_millis()
     };
-    assert_eq!([stop_ms(25, 0), stop_ms(25, 30), stop_ms(90, 5)], [0, 40, 10]);
+    assert_eq!([stop_ms(25, 0), stop_ms(25, 30), stop_ms(90, 5)], [0, 24, 6]);
 }
