@@ -64,9 +64,9 @@ const BUSY_MARGIN_US: u64 = 30_000;
 /// And for the queues and links of a full one. Its queues are no fault of its machine until they
 /// are far longer than a shard's time on a core, and than the distance to a region that has room.
 const FULL_MARGIN_US: u64 = 75_000;
-/// A busy node is also slow if its stops are this long, and [`SLOW_FACTOR`] times its peers' median.
-/// Stops do not follow a shard to its next node, so they need less caution than queues. One of 40 ms
-/// may show as half that, since it begins while the thread that times it is asleep.
+/// A busy node is also slow if its stops are this long, and [`SLOW_FACTOR`] times its peers'
+/// median. Stops do not follow a shard to its next node, so they need less caution than queues. One
+/// of 40 ms may show as half that, since it begins while the thread that times it is asleep.
 const BUSY_STOP_US: u64 = 20_000;
 const SLOW_FACTOR: u64 = 3;
 /// What is usual falls by this part at each sample, and so by half in about four seconds.
