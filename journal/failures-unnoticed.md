@@ -20,8 +20,9 @@ a SIGSTOP: no link closes, but no unsynced write is lost either.
 
 | Fault | Aim | Slowest write | Refused |
 |---|---|---|---|
-| A leading node dies | 1.5 s | 1.36 s (0.3.0: 3.07 s) | 0 |
+| A leading node dies | 1.5 s | 1.36 s, and **2.05 s** in a later run (0.3.0: 3.07 s) | 0 |
 | It returns after 20 s | 0.75 s | 0.75 and **0.92 s** (0.3.0: 0.87 and 0.95 s), while a return still cost an election | 0 |
+| It returns after five minutes | 0.75 s | **0.82 s**, as its shards moved back 37 s later | 0 |
 | It dies with 220,000 unordered writes | 2.5 s | 2.37 s, of the writes sent from the death on | 0 |
 | The same, but its log arrives after its death | 2.5 s | **7.9 and 9.8 s** | **41,000 and 162,000** |
 | Every node restarts, 9 s apart | 0.75 s | **1.06 s**, and over the aim in 10 seconds of 90 | 0 |
@@ -46,6 +47,11 @@ is capped by a sysctl and ends autotuning. Raising `SO_RCVLOWAT` for a moment gr
 neither drawback, though only recent kernels widen the window in full. That and the early pre-vote
 gave 1.73 s, and the others 1.36 s. Handoffs back fell from 0.75-0.95 s to 0.39-0.51 s.
 
+In the run of 2.05 s, eu won the elections. Its votes took 0.41 s, and it had to fetch 2,000 records
+a shard, which took up to 0.55 s. We do not know why no nearer region won: only six machines'
+results were fetched, and none of us-west's. That was the run with the five-minute absence, so both
+of its slowest writes are those of five generators out of nine. None of the nine saw a refusal.
+
 ## The other faults
 
 **A return.** An overdue commit used to send everything to a follower that was far behind, even if
@@ -63,8 +69,9 @@ again.
 shards. On one machine, with three nodes a region, its neighbours' p99 over the floor went from 38
 to 75 ms in 0.3.0, and from 40 to 22 ms now. On real machines the first rule never fired, since it
 excused busy nodes. Now a busy node is slow if its stops are 20 ms long and three times its peers'
-median. That took 1.7 s. Its neighbour's median was back in 2 s, but the p99 of its seconds ranged
-from 150 to 320 ms, against 140 to 205 before. The victim's own clients still wait for it.
+median. That took 1.7 s, but **it kept its four shards** until the load ended: us-east was full, and
+eu is further than the node was slow. Its neighbour's median was back in 2 s, while the p99 of its
+seconds ranged from 150 to 320 ms, against 140 to 205 before. So the aim of 20 ms is not met at peak.
 
 **A backlog.** The fault first lifted its block as the node froze, so the dead node's kernel
 delivered the stalled log, and not equally to all. Far regions then won elections, and fetched about
@@ -75,6 +82,9 @@ hangs just as a stall ends, and is not fixed.
 Letting the near candidate wait longer to catch up gained nothing, and we took that out. On 14
 shared cores, `leader-backlog` at 40,000 writes a second replays over 350,000 writes, and
 takes 3.1 s against 0.3.0's 3.3 s.
+
+The rolling restart, the last bursts and the five-minute absence ran on a build that still had that
+longer wait.
 
 ## Not measured
 

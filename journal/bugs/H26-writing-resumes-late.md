@@ -66,6 +66,7 @@ which the promise excludes. No simulated pause took over 1.6 s. The 9 s were at 
 second on forty machines, where one node got four shards at once over links that had been idle, and
 writes waited up to 7 s. Such handoffs have since been spread out, and idle links now start with a wide
 receive window, which is what had held them back. On ten machines at the same load each, a death
-went from 3.1 s to 1.4 s. [The measurements](../failures-unnoticed.md) also show what is left: up to
+went from 3.1 s to 1.4 s in one run and 2.0 s in another.
+[The measurements](../failures-unnoticed.md) also show what is left: up to
 9.8 s if a long stall of the log ends just as its leader hangs. Slow start with packets of 1,500
 bytes has not been measured.
