@@ -18,13 +18,15 @@ use crate::thread_times::thread_cpu_time;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// Each review moves a job's share by this part of the way to what was just measured.
-const SHARE_MOVES_BY: f32 = 1.0 / 3.0;
+const SHARE_MOVES_BY: f32 = 0.15;
 /// A job's share is of processor time, since more threads only waste a machine that is full. But at
-/// least this part of its time by the clock counts, so that a thread which never rests gets help.
-const LEAST_COUNTED: f32 = 0.9;
+/// least this part of its time by the clock counts, so that a thread which is starved gets help.
+const LEAST_COUNTED: f32 = 0.5;
 /// A thread that runs for this share of its time cannot show how much more its jobs would take.
 const SATURATED_SHARE: f32 = 0.95;
-/// They are taken to need this many times as much, so that a surge is met in one step.
+/// Nor can one that has had no rest for so many reviews. In fewer, it may only have lost its core.
+const RESTLESS_REVIEWS: u8 = 3;
+/// Its jobs are taken to need this many times as much, so that a surge is met in one step.
 const SURGE_FACTOR: f32 = 2.5;
 /// See [`Member::set_apart`].
 const APART_FOR: Duration = Duration::from_secs(3);
@@ -56,8 +58,29 @@ struct State {
 struct Job {
     /// Since the last review.
     took: Duration,
+    /// The same by the clock.
+    held: Duration,
     share: f32,
+    /// In how many reviews in a row its thread has had no rest.
+    restless_reviews: u8,
     apart_until: Option<Instant>,
+}
+
+/// Moves the jobs' shares towards what they have taken on these threads since the last call.
+fn update_shares(jobs: &mut [Job], threads: &[usize], elapsed: Duration) {
+    let take = |time: &mut Duration| std::mem::take(time).div_duration_f32(elapsed);
+    let (took, held): (Vec<_>, Vec<_>) =
+        jobs.iter_mut().map(|job| (take(&mut job.took), take(&mut job.held))).unzip();
+    let (running, busy) = (by_thread(&took, threads), by_thread(&held, threads));
+    let is_saturated = |load| matches!(load, (2.., SATURATED_SHARE..));
+    for ((job, took), &thread) in jobs.iter_mut().zip(took).zip(threads) {
+        job.share += (took - job.share) * SHARE_MOVES_BY;
+        job.restless_reviews =
+            if is_saturated(busy[thread]) { job.restless_reviews.saturating_add(1) } else { 0 };
+        if is_saturated(running[thread]) || job.restless_reviews >= RESTLESS_REVIEWS {
+            job.share = took * SURGE_FACTOR;
+        }
+    }
 }
 
 /// How busy a crew has lately been.
@@ -140,15 +163,7 @@ impl Crew {
     fn review(self: &Arc<Crew>, state: &mut State, now: Instant) -> Load {
         let elapsed = now - std::mem::replace(&mut state.reviewed, now);
         let present = Vec::from_iter(self.thread_of.iter().map(|thread| thread.load(Relaxed)));
-        let measure = |job: &mut Job| std::mem::take(&mut job.took).div_duration_f32(elapsed);
-        let measured = Vec::from_iter(state.jobs.iter_mut().map(measure));
-        let loads = by_thread(&measured, &present);
-        for ((job, measured), &thread) in state.jobs.iter_mut().zip(measured).zip(&present) {
-            job.share += (measured - job.share) * SHARE_MOVES_BY;
-            if let (2.., SATURATED_SHARE..) = loads[thread] {
-                job.share = measured * SURGE_FACTOR;
-            }
-        }
+        update_shares(&mut state.jobs, &present, elapsed);
         let size = self.size();
         let load = Load {
             elapsed,
@@ -231,4 +246,22 @@ impl Member {
         jobs.iter().for_each(|&(job, took)| state.jobs[job].took += took.mul_f32(scale));
         (ran, (now >= state.reviewed + REVIEW_EVERY).then(|| self.crew.review(state, now)))
     }
+}
+
+#[test]
+fn a_full_thread_gets_help_at_once_but_one_that_loses_its_core_only_if_that_lasts() {
+    // Two jobs each run and hold their thread for so many milliseconds in each review.
+    let are_spread_after = |reviews: &[[u64; 2]]| {
+        let mut jobs = vec![Job { share: 0.3, ..Job::default() }; 2];
+        for review in reviews {
+            let [took, held] = review.map(Duration::from_millis);
+            jobs.iter_mut().for_each(|job| (job.took, job.held) = (took, held));
+            update_shares(&mut jobs, &[0, 0], REVIEW_EVERY);
+        }
+        let shares = [jobs[0].share, jobs[1].share];
+        Packing::default().review(REVIEW_EVERY, &shares, &[0, 0]) == Some(vec![0, 1])
+    };
+    let (full, starved, usual) = ([25, 25], [15, 25], [15, 16]);
+    assert!(are_spread_after(&[full]) && are_spread_after(&[starved; 3]));
+    assert!(!are_spread_after(&[starved, starved, usual, starved, starved]));
 }
