@@ -112,6 +112,8 @@ repository.
 
 - [new-data-path](new-data-path.md): the roofline, and a plan to halve what a write costs, with
   each step's gain.
+- [cost-of-the-workers](cost-of-the-workers.md): a measure that repeats, what waking a thread costs,
+  and the cost of 256 shards and of trades.
 - [client-and-wire](client-and-wire.md): scripts as hashes, fewer probes, and why a leaner client
   saved little time.
 - [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library

@@ -159,7 +159,8 @@ away, and the whole connection waited for the logged copy.
 - That overhead also made spread jobs look too large to share a thread again. A leading node stayed
   on ten threads and 4.4 cores, where another run had five and 3.1. Plans now leave it out.
 - I counted a job's time by the clock, so that a thread which loses its core would get help. On full
-  cores that gave six threads at 30% each. Only nine tenths of it counts now.
+  cores that gave six threads at 30% each. [Only half of it counts
+  now](cost-of-the-workers.md).
 - I expected the log's `fallocate` and first touches of huge pages to be the tail. The log had next
   to no long rounds.
 - I expected one pacer to halve the median. But a request now completes on a worker, and not on the
