@@ -1,9 +1,10 @@
 # What the workers spend on a write
 
 The shard threads took 56% of [a write's 164 µs](cost-of-0.3.0.md), and the aim was to take a third
-off them. **It was missed: they take a tenth less.** 256 shards still cost 13 to 14% more than 32
-at the rates that we could run, so `onetrip init` keeps its default. A trade also takes a
-tenth less of those threads.
+off them. **It was missed.** The workers' own code takes a tenth less. In one pair of runs of the
+lab the shard threads took a fifth less than 0.3.0's, with fewer threads and warm leaders too.
+256 shards still cost 13 to 14% more than 32 at the rates that we could run, so `onetrip init` keeps
+its default. A trade takes a tenth less of the workers' time.
 
 All figures are from a 32-core Xeon virtual machine that was compiling meanwhile, at a load of 70 to
 170. No build had a profile or whole-program optimisation. Compare only figures of one row.
@@ -63,8 +64,17 @@ six threads. Now half of that time counts, shares move half as fast, and a surge
 the clock must last three reviews. The same work then lay mostly on two threads. Threads that the
 change does not touch took 7% more in that run, so its gain may be nearer a tenth. The median was
 19 ms over the floor against 22, and p99 was 112 against 81. That run applied the rule to shard
-threads alone, and made a surge in processor time wait for three reviews too. The final rule has
-not been timed.
+threads alone, and made a surge in processor time wait for three reviews too.
+
+The final rule was timed only together with everything else, at 35,000 writes/s on 14 cores.
+
+| One run each | Shard threads, µs | Network threads, µs | In all, µs | p50 and p99 over the floor, ms |
+|---|---|---|---|---|
+| 0.3.0 | 110.6 | 52.9 | 197.1 | 15.6, 53 |
+| After | 88.0 | 52.6 | 166.4 | 17.8, 82 |
+
+So p99 over the run was worse in both pairs with fewer threads, though that of the median second was
+not: 56 ms against 59, and 48 against 46. A quiet machine must tell whether that is more than noise.
 
 ## What failed
 
