@@ -69,6 +69,15 @@ The target changed every 4 s within one run at 90,000 offered, with no repeats.
 The cores were busy throughout, so a longer queue gains only by larger batches. We kept 30 ms,
 because refusals are meant to be prompt too.
 
+That had a price. With no repeats and 60,000 offered, 0.3.0 completed 29,300 a second with its long
+queues, and the new code 26,700. Longer rounds give the batches back for less delay. With
+`batch_interval_us` at 10 ms and at 2 ms in turn, it completed 29,900, 27,400, 34,000 and 30,800, and
+refusals took about 15 ms longer. So an overloaded node now stretches its rounds by itself.
+
+With that, three runs within a minute completed 38,900 of 44,000 offered, and then from a cold start
+39,600 of 84,000 with repeats and 35,600 without. After the replies ahead of it, a refusal took 83
+to 192 ms at p99 in the run with repeats, and 55 to 91 ms from its fifth second on.
+
 ## A pause or a shortage
 
 | Sign | Verdict |
@@ -94,7 +103,7 @@ took over 29 s, and those of the surge's first seconds were done well before the
 
 ## What is still short
 
-- Replies come in order, so a refusal behind a served write takes that write's time: 100 to 150 ms
+- Replies come in order, so a refusal behind a served write takes that write's time: 100 to 165 ms
   over the floor at the median here. After the replies ahead of it, it took 13 to 210 ms at p99,
   by region and run. Three runs were also timed from their fifth second alone, and had 6 to 48 ms.
 - Nothing is refused for the first 1.3 s, and those commands wait for up to 2 or 3 s.

@@ -245,7 +245,7 @@ impl Shards {
                 || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
         };
         self.dispatch(time, |dispatcher| dispatcher.tick(time, resolves));
-        self.admission.tick(time.now);
+        self.links.host.pool().pacer().set_overloaded(self.admission.tick(time.now));
         if ticks.is_multiple_of(TICKS_PER_PING) {
             self.links.host.ping_pairs();
         }

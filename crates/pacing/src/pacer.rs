@@ -24,10 +24,14 @@ use crate::tempo::{Activity, Tempo};
 /// A node is short of cores while its network threads wait for one in this share of their time.
 const STARVED_SHARE: f32 = 0.4;
 
+/// An overloaded node's commands queue for longer than this anyway, and larger batches cost less.
+const OVERLOADED_INTERVAL: Duration = Duration::from_millis(10);
+
 /// There is one for each node. The default one never has rounds.
 #[derive(Default)]
 pub struct Pacer {
     batch_interval: Duration,
+    is_overloaded: AtomicBool,
     state: Mutex<State>,
     /// The tempo's, for those who need no lock otherwise.
     link_interval_us: AtomicU64,
@@ -52,7 +56,8 @@ struct State {
 }
 
 impl Pacer {
-    /// No round is longer than `batch_interval`, unless its work takes longer.
+    /// No round is longer than `batch_interval`, unless its work takes longer or the node is
+    /// overloaded.
     pub fn new(batch_interval: Duration) -> Pacer {
         Pacer { batch_interval, ..Pacer::default() }
     }
@@ -72,13 +77,20 @@ impl Pacer {
         self.is_short_of_cores.load(Relaxed)
     }
 
+    /// Says whether the node is refusing commands for want of capacity.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.is_overloaded.store(is_overloaded, Relaxed);
+    }
+
     /// Takes the network threads' load.
     pub fn review(&self, load: Load) {
         self.is_short_of_cores.store(load.waiting >= STARVED_SHARE, Relaxed);
         let mut state = self.state.lock();
         let link_writes = self.link_writes.swap(0, Relaxed);
         let activity = Activity { link_writes, ..std::mem::take(&mut state.activity) };
-        state.tempo.review(self.batch_interval, load, activity);
+        let is_stretched = self.is_overloaded.load(Relaxed) && !self.batch_interval.is_zero();
+        let least = if is_stretched { OVERLOADED_INTERVAL } else { Duration::ZERO };
+        state.tempo.review(self.batch_interval.max(least), load, activity);
         self.link_interval_us.store(state.tempo.link_interval.as_micros() as u64, Relaxed);
         if state.tempo.round.is_zero() {
             self.release(state);

@@ -98,19 +98,21 @@ impl Admission {
     }
 
     /// Call it every [`TICK_US`](onetrip_protocol::settings::TICK_US), with the cluster's date.
-    pub fn tick(&self, now: Now) {
+    /// True if so many shards are limited that the whole cluster is overloaded.
+    pub fn tick(&self, now: Now) -> bool {
         self.first_refusals.set_time(now.mono_us);
-        let (mut signs, mut is_any_limited, mut is_calm) = (self.signs.lock(), false, true);
+        let (mut signs, mut limited, mut is_calm) = (self.signs.lock(), 0, true);
         for window in &self.windows {
             let mut window = window.lock();
             window.tick(now, &mut signs);
-            is_any_limited |= window.is_limited();
+            limited += usize::from(window.is_limited());
             is_calm &= window.is_calm;
         }
         if is_calm {
             signs.note_calm();
         }
-        signs.is_short = is_any_limited;
-        self.is_any_limited.store(is_any_limited, Relaxed);
+        signs.is_short = limited > 0;
+        self.is_any_limited.store(limited > 0, Relaxed);
+        limited > self.windows.len() / 4
     }
 }
