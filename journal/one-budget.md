@@ -10,7 +10,8 @@ node, so one that took over shards got more.
 
 - `config/resources.rs` has one table of shares, and a test adds up the bounds that the parts really
   get. Tokens went from 40% to 16%, which at the peak rate needs a budget of 3.5 GB. The caches'
-  least size went from 12% to 8%, and they borrow as before.
+  least size went from 12% to 8%, and they borrow as before. That left too little for tokens on a
+  machine of 3.3 GB, so with no budget given they may also take a third of what the caches borrow.
 - A node divides the shares of tails, witnesses and tokens by the replicas that it has now.
 - The gateway had two budgets, four rooms and a count of each budget's users. It now has one budget,
   with an account for each user and permits that give their bytes back when they are dropped.

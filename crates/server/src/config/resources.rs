@@ -44,7 +44,7 @@ pub struct Resources {
     pub is_alone: bool,
     /// How many shards a node has while its region has the nodes that the config lists.
     pub own_shards: usize,
-    /// The whole budget, which the bounds below add up to. They count bytes of data and not the
+    /// The whole budget, which the shares add up to. They count bytes of data and not the
     /// allocator's slack, but they are never all reached at once.
     pub memory_bytes: usize,
     /// The leaders' caches may outgrow their share while the process is well below this. It is the
@@ -137,7 +137,11 @@ impl Resources {
             apply_batch_bytes: (tail_bytes_per_shard / 4).min(MAX_APPLY_BATCH_BYTES),
             witness_bytes_per_shard: (percent(share::WITNESSES) / own_shards)
                 .clamp(ShardMemory::LEAST_BYTES, 1024 * MIB),
-            token_index_bytes_per_shard: percent(share::TOKENS) / own_shards,
+            // A token that does not fit costs far more than a smaller cache does, so tokens may
+            // take a part of what the caches borrow beyond the budget.
+            token_index_bytes_per_shard: (percent(share::TOKENS)
+                + (ceiling_bytes - memory_bytes) / 3)
+                / own_shards,
             pending_bytes_per_shard: (percent(share::PENDING) / usize::from(config.shards()))
                 .clamp(MIB / 4, 64 * MIB),
         }

@@ -60,8 +60,10 @@ fn bootstrap_nodes_on_one_host_divide_it() {
 /// The smallest budgets are left out, since each bound has a least size.
 #[test]
 fn a_nodes_bounds_add_up_to_its_budget_however_many_shards_it_comes_to_hold() {
-    let config = Config::parse("name = 'a'\ndata_dir = 'a'\nshards = 8").unwrap();
     for (machine_gb, hosted) in [8, 32, 64, 512].into_iter().flat_map(|gb| [(gb, 8), (gb, 64)]) {
+        let text =
+            format!("name = 'a'\ndata_dir = 'a'\nshards = 8\nmemory_mb = {}", machine_gb << 9);
+        let config = Config::parse(&text).unwrap();
         let resources = Resources::new(&config, 8, machine_gb << 30);
         let replica = config.replica_settings(&resources);
         let shard = replica.shard_memory().shared_by(resources.own_shards, hosted);
