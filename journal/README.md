@@ -123,7 +123,10 @@ repository.
 - [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
 - [profile-guided-build](profile-guided-build.md): a build guided by a profile takes 18% less
-  processor time. The release build does not use one.
+  processor time. How the release build comes to use one.
+- [bad-seconds](bad-seconds.md): why a bulk load made nodes hand off their shards, and what happens
+  at 200,000 writes a second.
+- [network-threads](network-threads.md): what the network threads cost, and what little came off.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
   them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.

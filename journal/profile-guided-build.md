@@ -1,8 +1,8 @@
 # A build guided by a profile
 
 **A guided build took 18% less processor time for a write**, 121.4 against 147.3 µs at 70,000 writes
-a second. Latency did not change. The release build is still a plain one, since a guided one needs
-[a profile and its upkeep](#a-profile-kept-in-the-repository).
+a second. Latency did not change. Since 0.4.0 the release build uses
+[a profile that is kept in the repository](#a-profile-kept-in-the-repository).
 
 ## The problem
 
@@ -109,24 +109,53 @@ done
 
 ## A profile kept in the repository
 
-None of this was tried. For a plain `cargo build --release` to use one, it would take these things.
+A plain `cargo build --release` must use it, from any path, and never fail or warn for its age.
 
-- **The flag.** `-Cprofile-use` would join the flags in `.cargo/config.toml`. Cargo runs rustc in a
-  dependency's own folder and expands no paths in flags, so a relative path fails there. A wrapper
-  named by `build.rustc-wrapper` can supply the whole path, but is displaced by a user's own, such as
-  sccache.
-- **Training again for each release.** Symbols change with the compiler, the target, and a crate's
-  version, features and dependencies. A function whose branches changed loses its counts too. So the
-  toolchain would be pinned, and training would follow the last change of version.
-- **A check.** A stale profile still gives a right program, and loses the gain silently. A release
-  would count the warnings of missing functions.
-- **Wider training.** Code that never ran is optimised for size. Reads, trades, TLS, recovery and
-  rebuilds would need to be in the training, or be timed afterwards.
+| How to give rustc the profile | |
+|---|---|
+| `rustflags` | Cargo runs rustc in a dependency's own folder and expands no paths, so a relative one fails there. It would also build RocksDB again. |
+| `build.rustc-wrapper` | It displaces a user's own wrapper, or is displaced by it. |
+| `build.rustc-workspace-wrapper` | It leaves out the dependencies, and Cargo hashes its whole path into the build. |
+| **`build.rustc`** | A script stands in for the compiler, beneath any wrapper. Cargo goes by the version that it prints, so nothing is built again. |
 
-The kernel and the libraries in C and C++, such as RocksDB, gain nothing from rustc's profile.
+- **Symbols.** Cargo hashes a crate's version, features and dependencies into every symbol, so one
+  new dependency would silently void the whole profile. The script puts the crate's name in place of
+  that hash. Only another compiler or processor now changes them all.
+- **Counters.** They lie in a mapped file, so no source is patched, and a killed node counts too.
+  That mode cannot count values, such as the targets of indirect calls. The guided build must be
+  told so too, or it warns of a thousand functions.
+- **Size.** Functions that ran fewer than 200 times are left out, which kept 5,681 of 46,802. That
+  is 2.2 MB, and 0.5 after gzip. Code that training missed is then compiled as usual, and not for
+  size.
+- **Old target folders.** Cargo cannot see that dependencies were built before the script existed.
+  So `lto = "fat"` became `lto = true`, which means the same and is built anew.
+- **A mistake.** The first training left no counters. The nodes inherit a variable from the lab that
+  tells LLVM's runtime that their folder exists already.
+
+### What the kept profile gains
+
+Both builds were a plain `cargo build --release` of f460aeb1, and ran
+`scripts/bench-in-ram 100000 24` in turn on an idle machine with 32 AMD EPYC cores. The profile was a
+stale one, trained on 0.3.0's code with the whole mix of `scripts/train-profile`, in another folder
+and on an Intel processor. The build gave no warning. Each server ran with its own lab.
+
+| | Plain | Guided |
+|---|---|---|
+| Servers' processor time for a write, in µs | 152.3, 153.7, 149.7 | 129.8, 125.3, 119.7 |
+| Of that, shard threads | 75, 76, 74 | 60, 58, 53 |
+| Network threads | 53, 53, 52 | 47, 46, 44 |
+| The store | 17, 16, 16 | 16, 15, 15 |
+| p50 over the floor, in ms | 5.7, 5.7, 5.3 | 5.2, 4.8, 4.6 |
+| p99 over the floor, in ms | 16.7, 12.4, 10.8 | 10.0, 9.5, 8.8 |
+| Requests refused; wrong answers | none | none |
+| Memory of the five nodes, in GB | 16.7, 16.2, 16.6 | 16.9, 16.8, 17.0 |
+
+So the wider training, the smaller profile and its age left the gain at 18%. No other workload was
+timed both ways.
 
 ## Does a full leader hand shards to a third region?
 
+The cause was [found later](bad-seconds.md), and was another.
 [pacing-once](pacing-once.md#where-the-tail-comes-from) supposes so. In the six runs above, we read
 every node's metrics and log each second, and **no shard went to a third region**. Each run had 16
 handoffs, all from us-east to us-west in the first three seconds of load. Both nodes then called
