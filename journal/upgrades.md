@@ -71,3 +71,21 @@ are. A run on cores of its own was cut short after 100 s, with ten of the twelve
   starting", and no other. In return it judges the steps with kills too.
 - We took the first runs of the tests with real processes for passes, but `cargo test --test` does
   not build `onetrip`, so they had run the previous build.
+
+## Review
+
+The experiment passed once more, on the first build with the fence: 803,557 requests, of which 237
+were turned away by a stopping or starting node.
+
+Its new criterion was checked by a second reader, and is right. A node that stops must turn its own
+clients away, and 0.3.0's way of doing so cannot be changed. Every write must still be answered, and
+any `UNKNOWN` or other `TRYAGAIN` fails the run. So "no failed write" holds for a client that repeats
+under `ONCE` at another node, as in any restart.
+
+A node was frozen between the two changes of the map, and came back as 0.3.0 on its unmarked folder.
+Its peers refused it, and a second `--finalize` ended the upgrade once it ran 0.4.0.
+
+One answer was wrong. A cursor of `SCAN` from 0.3.0 is all random bits, but 0.4.0 read a shard out of
+it, and ended the scan without an error after 500 of 12,000 keys. A scan that alternated between two
+new nodes began its shard again for ever. Until the upgrade is finalized, another node's cursor is
+now refused, as 0.3.0 does.

@@ -59,6 +59,7 @@ pub async fn scan(
     let shards = client.map().shards();
     let from = match shared.admin.cursors().recall(cursor) {
         Some(from) => Some(from),
+        None if Cursors::shard_of(cursor) >= shards => None,
         None => shared.admin.find_cursor(cursor).await,
     };
     let from = from.ok_or_else(|| {

@@ -157,6 +157,12 @@ async fn patient_client(cluster: &Cluster) -> Pipeline {
     store
 }
 
+fn writes_through(cluster: &Cluster, node: usize) -> u64 {
+    let info = Wire::open(&cluster.node(node).resp).call(&["INFO", "onetrip"]).text;
+    let counts = info.lines().filter_map(|line| line.split_once("_writes:"));
+    counts.map(|(_, count)| count.parse::<u64>().unwrap()).sum()
+}
+
 fn three_regions(options: UpOptions) -> UpOptions {
     options.set("leader_regions", "us-east").set("request_timeout_ms", 4000)
 }
@@ -166,6 +172,21 @@ async fn the_library_outlives_its_seed_and_applies_each_write_once_and_in_order(
     let cluster = Cluster::start("three-regions", three_regions);
     let store = patient_client(&cluster).await;
     count_through(&store, "n", || cluster.fault(Fault::kill([NODES[0]])).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_library_comes_back_to_its_region_after_that_is_renamed() {
+    let cluster = Cluster::start("three-regions", three_regions);
+    let store = patient_client(&cluster).await;
+    let renamed = cluster.onetrip(NODES[0], &["region", "rename", "us-east", "virginia"]).unwrap();
+    assert!(renamed.status.success(), "{renamed:?}");
+    cluster.fault(Fault::term([NODES[0]])).unwrap();
+    cluster.fault(Fault::start([NODES[0]])).unwrap();
+    eventually("its writes go through its own region's node", async || {
+        store.call(&["INCR", "n"]).await.ok()?;
+        (writes_through(&cluster, 0) > 10).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -224,11 +245,7 @@ async fn the_library_routes_by_slot_and_goes_on_through_a_restart() {
         ..options.set("request_timeout_ms", 4000)
     });
     let store = patient_client(&cluster).await;
-    let writes_through = |node| {
-        let info = Wire::open(&cluster.node(node).resp).call(&["INFO", "onetrip"]).text;
-        let counts = info.lines().filter_map(|line| line.split_once("_writes:"));
-        counts.map(|(_, count)| count.parse::<u64>().unwrap()).sum::<u64>()
-    };
+    let writes_through = |node| writes_through(&cluster, node);
     eventually("each node takes the writes to its own keys", async || {
         let before = [0, 1].map(writes_through);
         for write in Vec::from_iter((0..200).map(|key| store.call(&["INCR", &key.to_string()]))) {

@@ -115,4 +115,6 @@ fn a_scan_goes_on_at_any_node_even_if_the_last_one_has_died() {
         let wanted = keys.iter().filter(|key| key.starts_with(pattern.trim_end_matches('*')));
         assert!(seen == wanted.map(|key| key.clone().into_bytes()).collect(), "{pattern}");
     }
+    let of_no_shard = u32::MAX.to_string();
+    assert!(cluster.insist(&nodes[0], &["SCAN", &of_no_shard]).is_error("ERR invalid cursor"));
 }

@@ -32,6 +32,8 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     assert_says(&nodes, &["upgrade"], true, "active version: 0.3");
     assert_says(&nodes, &["status"], true, "`onetrip upgrade --finalize`");
     assert_says(&nodes, &["node", "cordon", last], false, "`onetrip upgrade --finalize`");
+    let scanned = nodes.session(0).call(&["SCAN", &(1u64 << 40).to_string()]).to_string();
+    assert!(scanned.contains("ERR"), "a cursor that 0.3.0 may have given was taken: {scanned}");
 
     nodes.kill_last();
     assert_says(&nodes, &["upgrade", "--finalize"], false, &format!("{last} does not answer"));
@@ -39,6 +41,17 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
 
     nodes.kill_and_start();
     nodes.wait_until_whole();
+    // This node fails to save the first of the two changes.
+    let draft = nodes.dir().join(last).join("FORMAT.new");
+    fs::create_dir(&draft).unwrap();
+    assert_says(&nodes, &["upgrade", "--finalize"], false, "can no longer go back");
+    assert_eq!(formats(&nodes, last), OF_0_3);
+    nodes.kill_last();
+    fs::remove_dir(draft).unwrap();
+
+    nodes.kill_and_start();
+    nodes.wait_until_whole();
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.3\nfinalizing was interrupted");
     for _ in 0..2 {
         assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.4");
         names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_4, "{name}"));
