@@ -55,3 +55,20 @@ The leader's recovery could not be reused, because it asks a majority which reco
 completed. Salvage runs every record that the log does not rule out. It must show commands the
 packed tokens as a leader does. Otherwise a repeat under `ONCE`, which witnesses record like any
 write, would pay twice. The test has such repeats.
+
+## Review
+
+Random changes to every type, with times to live, tokens, functions and two overlapping flushes,
+came back alike at three points, also into another number of shards. Under trades, with nodes paused
+and killed, the leaders' region cut off and the follower killed, every point had the right sum. A
+follower that was behind the retention, or whose cluster was restored into, stopped and said why.
+
+`--match` could never put back a large sorted set. Two thousand `ZADD`s are more work than one
+request may do, so each run stopped at the same block, and left the key half filled. Lower constants
+would only move the edge, since the work depends on the set's size and the key's length. A block
+that is refused for a limit is now halved.
+
+Salvage was tried on folders of 0.1.0, 0.3.0 and 0.4.0, after the log had been stalled for 1.5 s
+under pipelined counters, scripts and trades. The leader's two nearest regions gave back every
+acknowledged write, about 790 of them from witnesses alone, and none twice. A region that had
+witnessed none of them lacked them all, as the report warns.

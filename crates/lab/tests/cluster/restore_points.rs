@@ -173,7 +173,15 @@ fn one_player_is_put_back_and_the_others_are_left_alone() {
             "SET {b}:gold 10",
         ],
     );
+    // Each member is stored with the key's name, so far fewer than usual fit in one block.
+    let board = format!("{{a}}:{}", "board".repeat(700));
+    pipeline(
+        &cluster,
+        &cluster.names()[0],
+        (0..3_000).map(|at| words(&format!("ZADD {board} {at} {at}"))),
+    );
     let state = [
+        &format!("ZRANGE {board} 0 -1"),
         "GET {a}:gold",
         "PEXPIRETIME {a}:gold",
         "HGETALL {a}:items",
@@ -192,9 +200,9 @@ fn one_player_is_put_back_and_the_others_are_left_alone() {
     let refusal = restore(&cluster, &cluster, &["--match", "{a}*", "--match", "{c}*"]).unwrap_err();
     assert!(refusal.contains("no key in the backup matches"), "{refusal}");
     let checked = restore(&cluster, &cluster, &["--match", "{a}*", "--check"]).unwrap();
-    assert!(checked.contains("6 keys match") && run(&cluster, &["EXISTS {a}:loot"]) == ["1"]);
+    assert!(checked.contains("7 keys match") && run(&cluster, &["EXISTS {a}:loot"]) == ["1"]);
     let done = restore(&cluster, &cluster, &["--match", "{a}*"]).unwrap();
-    assert!(done.contains("put back 6 keys, and deleted 1"), "{done}");
+    assert!(done.contains("put back 7 keys, and deleted 1"), "{done}");
     assert_eq!(run(&cluster, &state), before);
     assert_eq!(run(&cluster, &["MGET {b}:gold {c}:gold"]), [r#"["7", "8"]"#]);
 }

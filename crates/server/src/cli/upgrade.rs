@@ -21,17 +21,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut status = args.target.status()?;
     if args.finalize {
         // The nodes check this too, but an old one would not know the request.
-        let old = status.nodes.iter().filter(|it| it.up && !it.runs(Version::NEWEST));
-        let old = Vec::from_iter(old.map(|node| format!("{} runs {}", node.name, node.version)));
-        ensure!(
-            old.is_empty(),
-            "cannot finalize the upgrade: {}. Nothing was changed. Restart every node with the new \
-             program, and run this again",
-            old.join(", ")
-        );
+        refuse_old_nodes(&status, "finalize the upgrade")?;
         status = args.target.ask(|node| node.administer(&["UPGRADE", "FINALIZE"]))?;
     }
     println!("{}", render(&status).trim_end());
+    Ok(())
+}
+
+/// Fails if a node that is up runs the previous release, since the cluster then cannot do `what`.
+pub fn refuse_old_nodes(status: &ClusterStatus, what: &str) -> anyhow::Result<()> {
+    let old = status.nodes.iter().filter(|it| it.up && !it.runs(Version::NEWEST));
+    let old = Vec::from_iter(old.map(|node| format!("{} runs {}", node.name, node.version)));
+    ensure!(
+        old.is_empty(),
+        "cannot {what}: {}. Nothing was changed. Restart every node with the new program, and run \
+         this again",
+        old.join(", ")
+    );
     Ok(())
 }
 

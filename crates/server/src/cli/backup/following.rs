@@ -19,7 +19,7 @@ use crate::backup::changes::ChangesPage;
 use crate::backup::file::Summary;
 use crate::backup::folder::{Folder, Part};
 use crate::backup::points::{Frames, Point, Points, VERSION};
-use crate::cli::choosing::keep_trying;
+use crate::cli::choosing::{as_passing, keep_trying};
 use crate::cli::connection::Target;
 use crate::cli::direct::Direct;
 use crate::cli::threads::repeat_on;
@@ -82,6 +82,8 @@ pub fn follow(
 }
 
 fn mark(target: &Target) -> Result<Summary> {
+    // This leaves a node that hangs within seconds, where the next request would wait a minute.
+    target.status().map_err(as_passing)?;
     let cut = begin(target)?;
     release(target, cut.backup);
     Ok(cut.manifest.summary)

@@ -14,7 +14,7 @@ use onetrip_resp::Value;
 use parking_lot::Mutex;
 
 use crate::cli::choosing::{KEEP_TRYING, for_up_to};
-use crate::cli::connection::Target;
+use crate::cli::connection::{Rejection, Target};
 use crate::cli::progress::progress_bar;
 use crate::cli::stored::Checked;
 use crate::cli::threads::repeat_on;
@@ -132,7 +132,7 @@ impl<'a> Matches<'a> {
         let tags = Mutex::new(self.tags);
         repeat_on(BLOCKS_AT_ONCE, || {
             let Some((_, tag)) = tags.lock().pop_first() else { return Ok(false) };
-            tag.into_blocks().into_iter().try_for_each(|block| run_once(target, block))?;
+            tag.into_blocks().iter().try_for_each(|block| run_within_limits(target, block))?;
             bar.inc(1);
             Ok(true)
         })
@@ -144,9 +144,21 @@ impl<'a> Matches<'a> {
     }
 }
 
-fn run_once(target: &Target, mut block: Vec<Words>) -> Result<()> {
-    block.insert(0, words(&[b"MULTI"]));
-    block.push(words(&[b"ONCE", &rand::random::<[u8; 16]>(), b"EXEC"]));
+/// Only the leader can tell how much work a block is, so one that it finds too large is halved.
+fn run_within_limits(target: &Target, block: &[Words]) -> Result<()> {
+    let is_too_large = |refusal: &Rejection| refusal.to_string().contains("is over the limit of");
+    match run_once(target, block) {
+        Err(error) if block.len() > 1 && error.downcast_ref().is_some_and(is_too_large) => {
+            let mut halves = block.chunks(block.len().div_ceil(2));
+            halves.try_for_each(|half| run_within_limits(target, half))
+        }
+        outcome => outcome,
+    }
+}
+
+fn run_once(target: &Target, block: &[Words]) -> Result<()> {
+    let exec = words(&[b"ONCE", &rand::random::<[u8; 16]>(), b"EXEC"]);
+    let block = [&[words(&[b"MULTI"])], block, &[exec]].concat();
     match target.keep_asking(for_up_to(KEEP_TRYING), |node| node.run(&block))? {
         Value::Array(replies) => match replies.iter().find(|reply| reply.is_error("")) {
             Some(error) => bail!("{error}"),

@@ -22,6 +22,7 @@ use super::stored::Checked;
 use super::threads::repeat_on;
 use super::times::show;
 use crate::backup::file::{Summary, Writer};
+use crate::backup::folder::Folder;
 use crate::serve::StoppedNode;
 
 const SHARDS_AT_ONCE: usize = 8;
@@ -57,6 +58,7 @@ impl Survivor {
 }
 
 pub fn run(Args { to, folders }: Args) -> Result<()> {
+    ensure!(!Folder::is_named_by(&to), "--to must name a file, and not a folder or a URL");
     let beside = onetrip_storage::durable::folder_of(&to).canonicalize().unwrap_or_default();
     ensure!(
         !folders.iter().flat_map(|it| it.canonicalize()).any(|it| beside.starts_with(it)),
