@@ -33,3 +33,24 @@ hangs. That needed no new rule in the protocol.
 
 The refusal is `TRYAGAIN`, and not Redis's `OOM`. The gateway cannot know whether a send repeats a
 write that was applied, and a final error would tell the caller that it was not.
+
+## Review
+
+The first test only made a node believe that its disk was full. Filling real file systems of 200 MB
+to 2 GB showed two faults that it could not.
+
+**Deleting made no room.** With writes refused, RocksDB never had a reason to compact. Two minutes
+after three quarters of the keys were deleted, and after a `FLUSHALL` too, the store had not shrunk.
+A node now compacts its store while writes are refused, for at most a fifth of the time. Writes came
+back within 10 s of the deletions on one node, and within 30 s on five that shared a disk.
+
+**A compaction ended the node.** Values under 512 bytes are in the tables, so one compaction wrote
+over twice the reserve. We first made the files a quarter of their size on a small disk, so that
+the usual compaction fits. The nodes held more data, but still exited in three runs of three.
+RocksDB can put off a compaction that would not fit, and it is now told the free space ten times a
+second. With both changes no node exited in four runs, and a node alone filled about 70% of its disk
+with data. Smaller files stay, or compactions would be put off for good.
+
+Three more came from reading. The reserve grew with the log, which no compaction copies, so a long
+feed could raise a false alarm. It was less than the tenth of a large store that a sweep copies. And
+before an upgrade is finalized no node hears of the others' disks, so all could hold their logs.

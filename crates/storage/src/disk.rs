@@ -119,10 +119,11 @@ impl Disk {
         let _delete_schedulers =
             ["log", "store"].map(|part| delete_scheduler::start(dir.join(part)));
         let (log_bytes, measured) = (log.gauge(), store.clone());
-        let space = Space::watch(dir, settings, move || {
+        let space = Space::watch(dir, settings, move |free_bytes| {
+            measured.headroom.set(free_bytes);
             let mut stats = DiskStats::default();
             measured.report(&mut stats);
-            log_bytes() + stats.store_bytes
+            (log_bytes(), stats.store_bytes)
         });
         Ok(Arc::new(Disk {
             dir: dir.into(),
@@ -366,13 +367,13 @@ impl Disk {
 
     /// Whether the disk had room to spare a moment ago. It never waits for the disk itself.
     pub fn has_room(&self) -> bool {
-        self.space.has_room(u64::MAX)
+        self.space.has_room()
     }
 
     /// As [`Disk::has_room`], but no more is reserved for compactions than the store's own size, so
-    /// a small store on a large and mostly full disk has room too. It may block.
+    /// a small store on a large and mostly full disk has room too.
     pub fn has_room_beside_store(&self) -> bool {
-        self.has_room() || self.space.has_room(self.stats().store_bytes)
+        self.space.has_room_beside_store()
     }
 
     /// How near the disk was to full a moment ago. It never waits for the disk itself.
@@ -388,6 +389,11 @@ impl Disk {
     /// With less than this free, the disk is nearly full.
     pub fn least_free_bytes(&self) -> u64 {
         self.space.least_free_bytes()
+    }
+
+    /// Begins to give back the space of deleted cells, if there is room for that work.
+    pub fn compact(&self) {
+        self.store.compact();
     }
 
     /// While this is set, the log writes nothing, just as if the disk hung.

@@ -61,7 +61,18 @@ impl DiskSettings {
 
     /// The store is flushed after this much log, which is therefore about what a restart replays.
     pub(crate) fn write_buffer_bytes(&self) -> usize {
-        write_buffer_bytes(self.memory_bytes).min(MIB.max((self.disk_bytes / 32) as usize))
+        write_buffer_bytes(self.memory_bytes).min(self.most_file_bytes() as usize)
+    }
+
+    /// A compaction writes dozens of files before it deletes any, so a small disk needs small ones.
+    pub(crate) fn most_file_bytes(&self) -> u64 {
+        (self.disk_bytes / 128).max(MIB as u64)
+    }
+
+    /// The log is cut back only after a flush, and log and store together grow by about three write
+    /// buffers between two flushes. That much must be left when the disk is running out.
+    pub(crate) fn least_reserved_bytes(&self) -> u64 {
+        (8 * write_buffer_bytes(self.memory_bytes) as u64).min(self.disk_bytes / 4)
     }
 
     /// On a small disk, the log and the write buffers must leave most of the room to the data.

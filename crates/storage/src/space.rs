@@ -14,11 +14,13 @@ use crate::DiskSettings;
 use crate::background::BackgroundThread;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// The log is cut back only after a flush, and log and store together grow by about three write
-/// buffers between two flushes. That much must be left when the disk is running out.
-const RESERVED_WRITE_BUFFERS: u64 = 8;
+/// One compaction merges eight or more flushed files with as much again.
+const COMPACTED_WRITE_BUFFERS: u64 = 32;
 /// On a large disk, one part in this many is reserved, for a large store's compactions.
 const RESERVED_SHARE: u64 = 16;
+/// A sweep of the store copies a tenth of it at a time, which must fit in a disk that is nearly
+/// full. So one part in this many of the store is reserved.
+const SWEPT_SHARE: u64 = 7;
 /// A node that holds little needs no more than this beyond its own size, whatever its settings.
 const SMALL_RESERVE_BYTES: u64 = 256 << 20;
 const UNKNOWN: u64 = u64::MAX;
@@ -36,55 +38,67 @@ pub enum Fullness {
 
 pub struct Space {
     pub total_bytes: Option<u64>,
-    /// The free bytes or [`UNKNOWN`], and those of the node's own files.
-    found: Arc<[AtomicU64; 2]>,
+    /// The free bytes or [`UNKNOWN`], those of the log, and those of the store.
+    found: Arc<[AtomicU64; 3]>,
     least_reserved_bytes: u64,
+    compaction_bytes: u64,
     _thread: BackgroundThread,
 }
 
 impl Space {
+    /// `used_bytes` is told the free bytes at each look, and tells the sizes of log and store.
     pub fn watch(
         dir: &Path,
         settings: &DiskSettings,
-        used_bytes: impl Fn() -> u64 + Send + 'static,
+        used_bytes: impl Fn(Option<u64>) -> (u64, u64) + Send + 'static,
     ) -> Space {
-        let dir = File::open(dir);
-        let sizes = dir.as_ref().ok().and_then(free_and_total_bytes);
-        let found =
-            Arc::new([sizes.map_or(UNKNOWN, |(free, _)| free), used_bytes()].map(AtomicU64::new));
+        let dir = File::open(dir).ok();
+        let total_bytes = dir.as_ref().and_then(free_and_total_bytes).map(|(_, total)| total);
+        let look = move || {
+            let free = dir.as_ref().and_then(free_and_total_bytes).map(|(free, _)| free);
+            let (log, store) = used_bytes(free);
+            [free.unwrap_or(UNKNOWN), log, store]
+        };
+        let found = Arc::new(look().map(AtomicU64::new));
         let shared = found.clone();
         let _thread = BackgroundThread::start("disk-space", move |sleeper| {
-            let dir = dir.ok()?;
             loop {
                 sleeper.sleep(LOOK_EVERY)?;
-                shared[0]
-                    .store(free_and_total_bytes(&dir).map_or(UNKNOWN, |(free, _)| free), Relaxed);
-                shared[1].store(used_bytes(), Relaxed);
+                shared.iter().zip(look()).for_each(|(found, bytes)| found.store(bytes, Relaxed));
             }
         });
-        let least_reserved_bytes = RESERVED_WRITE_BUFFERS * settings.write_buffer_bytes() as u64;
-        Space { total_bytes: sizes.map(|(_, total)| total), found, least_reserved_bytes, _thread }
+        let compaction_bytes = (COMPACTED_WRITE_BUFFERS * settings.write_buffer_bytes() as u64)
+            .max(total_bytes.unwrap_or(0) / RESERVED_SHARE);
+        let least_reserved_bytes = settings.least_reserved_bytes();
+        Space { total_bytes, found, least_reserved_bytes, compaction_bytes, _thread }
     }
 
     pub fn free_bytes(&self) -> Option<u64> {
         Some(self.found[0].load(Relaxed)).filter(|&bytes| bytes != UNKNOWN)
     }
 
-    fn reserve_beside(&self, store_bytes: u64) -> u64 {
-        let for_compactions = store_bytes.min(self.total_bytes.unwrap_or(0) / RESERVED_SHARE);
+    /// No compaction needs more than the store's own size, so a small store has a small reserve.
+    fn reserve_bytes(&self) -> u64 {
+        let store_bytes = self.found[2].load(Relaxed);
+        let for_compactions = store_bytes.min(self.compaction_bytes).max(store_bytes / SWEPT_SHARE);
         self.least_reserved_bytes.max(for_compactions)
     }
 
-    /// Whether there is room to spare beside a store of at most this size. False also if it is not
-    /// known.
-    pub fn has_room(&self, store_bytes: u64) -> bool {
-        self.free_bytes() > Some(self.reserve_beside(store_bytes))
+    /// Whether more than the reserve is free. False also if it is not known.
+    pub fn has_room_beside_store(&self) -> bool {
+        self.free_bytes() > Some(self.reserve_bytes())
+    }
+
+    /// Whether that would be so with a large store too.
+    pub fn has_room(&self) -> bool {
+        self.has_room_beside_store()
+            && self.free_bytes() > self.total_bytes.map(|total| total / RESERVED_SHARE)
     }
 
     /// The disk is nearly full while less than this is free.
     pub fn least_free_bytes(&self) -> u64 {
-        let used_bytes = self.found[1].load(Relaxed);
-        self.reserve_beside(used_bytes).min(used_bytes + SMALL_RESERVE_BYTES) / 4 * 3
+        let used_bytes = self.found[1].load(Relaxed) + self.found[2].load(Relaxed);
+        self.reserve_bytes().min(used_bytes + SMALL_RESERVE_BYTES) / 4 * 3
     }
 
     pub fn fullness(&self) -> Fullness {
@@ -101,4 +115,22 @@ pub fn free_and_total_bytes(dir: &File) -> Option<(u64, u64)> {
     let bytes = |blocks| blocks * facts.fragment_size();
     // Some file systems have no size.
     Some((bytes(facts.blocks_available()), bytes(facts.blocks()))).filter(|&(_, total)| total > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On a disk of 1,000 GiB. The sizes are the free space's, the log's and the store's.
+    fn fullness(sizes_gib: [u64; 3]) -> Fullness {
+        let found = Arc::new(sizes_gib.map(|gib| AtomicU64::new(gib << 30)));
+        let watched = Space::watch(Path::new("."), &DiskSettings::new(8 << 30), |_| (0, 0));
+        Space { found, compaction_bytes: (1_000 << 30) / RESERVED_SHARE, ..watched }.fullness()
+    }
+
+    #[test]
+    fn a_long_log_needs_no_reserve_and_a_large_store_needs_a_tenth_of_its_size() {
+        assert_eq!(fullness([3, 8, 1]), Fullness::HasRoom);
+        assert_eq!(fullness([80, 2, 918]), Fullness::NearlyFull);
+    }
 }

@@ -4,6 +4,9 @@
 //! nodes is up and has room, every gateway refuses the writes that may grow that shard. Until then
 //! the shard must go on without such a node, so one that is about to run out holds its log, and is
 //! stalled like a node whose disk hangs.
+//!
+//! It is writes that make a store compact. So while they are refused, we have it compact from time
+//! to time, or deleting keys would never make room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +24,7 @@ use super::{NodeMessage, Server};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node that has not said for this long that its disk is nearly full has room again.
 const HEARD_FOR: Duration = Duration::from_secs(1);
+const COMPACT_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct FullDisks {
@@ -53,7 +57,7 @@ impl FullDisks {
 
     /// Runs for ever.
     pub async fn keep_watching(server: Arc<Server>) {
-        let mut was_nearly_full = false;
+        let (mut was_nearly_full, mut compacted_at) = (false, Instant::now());
         loop {
             let fullness = server.disk.fullness();
             let is_nearly_full = fullness >= Fullness::NearlyFull;
@@ -65,6 +69,12 @@ impl FullDisks {
                 }
             }
             server.full_disks.look(&server, fullness);
+            if !is_nearly_full || server.full_disks.full_shard_count() == 0 {
+                compacted_at = Instant::now();
+            } else if compacted_at.elapsed() > COMPACT_EVERY {
+                compacted_at = Instant::now();
+                server.disk.compact();
+            }
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
@@ -84,7 +94,9 @@ impl FullDisks {
                 let with_room = up.clone().filter(|node| !heard_at.contains_key(node)).count();
                 with_room < up.count().min(majority(map.regions.len()))
             }));
+            // Before 0.4 no node hears of the others' disks, so a majority might hold its logs.
             must_hold = fullness == Fullness::RunningOut
+                && server.version.has(Version::V0_4)
                 && map.shards_of(server.id).any(|shard| !full.contains(&shard));
         }
         server.disk.hold_writes(must_hold);

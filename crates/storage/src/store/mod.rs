@@ -17,6 +17,7 @@
 //!   that slow walks.
 //! - [`garbage`]: getting back the space of values that were overwritten.
 //! - [`io_priority`]: who goes first on the disk.
+//! - [`headroom`]: how much of the disk compactions may take.
 //! - [`write_limit`]: how fast flushes and compactions may write.
 //! - [`manifest`]: damage that would hang RocksDB, and power cuts that it would take for damage.
 //! - [`timed_wait`]: RocksDB's waits, when the wall clock is set back.
@@ -28,6 +29,7 @@ mod database;
 mod flush;
 mod frozen;
 mod garbage;
+mod headroom;
 mod id;
 mod io_priority;
 mod manifest;
@@ -64,6 +66,7 @@ use self::flush::Flusher;
 pub use self::flush::{Progress, Watcher};
 pub use self::frozen::Frozen;
 use self::garbage::Collector;
+use self::headroom::Headroom;
 pub use self::id::CellsId;
 use self::io_priority::IoPriority;
 use self::page_cache::PageCache;
@@ -84,6 +87,7 @@ pub(crate) struct Store {
     flusher: Flusher,
     reclaimer: Reclaimer,
     collector: Collector,
+    pub headroom: Headroom,
     unused: AtomicU64,
     /// The staged cells that an earlier process left, with their notes.
     unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
@@ -110,6 +114,7 @@ impl Store {
         } else {
             clear(dir).map_err(|error| StorageError::io("making the store", &error))?;
         }
+        let headroom = Headroom::install(&mut options, dir);
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
         let compression = Compression::default();
         Ok(Arc::new(Store {
@@ -129,6 +134,7 @@ impl Store {
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
             collector: Collector::new(settings),
+            headroom,
             unused: AtomicU64::new(0),
             unfinished: Mutex::default(),
             bytes_written,
@@ -186,6 +192,12 @@ impl Store {
 
     pub fn discard(&self, cells: CellsId) {
         self.enqueue(cells, Job::Discard);
+    }
+
+    /// Has the whole store compacted.
+    pub fn compact(&self) {
+        let until = CellsId(self.unused.load(Ordering::Relaxed));
+        self.reclaimer.note_deleted_cells(Vec::new(), until.prefix().into());
     }
 
     /// For a caller that waits.

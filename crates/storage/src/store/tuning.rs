@@ -83,7 +83,9 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     options.set_level_zero_slowdown_writes_trigger(32);
     options.set_level_zero_stop_writes_trigger(48);
     options.set_max_bytes_for_level_base(8 * buffer_bytes);
-    options.set_target_file_size_base(64 * MIB);
+    options.set_target_file_size_base(settings.most_file_bytes().min(64 * MIB));
+    // RocksDB's default, unless the disk is small.
+    options.set_max_compaction_bytes((8 * settings.most_file_bytes()).min(25 * 64 * MIB));
     let jobs = settings.store_threads as i32 + 2;
     #[expect(
         deprecated,
