@@ -254,7 +254,8 @@ fn a_store_whose_newest_cells_are_overwritten_stays_near_its_size() {
 
 #[test]
 fn small_blob_files_are_merged_though_they_hold_no_garbage() {
-    const FLUSHES: u32 = 200;
+    // Eight tables may be left at the end, and the store then allows 168 blob files.
+    const FLUSHES: u32 = 400;
     let dir = tempfile::tempdir().unwrap();
     let settings = DiskSettings { spare_blob_files: 8, ..settings() };
     let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
