@@ -129,3 +129,39 @@ started again.
 
 It [once failed to settle](stream-of-records.md) with `--harsh --forgetful`, on an unfinished
 build. It passes on 0.3.0, so its cause stays unknown.
+
+## Review
+
+2,700 fresh schedules passed, with old disks beside local reads, handoffs and a version that is
+raised half way. Reading the code found five faults that they had missed, and each was then shown in
+a scenario. Two lost an acknowledged write. Both lay between the model's two halves.
+
+- **A leader excused a voter in the middle of its recovery.** The voter had died between its vote
+  and its list. The next recovery did without it, so one old disk of three lost a write that only
+  witnesses held. A voter is now excused only behind the barrier (`ExcuseBeforeBarrier`).
+- **A doubted witness judged the age of its records by its log,** which a pre-vote or a welcome
+  catches up. It then listed a rival, and that was replayed in place of a completed write.
+
+  | Option | Verdict |
+  |---|---|
+  | Go by the log as this run found it | One more restart in the same recovery undoes that. |
+  | Drop the records when the readmission arrives | It may not be committed, and they are then needed. |
+  | **Save where the log ended, beside the records** | Chosen (`LeaveRecordsUndated`). It costs a restarted replica one more save. |
+
+- **A hang-up stood for 5 s, even if the node was back.** A partition in that time fenced a sure
+  voter at once. A later message now ends it.
+- **One reset link fenced a voter for good,** though the others reached it. With three regions, the
+  leader's death then stopped the shard. That fence is now lifted after 5 s. A death within those
+  5 s still stops it, since fencing any later would fail regions that die in turn.
+- **A stop fenced a voter whose disk had just recovered,** since its node counts as stalled for 2 s
+  more. One that keeps up with the log is now spared.
+
+One more case served in 0.3.0 and now waits. A minority is cut off, another region is stopped
+cleanly, and the cut heals before that region is back. Without the fence at a stop, it would be the
+restart during the cut that waited. The notes served both. We kept the fence, since starting the
+stopped node ends this wait, and the other needs the operator's word.
+
+The three checks that changed are as strict as the new rules allow. The simulator's operator still
+acts only beside a voter that is gone for good or cannot answer. The lab's nemesis trusts the same
+nodes as before, only all in one pass. The test of placement still has one replica that cannot catch
+up.

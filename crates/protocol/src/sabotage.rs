@@ -304,6 +304,8 @@ breaks! {
     CountBarredWitness,
     /// A voter is excused before a majority knows that it is barred.
     ExcuseBeforeCommit,
+    /// A voter is excused before the writes that it may have witnessed have been recovered.
+    ExcuseBeforeBarrier,
     /// A voter's bar is lifted before a majority knows that it is no longer excused.
     UnbarBeforeCommit,
     /// A restarted replica is readmitted before the entry for that is committed.
@@ -318,6 +320,8 @@ breaks! {
     ResendLooksNew,
     /// A witness lists the records on a disk from before its readmission.
     ListEarlierRun,
+    /// A doubted witness does not save how old its records are before its log grows.
+    LeaveRecordsUndated,
     /// A doubted replica confirms the term of a read.
     DoubtedConfirmsReads,
     /// A doubted witness records writes.

@@ -48,7 +48,7 @@ enum Entry {
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
 struct Disk {
     record: Option<Request>,
-    /// How much of the log it has.
+    /// How much of the log it had when it was last sure.
     length: u8,
 }
 

@@ -7,7 +7,7 @@ use super::raft::{Message, MessageType};
 use super::{Context, Core, Replica};
 use crate::entry::{self, Op};
 use crate::fence::Fence;
-use crate::ids::{NodeId, ReplicaId};
+use crate::ids::{NodeId, Now, ReplicaId};
 use crate::sabotage::{Break, broken};
 
 /// By then a node that has really ended is known to be unreachable.
@@ -28,6 +28,16 @@ impl Ended {
         }
     }
 
+    /// `node` takes part again, so it may be sure when it next falls silent. Entries travel on
+    /// another link, and may arrive long after their sender's end.
+    pub fn note_message(&mut self, node: NodeId, message: &Message, now: Now) {
+        if self.0.get(&node).is_some_and(|at_us| now.mono_us > at_us + 4 * STRAGGLERS_US)
+            && message.msg_type != MessageType::MsgAppend
+        {
+            self.0.remove(&node);
+        }
+    }
+
     /// Forgets those that are back.
     pub fn tick(&mut self, cx: &Context, own: NodeId) {
         self.0.retain(|&node, at_us| {
@@ -39,6 +49,11 @@ impl Ended {
     /// Whether `node` has ended since it was last seen.
     pub fn is_after(&self, node: NodeId, seen_us: u64) -> bool {
         self.0.get(&node).is_some_and(|at_us| at_us + STRAGGLERS_US >= seen_us)
+    }
+
+    /// Whether the other nodes may have yet to miss `node`.
+    pub fn is_recent(&self, node: NodeId, now: Now) -> bool {
+        self.0.get(&node).is_some_and(|at_us| now.mono_us < at_us + HANG_UP_STANDS_US)
     }
 
     pub fn contains(&self, node: NodeId) -> bool {

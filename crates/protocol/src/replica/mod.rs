@@ -68,7 +68,8 @@ use self::vote_piggyback::VotePiggyback;
 pub use self::warm::{Warm, Warmed};
 use self::warm::{WarmId, WarmWork};
 pub use self::witness::{
-    Accepted, RecordStream, StreamBatch, StreamIndex, StreamedRecord, StreamedRecords, split_stream,
+    Accepted, RecordStream, STAMP_TERM, StreamBatch, StreamIndex, StreamedRecord, StreamedRecords,
+    split_stream,
 };
 use self::witness::{Refused, Witness};
 use crate::calendar::is_too_old_to_record;
@@ -122,6 +123,9 @@ struct Core {
     /// The voters that were lost in the last election that this run has won.
     lost_voters: BTreeSet<ReplicaId>,
     ended: Ended,
+    /// Where the log ended when the disk was last in the hands of a sure run. Until this run is
+    /// sure, the witness has no later records, however far the log is caught up.
+    records_as_of: (Term, Index),
     /// Where the log ended when the operator last [overruled](Core::is_fence_overruled) the fence.
     overruled_at: Option<Index>,
     /// The state as of the last committed entry that is on our disk.
@@ -188,7 +192,7 @@ impl Core {
     /// run has recorded, and holds nothing that a completed write still needs.
     fn list_records(&self, question: ListRecords, readmission: Option<Index>) -> RecordPage {
         let (ListRecords { of_term, after, wanted, .. }, is_sure) = (question, self.is_sure());
-        let is_earlier_run = readmission.is_some_and(|it| self.raft.log_end() < (of_term, it));
+        let is_earlier_run = readmission.is_some_and(|it| self.records_as_of < (of_term, it));
         let (records, more) = match is_earlier_run && !is_sure && !broken(Break::ListEarlierRun) {
             true => (Vec::new(), false),
             false => self.witness.list(of_term, after, self.settings.page_ids(wanted)),
@@ -246,6 +250,7 @@ impl Replica {
             id,
             shard,
             settings,
+            records_as_of: witness.stamp().unwrap_or(raft.log_end()),
             raft,
             standing,
             mute_peers: BTreeSet::new(),

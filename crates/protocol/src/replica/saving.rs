@@ -9,6 +9,7 @@ use crate::ids::{ClientId, Index, ReplicaId, Term};
 use crate::message::{ClientBody, PeerBody};
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
+use crate::version::Version;
 
 /// A message that may have to wait for the disk.
 enum Reply {
@@ -110,6 +111,7 @@ impl Replica {
             let Core { witness, shard, settings, .. } = &mut self.core;
             witness.release_stream(*shard, &mut cx.out.stream, settings.stream_bytes, cx.now);
         }
+        self.stamp_records(cx, &save);
         save.records = self.core.witness.take_unsaved();
         save.compact_log_below = self.applier.take_compaction();
         must_save |= save.records.is_some() || save.compact_log_below.is_some();
@@ -142,6 +144,21 @@ impl Replica {
             }
         }
         ready_number.is_some()
+    }
+
+    /// A doubted replica may be caught up beyond the readmission of a run that its disk knows
+    /// nothing of. Its next run must still be able to tell that the records are older than that.
+    fn stamp_records(&mut self, cx: &Context, save: &Save) {
+        let core = &mut self.core;
+        if core.is_sure() {
+            core.witness.set_stamp(None, cx.now);
+        } else if core.witness.len() > 0
+            && (!save.entries.is_empty() || save.install_snapshot.is_some())
+            && core.settings.version.has(Version::V0_4)
+            && !broken(Break::LeaveRecordsUndated)
+        {
+            core.witness.set_stamp(Some(core.records_as_of), cx.now);
+        }
     }
 
     /// Looks through the log only for a save that can alter the answer.

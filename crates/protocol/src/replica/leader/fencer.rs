@@ -132,9 +132,13 @@ impl Fencer {
                 && core.committed.barrier_term < core.term()
                 && (core.lost_voters.contains(&id) || core.is_fence_overruled())
         };
+        // Until then it may be the only witness that remembers a write of an earlier term.
+        let has_recovered =
+            group.tail.state().barrier_term == core.term() || broken(Break::ExcuseBeforeBarrier);
         let mut next = fence.clone();
         for &id in &fence.barred {
-            match (is_present(id) || !members.contains(id), fence.excused.contains(&id)) {
+            let is_wanted = is_present(id) || is_only_cut_from_us(core, cx, group.followers, id);
+            match (is_wanted || !members.contains(id), fence.excused.contains(&id)) {
                 (true, true) => next.excused.retain(|&it| it != id),
                 (true, false)
                     if is_majority(core, 0, |it| has_last_step(it) || is_gone(it))
@@ -143,7 +147,9 @@ impl Fencer {
                     next.barred.retain(|&it| it != id)
                 }
                 (false, false)
-                    if is_majority(core, 0, has_last_step) || broken(Break::ExcuseBeforeCommit) =>
+                    if has_recovered
+                        && (is_majority(core, 0, has_last_step)
+                            || broken(Break::ExcuseBeforeCommit)) =>
                 {
                     next.excused.push(id)
                 }
@@ -176,11 +182,13 @@ impl Fencer {
         let health = &cx.surroundings.health;
         let voters = core.committed.members.voters.iter();
         let mut others = voters.filter(|&&it| it != id && followers.is_up(core, it));
-        // One that another voter still reaches may be needed as soon as we fail.
+        // One that another voter still reaches may be needed as soon as we fail. And a node counts
+        // as stalled for a while after its disk has recovered.
         let is_of_no_use = health.condition(id.node()) == Condition::Stalled
+            && !followers.is_caught_up(core, id)
             || others.clone().all(|it| !health.reaches(it.node(), id.node()));
         let absent_us = cx.now.mono_us - self.seen_us.get(&id).unwrap_or(&self.began_us);
-        core.ended.contains(id.node())
+        core.ended.contains(id.node()) && !is_only_cut_from_us(core, cx, followers, id)
             || is_of_no_use
                 && (absent_us
                     >= core.settings.bounds.silent_voter_timeouts
@@ -226,6 +234,21 @@ impl Fencer {
             }
         }
     }
+}
+
+/// Whether another voter still reaches `id`, though we do not. A link that is reset looks like the
+/// end of a process at first.
+fn is_only_cut_from_us(core: &Core, cx: &Context, followers: &Followers, id: ReplicaId) -> bool {
+    let (health, own) = (&cx.surroundings.health, core.id.node());
+    let reaches_both = |it: &ReplicaId| {
+        followers.is_up(core, *it)
+            && health.reaches(it.node(), own)
+            && health.reaches(it.node(), id.node())
+    };
+    !health.reaches(own, id.node())
+        && health.can_work(id.node())
+        && !core.ended.is_recent(id.node(), cx.now)
+        && core.committed.members.voters.iter().any(reaches_both)
 }
 
 fn works(core: &Core, followers: &Followers, id: ReplicaId) -> bool {

@@ -11,7 +11,7 @@ use super::batches::Batches;
 use super::pool::{Place, Record};
 use super::stream::{RecordStream, StreamedRecord};
 use crate::codec;
-use crate::ids::{Now, RequestId, ShardId, Term};
+use crate::ids::{Index, Now, RequestId, ShardId, Term};
 use crate::message::RequestView;
 use crate::replica::Damaged;
 use crate::sabotage::{Break, broken};
@@ -21,6 +21,8 @@ use crate::state::State;
 /// Records are moved out of the stream at this age. A change of leader and the offer of an orphan
 /// both take less, so neither has them written twice.
 const LONGEST_IN_STREAM_US: u64 = 5_000_000;
+/// In a replica's own batches, this marks a stamp of the records' age, which is no record.
+pub const STAMP_TERM: Term = Term::MAX;
 
 /// The places of one witness's records.
 pub struct OnDisk {
@@ -37,6 +39,9 @@ pub struct OnDisk {
     unsaved: Vec<u8>,
     /// The last record that was moved, if the round had no room for the rest.
     moved_through: Option<(Term, RequestId)>,
+    /// What the last [stamp](Witness::set_stamp) says, and where it is kept.
+    stamp: Option<(Term, Index)>,
+    stamp_place: Option<Place>,
 }
 
 impl OnDisk {
@@ -67,6 +72,26 @@ impl OnDisk {
             Place::Stream(batch) => self.streamed.remove_record(batch),
             Place::Saved(batch) => self.saved.remove_record(batch),
         }
+    }
+
+    /// Makes `stamp`, which lies in the newest batch, the one that counts. Batches go in order, so
+    /// no earlier one outlasts it.
+    fn keep_stamp(&mut self, stamp: Option<(Term, Index)>) {
+        self.release_stamp();
+        (self.stamp, self.stamp_place) = (stamp, Some(Place::Saved(self.saved.add_record())));
+    }
+
+    fn release_stamp(&mut self) {
+        self.stamp_place.take().into_iter().for_each(|place| self.release(place));
+    }
+
+    /// Adds to the batch that has yet to be saved.
+    fn add_unsaved(&mut self, since_us: u64, term: Term, body: &[u8]) {
+        if self.unsaved.is_empty() {
+            self.saved.begin(since_us, self.saved_position);
+        }
+        codec::encode_into(&(term, body.len()), &mut self.unsaved);
+        self.unsaved.extend_from_slice(body);
     }
 
     /// What the replica's own batches take of the disk.
@@ -112,6 +137,8 @@ impl Witness {
                 saved_position: 0,
                 unsaved: Vec::new(),
                 moved_through: None,
+                stamp: None,
+                stamp_place: None,
             },
             offer_orphans_at_us: 0,
         };
@@ -127,6 +154,10 @@ impl Witness {
             while !rest.is_empty() {
                 let record: (Term, &[u8]);
                 (record, rest) = codec::decode_prefix(rest).map_err(|_| damaged())?;
+                if let (STAMP_TERM, body) = record {
+                    witness.disk.keep_stamp(codec::decode(body).map_err(|_| damaged())?);
+                    continue;
+                }
                 let place = |disk: &mut OnDisk| Place::Saved(disk.saved.add_record());
                 witness.load(record, state, place).ok_or_else(damaged)?;
             }
@@ -203,15 +234,28 @@ impl Witness {
             disk.moved_through = last.or(from_term.zip(after));
         }
         for (at, id, record) in moved {
-            if disk.unsaved.is_empty() {
-                disk.saved.begin(since_us, disk.saved_position);
-            }
             let (pool, body) = (&mut self.pools[at], self.arena.get(record.body));
             let term = if broken(Break::MovedRecordLosesItsTerm) { 0 } else { pool.term };
-            codec::encode_into(&(term, body.len()), &mut disk.unsaved);
-            disk.unsaved.extend_from_slice(body);
+            disk.add_unsaved(since_us, term, body);
             disk.release(record.place);
             pool.relocate(id, record, Place::Saved(disk.saved.add_record()));
+        }
+    }
+
+    /// What was last given to [`Witness::set_stamp`] on this disk.
+    pub fn stamp(&self) -> Option<(Term, Index)> {
+        self.disk.stamp
+    }
+
+    /// Notes that all records were made before the log grew beyond that entry. `None` takes that
+    /// back, which must come before any new record. The caller must then save
+    /// [`Witness::take_unsaved`].
+    pub fn set_stamp(&mut self, stamp: Option<(Term, Index)>, now: Now) {
+        if stamp != self.disk.stamp {
+            self.disk.add_unsaved(now.mono_us, STAMP_TERM, &codec::encode(&stamp));
+            self.disk.keep_stamp(stamp);
+        } else if stamp.is_none() {
+            self.disk.release_stamp();
         }
     }
 

@@ -32,6 +32,7 @@ use smallvec::SmallVec;
 
 use self::arena::Arena;
 use self::disk::OnDisk;
+pub use self::disk::STAMP_TERM;
 use self::pool::{Place, Pool};
 pub use self::refused::Refused;
 pub use self::stream::{

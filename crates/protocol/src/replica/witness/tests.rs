@@ -98,6 +98,22 @@ fn records_of_many_short_keys_are_charged_for_their_index() {
 }
 
 #[test]
+fn a_stamp_outlasts_restarts_until_it_is_taken_back() {
+    let mut hosted = Hosted::empty();
+    for stamp in [Some((1, 7)), None] {
+        hosted.witness.set_stamp(stamp, hosted.now);
+        for _ in 0..2 {
+            hosted.tick();
+            hosted = hosted.restarted();
+            assert_eq!((hosted.witness.stamp(), hosted.witness.len()), (stamp, 0));
+        }
+    }
+    hosted.witness.set_stamp(None, hosted.now);
+    hosted.tick();
+    assert!(hosted.saved.is_empty());
+}
+
+#[test]
 fn records_that_commit_soon_are_written_once_and_leave_the_disk() {
     let mut hosted = Hosted::empty();
     for client in 0..500 {

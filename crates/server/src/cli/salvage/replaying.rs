@@ -15,7 +15,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::entry::Op;
 use onetrip_protocol::ids::{RequestId, Term};
 use onetrip_protocol::message::{Request, RequestView};
-use onetrip_protocol::replica::Saved;
+use onetrip_protocol::replica::{STAMP_TERM, Saved};
 use onetrip_protocol::state::State;
 
 use super::shard::{Findings, Layers};
@@ -89,6 +89,7 @@ fn records(saved: &Saved) -> Result<Vec<(Term, &[u8])>> {
             records.push(record);
         }
     }
+    records.retain(|&(term, _)| term != STAMP_TERM);
     Ok(records)
 }
 
