@@ -35,6 +35,10 @@ players than its leader. We expect the gap to close over minutes, and have not m
 simulator no cell is cold after a handoff, a death or a return. In a profile of five regions in
 memory, all the caches' own functions, the leaders' included, took 1.4% of the samples.
 
+Standbys also take memory where it is free: five nodes at 100,000 writes a second had 16.8 GB, against
+about 14 before. Since those runs a standby takes a field only at its second write, even while it has
+room. We have not measured that.
+
 ## Reads of the disk on a shard's thread
 
 - A dry run now brings its cells back. Before, the request ran again with the disk allowed, and so

@@ -89,9 +89,10 @@ impl Standby {
         let Some(cache) = &mut self.cache else { return };
         entry::effects(data).for_each(|(cell, _)| _ = cache.prefetch_slot(cell));
         for (cell, value) in entry::effects(data) {
-            cache.note_write(cell, value);
+            let tag = tag_cell_of(cell);
+            cache.update(cell, value, tag == cell);
             let Some((_, field)) = split_cell(cell) else {
-                if tag_cell_of(cell) == cell {
+                if tag == cell {
                     self.wanted.remove(cell);
                 }
                 continue;
@@ -103,7 +104,6 @@ impl Standby {
             {
                 cache.note_read(cell, value);
             }
-            let tag = tag_cell_of(cell);
             if value.is_some()
                 && field.is_empty()
                 && cache.get(tag).is_none()
@@ -167,6 +167,17 @@ mod tests {
         let mut entry = Builder::default();
         entry.push_effects(&vec![(cell, value.map(Bytes::from))]);
         standby.apply(index, &entry.finish());
+    }
+
+    #[test]
+    fn a_field_takes_no_memory_until_its_second_write() {
+        let mut standby = Standby::default();
+        let field = [&header_cell(&Key::user(b"bag"))[..], b"\x01sword"].concat();
+        standby.judge(0, true, 1 << 20, 0);
+        write(&mut standby, 1, field.clone(), Some("new"));
+        assert_eq!(standby.bytes(), 0);
+        write(&mut standby, 2, field.clone(), Some("worn"));
+        assert_eq!(standby.take_cache().unwrap().get(&field), Some(Some(&b"worn"[..])));
     }
 
     #[test]

@@ -203,6 +203,11 @@ impl Cache {
     /// Many of those, such as the items that players buy, are not read again for hours. They are
     /// therefore added only while most of the room is free, and otherwise at their first read.
     pub fn note_write(&mut self, cell: &[u8], value: Option<&[u8]>) {
+        self.update(cell, value, self.bytes() < self.max_bytes / 4);
+    }
+
+    /// The same, but a cell that is not here is added only if the caller `admits` it.
+    pub fn update(&mut self, cell: &[u8], value: Option<&[u8]>, admits: bool) {
         match split_cell(cell) {
             Some((_, [])) => {}
             Some((header, field)) => {
@@ -223,9 +228,7 @@ impl Cache {
                 _ => self.replace(hash, at, cell, Some(value), None),
             },
             (Some(at), None) => self.remove(hash, at),
-            (None, Some(value)) if self.bytes() < self.max_bytes / 4 => {
-                self.add(hash, 0, [cell, value, new_directory(cell)])
-            }
+            (None, Some(value)) if admits => self.add(hash, 0, [cell, value, new_directory(cell)]),
             (None, _) => {}
         }
     }
