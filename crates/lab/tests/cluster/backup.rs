@@ -45,6 +45,16 @@ pub fn pipeline(
     (0..sent).map(|_| client.receive().unwrap()).collect()
 }
 
+/// Sends the commands in a pipeline, and again those that a crowded machine did not run in time.
+pub fn load(cluster: &TestCluster, node: &str, commands: impl Iterator<Item = Vec<String>>) {
+    let mut left = Vec::from_iter(commands);
+    eventually("every command has succeeded", || {
+        let mut replies = pipeline(cluster, node, left.iter().cloned()).into_iter();
+        left.retain(|_| matches!(replies.next(), Some(Value::Error(_))));
+        left.is_empty().then_some(())
+    });
+}
+
 pub fn words(command: &str) -> Vec<String> {
     command.split(' ').map(Into::into).collect()
 }

@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use onetrip_lab::Fault;
 use onetrip_lab::resp::{Client, Value};
 
-use crate::backup::{pipeline, words};
+use crate::backup::{load, words};
 use crate::harness::{TestCluster, eventually, outcome};
 
 const SLOW_SCRIPT: &str = "local n = 0 for i = 1, 700000 do n = n + i end return 1";
@@ -27,9 +27,9 @@ fn any_node_names_the_slow_script_the_big_keys_and_the_hot_key_but_the_page_name
     let cluster = TestCluster::on("three-regions");
     let nodes = cluster.names();
     let fields = (0..3_000).map(|at| words(&format!("HSET big-hash f{at} {}", "x".repeat(200))));
-    pipeline(&cluster, &nodes[0], fields.chain([words("HLEN big-hash")]));
+    load(&cluster, &nodes[0], fields.chain([words("HLEN big-hash")]));
     cluster.insist(&nodes[0], &["SET", "big-string", &"x".repeat(300_000)]);
-    pipeline(&cluster, &nodes[0], (0..20_000).map(|_| words(&format!("GET {HOT_KEY}"))));
+    load(&cluster, &nodes[0], (0..20_000).map(|_| words(&format!("GET {HOT_KEY}"))));
     eventually("the script runs to its end", || {
         cluster.insist(&nodes[0], &["EVAL", SLOW_SCRIPT, "1", "slow-key"]).int()
     });
@@ -97,7 +97,7 @@ fn a_scan_goes_on_at_any_node_even_if_the_last_one_has_died() {
     let cluster = TestCluster::on("three-regions");
     let mut nodes = cluster.names();
     let keys = Vec::from_iter((0..12_000).map(|at| format!("{{t{}}}{at}", at % 5)));
-    pipeline(&cluster, &nodes[0], keys.iter().map(|key| words(&format!("SET {key} 1"))));
+    load(&cluster, &nodes[0], keys.iter().map(|key| words(&format!("SET {key} 1"))));
     for (pattern, kill_after) in [("{t3}*", None), ("*", Some(2))] {
         let (mut cursor, mut seen) = ("0".to_string(), BTreeSet::new());
         for page in 0.. {
