@@ -45,13 +45,13 @@ mod tests {
         options.create_if_missing(true);
         let headroom = Headroom::install(&mut options, dir.path());
         let db = DB::open(&options, dir.path()).unwrap();
-        let files_after_compaction = |free_bytes| {
+        let uncompacted_files = |free_bytes| {
             headroom.set(free_bytes);
             db.put("gold", "1").unwrap();
             db.compact_range(Some("a"), Some("z"));
-            db.live_files().unwrap().len()
+            db.live_files().unwrap().iter().filter(|file| file.level == 0).count()
         };
         let free_bytes = [Some(0), Some(0), Some(1 << 20), None];
-        assert_eq!(free_bytes.map(files_after_compaction), [1, 2, 1, 1]);
+        assert_eq!(free_bytes.map(uncompacted_files), [1, 2, 0, 0]);
     }
 }
