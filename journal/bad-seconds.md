@@ -64,9 +64,9 @@ These are single runs of f460aeb1 with a profile, before the work on the shard t
 | 160,000 | 108 | 14, 44 | 0 | 21 to 26% | 21.2 |
 | 200,000 | 98 | 499; 11,747 | 1,522,765 | 14 to 19% | 26.5 |
 
-**The target is missed.** No shard thread ran for more than half of its time, and no network thread.
+**The target is missed.** No shard or network thread ran for more than about half of its time.
 Input waited 7 to 14 ms in sockets from the start, so they were waiting for cores, of which the
 generator took six to eight. The collapse began when the log's waits rose from 5 ms to between 30
-and 200, and its thread at times ran for 89% of a second. We do not know why. Purges of a log that
-the store has yet to catch up with, and first touches of the RAM disk's memory, are both candidates.
-A flush also has only one thread, which was full at times at every rate.
+and 200, and its writer or its purger ran for up to 89% of a second. We do not know why. Purges of a
+log that the store has yet to catch up with, and first touches of the RAM disk's memory, are both
+candidates. A flush also has only one thread, which was full at times at every rate.

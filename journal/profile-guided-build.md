@@ -151,7 +151,8 @@ and on an Intel processor. The build gave no warning. Each server ran with its o
 | Memory of the five nodes, in GB | 16.7, 16.2, 16.6 | 16.9, 16.8, 17.0 |
 
 So the wider training, the smaller profile and its age left the gain at 18%. No other workload was
-timed both ways.
+timed both ways. After the work on the shard threads, that profile matched functions with only 43% of
+its counts, so it was trained again. The new one has not been timed.
 
 ## Does a full leader hand shards to a third region?
 
