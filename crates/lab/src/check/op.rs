@@ -243,6 +243,10 @@ impl Keys {
         second.slots().into_iter().any(|slot| tags.contains(&self.tag(slot)))
     }
 
+    pub fn has_one_tag(&self, op: &Op) -> bool {
+        op.slots().windows(2).all(|pair| self.tag(pair[0]) == self.tag(pair[1]))
+    }
+
     fn tag(&self, slot: Slot) -> String {
         match slot {
             _ if !self.spread => self.group.clone(),

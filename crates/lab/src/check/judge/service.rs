@@ -17,7 +17,7 @@ const LEASE: Time = SECOND * 8 / 10;
 pub fn check(group: &Group, timeline: &Timeline) -> Vec<Violation> {
     let mut violations = Vec::new();
     for request in &group.requests {
-        if answered_in_silence(request, timeline) {
+        if answered_in_silence(group, request, timeline) {
             let what = format!("a region that could reach no majority answered: {request}");
             violations.push(Violation::in_group(Promise::NeedsMajority, group, what));
         }
@@ -73,8 +73,9 @@ pub fn check_outages(history: &History) -> Vec<Violation> {
     violations
 }
 
-fn answered_in_silence(request: &Request, timeline: &Timeline) -> bool {
-    let lease = if timeline.has_local_reads && request.op.is_read() { LEASE } else { 0 };
+fn answered_in_silence(group: &Group, request: &Request, timeline: &Timeline) -> bool {
+    let may_be_local = request.op.is_read() && group.keys.has_one_tag(&request.op);
+    let lease = if timeline.has_local_reads && may_be_local { LEASE } else { 0 };
     request.attempts.iter().filter(|attempt| matches!(attempt.outcome, Outcome::Answered(_))).any(
         |attempt| {
             let from = attempt.span.from.saturating_sub(request.allowed_age().max(lease));

@@ -290,12 +290,15 @@ fn a_minority_must_answer_nothing_not_even_rightly() {
 fn a_minority_may_answer_reads_only_while_its_lease_runs() {
     let cut = |span, op, outcome| {
         let mut history = history([(span, op, outcome)]);
-        history.timeline.silences.push((vec!["eu".into()], ms(0, 2000)));
+        history.timeline.silences.push((vec!["eu".into()], ms(1000, 3000)));
         history.timeline.has_local_reads = true;
         broken(&history)
     };
-    assert_eq!(cut(ms(790, 795), Op::Get(Slot::Counter), NIL), []);
-    assert_eq!(cut(ms(810, 815), Op::Get(Slot::Counter), NIL), [NeedsMajority]);
+    assert_eq!(cut(ms(1790, 1795), Op::Get(Slot::Counter), NIL), []);
+    assert_eq!(cut(ms(1810, 1815), Op::Get(Slot::Counter), NIL), [NeedsMajority]);
+    let two_tags = Op::GetMany(vec![Slot::Counter, Slot::Diary]);
+    assert_eq!(cut(ms(1010, 1015), two_tags, list(&[Answer::Nil, Answer::Nil])), [NeedsMajority]);
+    assert_eq!(cut(ms(1010, 1015), Op::Add(Slot::Counter, 1), int(1)), [NeedsMajority]);
 }
 
 #[test]
