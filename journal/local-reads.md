@@ -90,5 +90,4 @@ A killed follower did not hold up the other regions' own writes.
 - A new leader waits a full second for its predecessor's leases, however long the election took.
 - When the log lags by over 600 ms, every lease lapses and all reads go to the leaders, which are
   then the busiest.
-- That a holder's own gateway is no second clock has no test: simulated gateways are hosts of
-  their own. Frozen machines were only simulated.
+- Frozen machines were only simulated.

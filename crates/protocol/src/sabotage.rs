@@ -460,6 +460,8 @@ breaks! {
     OldTimeConfirmsRead,
     /// A gateway's clock times a lease from a reading that came after the lease was asked for.
     GatewayCountsFromAnyTime,
+    /// The gateway of a holder's own process serves as its second clock.
+    OwnGatewayIsSecondClock,
     /// A holder reads a tag that is at home elsewhere.
     LocalReadAwayFromHome,
     /// A holder reads a key although its witness has a write that its log lacks.

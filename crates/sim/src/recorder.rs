@@ -192,12 +192,10 @@ impl Recorder {
             .env
             .note(format_args!("ANSWER {} {outcome:?} {how:?}", self.history.describe(operation)));
         world.env.coverage.add(Stat::WatchesFailed, (outcome == Outcome::Done(Vec::new())).into());
-        self.history.record_answer(
-            send,
-            outcome,
-            world.clocks_since(self.manners[operation].first_sent_us),
-            world.clock_spread_ms(),
-        );
+        let since_us = world.oldest_date_us(self.manners[operation].first_sent_us);
+        let clocks_ms = world.clocks_since(since_us);
+        self.history.record_answer(send, outcome, clocks_ms, world.clock_spread_ms());
+        self.history.uncounted_us = world.uncounted_us();
         Ok(())
     }
 

@@ -197,15 +197,18 @@ impl<'a> Stage<'a> {
                 );
             }
             verb @ ("suspend" | "freeze") => {
-                let (host, time) = (words.word(), words.word());
-                let (host, time_us) = (words.host(host), words.duration_us(time));
-                self.world.set_paused(host, true);
+                let (hosts, time) = (words.word(), words.word());
+                let hosts = Vec::from_iter(hosts.split(',').map(|host| words.host(host)));
+                let time_us = words.duration_us(time);
+                hosts.iter().for_each(|&host| self.world.set_paused(host, true));
                 self.run(time_us, |_| false)?;
-                self.world.clock_of(host).started_us += time_us;
-                if verb == "freeze" {
-                    self.world.set_wall_error(host, -(time_us as i64 / 1000));
+                for host in hosts {
+                    self.world.clock_of(host).started_us += time_us;
+                    if verb == "freeze" {
+                        self.world.set_wall_error(host, -(time_us as i64 / 1000));
+                    }
+                    self.world.set_paused(host, false);
                 }
-                self.world.set_paused(host, false);
             }
             "status" => self.print_status(),
             "end" => self.end()?,
@@ -252,6 +255,12 @@ impl<'a> Stage<'a> {
                     _ = node.request_bootstrap(now_us, request)
                 };
                 machine.drive_node(&mut world.env, ask);
+            }
+            "host-client" => {
+                let client = world.gateways[usize::from(node)].client;
+                machine.drive(&mut world.env, |worker, round| {
+                    worker.step_all(round, |replica, _| replica.share_machine_with(client))
+                });
             }
             "mark-backup" => {
                 machine.drive(&mut world.env, |worker, round| {

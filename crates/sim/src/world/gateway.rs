@@ -31,7 +31,7 @@ pub struct Gateway {
     pub is_frozen: bool,
     /// How long it gives a request.
     pub timeout_us: u64,
-    client: ClientId,
+    pub client: ClientId,
     dispatcher: Dispatcher<Ticket>,
     threads: Vec<Thread>,
     map_version: u64,

@@ -7,6 +7,7 @@ mod agenda;
 mod clock;
 mod disk;
 mod env;
+mod freezes;
 mod gateway;
 mod hosting;
 mod machine;
@@ -64,6 +65,7 @@ pub struct World<'a> {
     most_wrong_nodes: usize,
     /// The nodes whose clocks stand still, each with when its process began, and when they stopped.
     frozen: BTreeMap<NodeId, (u64, u64)>,
+    leaders_freezes: Vec<freezes::LeadersFreeze>,
 }
 
 impl<'a> World<'a> {
@@ -86,6 +88,7 @@ impl<'a> World<'a> {
             wall_errors_ms: BTreeMap::new(),
             most_wrong_nodes: 0,
             frozen: BTreeMap::new(),
+            leaders_freezes: Vec::new(),
         };
         world.start_new_machines();
         for (number, &region) in setup.gateways.iter().enumerate() {
@@ -196,31 +199,6 @@ impl<'a> World<'a> {
         let machine = &mut self.machines[usize::from(node)];
         if machine.process.is_some() {
             machine.backlog.get_or_insert_default();
-        }
-    }
-
-    /// Pauses a running node with both its clocks stopped, until it is resumed.
-    ///
-    /// If it still leads a shard then, it was only paused. A frozen leader that nobody has replaced
-    /// misjudges deadlines and times to live, which is a known issue with tests of its own.
-    pub fn freeze(&mut self, node: NodeId) {
-        self.pause(node);
-        let started_us = self.clock_of(Host::Node(node)).started_us;
-        self.frozen.entry(node).or_insert((started_us, self.env.now_us));
-    }
-
-    fn thaw(&mut self, node: NodeId) {
-        let (host, now_us) = (Host::Node(node), self.env.now_us);
-        // It may have been restarted meanwhile.
-        if let Some((started_us, since_us)) = self.frozen.remove(&node)
-            && self.clock_of(host).started_us == started_us
-            && !(0..self.env.setup.shards).any(|it| self.leader(it).is_some_and(|it| it.0 == node))
-        {
-            self.env.coverage.count(Stat::Freezes);
-            let clock = self.clock_of(host);
-            clock.started_us += now_us - since_us;
-            let error_ms = clock.wall_error_ms - (now_us - since_us) as i64 / 1000;
-            self.set_wall_error(host, error_ms);
         }
     }
 

@@ -109,7 +109,7 @@ impl Lease {
     pub fn note_gateway(&mut self, core: &Core, now: Now, sent: ClockReading) {
         let recent = (sent.boot, now.mono_us.saturating_sub(TICK_US))..=(sent.boot, now.mono_us);
         if needs_neighbour(core)
-            && self.own_client != Some(sent.boot)
+            && (self.own_client != Some(sent.boot) || broken(Break::OwnGatewayIsSecondClock))
             && self.gateways.range(recent).next().is_none()
         {
             self.gateways.insert((sent.boot, now.mono_us), sent);
