@@ -15,8 +15,8 @@ use crate::{Command, Op, Reply, limits, shebang};
 const ALL_BYTES: usize = 512 << 10;
 const KEY_NAME: &[u8] = b"functions";
 
-/// It is one line, and ends on the library's first.
-const BEFORE: &str = "local registered = {} local redis = setmetatable({register_function = \
+/// The start of every call's script. It is one line, and ends on the library's first.
+pub(crate) const BEFORE: &str = "local registered = {} local redis = setmetatable({register_function = \
     function(name, callback) local it = type(name) == 'table' and name or {function_name = name, \
     callback = callback} if type(it.function_name) ~= 'string' or type(it.callback) ~= 'function' \
     then error('redis.register_function needs a name and a function', 2) end if \
@@ -149,22 +149,39 @@ impl Libraries {
         all.find(|(_, function)| function.name.as_bytes().eq_ignore_ascii_case(name))
     }
 
-    /// What to run for FCALL, or FCALL_RO, with these arguments. `None` if there is no such
-    /// function.
-    pub fn call(&self, args: &[Bytes], is_read_only: bool) -> Option<Result<Op, Reply>> {
-        let (library, function) = self.find(&args[0])?;
-        let writes = !function.flags.iter().any(|flag| flag == shebang::FLAGS[0]);
-        let keys = crate::parse_integer(&args[1]).and_then(|count| usize::try_from(count).ok());
-        Some(if writes && is_read_only {
-            Err(shebang::write_flag_in_read())
-        } else if keys > Some(args.len() - 2) {
-            Err(Reply::error("ERR Number of keys can't be greater than number of args"))
-        } else {
-            let start = [
-                if writes { "EVAL" } else { "EVAL_RO" }.into(),
-                script(&library.source, THEN_CALL),
-            ];
-            Op::parse([&start, &args[1..], &[function.name.clone().into()]].concat())
-        })
+    pub fn has_function(&self, name: &[u8]) -> bool {
+        self.find(name).is_some()
     }
+
+    /// What to run for FCALL, or FCALL_RO, with these [checked](check_key_count) arguments.
+    pub fn call(&self, args: &[Bytes], is_read_only: bool) -> Result<Op, Reply> {
+        let (library, function) =
+            self.find(&args[0]).ok_or_else(|| Reply::error("ERR Function not found"))?;
+        let writes = !function.flags.iter().any(|flag| flag == shebang::FLAGS[0]);
+        if writes && is_read_only {
+            return Err(shebang::write_flag_in_read());
+        }
+        eval(script(&library.source, THEN_CALL), writes, args, function.name.clone().into())
+    }
+}
+
+/// Keeps a call from taking its function's name, which is put last, for a key.
+pub fn check_key_count(args: &[Bytes]) -> Result<(), Reply> {
+    let keys = crate::parse_integer(&args[1]).and_then(|count| usize::try_from(count).ok());
+    match keys > Some(args.len() - 2) {
+        true => Err(Reply::error("ERR Number of keys can't be greater than number of args")),
+        false => Ok(()),
+    }
+}
+
+/// Holds the place and the keys of a call that [`Libraries::call`] has refused, and answers with
+/// that `error`. A block's ONCE token does not tell it from the call.
+pub fn failing_call(args: &[Bytes], writes: bool, error: &str) -> Result<Op, Reply> {
+    let then = format!("end return redis.error_reply({error:?})");
+    eval(script(b"", &then), writes, args, args[0].clone())
+}
+
+fn eval(script: Bytes, writes: bool, args: &[Bytes], name: Bytes) -> Result<Op, Reply> {
+    let start = [if writes { "EVAL" } else { "EVAL_RO" }.into(), script];
+    Op::parse([&start, &args[1..], &[name]].concat())
 }

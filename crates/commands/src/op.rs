@@ -43,12 +43,15 @@ impl Op {
     }
 
     /// Adds it to `hash` as the application sent it. What a gateway made of it can differ between
-    /// two sends: its own answer, and whether it knew a script.
+    /// two sends: its own answer, whether it knew a script, and a function's library.
     pub(crate) fn hash_as_sent(&self, hash: u64) -> u64 {
         let (spec, args) = match &self.0 {
             Form::Call { spec, argv } => (spec, &argv[1..]),
             Form::Constant(_, words) => return xxh3_64_with_seed(&words.to_le_bytes(), hash),
         };
+        if let (true, [_, args @ .., name]) = (self.is_function_call(), args) {
+            return hash_words(xxh3_64_with_seed(&name.to_ascii_lowercase(), hash), args.iter());
+        }
         let source = self.script_source().map(|source| sha1_hex(source).into_bytes());
         let (verb, sha) = match source.or(self.script_sha().map(|sha| sha.to_ascii_lowercase())) {
             Some(sha) if spec.writes => (Verb::EvalSha, Some(sha)),
@@ -75,6 +78,10 @@ impl Op {
 
     pub fn is_script(&self) -> bool {
         matches!(self.0, Form::Call { spec, .. } if spec.is_script())
+    }
+
+    fn is_function_call(&self) -> bool {
+        self.script_source().is_some_and(|it| it.starts_with(crate::functions::BEFORE.as_bytes()))
     }
 
     /// Whether it is to [wait](crate::blocking) for an element, if it is sent by itself.
@@ -134,13 +141,17 @@ impl Op {
         Ok(())
     }
 
-    /// The same op with the hash of its script, if it has one, in place of the source. A block's
-    /// ONCE token does not tell the two apart.
+    /// The same op with the hash of its script, if it has one, in place of the source, or else
+    /// without its function's library. A block's ONCE token does not tell the two apart.
     pub fn by_hash(&self) -> Op {
         let mut op = self.clone();
         if let (Some(source), Form::Call { spec, argv }) = (self.script_source(), &mut op.0) {
-            *spec = if spec.writes { Verb::EvalSha } else { Verb::EvalShaRo }.spec();
-            argv[1] = sha1_hex(source).into();
+            if self.is_function_call() {
+                argv[1].truncate(crate::functions::BEFORE.len());
+            } else {
+                *spec = if spec.writes { Verb::EvalSha } else { Verb::EvalShaRo }.spec();
+                argv[1] = sha1_hex(source).into();
+            }
         }
         op
     }

@@ -1,7 +1,7 @@
 //! FUNCTION and FCALL.
 
 use bytes::Bytes;
-use onetrip_commands::functions::{Function, Libraries, Library};
+use onetrip_commands::functions::{Function, Libraries, Library, check_key_count, failing_call};
 use onetrip_commands::{Once, Reply, glob, is_option, limits};
 use onetrip_transport::Access;
 
@@ -20,17 +20,25 @@ impl Session {
         if args.len() < 2 {
             return Err(wrong_arity("fcall"));
         }
+        check_key_count(&args)?;
         let copy = self.shared.libraries.current(&self.shared.client);
-        if let Some(op) = copy.and_then(|libraries| libraries.call(&args, is_read_only)) {
-            return self.start(op?, once);
+        let copy = copy.filter(|libraries| libraries.has_function(&args[0]));
+        let start = move |session: &mut Session, libraries: &Libraries| {
+            let is_grouped = session.block.is_some() || session.batch.is_some() && once.is_none();
+            let op = match libraries.call(&args, is_read_only) {
+                // A repeat may find other libraries, and must form the same blocks all the same.
+                Err(Reply::Error(error)) if is_grouped => {
+                    failing_call(&args, !is_read_only && session.may_write(), &error)
+                }
+                op => op,
+            };
+            session.start(op?, once)
+        };
+        if let Some(libraries) = copy {
+            return start(self, &libraries);
         }
-        self.after(
-            self.shared.libraries.clone().fetch(self.client_of_user()),
-            move |session, fetched| {
-                let op = fetched?.call(&args, is_read_only);
-                session.start(op.ok_or_else(|| Reply::error("ERR Function not found"))??, once)
-            },
-        )
+        let fetch = self.shared.libraries.clone().fetch(self.client_of_user());
+        self.after(fetch, move |session, fetched| start(session, &*fetched?))
     }
 
     pub(super) fn function(&mut self, args: Vec<Bytes>) -> Handled {

@@ -46,6 +46,33 @@ fn every_node_calls_the_library_that_was_last_loaded() {
 }
 
 #[test]
+fn a_batch_that_is_repeated_after_its_library_has_changed_takes_effect_once() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let [mut admin, mut game] = [0, 0].map(|at| Wire::open(&cluster.node(at).resp));
+    let mut send = |key: &str, again: &str| {
+        let lines = [
+            format!("BATCH {key} 5{again}"),
+            format!("FCALL PAY 1 {key} 5"),
+            format!("INCRBY {key} 10"),
+            "MULTI".into(),
+            format!("FCALL pay 1 {key} 1"),
+            "EXEC".into(),
+        ];
+        game.write((lines.join("\r\n") + "\r\n").as_bytes()).unwrap();
+        let replies = lines.map(|_| game.read().unwrap());
+        [&replies[1], &replies[2], &replies[5].items[0]].map(|reply| reply.text.clone())
+    };
+    let missing = ["-ERR Function not found", ":10", "-ERR Function not found"];
+    assert_eq!(send("gems", ""), missing);
+    admin.call(&["FUNCTION", "LOAD", LIBRARY]);
+    assert_eq!(send("gems", " AGAIN 1 0"), missing);
+    assert_eq!(send("gold", ""), [":6", ":16", ":18"]);
+    admin.expect(&[("FUNCTION DELETE shop", "+OK")]);
+    assert_eq!(send("gold", " AGAIN 1 0"), [":6", ":16", ":18"]);
+    admin.expect(&[("GET gems", "$10"), ("GET gold", "$18")]);
+}
+
+#[test]
 fn a_script_that_is_flagged_not_to_write_cannot() {
     let cluster = Cluster::start("single-node", |options| options);
     let mut wire = Wire::open(&cluster.node(0).resp);
