@@ -184,6 +184,12 @@ impl Command {
         self.read_only || Program::decode(&self.program).is_none_or(|it| it.calls.iter().any(reads))
     }
 
+    /// Whether it has a script, which may use other keys with the tags of those that it declares.
+    pub fn has_script(&self) -> bool {
+        let is_script = |call: &Call| matches!(call, Call::Run(spec, _) if spec.is_script());
+        Program::decode(&self.program).is_some_and(|it| it.calls.iter().any(is_script))
+    }
+
     /// The time that its client put in it, or zero if it has none.
     pub fn clock_ms(&self) -> u64 {
         clock_ms(&self.program)

@@ -11,6 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use onetrip_commands::Key;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -35,6 +36,9 @@ struct Table {
     readers: HashMap<Bytes, HashSet<u64>>,
     /// The same for BCAST, whose prefixes stay.
     prefixes: HashMap<Bytes, HashSet<u64>>,
+    /// By tag, those of the readers' keys that a script has declared. It may have read any other
+    /// key with that tag.
+    declared: HashMap<Bytes, HashSet<Bytes>>,
     trackers: HashMap<u64, Tracker>,
     bytes: usize,
 }
@@ -52,6 +56,18 @@ fn cost(key: &[u8]) -> usize {
     key.len() + KEY_OVERHEAD_BYTES
 }
 
+impl Tracker {
+    /// Has the connection told of `key`. `total_bytes` are the table's.
+    fn tell(&mut self, key: &[u8], total_bytes: &mut usize) {
+        let key_cost = |is: bool| if is { cost(key) } else { 0 };
+        let freed = key_cost(self.keys.remove(key));
+        let invalid = self.invalid.as_mut();
+        let taken = key_cost(invalid.is_some_and(|keys| keys.insert(Bytes::copy_from_slice(key))));
+        (self.bytes, *total_bytes) = (self.bytes + taken - freed, *total_bytes + taken - freed);
+        self.card.wake();
+    }
+}
+
 impl Table {
     /// Forgets all that the connection has read, and has it told so.
     fn drop_cache_of(&mut self, id: u64) {
@@ -59,6 +75,11 @@ impl Table {
         for key in std::mem::take(&mut tracker.keys) {
             if self.readers.get_mut(&key).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
                 self.readers.remove(&key);
+                let tagged = Key::user(&key);
+                let declared = self.declared.get_mut(tagged.tag());
+                if declared.is_some_and(|keys| keys.remove(&key) && keys.is_empty()) {
+                    self.declared.remove(tagged.tag());
+                }
             }
         }
         self.bytes -= std::mem::take(&mut tracker.bytes);
@@ -100,23 +121,30 @@ impl Tracking {
     /// Has those told who may have cached the key.
     pub fn invalidate(&self, key: &[u8]) {
         let table = &mut *self.table.lock();
-        let readers = table.readers.remove(key).unwrap_or_default();
+        let mut tell = |id: u64, key: &[u8]| {
+            let tracker = table.trackers.get_mut(&id).expect("a tracker leaves no id behind");
+            tracker.tell(key, &mut table.bytes);
+        };
+        table.readers.remove(key).into_iter().flatten().for_each(|id| tell(id, key));
         let listeners = table.prefixes.iter().filter(|(prefix, _)| key.starts_with(prefix));
-        for id in readers.iter().chain(listeners.flat_map(|(_, ids)| ids)) {
-            let tracker = table.trackers.get_mut(id).expect("a tracker leaves no id behind");
-            let key_cost = |is: bool| if is { cost(key) } else { 0 };
-            let freed = key_cost(tracker.keys.remove(key));
-            let taken = key_cost(
-                tracker
-                    .invalid
-                    .as_mut()
-                    .is_some_and(|keys| keys.insert(Bytes::copy_from_slice(key))),
-            );
-            (tracker.bytes, table.bytes) =
-                (tracker.bytes + taken - freed, table.bytes + taken - freed);
-            tracker.card.wake();
+        listeners.flat_map(|(_, ids)| ids).for_each(|&id| tell(id, key));
+        if !table.declared.is_empty() {
+            for declared in table.declared.remove(Key::user(key).tag()).into_iter().flatten() {
+                for id in table.readers.remove(&declared).into_iter().flatten() {
+                    tell(id, &declared);
+                    tell(id, key);
+                }
+            }
         }
         table.make_room();
+    }
+
+    /// Has every connection told to drop its cache.
+    pub fn invalidate_all(&self) {
+        let mut table = self.table.lock();
+        for id in Vec::from_iter(table.trackers.keys().copied()) {
+            table.drop_cache_of(id);
+        }
     }
 
     /// Returns once the logs are followed.
@@ -157,8 +185,12 @@ impl Tracking {
         table.prefixes.retain(|_, ids| !(ids.remove(&id) && ids.is_empty()));
     }
 
-    pub(crate) fn note_read(&self, id: u64, key: &[u8]) {
+    pub(crate) fn note_read(&self, id: u64, key: &[u8], is_by_script: bool) {
         let (table, key) = (&mut *self.table.lock(), Bytes::copy_from_slice(key));
+        if is_by_script {
+            let tag = Bytes::copy_from_slice(Key::user(&key).tag());
+            table.declared.entry(tag).or_default().insert(key.clone());
+        }
         let tracker = table.trackers.get_mut(&id).expect("it has entered");
         if tracker.keys.insert(key.clone()) {
             (tracker.bytes, table.bytes) = (tracker.bytes + cost(&key), table.bytes + cost(&key));
@@ -167,8 +199,13 @@ impl Tracking {
         }
     }
 
-    pub(crate) fn has_read(&self, id: u64, key: &[u8]) -> bool {
-        self.table.lock().trackers[&id].keys.contains(key)
+    pub(crate) fn may_have_cached(&self, id: u64, key: &[u8]) -> bool {
+        let table = self.table.lock();
+        table.trackers[&id].keys.contains(key)
+            || table
+                .prefixes
+                .iter()
+                .any(|(prefix, ids)| key.starts_with(prefix) && ids.contains(&id))
     }
 
     /// The keys that the connection has yet to be told of. `None` stands for all keys.
@@ -193,15 +230,15 @@ mod tests {
         tracking.begin_following();
         for id in [1, 2] {
             assert!(tracking.enter(&roster.enter(id, ([127, 0, 0, 1], 1).into()), Vec::new()));
-            tracking.note_read(id, b"shared");
+            tracking.note_read(id, b"shared", false);
         }
         (0..MOST_BYTES / 4000)
-            .for_each(|at| tracking.note_read(2, format!("{at:4000}").as_bytes()));
+            .for_each(|at| tracking.note_read(2, format!("{at:4000}").as_bytes(), true));
         tracking.invalidate(b"shared");
         assert_eq!(tracking.take_invalid(1), Some(["shared".into()].into()));
         assert_eq!(tracking.take_invalid(2), None);
         [1, 2].into_iter().for_each(|id| tracking.leave(id));
         let table = tracking.table.lock();
-        assert_eq!((table.bytes, table.readers.len()), (0, 0));
+        assert_eq!((table.bytes, table.readers.len(), table.declared.len()), (0, 0, 0));
     }
 }

@@ -52,13 +52,14 @@ impl Caching {
             (Mode::Reads, _) | (Mode::OptIn, true) | (Mode::OptOut, false) => command.may_read(),
             _ => false,
         };
+        let has_script = is_tracked && command.has_script();
         for key in command.keys.iter().filter_map(Key::user_name) {
             // A client expects its own write to end what it has cached before that write commits.
-            if !command.may_read() && self.tracking.has_read(self.id, key) {
+            if !command.read_only && self.tracking.may_have_cached(self.id, key) {
                 self.written.push_back((ticket, Bytes::copy_from_slice(key)));
             }
             if is_tracked {
-                self.tracking.note_read(self.id, key);
+                self.tracking.note_read(self.id, key, has_script);
             }
         }
     }

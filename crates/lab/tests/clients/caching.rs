@@ -43,6 +43,29 @@ fn each_mode_hears_of_its_own_keys_and_of_no_others() {
 }
 
 #[test]
+fn scripts_and_flushes_leave_nothing_cached() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let (mut reader, mut writer) = (tracking(&cluster, ""), Wire::open(&cluster.node(0).resp));
+    let script = "return redis.call('GET', KEYS[1] .. ':gold')";
+    assert_eq!(reader.call(&["EVAL_RO", script, "1", "{a}"]).text, "_");
+    writer.expect(&[("SET {b}:gold 1", "+OK"), ("SET {a}:gold 1", "+OK")]);
+    let push = reader.read().expect("the key that the script built stayed cached");
+    let mut names = Vec::from_iter(push.items[1].items.iter().map(|it| &it.text));
+    names.sort();
+    assert_eq!(names, ["${a}", "${a}:gold"]);
+
+    let script = "return redis.call('INCR', KEYS[1])";
+    for (key, mode) in [("gems", ""), ("ore", "BCAST PREFIX ore")] {
+        let mut own = tracking(&cluster, mode);
+        assert_eq!(own.call(&["GET", key]).text, "_");
+        assert_eq!(invalidated(&own.call(&["EVAL", script, "1", key])), key);
+    }
+
+    writer.expect(&[("FLUSHALL", "+OK")]);
+    assert_eq!(reader.read().expect("the cache outlasted the flush").items[1].text, "_");
+}
+
+#[test]
 fn a_cache_that_is_filled_during_writes_ends_with_the_last_value() {
     const WRITES: usize = 30;
     let cluster = Cluster::start("three-regions", |options| options);
@@ -62,14 +85,28 @@ fn a_cache_that_is_filled_during_writes_ends_with_the_last_value() {
     writing.join().unwrap();
 }
 
-#[test]
-fn a_node_that_is_cut_off_closes_its_tracking_connections() {
+fn assert_closes_tracking_connections(fault: impl FnOnce(&Cluster)) {
     let cluster = Cluster::start("three-regions", |options| options);
     let (mut reader, mut other) = (tracking(&cluster, ""), Wire::open(&cluster.node(2).resp));
     reader.expect(&[("CLIENT SETNAME cache", "+OK"), ("GET gold", "_")]);
-    cluster.fault(Fault::cut([cluster.node(2).region], false)).unwrap();
+    fault(&cluster);
     assert_eq!(reader.read(), None);
     let is_gone =
         || Ok((!other.call(&["CLIENT", "LIST"]).text.contains("name=cache")).then_some(()));
     wait_for(PATIENCE, is_gone).unwrap().expect("the read has only timed out");
+}
+
+#[test]
+fn a_node_that_is_cut_off_closes_its_tracking_connections() {
+    assert_closes_tracking_connections(|cluster| {
+        cluster.fault(Fault::cut([cluster.node(2).region], false)).unwrap();
+    });
+}
+
+#[test]
+fn a_write_that_a_stalled_log_holds_back_closes_the_tracking_connections() {
+    assert_closes_tracking_connections(|cluster| {
+        cluster.fault(Fault::StallLog).unwrap();
+        Wire::open(&cluster.node(0).resp).call(&["SET", "gold", "1"]);
+    });
 }

@@ -5,8 +5,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use onetrip_commands::log_end;
+use onetrip_driver::Client;
 use onetrip_gateway::Tracking;
 use onetrip_protocol::codec;
+use onetrip_protocol::ids::{Index, ShardId, Term};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cursor, Feed, Form, gather, now};
@@ -36,6 +40,8 @@ async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
     let mut cursor = Cursor::new(0, places);
     tracking.begin_following();
     let (mut used_at, mut current_at) = (Instant::now(), Instant::now());
+    let client = feed.server.client()?;
+    let mut due = JoinSet::from_iter(shards.iter().map(|&shard| due_entry(client.clone(), shard)));
     while used_at.elapsed() < LINGER {
         let page = gather::gather(feed, &mut cursor, None, (Form::Keys, u32::MAX as usize));
         let page =
@@ -44,8 +50,15 @@ async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
             while !names.is_empty() {
                 let key;
                 (key, names) = codec::decode_prefix(names).ok()?;
-                tracking.invalidate(key);
+                match key {
+                    Some(key) => tracking.invalidate(key),
+                    None => tracking.invalidate_all(),
+                }
             }
+        }
+        while let Some(found) = due.try_join_next() {
+            let (shard, _) = found.ok().filter(|&(shard, index)| index <= cursor.index(shard))?;
+            due.spawn(due_entry(client.clone(), shard));
         }
         if !page.has_more {
             current_at = page.unreachable.map_or(Instant::now(), |_| current_at);
@@ -56,4 +69,18 @@ async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
         }
     }
     Some(())
+}
+
+/// An entry that the shard's leader has had for [`GIVE_UP_AFTER`], if it answers. Writes go on
+/// completing while a log is stalled, and to its followers that log looks merely idle.
+async fn due_entry(client: Client, shard: ShardId) -> (ShardId, Option<Index>) {
+    let earlier = ask_log_end(&client, shard).await;
+    sleep(GIVE_UP_AFTER).await;
+    let ends = earlier.zip(ask_log_end(&client, shard).await);
+    (shard, ends.and_then(|((term, index), (later_term, _))| (term == later_term).then_some(index)))
+}
+
+async fn ask_log_end(client: &Client, shard: ShardId) -> Option<(Term, Index)> {
+    let done = client.submit(log_end::command(shard, client.map().shards())).await.ok()?;
+    log_end::from_reply(&done.reply)
 }

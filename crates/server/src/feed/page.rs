@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use onetrip_commands::changes::{self, Change, Restored};
+use onetrip_commands::flush::{FLUSH_CELL, Flush};
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::lineage::{self, Lineage};
 use onetrip_protocol::replica::Store;
@@ -32,7 +33,7 @@ pub enum Form {
     Feed,
     /// As encoded [`EntryChanges`], each of which counts as one change.
     Backup,
-    /// Only the name of each change's key, encoded.
+    /// Only the name of each change's key, as an encoded option. `None` stands for all keys.
     Keys,
 }
 
@@ -56,10 +57,16 @@ impl Form {
             Form::Keys => {
                 let mut count = 0;
                 changes::read(entry::effects(data), &mut |key: &[u8], _: Change| {
-                    codec::encode_into(&key.len(), out);
+                    codec::encode_into(&Some(key.len()), out);
                     out.extend_from_slice(key);
                     count += 1;
                 })?;
+                // A flush takes effect at once, but the deletions of its keys may take minutes.
+                let flushes = entry::effects(data).filter(|&(cell, _)| cell == FLUSH_CELL);
+                if flushes.filter_map(|(_, value)| value).any(|it| Flush::decode(it).is_new()) {
+                    codec::encode_into(&None::<usize>, out);
+                    count += 1;
+                }
                 Ok(count)
             }
             Form::Backup if entry::effects(data).any(|(cell, _)| changes::is_restore(cell)) => {
