@@ -31,3 +31,25 @@ Making winners back off does not help against a stream of different near clients
 the key's header would be wiped by the next winner's write, and would change a stored form. So
 gateways tell each other of a loop that has lost twice, and only delay other `WATCH`es. An `EXEC`
 still fails only if its key has changed.
+
+## Review
+
+**A repeated batch doubled writes if a library was loaded or deleted in between.** A call of a
+missing function ended the round, so the commands behind it got other tokens: a counter read 221
+instead of 111. Such a call now keeps its place and its keys, and a block's token is blind to
+libraries. A lone `ONCE token FCALL` still gets an error in that case.
+
+**Caches stayed stale in four ways.**
+
+- A key that a script built was never invalidated. The leader does not say which keys a script has
+  read, so a script's declared keys now stand for their whole tags.
+- A stalled log looked idle while writes completed: no word came in 14 s. A fence in every shard
+  would have cost entries, so the node asks each leader for its log's end twice in 5 s.
+- A flush was told only as its keys were deleted, which takes long in a large store.
+- With node-redis, a read just after the connection's own script got the old value.
+
+Twenty-three other kinds of write, expiry among them, were all told, and so were writes just before a
+leader's death. `restore --match` invalidates, and `restore --replace` closes the connection and
+brings the libraries back. A connection without a login sees nothing of `SLOWLOG`, `onetrip top` or
+`CLIENT LIST`. A read-only user can neither see nor end another user's connections, nor write by a
+function.

@@ -74,7 +74,7 @@ A killed follower did not hold up the other regions' own writes.
   Neither involved a local read. In both, the new fault that freezes a machine with its clock
   struck a leader that nobody replaced, which then served by a date that was behind. The same
   happens with the setting off: [known issues](../docs/known-issues.md) has it, and a scenario
-  that is expected to fail keeps it in sight. The schedules now stop a clock only if its node leads
+  that is expected to fail keeps it in sight. The schedules then stopped a clock only if its node led
   no shard on waking. Another 17,500 then passed, 12,500 of them with dead voters fenced. 200,000
   seeds have not been run.
 - **The lab's fault check** failed at first: three reads were answered about 190 ms after a
@@ -91,3 +91,26 @@ A killed follower did not hold up the other regions' own writes.
 - When the log lags by over 600 ms, every lease lapses and all reads go to the leaders, which are
   then the busiest.
 - Frozen machines were only simulated.
+
+## Review
+
+We found no stale or uncommitted read, and no torn transaction. On six nodes with `two-clocks`, a
+recorder checked 114,316 reads, over half of them local, of own writes, trades, `global:` tags, built
+keys, writes from abroad, times to live and blocking pops. Meanwhile it turned the setting on and
+off, took backups, moved shards, stalled the log, and killed, stopped, paused and cut off nodes. A
+restarted holder is safe because the fence is applied after a write's readers have been added to its
+quorum. Restores with the setting on were only read, not tried.
+
+**The schedules' exemption was too wide.** With no leader's clock ever stopped, nothing tried a
+frozen leader's account of its leases. Clocks stop again, and the checks excuse only the known
+issue's two effects (`crates/sim/src/world/freezes.rs`). With that change alone, seeds 7017871 and
+7018295 pass on the code on which they failed. The bug stays open: the leader needs another node's
+clock before it answers, which witnesses' answers do not carry. So "through any one frozen machine"
+does not hold for deadlines and times to live.
+
+**The lab's allowance of 0.8 s is right,** since no lease can do without it. But it excused reads of
+several tags too, which no lease answers. Its own test failed, because the silence in it began at
+time zero.
+
+A scenario and a break now show that a holder's own gateway is no second clock. With real processes,
+no read was local once the holder's neighbour was paused.
