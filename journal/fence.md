@@ -165,3 +165,9 @@ The three checks that changed are as strict as the new rules allow. The simulato
 acts only beside a voter that is gone for good or cannot answer. The lab's nemesis trusts the same
 nodes as before, only all in one pass. The test of placement still has one replica that cannot catch
 up.
+
+With the fixes, the outside checker passed all 36 episodes on five regions, and 21 on three. At a
+load average of about 150, one shard took 15 s to serve after a restart of all nodes, which 17 more
+such episodes did not repeat. The experiment `upgrade` failed at that load too: beside 0.3.0, shards
+were still changing leaders 90 s after one was killed. At about 90 it passed. We take both for want
+of cores, but have not shown that.
