@@ -114,3 +114,7 @@ time zero.
 
 A scenario and a break now show that a holder's own gateway is no second clock. With real processes,
 no read was local once the holder's neighbour was paused.
+
+Of 13,600 fresh schedules, one failed, for want of progress and with no freeze. In seed 9504641 a
+store hung, the leader fenced two voters that it could not reach, and its transferee took 3.5 s to
+serve. We did not find the cause, and later changes have made that seed pass.
