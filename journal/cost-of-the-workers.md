@@ -132,3 +132,12 @@ the client's release, which repeats the leaders', or for the deletion of the rec
 close no entry. That took a trade from 60 messages to 48, and the example from 893 to 811 µs. In the
 lab, a trade took 1,785 and 1,936 µs in 0.3.0, and 1,721 now. What is left is flat. The next step
 would be a transaction with fewer steps, in which leaders on one node lock nothing on disk.
+
+## Review
+
+Reading the tables of claims and conflicts, and the rule for leaving out a flush, showed no fault.
+
+Two expected lines of `trades_in_a_deadlock_need_no_lock_resolver` were swapped, and rightly. Those
+trades share no key, and end within a millisecond of each other in both builds. But neither build
+reaches a deadlock in that story, which passes even if no leader asks a younger attempt to give way.
+`younger_trade_gives_way_once_both_hold_a_lock` does reach one, and fails without that rule.

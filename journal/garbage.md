@@ -38,3 +38,11 @@ store's own count was as above. We have not run an hour, or a store of a realist
 
 **The cost** is larger tables, of which less fits in RocksDB's cache. That may be why [a shift to cold
 players](warm-leaders.md#a-shift-to-cold-players) became slower on a store that had been overwritten.
+
+## Review
+
+Reading the code showed no danger to data, and one case that we have neither run nor mended. A sweep
+ends only below three quarters of the bound on files, and that bound includes the full ones. With
+write buffers under 85 MB, hundreds of gigabytes of large values and few tables, full files alone
+exceed it, and the store would be copied without end. Only the allowance for small files should be
+lowered during a sweep.

@@ -18,3 +18,9 @@ changed its form. A change of condition or load still goes to everybody at once.
 We had guessed that the bytes were the whole cost, and the second row showed that the packets were as
 bad. Marks on request would have needed a new message. One term is still square: a heartbeat lists the
 peers that its sender cannot reach, at a byte or two each.
+
+## Review
+
+This was a reading of the code. Every peer still gets a heartbeat each 500 ms, as in an idle cluster,
+and news of a condition, a freeze or a clock goes to all at once. Late news of links can change when
+a voter is fenced, but not whether that is safe.

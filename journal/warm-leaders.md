@@ -83,3 +83,10 @@ background work. The noise is as large as the 10 ms that we wanted to show, so t
 
 A rebuild of 2 GB at 8,000 writes a second took 22 s. The p99 of the median second rose from 81 to 93
 ms. The source was the leader, which was also collecting garbage, and all nodes shared one disk.
+
+## Review
+
+We found no way to serve a stale or uncommitted cell. Scenarios gave right answers after a truncated
+flush, a truncated closing of the gate, another leader's flush, a snapshot, and a dry run that came
+back two terms late. So did 1,500 fresh schedules. The rule that a snapshot empties a standby's cache
+had no break or scenario, and now has both. Without that rule an acknowledged write is lost.

@@ -260,6 +260,8 @@ breaks! {
     MissIsCachedAsAbsent,
     /// A leader that steps down keeps in its cache what its uncommitted entries wrote.
     UncommittedStaysCached,
+    /// A standby keeps its cache when a snapshot replaces its cells.
+    CacheOutlivesSnapshot,
     /// A leader believes the cells that a dry run read, though the store has moved on since.
     StaleDryRunCounts,
     /// A leader looks for a token only in packs, and not in a cell of its own.

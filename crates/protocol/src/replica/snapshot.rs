@@ -7,6 +7,7 @@ use super::applying::Applier;
 use super::{Context, Replica, Surroundings};
 use crate::codec;
 use crate::ids::{Index, ReplicaId, Term};
+use crate::sabotage::{Break, broken};
 use crate::state::State;
 use crate::tokens::{SavedTokens, Tokens};
 
@@ -52,7 +53,9 @@ impl Replica {
             core.witness.drop_decided(&state);
             core.tokens = Tokens::new(std::mem::take(tokens), &state.tokens);
             core.committed = state;
-            core.standby = Default::default();
+            if !broken(Break::CacheOutlivesSnapshot) {
+                core.standby = Default::default();
+            }
             core.counters.snapshots_installed += 1;
             self.applier = Applier::default();
         }
