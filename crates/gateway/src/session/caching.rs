@@ -46,6 +46,12 @@ impl Drop for Caching {
 }
 
 impl Caching {
+    /// Call for a command that ends without being sent. If the next one got its exemption, nothing
+    /// would ever invalidate what that one reads.
+    pub fn note_refusal(&mut self) {
+        self.has_exception &= self.mode != Mode::OptOut;
+    }
+
     /// Call before the command is sent.
     pub fn note_command(&mut self, command: &Command, ticket: u64) {
         let is_tracked = match (self.mode, std::mem::take(&mut self.has_exception)) {

@@ -183,6 +183,7 @@ impl Session {
     fn finish(&mut self, handled: Handled) {
         if let Err(error) = handled {
             self.block.iter_mut().for_each(Block::doom);
+            self.caching.iter_mut().for_each(|caching| caching.note_refusal());
             self.end_round_at(&error);
             self.replies.push(error, self.version);
         }

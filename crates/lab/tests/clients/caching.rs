@@ -30,6 +30,8 @@ fn each_mode_hears_of_its_own_keys_and_of_no_others() {
     readers[2].expect(&[
         ("CLIENT CACHING NO", "+OK"),
         ("GET {a}other", "_"),
+        ("CLIENT CACHING NO", "+OK"),
+        ("HGET {a}other", "-ERR wrong number"),
         ("GET {a}cached", "_"),
     ]);
     writer.expect(&[("SET {a}other 1", "+OK"), ("SET {a}cached 1", "+OK")]);
