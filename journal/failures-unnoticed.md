@@ -92,3 +92,14 @@ longer wait.
 - 0.3.0 on real machines for the cut, the rolling restart and the bursts.
 - A rolling restart without health checks. A stopping node then refuses its own clients, and a
   starting one makes them wait for most of a second.
+
+## Review
+
+We read the detour, the kept bodies of refused requests, the head start and the new order of resends,
+and found no wrong answer. A kept body is taken only for the term in which it came, and a write names
+the writes that it follows, so the order of resends is free. `onetrip-sim run --harsh` passed seeds
+3,500 to 3,799. Seed 3,625 had once failed on the placement of witnesses, and we do not know why.
+
+The lab's tests use `stall-log` to keep writes out of the log under a standing leader, and that still
+holds. But its fault check no longer keeps a new leader from committing its barrier. Only the
+simulator's scenarios are sure to do that now.

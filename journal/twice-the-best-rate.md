@@ -110,3 +110,23 @@ took over 29 s, and those of the surge's first seconds were done well before the
 - Age counts only within a node. Regions get about equal shares, whatever they offer, so the repeats
   of a large far region drain last.
 - The table of throttles still has 34 rows. Admission grew from 314 lines to 849, without tests.
+
+## Review
+
+We read the glance against the parser, refusals in blocks and after WATCH, kept places, and the queue
+for a full log during a handoff, and found no wrong answer there. Four things were fixed.
+
+- A read that was refused before it was sent left `CLIENT CACHING NO` for the next read, which the
+  client then cached for good.
+- `redis-cli --pipe` with 200,000 ZADDs to one key, on a crowded machine, had over 60,000 refused as
+  overload in both runs, where 0.3.0 refused none in one. Its own queue had stood for 8 s. A queue
+  that is nearly all one connection's may now stand.
+- Local reads counted as failures. So 4 s of them after a busy time passed for a cut, and the shard
+  stayed limited until its next write.
+- A node whose clients left during a cut counted as overloaded until they came back.
+
+Three ways to lose part of such a load are left. With `memory_mb = 1024` the shard's log fills, and
+27,000 to 80,000 of those ZADDs were refused (0.3.0: 46,000 and 61,000). About 20,000 ran out of
+time, which counts from their arrival in the socket. And several loaders at one node can still be
+limited, which we did not try. So can one whose number of commands under way keeps changing: a first
+model of the load, which sent a burst and then a fixed rate, was still refused after the fix.

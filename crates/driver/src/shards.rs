@@ -25,7 +25,7 @@ use crate::admission::Admission;
 use crate::links::Links;
 use crate::live::Live;
 use crate::stats::LiveStats;
-use crate::{Clock, Completion, Path, Recipient, Stats, StreamId};
+use crate::{Clock, Completion, Recipient, Stats, StreamId};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
@@ -229,10 +229,8 @@ impl Shards {
             let outcome = result.map_err(Into::into);
             let took_us = time.now.mono_us.saturating_sub(waiter.began_us);
             self.stats.record(waiter.read_only, took_us, &outcome);
-            // A local read says nothing of the leader, and would hide its silence.
-            let is_measure = outcome.as_ref().is_ok_and(|done| done.path != Path::Local);
-            let took_us = is_measure.then_some(took_us);
-            self.admission.end(waiter.shard, waiter.stream, waiter.read_only, took_us);
+            let done = outcome.as_ref().ok().map(|done| (done.path, took_us));
+            self.admission.end(waiter.shard, waiter.stream, waiter.read_only, done);
             waiter.recipient.complete(waiter.ticket, outcome);
         }
     }

@@ -44,15 +44,19 @@ impl Holders {
         self.by_user.iter().position(|&(user, _)| user == stream.user())
     }
 
+    /// How many one connection has, if that is nearly all.
+    pub fn hogs_part(&self) -> Option<u64> {
+        self.by_group.into_iter().max().map(u64::from).filter(|&most| most > self.total / 4 * 3)
+    }
+
     /// Whether `stream` may have one more of so many places. Each user is assured an equal part of
     /// them, or most of that of a longer queue. A connection that has nearly all of them to
     /// itself is refused alone.
     pub fn has_place(&self, stream: StreamId, places: u64) -> bool {
         let users_part = |place: usize| self.by_user[place].1 * self.by_user.len() as u64;
         let is_behind_a_hog = || {
-            let most = self.by_group.into_iter().max().unwrap_or(0);
-            let (is_anothers, most) = (self.by_group[group(stream)] < most, u64::from(most));
-            is_anothers && most > self.total / 4 * 3 && self.total - most < places
+            let own = u64::from(self.by_group[group(stream)]);
+            self.hogs_part().is_some_and(|most| own < most && self.total - most < places)
         };
         self.total < places
             || self.place_of_user(stream).map_or(0, users_part) < places.max(self.total / 4 * 3)

@@ -20,6 +20,7 @@ mod window;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use onetrip_protocol::client::Path;
 use onetrip_protocol::ids::{Now, ShardId};
 use parking_lot::Mutex;
 
@@ -83,18 +84,22 @@ impl Admission {
         self.window(shard).lock().holders.add(stream);
     }
 
-    /// `took_us` is `None` if the command has failed, or needed no leader.
+    /// `done` has the command's path and how many microseconds it took, unless it has failed.
     pub fn end(
         &self,
         shard: Option<ShardId>,
         stream: StreamId,
         is_read: bool,
-        took_us: Option<u64>,
+        done: Option<(Path, u64)>,
     ) {
         let mut window = self.window(shard).lock();
         window.holders.remove(stream);
-        window.failures += u64::from(took_us.is_none());
-        took_us.inspect(|&took_us| window.delays.note(is_read, took_us));
+        match done {
+            None => window.failures += 1,
+            // A local read says nothing of the leader, and would hide its silence.
+            Some((Path::Local, _)) => {}
+            Some((_, took_us)) => window.delays.note(is_read, took_us),
+        }
     }
 
     /// Call it every [`TICK_US`](onetrip_protocol::settings::TICK_US), with the cluster's date.
@@ -102,17 +107,20 @@ impl Admission {
     pub fn tick(&self, now: Now) -> bool {
         self.first_refusals.set_time(now.mono_us);
         let (mut signs, mut limited, mut is_calm) = (self.signs.lock(), 0, true);
+        let mut is_any_limited = false;
         for window in &self.windows {
             let mut window = window.lock();
             window.tick(now, &mut signs);
-            limited += usize::from(window.is_limited());
+            is_any_limited |= window.is_limited();
+            // The limit after a cut waits for the applications, which may never come back.
+            limited += usize::from(window.is_limited() && window.holders.total() > 0);
             is_calm &= window.is_calm;
         }
         if is_calm {
             signs.note_calm();
         }
         signs.is_short = limited > 0;
-        self.is_any_limited.store(limited > 0, Relaxed);
+        self.is_any_limited.store(is_any_limited, Relaxed);
         limited > self.windows.len() / 4
     }
 }

@@ -87,6 +87,12 @@ impl Patience {
         };
     }
 
+    /// The queue is one connection's pipeline, which may stand for as long as it likes. The gateway
+    /// already slows that down, and a limit would refuse the whole rest of a bulk load.
+    pub fn excuse_standing(&mut self) {
+        self.standing = None;
+    }
+
     /// Takes the newest period of `delays`. Delays of up to `slack_us` are no queue.
     pub fn runs_out(&mut self, now_us: u64, delays: &Delays, slack_us: u64, signs: &Signs) -> bool {
         let (period, excused_us) = (&delays.recent[0], slack_us + signs.excused_us(now_us));

@@ -87,7 +87,8 @@ impl Queueing {
     fn step_client(&mut self, client: usize, offered: usize, seen: &mut Seen) {
         let (now_ms, admission) = (self.now_ms, &self.clients[client]);
         while let Some((_, send)) = self.back[client].pop_front_if(|(at_ms, _)| *at_ms <= now_ms) {
-            admission.end(SHARD, send.stream, false, Some((now_ms - send.sent_ms) * 1000));
+            let took_us = (now_ms - send.sent_ms) * 1000;
+            admission.end(SHARD, send.stream, false, Some((Path::Ordered, took_us)));
             seen.answered[client] += 1;
         }
         if (now_ms + 7 * client as u64).is_multiple_of(TICK_US / 1000) {
@@ -302,4 +303,39 @@ fn a_user_or_a_connection_that_overloads_a_shard_is_refused_alone() {
     let admission = &by_connection.1.clients[1];
     (0..100).for_each(|_| admission.begin(SHARD, hog));
     assert_eq!([hog, StreamId(2)].map(|it| admission.refuses(SHARD, it, b"new")), [true, false]);
+}
+
+#[test]
+fn local_reads_after_a_busy_time_are_not_taken_for_a_cut() {
+    let mut world = Queueing::new();
+    world.run(2_000, 1, 10);
+    world.run(1_000, 0, 10);
+    for _ in 0..1_000 {
+        world.clients[1].begin(SHARD, StreamId(1));
+        world.clients[1].end(SHARD, StreamId(1), true, Some((Path::Local, 100)));
+    }
+    world.run(5_000, 0, 10);
+    assert!(!world.clients[1].may_refuse());
+}
+
+#[test]
+fn a_node_that_lost_its_clients_in_a_cut_is_not_overloaded() {
+    let mut world = Queueing::new();
+    world.run(2_000, 1, 10);
+    world.cut_off = Some(1);
+    world.run(6_000, 1, 10);
+    world.run(1_000, 0, 10);
+    assert!(!world.clients[1].tick(Now { mono_us: 9_000_000, wall_ms: 9_000 }));
+    assert!(world.clients[1].may_refuse(), "their repeats may still come");
+}
+
+#[test]
+fn a_slow_bulk_load_on_one_connection_is_not_refused() {
+    let (mut world, mut seen, mut room) = (Queueing::new(), Seen::default(), 20_000);
+    let send = Send { client: 2, number: 0, stream: StreamId(1), first_sent_ms: 0, sent_ms: 0 };
+    for _ in 0..20_000 {
+        (0..room).for_each(|_| world.send(send, &mut seen));
+        room = world.run(1, 0, 10).answered[2];
+    }
+    assert_eq!(seen.refused, 0);
 }

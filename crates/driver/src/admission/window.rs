@@ -117,6 +117,9 @@ impl Window {
                 if let Some(period) = period.filter(|_| *slack_us == 0) {
                     patience.watch_for_pause(now.mono_us, &period, signs);
                 }
+                if holders.hogs_part().is_some() {
+                    patience.excuse_standing();
+                }
                 if measured.is_some() && patience.runs_out(now.mono_us, delays, *slack_us, signs) {
                     *state = State::Limited(Limit::new(fitting_places()));
                 }
