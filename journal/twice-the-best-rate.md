@@ -130,3 +130,8 @@ Three ways to lose part of such a load are left. With `memory_mb = 1024` the sha
 time, which counts from their arrival in the socket. And several loaders at one node can still be
 limited, which we did not try. So can one whose number of commands under way keeps changing: a first
 model of the load, which sent a burst and then a fixed rate, was still refused after the fix.
+
+After the fix, 200,000 ZADDs passed twice, though in too short a time to prove it. Of 600,000 with
+the default memory, none was refused as overload, but 152,000 found the log full. Beside it 0.3.0
+refused 20,000. That is one run. The leader says that it is full even when it keeps the write, and
+the gateway then refuses the pipeline where it could make it wait.
