@@ -41,8 +41,8 @@ players](warm-leaders.md#a-shift-to-cold-players) became slower on a store that 
 
 ## Review
 
-Reading the code showed no danger to data, and one case that we have neither run nor mended. A sweep
-ends only below three quarters of the bound on files, and that bound includes the full ones. With
+Reading the code showed no danger to data, and one case that we have mended but not run. A sweep
+ended only below three quarters of the bound on files, and that bound included the full ones. With
 write buffers under 85 MB, hundreds of gigabytes of large values and few tables, full files alone
-exceed it, and the store would be copied without end. Only the allowance for small files should be
+exceed it, and the store would have been copied without end. Now only the allowance for small files is
 lowered during a sweep.

@@ -69,8 +69,11 @@ impl Collector {
         // A sweep that has begun goes on to well below the bounds.
         let bound = |most: u64| if *cutoff > 0.0 { most * 3 / 4 } else { most };
         let tolerated_bytes = u64::max(2 * self.buffer_bytes, live_bytes / TOLERATED_PARTS);
+        // No sweep lowers the number of files that the data itself needs.
+        let full_files = db.property("rocksdb.live-blob-file-size") / BYTES_PER_FILE;
         let is_due = garbage_bytes > bound(tolerated_bytes)
-            || db.property("rocksdb.num-blob-files") > bound(self.most_files(db));
+            || db.property("rocksdb.num-blob-files")
+                > full_files + bound(self.most_small_files(db));
         let wanted = if is_due { share_of_oldest_files(db, live_bytes / STEP_PARTS) } else { 0.0 };
         if std::mem::replace(&mut *cutoff, wanted) == wanted {
             return Ok(());
@@ -78,11 +81,9 @@ impl Collector {
         db.set_option("blob_garbage_collection_age_cutoff", &wanted.to_string())
     }
 
-    fn most_files(&self, db: &Database) -> u64 {
+    fn most_small_files(&self, db: &Database) -> u64 {
         let at_level = |level| db.property(&format!("rocksdb.num-files-at-level{level}"));
-        self.spare_files
-            + db.property("rocksdb.live-blob-file-size") / BYTES_PER_FILE
-            + (0..LEVELS).map(at_level).sum::<u64>() * FILES_PER_TABLE
+        self.spare_files + (0..LEVELS).map(at_level).sum::<u64>() * FILES_PER_TABLE
     }
 }
 
