@@ -135,3 +135,15 @@ After the fix, 200,000 ZADDs passed twice, though in too short a time to prove i
 the default memory, none was refused as overload, but 152,000 found the log full. Beside it 0.3.0
 refused 20,000. That is one run. The leader says that it is full even when it keeps the write, and
 the gateway then refuses the pipeline where it could make it wait.
+
+So a session now refuses for a full log only once the leader has logged nothing of its own for a
+second. With eight clusters of five regions side by side, and one `--pipe` from eu into one shard of
+each, these were refused:
+
+| Load | Before | After |
+|---|---|---|
+| 600,000 ZADDs | 175,770 | 0 |
+| The same with `memory_mb = 1024` | 268,960 | 0 |
+| 200,000 SETs of 2 kB | 94,147 | 0 |
+
+With `memory_mb = 1024`, neither build had finished the SETs when we stopped it after 80 s.

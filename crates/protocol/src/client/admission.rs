@@ -11,6 +11,8 @@ use crate::settings::{ClientSettings, TICK_US};
 const MIN_RETRIES_PER_TICK: usize = 16;
 /// A leader counts as full for this long after it has said so.
 const FULL_FOR_US: u64 = 1_000_000;
+/// A log that a bulk load has filled has room again after a round trip, and so well within this.
+const STUCK_AFTER_US: u64 = 1_000_000;
 /// Longer than a change of leader takes, during which requests should wait and not fail.
 const SILENT_TICKS: u64 = 3_000_000 / TICK_US;
 /// So many requests may wait even for a silent leader, and find out when it is back.
@@ -24,8 +26,8 @@ pub struct Admission {
     /// For how long requests have waited with none answered.
     silent_ticks: u64,
     full_until_us: u64,
-    /// The leader has logged something of ours since it last said that it is full.
-    has_room: bool,
+    /// Since when the leader has said that it is full, and has logged nothing of ours.
+    stuck_since_us: Option<u64>,
     answers_this_tick: usize,
     /// How many repeated requests have been answered since the last was sent. Those answers make
     /// the rest of a lost burst look queued, so its next round comes many ticks later, and would
@@ -45,7 +47,8 @@ impl Admission {
     ) -> Option<Refusal> {
         // A full leader is a reason to refuse only while we have requests pending. With none,
         // whatever it turned away has since completed, or was an old record that a witness offered.
-        if self.found_full(now) && !self.has_room && pending > 0 {
+        let is_stuck = self.stuck_since_us.is_some_and(|us| now.mono_us >= us + STUCK_AFTER_US);
+        if is_stuck && self.found_full(now) && pending > 0 {
             Some(Refusal::LogFull)
         } else if self.silent_ticks > SILENT_TICKS && self.unanswered >= PLACES_IN_SILENCE {
             Some(Refusal::Overloaded)
@@ -81,7 +84,9 @@ impl Admission {
     }
 
     pub fn note_full(&mut self, now: Now) {
-        (self.full_until_us, self.has_room) = (now.mono_us + FULL_FOR_US, false);
+        let since_us = self.stuck_since_us.filter(|_| self.found_full(now));
+        self.stuck_since_us = since_us.or(Some(now.mono_us));
+        self.full_until_us = now.mono_us + FULL_FOR_US;
     }
 
     /// Whether the leader may lately have dropped requests.
@@ -90,7 +95,7 @@ impl Admission {
     }
 
     pub fn note_room(&mut self) {
-        self.has_room = true;
+        self.stuck_since_us = None;
     }
 
     /// How many requests may be sent again in this tick. Timeouts often mean overload, which a
@@ -122,11 +127,18 @@ mod tests {
     }
 
     #[test]
-    fn a_full_log_holds_back_only_a_client_that_is_waiting_for_it() {
-        let mut admission = Admission::default();
-        admission.note_full(Now::default());
-        assert!(refuses(&admission, 1));
-        assert!(!refuses(&admission, 0));
+    fn a_full_log_holds_back_only_a_client_that_has_waited_for_it_in_vain() {
+        let at = |ms: u64| Now { mono_us: ms * 1000, ..Now::default() };
+        let refuses_at = |admission: &mut Admission, ms, pending| {
+            admission.note_full(at(ms));
+            admission.refusal(&ClientSettings::default(), at(ms), pending, 0).is_some()
+        };
+        let admission = &mut Admission::default();
+        assert_eq!([0, 600, 1200].map(|ms| refuses_at(admission, ms, 1)), [false, false, true]);
+        assert!(!refuses_at(admission, 1300, 0));
+        admission.note_room();
+        assert!(!refuses_at(admission, 1400, 1));
+        assert!(!refuses_at(admission, 9000, 1));
     }
 
     #[test]
