@@ -29,3 +29,46 @@ with us-east's machines saturated.
   each machine's cores, and is passed four times by a write.
 - A leading machine ran 12 busy threads of ours on 8 cores, beside the tunnel and the generator.
   Fewer threads shortened the tail.
+
+## Beside 0.1.0, on other machines
+
+These forty were slower, and the worst lost half its time to other guests. 0.4.0 was e7f2c135, built
+with link-time optimisation and the profile. **0.1.0 was built with neither**, which costs it about a
+tenth. Each line is one run of 24 s at 600,000 writes/s. No answer was wrong in any run below.
+
+| | p50 | p99 over the run | Refused | µs a write | Bytes between regions |
+|---|---|---|---|---|---|
+| 0.1.0 | 222, 70, 103, 90, 48 | 3,732, 1,944, 2,244, 2,371, 1,381 | 111,193 | 203 | 3,683 |
+| 0.4.0 | 62, 60, 50, 40, 29 | 180, 169, 245, 345, 113 | 0 | 150 | 2,654 |
+
+0.1.0 was beyond its capacity here, so these ratios flatter us. A UDP echo between two machines of a
+region took 6.3 ms at the median during our run, and 4.0 ms during 0.1.0's. We send nearly twice the
+packets: 41,000 a second from each machine against 22,000. Longer rounds are the first thing to try.
+
+## A leading node's death and return
+
+The generators in eu missed their start, so the load was only 450,000 writes/s. The death refused
+nothing, and the slowest write took 2.1 s. eu won four of the six elections, and lacked over half of
+the witnessed records, where us-west lacked one in a hundred.
+
+Thirteen seconds after the return, **578,000 requests began to be refused, and a write took 22 s.**
+The logs point to another node of us-east, which shares no shard with the one that had returned. Its
+followers stopped hearing it in time, and it ran twelve threads on three cores' worth of time. It
+took 8 s to call itself slow. It then gave four shards to a node that had itself been slow a moment
+before. We did not record its stolen time, and do not know whether the return played a part.
+
+## Full disks and little memory
+
+We loaded 4.4 million players of 50 JSON-like keys in 14 minutes, with each node confined to 3,300 MB.
+We then offered 600,000 writes/s for six minutes, and emptied a node in eu after two. **It failed:**
+about 133,000 writes a second were completed, and 280 million requests were refused. All 39 generators
+found their replies and their players' final state right. We did not wait for `onetrip verify`.
+
+- **The caches gave way.** One leader's shrank from 940 MB to 100 MB within two minutes, while its
+  process stayed between 2.1 and 2.9 GB. We do not know what held the rest.
+- **The stores grew.** A store of about 12 GB came to 18 and 21 GB on two followers in sa and asia, and
+  one machine's disk filled completely. Writes were then refused for want of space. We suspect a sweep
+  of blob files, or compactions that had fallen behind.
+- **Leaders kept changing:** 225 elections and 294 handoffs, counting those of the loading.
+- **Sending snapshots is costly.** One sender's threads took 455 s of processor time. The emptied node
+  had 11.7 GB again within six minutes, but had not reported every shard whole when we stopped.
