@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-command = "cargo run --quiet --profile sim --locked -p onetrip-sim -- replay --restless 82001241"
+command = "cargo run --quiet --profile sim --locked -p onetrip-sim -- replay --restless 93004589"
 run = subprocess.run(command.split(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 verdict = run.stdout.strip().splitlines()[-1]
 print(verdict)
