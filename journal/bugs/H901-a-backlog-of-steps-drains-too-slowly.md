@@ -14,6 +14,7 @@ another schedule there.
 The test is `known-issues/H901-backlog-of-steps.py`.
 
 In 0.4.0 that seed passes, though we fixed nothing. Seed 93004589, one of 7,000 fresh ones, ends in
-the same way with 1,887 requests under way, so the test now replays it. We have not read its trace.
-A related trace gave a lead: with no delay in the network, one gateway made 2,000 writes a second for a
-leader whose tiny log took 35. Refusing steps while the log is full is what holds that back.
+the same way with 1,887 requests under way, so the test now replays it. It has no delay in the network,
+and a log of 1,500 bytes that is always full. **All 7,000 pass without the second of grace** that a
+session gives a full log for the sake of bulk loads, so that grace probably makes this likelier. It
+did so in seed 2063, until steps were excluded from it.
