@@ -148,6 +148,13 @@ fn stage_four(disk: &Disk) -> [Staged; 4] {
     sets
 }
 
+fn file_sizes(dir: &Path, extension: &str) -> Vec<u64> {
+    let paths = fs::read_dir(dir.join("store")).unwrap().map(|it| it.unwrap().path());
+    let paths = paths.filter(|path| path.extension() == Some(extension.as_ref()));
+    // An open store may delete a file once it has been listed.
+    paths.flat_map(fs::metadata).map(|file| file.len()).collect()
+}
+
 fn wait_until_store_is_below(disk: &Disk, bytes: u64) {
     let began = Instant::now();
     while disk.stats().store_bytes >= bytes {
@@ -224,8 +231,10 @@ fn space_that_had_not_come_back_does_so_after_a_restart() {
     let full = disk.stats().store_bytes;
     assert_eq!(ids.map(|cells| count(&disk, cells)), [0; 4]);
     found(&disk, 0);
-    assert!(disk.stats().store_bytes >= full);
     drop(disk);
+    // RocksDB may have rewritten the table without its sequence numbers, which saves 0.4%.
+    let left: u64 = ["sst", "blob"].iter().flat_map(|kind| file_sizes(dir.path(), kind)).sum();
+    assert!(left > full * 98 / 100, "only {left} of {full} bytes were left for the restart");
     wait_until_store_is_below(&open_with(128 << 20), full / 10);
 }
 
@@ -266,10 +275,7 @@ fn small_blob_files_are_merged_though_they_hold_no_garbage() {
         drop(freeze(&disk, cells));
         disk.flush().unwrap();
     }
-    let blob_files = || {
-        let paths = fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path());
-        paths.filter(|path| path.extension() == Some("blob".as_ref())).count()
-    };
+    let blob_files = || file_sizes(dir.path(), "blob").len();
     let began = Instant::now();
     while blob_files() > FLUSHES as usize / 2 {
         assert!(began.elapsed().as_secs() < 120, "{} files are left", blob_files());
