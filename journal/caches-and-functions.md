@@ -22,8 +22,10 @@ A request carries its script, so that a replay needs nothing else. `FCALL` keeps
 an `EVAL` of the whole library. Unlike a script, a library can change. Reading it for each call would
 double the latency, so a gateway's copy is a lease of 2 s, and a change waits that out.
 
-`redis.setresp` is left out. It needs a change of the Lua guest, which would change the steps of
-every script, and so could change a replay between two releases.
+`redis.setresp` belongs in the Lua guest, but a new guest would change the steps of every script, and
+so could change a replay between two releases. A script that names it is wrapped in Lua instead. The
+shard does that and not the gateway, so that a token's fingerprint stays that of the user's text. A
+flag in the request allows it, since 0.3.0 answered such a script with an error.
 
 ## WATCH loops
 

@@ -80,6 +80,11 @@ impl Op {
         matches!(self.0, Form::Call { spec, .. } if spec.is_script())
     }
 
+    /// Whether it is a script that names `redis.setresp`.
+    pub fn may_set_resp(&self) -> bool {
+        self.script_source().is_some_and(|source| crate::setresp::is_named_in(source))
+    }
+
     fn is_function_call(&self) -> bool {
         self.script_source().is_some_and(|it| it.starts_with(crate::functions::BEFORE.as_bytes()))
     }

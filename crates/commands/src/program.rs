@@ -51,6 +51,7 @@ pub mod kind {
 pub const HAS_TOKEN: u8 = 1;
 const MAY_BUILD_KEYS: u8 = 2;
 const MAY_PUBLISH: u8 = 4;
+const MAY_SET_RESP: u8 = 64;
 
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
@@ -77,6 +78,8 @@ pub struct Program<'a> {
     pub may_build_keys: bool,
     /// The same for a script that publishes, and releases up to 0.2.0.
     pub may_publish: bool,
+    /// It has a script that names [`setresp`](crate::setresp), which releases up to 0.3.0 lack.
+    pub may_set_resp: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
     pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
@@ -109,7 +112,8 @@ pub fn encode(
     out.put_number(if ops.iter().any(draws) { moment.seed } else { 0 });
     out.push(
         if once.is_some() { HAS_TOKEN } else { 0 }
-            | if ops.iter().any(Op::is_script) { MAY_BUILD_KEYS | MAY_PUBLISH } else { 0 },
+            | if ops.iter().any(Op::is_script) { MAY_BUILD_KEYS | MAY_PUBLISH } else { 0 }
+            | if ops.iter().any(Op::may_set_resp) { MAY_SET_RESP } else { 0 },
     );
     if let Some(once) = once {
         out.put_number(once.ttl_ms);
@@ -185,6 +189,7 @@ impl<'a> Program<'a> {
             token_life_ms,
             may_build_keys: flags & MAY_BUILD_KEYS != 0,
             may_publish: flags & MAY_PUBLISH != 0,
+            may_set_resp: flags & MAY_SET_RESP != 0,
             sent_hash,
             watches,
             text,

@@ -192,5 +192,9 @@ fn eval<'a>(
         }
         scope.run(called, args)
     };
-    lua.run(args[0], Invocation { keys, argv, seed, meter, call: &mut call })
+    let invocation = Invocation { keys, argv, seed, meter, call: &mut call };
+    match program.may_set_resp && crate::setresp::is_named_in(args[0]) {
+        true => crate::setresp::run(lua, args[0], invocation),
+        false => lua.run(args[0], invocation),
+    }
 }

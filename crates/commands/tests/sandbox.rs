@@ -257,6 +257,18 @@ fn a_script_of_the_second_release_is_replayed_without_publishing() {
 }
 
 #[test]
+fn a_script_of_the_third_release_is_replayed_without_setresp() {
+    let words = ["EVAL", "redis.setresp(3) return redis.call('INCR', KEYS[1])", "1", "a"];
+    let mut request = onetrip_commands::Command::parse(&words, Default::default()).unwrap();
+    assert_eq!(Shard::default().submit(&request), Reply::Int(1));
+    // That release set only the flags for built keys and for publishing.
+    let mut program = request.program.to_vec();
+    program[3] = 6;
+    request.program = program.into();
+    assert_error(Shard::default().submit(&request), "field 'setresp'");
+}
+
+#[test]
 fn a_request_of_the_first_release_is_replayed_without_building_keys() {
     let mut shard = Shard::default();
     let words = ["EVAL", "return redis.call('INCR', '{a}n')", "1", "{a}"];

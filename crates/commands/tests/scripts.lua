@@ -169,3 +169,11 @@ return {select(2, pcall(redis.log)), select(2, pcall(redis.log, 'a', 'b')), sele
 return {redis.REDIS_VERSION:sub(1, 2), redis.REDIS_VERSION_NUM / 65536}
 return {tostring(cjson.null), type(select(2, pcall(error, {err = 5}))), type(select(2, pcall(error, {}))), select(2, math.frexp(1/0)), [[ [[ ]]}
 return {tostring((struct.unpack('>f', '\127\192\0\0'))), tostring(cmsgpack.unpack('\202\127\192\0\0'))}
+redis.setresp(3) redis.call('DEL', KEYS[1], KEYS[2]) return {type(redis.call('GET', KEYS[1])), redis.call('SET', KEYS[1], 1).ok, redis.call('INCR', KEYS[1])}
+redis.setresp(3) redis.call('HSET', KEYS[2], 'a', 'b') return {redis.call('HGETALL', KEYS[2]).map.a, redis.call('HGETALL', KEYS[2]), redis.call('HMGET', KEYS[2], 'a', 'x', 'a')}
+local call = redis.call redis.setresp(3) local new = call('HGETALL', KEYS[2]) redis.setresp(2) return {new, call('HGETALL', KEYS[2]), false} -- and a comment
+redis.setresp(3) redis.call('DEL', KEYS[1]) redis.call('SADD', KEYS[1], 'm') return {redis.call('SMEMBERS', KEYS[1]), redis.pcall('GET', KEYS[1]).err}
+redis.setresp(3) redis.call('DEL', KEYS[1]) redis.call('ZADD', KEYS[1], 0.1, 'a', '-inf', 'b') return {redis.call('ZSCORE', KEYS[1], 'a').double * 100, redis.call('ZRANGE', KEYS[1], 0, -1, 'WITHSCORES')}
+redis.setresp(3) return redis.call('INCR', KEYS[2])
+redis.setresp(3) return redis.pcall()
+redis.setresp(4)

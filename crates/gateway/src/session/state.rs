@@ -210,6 +210,9 @@ impl Session {
 
     pub(super) fn run(&mut self, mut op: Op, once: Option<Once>) -> Handled {
         op.apply_script_flags()?;
+        if op.may_set_resp() {
+            self.require_version_0_4("redis.setresp")?;
+        }
         if self.block.is_some() {
             return self.queue(op);
         }
