@@ -1,5 +1,5 @@
 # Prometheus rules. Scrape /metrics of every node every 5 s, as job "onetrip".
-# docs/operating.md says what to do about each alert.
+# docs/monitoring.md says what to do about each alert.
 groups:
   - name: onetrip-failures-of-scale
     interval: 5s

@@ -172,6 +172,7 @@ repository.
 - [data-path](data-path.md): forwarding, tokens and pacing together, on up to forty machines.
 - [data-path-baseline](data-path-baseline.md): the same workload before those three changes.
 - [earlier-results](earlier-results.md): every target, as measured over many earlier commits.
+- [results-before-0.1.0](results-before-0.1.0.md): the runs on five and forty machines that followed those.
 - [forty-machines](forty-machines.md): the first runs at 600,000 writes a second.
 - [baseline](baseline.md): comparisons with the first version that served requests.
 

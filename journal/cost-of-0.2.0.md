@@ -63,7 +63,7 @@ until its ONCE token might be gone. That last rule is in 0.1.0 too, and tokens l
   processor time rose by 8% at the median, and the ranges do not overlap. But that figure includes
   the generator and the proxies, and the runs of 0.2.0 lasted longer.
 - This rate is close to the machine's limit. The lab called itself a bottleneck in all six runs, and
-  an [earlier commit](../docs/results.md#one-machine) had a p50 of 49, 11 and 16 ms at this rate.
+  an [earlier commit](results-before-0.1.0.md#one-machine) had a p50 of 49, 11 and 16 ms at this rate.
 - For each version, p50 rose with the time that the host withheld, and the worst run lost twice as
   much as any other. That speaks for the machine as the cause.
 - But with about the same time withheld, 91 and 97 s, p50 was 24 ms for 0.1.0 and 75 ms for 0.2.0.

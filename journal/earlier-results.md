@@ -33,7 +33,7 @@ slots or no link-time optimisation.
 | About 100 ms when every link is 100; about 200 with Raft | 103.6; 202.4 | met | `round-trips` | shared, 842d1e6 |
 | Each path's median within 5 ms of its model, at 10,000/s | raft 94.1, 164.6, 184.7, 244.7, 209.5<br>textbook 94.2, 143.2, 184.8, 223.0, 203.3<br>direct 93.6, 154.0, 154.0, 164.0, 183.9<br>best 93.4, 103.3, 143.5, 153.7, 178.4 | met | `paths --seconds 60` | shared, f833036 |
 | 1,000 pipelined INCRs in order, well under a second | 120, 163, 156, 168, 188 | met | `pipeline` | shared, 842d1e6 |
-| Beside etcd: plain writes, 500/s ([plot](../docs/latency.svg)) | p50 91.3, 101.3, 141.4, 151.4, 176.5; p99 1 ms more<br>etcd 92.0, 162.6, 182.8, 242.6, 207.7 | | `compare` | shared, 1e9b1c9 |
+| Beside etcd: plain writes, 500/s | p50 91.3, 101.3, 141.4, 151.4, 176.5; p99 1 ms more<br>etcd 92.0, 162.6, 182.8, 242.6, 207.7 | | `compare` | shared, 1e9b1c9 |
 
 ## The floor
 

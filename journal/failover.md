@@ -20,7 +20,7 @@ A closed link is only a hint: pre-vote still needs a majority to agree, and no p
 lease. A machine that loses power closes nothing, and still costs the full timeout. The simulator
 now gives this hint after some crashes, and falsely.
 
-Then we logged the steps of a change of leader ([operating.md](../docs/operating.md#watch)), and
+Then we logged the steps of a change of leader ([operating.md](../docs/monitoring.md)), and
 counted round trips:
 
 | Change | What showed the need | Result |

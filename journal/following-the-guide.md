@@ -81,7 +81,7 @@ counted under `ONCE`, and none of its 5,396 writes was lost or doubled.
 
 | Step | Outcome |
 |---|---|
-| [The move from b542b10](../CHANGELOG.md#upgrading-from-commit-b542b10), with the same configs and an added node | Every kind of key, a deadline, a script and a token were kept. The new program refused an old folder, and could not back up the old cluster. An old cursor got `FEEDGAP`, and so did `feed --backup` with the old backup |
+| [The move from b542b10](../CHANGELOG.md#010), with the same configs and an added node | Every kind of key, a deadline, a script and a token were kept. The new program refused an old folder, and could not back up the old cluster. An old cursor got `FEEDGAP`, and so did `feed --backup` with the old backup |
 | Rolling restart; add, remove and replace a node; a stop of all nodes | As written, with the notes `.grown` and `.drained` where the guide says |
 | An emptied folder, an old copy of it, and another node's | Caught up; set aside and caught up; refused |
 | With one region down, a clean stop and then a crash of a second | It served again after the stop. After the crash it named the missing node, and served after `onetrip trust-disks` |

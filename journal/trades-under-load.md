@@ -140,7 +140,7 @@ ms at p99 from the five regions. Two round trips are 180, 300, 300, 320 and 360.
 ## On one quiet machine
 
 `scripts/bench-in-ram 20000 12 --nodes-per-region 3 -- FLAGS` on 32 cores, three runs at 56c09de, in
-the worst region. [docs/results.md](../docs/results.md#uneven-traffic) has each run.
+the worst region. [The results of that time](results-before-0.1.0.md#uneven-traffic) has each run.
 
 | Flags | p50 | p99 | Trades' p99, ms | Reads of two players, p99, ms |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 One build has all four (`write_path`), so they can be compared on the same disks and links.
 
 Plain writes of 750 bytes at 500/s, with the leader in us-east (`onetrip-lab experiment compare`,
-saved in `results/compare.json`). Medians in ms; our p99 was within 1.4 ms of them, and etcd's
+saved in `results-before-0.1.0/compare.json`). Medians in ms; our p99 was within 1.4 ms of them, and etcd's
 within 7.2.
 
 | | us-east | us-west | eu | asia | sa | mean | WAN bytes | disk bytes | CPU, µs |

@@ -1,6 +1,6 @@
 # Three regions of one node each, on one machine, with Prometheus and Grafana. It is for development: the
 # regions share a disk, and there is no TLS, so ports are published on 127.0.0.1 only.
-# "With Docker" in docs/operating.md has the commands.
+# "With Docker" in docs/deploying.md has the commands.
 
 x-onetrip: &onetrip
   image: onetrip
