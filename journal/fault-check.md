@@ -478,8 +478,9 @@ than three minutes. The failure of seed 102 above was not run again, and is stil
 
 ## After the second attempt at failures at peak
 
-An engineer who had not written the changes recorded 1.38 million operations at 9e01218, with a
-client and a checker of their own. Among them were 107,000 across shards and 35,000 repeats under
+An independent check recorded 1.38 million operations at 9e01218, with a
+client and a checker of its
+own. Among them were 107,000 across shards and 35,000 repeats under
 ONCE. There were five runs, with two or three nodes a region, one worker thread, busy nodes, and in
 four of them too little memory. The 64 faults included kills, pauses, cuts, slow cores, disks and
 links, wipes, a rollback, leaders that died during a stall, and the loss of two regions. No promise
@@ -499,7 +500,7 @@ handoffs, or with no waiting at all, and gave the assertions that it has now.
 
 ### After the last change to placement
 
-Another engineer recorded 1.2 million operations at f80383d, with a client and a checker of their
+Another recorded 1.2 million operations at f80383d, with a client and a checker of their
 own, two nodes a region and busy leaders. Leaders were killed, paused for 70 s and wiped, some during
 log stalls. us-east was cut off and then its stand-in killed, and up to three regions were lost. No
 promise of safety was broken, expiry included, and all 13 planted corruptions were caught.

@@ -162,3 +162,14 @@ The first six rows are from [this run](data-path.md#forty-machines), and the oth
 | Store and log on disk, over the bytes of keys and values | 1.3 times after loading; up to 1.7 with garbage and compactions | the same |
 | A leader whose data is four times its memory | 2.7 to 3.1 cores for 5,000 writes/s and as many reads, of which three in four are cold | the same |
 | Restart with 17 to 21 GB and nothing cached | under 3 s | ten machines at once |
+
+## Moving from Redis
+
+We used RedisShake 4.2.0, Redis 7.0.15, and five regions with TLS and a password on one busy machine.
+
+| Step | What happened |
+|---|---|
+| 1 | The source had 80,005 keys: strings, hashes, sets, and a leaderboard of 20,000 members. The check named the one list among them. |
+| 2 | The snapshot was about 220,000 commands, copied at 19,000 a second. Meanwhile 50,000 live commands ran on the source in 66 s, among them scripts on two players' keys, ZINCRBY, SPOP, INCRBYFLOAT, SETBIT, RENAME and SUNIONSTORE. |
+| 3 | RedisShake was level within a second of the last write. |
+| 4 | Comparing 84,491 keys took 68 s. All were equal but the leaderboard, whose scores had been rounded. After `--repair`, none differed. |
