@@ -6,7 +6,7 @@
 //! memory to the others.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -32,6 +32,21 @@ const SURGE_FACTOR: f32 = 2.5;
 const APART_FOR: Duration = Duration::from_secs(3);
 /// Scripts recurse on the thread's own stack.
 const STACK_BYTES: usize = 8 << 20;
+
+/// The bits of an `f32`.
+static IDLE_CORES: AtomicU32 = AtomicU32::new(f32::INFINITY.to_bits());
+
+/// Says how many more cores the process could lately have used. Crews add no threads that would
+/// only take turns on the same cores, since each of those has its own cost of waking.
+pub fn set_idle_cores(cores: f32) {
+    IDLE_CORES.store(cores.to_bits(), Relaxed);
+}
+
+/// A crew that is `running` on so many cores may have a thread for each, for half of the `idle`
+/// ones, since a node has two crews, and one more.
+fn most_threads(running: f32, idle: f32) -> usize {
+    (running + idle / 2.0 + 1.0).round().max(2.0) as usize
+}
 
 /// The threads of one kind. Jobs and threads are numbered from zero, and thread 0 always runs.
 pub struct Crew {
@@ -64,6 +79,14 @@ struct Job {
     /// In how many reviews in a row its thread has had no rest.
     restless_reviews: u8,
     apart_until: Option<Instant>,
+}
+
+impl Job {
+    /// It has `held` its thread for so long, and `scale` times that counts as its processor time.
+    fn count(&mut self, held: Duration, scale: f32) {
+        self.held += held;
+        self.took += held.mul_f32(scale);
+    }
 }
 
 /// Moves the jobs' shares towards what they have taken on these threads since the last call.
@@ -163,6 +186,7 @@ impl Crew {
     fn review(self: &Arc<Crew>, state: &mut State, now: Instant) -> Load {
         let elapsed = now - std::mem::replace(&mut state.reviewed, now);
         let present = Vec::from_iter(self.thread_of.iter().map(|thread| thread.load(Relaxed)));
+        let took = state.jobs.iter().map(|job| job.took).sum::<Duration>();
         update_shares(&mut state.jobs, &present, elapsed);
         let size = self.size();
         let load = Load {
@@ -172,8 +196,11 @@ impl Crew {
         };
         let weight = |job: &Job| if job.apart_until > Some(now) { 1.0 } else { job.share };
         let shares = Vec::from_iter(state.jobs.iter().map(weight));
+        let apart = state.jobs.iter().filter(|job| job.apart_until > Some(now)).count();
+        let idle = f32::from_bits(IDLE_CORES.load(Relaxed));
+        let most = most_threads(took.div_duration_f32(elapsed), idle).saturating_add(apart);
         let packing = state.packing.as_mut();
-        if let Some(plan) = packing.and_then(|it| it.review(elapsed, &shares, &present)) {
+        if let Some(plan) = packing.and_then(|it| it.review(elapsed, &shares, &present, most)) {
             self.follow(state, &plan);
         }
         load
@@ -243,7 +270,7 @@ impl Member {
         let scale = ran.div_duration_f32(took.max(Duration::from_nanos(1))).max(LEAST_COUNTED);
         let state = &mut *self.crew.state.lock();
         state.waiting[self.number] = self.affinity.waiting;
-        jobs.iter().for_each(|&(job, took)| state.jobs[job].took += took.mul_f32(scale));
+        jobs.iter().for_each(|&(job, took)| state.jobs[job].count(took, scale));
         (ran, (now >= state.reviewed + REVIEW_EVERY).then(|| self.crew.review(state, now)))
     }
 }
@@ -255,11 +282,11 @@ fn a_full_thread_gets_help_at_once_but_one_that_loses_its_core_only_if_that_last
         let mut jobs = vec![Job { share: 0.3, ..Job::default() }; 2];
         for review in reviews {
             let [took, held] = review.map(Duration::from_millis);
-            jobs.iter_mut().for_each(|job| (job.took, job.held) = (took, held));
+            jobs.iter_mut().for_each(|job| job.count(held, took.div_duration_f32(held)));
             update_shares(&mut jobs, &[0, 0], REVIEW_EVERY);
         }
         let shares = [jobs[0].share, jobs[1].share];
-        Packing::default().review(REVIEW_EVERY, &shares, &[0, 0]) == Some(vec![0, 1])
+        Packing::default().review(REVIEW_EVERY, &shares, &[0, 0], 2) == Some(vec![0, 1])
     };
     let (full, starved, usual) = ([25, 25], [15, 25], [15, 16]);
     assert!(are_spread_after(&[full]) && are_spread_after(&[starved; 3]));

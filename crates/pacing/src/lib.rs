@@ -15,7 +15,7 @@ mod thread_times;
 mod waits;
 
 pub use self::affinity::{Affinity, allowed_cores, keep_threads_to_cores, run_on_any_core};
-pub use self::crew::{Crew, Load, Member};
+pub use self::crew::{Crew, Load, Member, set_idle_cores};
 pub use self::pacer::Pacer;
 pub use self::thread_times::{cpu_time, thread_cpu_time};
 pub use self::waits::{Wait, WaitCounts};

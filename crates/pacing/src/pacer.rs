@@ -56,8 +56,8 @@ struct State {
 }
 
 impl Pacer {
-    /// No round is longer than `batch_interval`, unless its work takes longer or the node is
-    /// overloaded.
+    /// A round lasts a part of `batch_interval`. It is longer if the node is short of cores, has
+    /// many busy links, or is overloaded.
     pub fn new(batch_interval: Duration) -> Pacer {
         Pacer { batch_interval, ..Pacer::default() }
     }

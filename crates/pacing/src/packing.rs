@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 /// A thread's queue grows quickly once it runs for more than this share of its time.
-const FULL_SHARE: f32 = 0.76;
+const FULL_SHARE: f32 = 0.84;
 /// About this much of a thread goes on waking to cold caches, whichever jobs it has. A plan leaves
 /// that out, or jobs that had once been spread would look too large ever to share a thread again.
 const WAKING_SHARE: f32 = 0.15;
 /// Jobs are spread so that no thread has more than this besides, which leaves room for their ups
 /// and downs.
-const PLANNED_SHARE: f32 = 0.5;
+const PLANNED_SHARE: f32 = 0.58;
+/// A job that moves leaves its caches behind, so a plan must cut the fullest thread to this part.
+const WORTHWHILE_PART: f32 = 0.87;
 /// A thread is given up once it has been needless for this long.
 const NEEDLESS_FOR: Duration = Duration::from_secs(1);
 
@@ -20,24 +22,29 @@ pub struct Packing {
 
 impl Packing {
     /// A thread for each job, if `present` will no longer do. The jobs have taken these `shares` of
-    /// a core in the time since the last call.
+    /// a core in the time since the last call, and may have `most_threads`.
     pub fn review(
         &mut self,
         elapsed: Duration,
         shares: &[f32],
         present: &[usize],
+        most_threads: usize,
     ) -> Option<Vec<usize>> {
         let loads = by_thread(shares, present);
         let own_part = |(share, &thread): (&f32, &usize)| {
             share * (1.0 - (WAKING_SHARE / loads[thread].1).min(1.0 / 3.0))
         };
         let own = Vec::from_iter(shares.iter().zip(present).map(own_part));
-        let plan = (1..=shares.len())
+        let most_threads = most_threads.min(shares.len());
+        let plan = (1..most_threads)
             .map(|threads| spread(&own, threads))
-            .find(|plan| fits(&own, plan, PLANNED_SHARE))?;
+            .find(|plan| fullest(&own, plan) <= PLANNED_SHARE)
+            .unwrap_or_else(|| spread(&own, most_threads));
+        let is_relief = fullest(shares, present) > FULL_SHARE
+            && fullest(&own, &plan) < fullest(&own, present) * WORTHWHILE_PART;
         let is_smaller = plan.iter().max() < present.iter().max();
         self.needless_for = if is_smaller { self.needless_for + elapsed } else { Duration::ZERO };
-        (self.needless_for >= NEEDLESS_FOR || !fits(shares, present, FULL_SHARE)).then(|| {
+        (self.needless_for >= NEEDLESS_FOR || is_relief).then(|| {
             self.needless_for = Duration::ZERO;
             plan
         })
@@ -57,9 +64,10 @@ fn spread(shares: &[f32], threads: usize) -> Vec<usize> {
     plan
 }
 
-/// A thread with one job fits, however large that is.
-fn fits(shares: &[f32], plan: &[usize], most: f32) -> bool {
-    by_thread(shares, plan).iter().all(|&(jobs, load)| jobs == 1 || load <= most)
+/// The largest load among the threads that have a job to give away.
+fn fullest(shares: &[f32], plan: &[usize]) -> f32 {
+    let shared = by_thread(shares, plan).into_iter().filter(|&(jobs, _)| jobs > 1);
+    shared.map(|(_, load)| load).fold(0.0, f32::max)
 }
 
 /// How many jobs each thread has, and their shares together.
@@ -82,7 +90,7 @@ mod tests {
         let after = |&(tenths, percent): &(u32, [u8; 4])| {
             let shares = percent.map(|it| f32::from(it) / 100.0);
             for _ in 0..tenths {
-                let new = packing.review(Duration::from_millis(100), &shares, &plan);
+                let new = packing.review(Duration::from_millis(100), &shares, &plan, 4);
                 new.into_iter().for_each(|new| plan = new);
             }
             plan.clone()
@@ -101,6 +109,17 @@ mod tests {
     #[test]
     fn jobs_that_a_burst_has_spread_share_threads_again() {
         assert_eq!(plans_after(&[(1, [90; 4]), (11, [36; 4])]), [[0, 1, 2, 3], [0, 1, 0, 1]]);
+    }
+
+    #[test]
+    fn full_threads_keep_their_jobs_while_there_are_no_cores_for_more() {
+        let review = |present: [usize; 4], most_threads| {
+            Packing::default().review(NEEDLESS_FOR, &[0.5; 4], &present, most_threads)
+        };
+        assert_eq!(review([0, 0, 0, 0], 2), Some(vec![0, 1, 0, 1]));
+        assert_eq!(review([0, 0, 1, 1], 2), None);
+        assert_eq!(review([0, 0, 1, 1], 4), Some(vec![0, 1, 2, 3]));
+        assert_eq!(review([0, 1, 2, 3], 2), Some(vec![0, 1, 0, 1]));
     }
 
     #[test]

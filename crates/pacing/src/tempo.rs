@@ -12,9 +12,21 @@ const ROUNDS_UNTIL: f32 = 0.03;
 const QUIET_FOR: Duration = Duration::from_millis(500);
 /// While cores are to spare, a round is at most this part of the batch interval.
 const USUAL_PART: f32 = 1.0 / 3.0;
-/// A node of a large cluster has a dozen busy links, and a packet costs its network as much as
+/// A round grows by the share of time that threads wait for cores, and by so many times its square.
+/// Some waiting is usual, but much of it means that only larger batches can carry the load.
+const CROWDING_WEIGHT: f32 = 5.0;
+/// A crowded machine, or a node with many busy links, gathers for up to so many batch intervals,
+const MOST_INTERVALS: f32 = 2.5;
+/// but an interval is not stretched beyond this.
+const MOST_STRETCHED: Duration = Duration::from_millis(10);
+/// A node of a large cluster has dozens of busy links, and a packet costs its network as much as
 /// several requests do. So beyond this many writes a second, links skip rounds.
 const LINK_WRITES_PER_S: f32 = 12_000.0;
+/// The more links share those writes, the less each write carries. So their number falls as the
+/// links' interval grows, and would be half at this one.
+const HALF_THE_WRITES_AT: Duration = Duration::from_millis(8);
+/// More rounds than this between two writes to a link would gain a request little.
+const ROUNDS_A_LINK_WRITE: u32 = 2;
 const LEAST_LINK_INTERVAL: Duration = Duration::from_micros(50);
 
 /// What the network threads have done since the last review.
@@ -46,11 +58,17 @@ impl Tempo {
             return;
         }
         // Gathering lowers both shares, so they and the round settle by themselves on any machine.
-        let part = (load.running / 2.0).min(USUAL_PART) + load.waiting;
-        self.round = batch_interval.mul_f32(part.clamp(ROUNDS_UNTIL, 1.0));
-        let excess = activity.link_writes as f32 / load.elapsed.as_secs_f32() / LINK_WRITES_PER_S;
+        let crowding = load.waiting + CROWDING_WEIGHT * load.waiting.powi(2);
+        let part = ((load.running / 2.0).min(USUAL_PART) + crowding).max(ROUNDS_UNTIL);
+        let longest =
+            batch_interval.mul_f32(MOST_INTERVALS).min(MOST_STRETCHED).max(batch_interval);
+        let allowed =
+            LINK_WRITES_PER_S / (1.0 + self.link_interval.div_duration_f32(HALF_THE_WRITES_AT));
+        let excess = activity.link_writes as f32 / load.elapsed.as_secs_f32() / allowed;
         let interval = self.link_interval.max(LEAST_LINK_INTERVAL).mul_f32(excess.min(2.0));
-        self.link_interval = interval.min(batch_interval);
+        self.link_interval = interval.min(longest);
+        self.round =
+            batch_interval.mul_f32(part).clamp(self.link_interval / ROUNDS_A_LINK_WRITE, longest);
     }
 }
 
@@ -73,8 +91,9 @@ mod tests {
         let busy = Activity { rounds: 50, useful_rounds: 50, link_writes: 200 };
         assert_eq!(settle(tempo, (0.1, 0.0), busy), [0, 0]);
         assert_eq!(settle(tempo, (2.0, 0.0), busy), [10, 0]);
-        assert_eq!(settle(tempo, (2.0, 0.9), busy), [30, 0]);
-        assert_eq!(settle(tempo, (2.0, 0.0), Activity { link_writes: 2000, ..busy }), [10, 30]);
+        assert_eq!(settle(tempo, (2.0, 0.2), busy), [22, 0]);
+        assert_eq!(settle(tempo, (2.0, 0.9), busy), [75, 0]);
+        assert_eq!(settle(tempo, (2.0, 0.0), Activity { link_writes: 2000, ..busy }), [38, 75]);
         assert_eq!(settle(tempo, (0.14, 0.0), busy), [2, 0]);
         assert_eq!(settle(tempo, (0.1, 0.0), Activity { useful_rounds: 2, ..busy }), [0, 0]);
     }

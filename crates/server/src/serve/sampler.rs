@@ -68,6 +68,7 @@ impl Sampler {
             _ => (self.quota as f64, self.quota as f64),
         };
         let of_machine = used / (used + idle).clamp(cores / 4.0, cores);
+        onetrip_pacing::set_idle_cores(idle.min(cores - used) as f32);
 
         let (mut of_workers, mut waits) = (0.0, Vec::new());
         for ((time_spent, queued), (earlier, _)) in after.workers.iter().zip(&before.workers) {
