@@ -16,11 +16,16 @@ use crate::harness::{confirming, eventually};
 
 pub const FIRST_NODES: [&str; 3] = ["a-1", "b-1", "c-1"];
 
+/// A loopback address that no other test has, so that the usual ports are free on it.
+pub fn unused_host() -> String {
+    static NEXT: AtomicU32 = AtomicU32::new(1);
+    let (id, last) = (std::process::id(), NEXT.fetch_add(1, Relaxed));
+    format!("127.{}.{}.{last}", 1 + id / 250 % 250, id % 250)
+}
+
 pub struct Deployment {
     running: BTreeMap<String, Child>,
     hosts: BTreeMap<String, String>,
-    /// Its hosts are loopback addresses of its own, so that the usual ports are free on them.
-    first_host: u32,
     root: TempDir,
 }
 
@@ -31,10 +36,8 @@ impl Deployment {
     }
 
     pub fn init_for_bootstrap_within(seconds: u32) -> Deployment {
-        static MADE: AtomicU32 = AtomicU32::new(0);
         let (running, hosts) = Default::default();
-        let first_host = 1 + 8 * MADE.fetch_add(1, Relaxed);
-        let mut it = Deployment { running, hosts, first_host, root: TempDir::new().unwrap() };
+        let mut it = Deployment { running, hosts, root: TempDir::new().unwrap() };
         let nodes = FIRST_NODES.map(|name| format!("--node {}", it.place(name))).join(" ");
         succeeds(it.offline(
             &format!(
@@ -73,8 +76,7 @@ impl Deployment {
     }
 
     fn place(&mut self, name: &str) -> String {
-        let (id, last) = (std::process::id(), self.first_host + self.hosts.len() as u32);
-        let host = format!("127.{}.{}.{last}", 1 + id / 250 % 250, id % 250);
+        let host = unused_host();
         self.hosts.insert(name.into(), host.clone());
         format!("{}={host}", &name[..1])
     }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 
 use onetrip_lab::topology::Topology;
 
 use crate::deployment::{Deployment, FIRST_NODES, fails, succeeds};
+use crate::harness::eventually;
 
 /// As Notepad saves it, or as PowerShell does.
 fn as_on_windows(text: &str, is_utf16: bool) -> Vec<u8> {
@@ -100,6 +101,8 @@ fn a_check_refuses_what_a_start_would_and_changes_nothing() {
     let squatter = TcpListener::bind(cluster.address("a-1", 8001)).unwrap();
     fails(check(&cluster, "", ""), "`http_listen`");
     drop(squatter);
+    // A child that another test is starting has a copy of the socket until it runs its program.
+    eventually("the port is free", || TcpStream::connect(cluster.address("a-1", 8001)).err());
 
     let refuses_mistakes = |cluster: &Deployment| {
         succeeds(check(cluster, "", ""));

@@ -120,9 +120,7 @@ fn a_bootstrap_fails_while_bootstrap_nodes_are_stranded_and_its_advice_works() {
 #[test]
 fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
     let dir = tempfile::tempdir().unwrap();
-    // An address of our own, so that the usual ports are free on it.
-    let host =
-        format!("127.{}.{}.99", 1 + std::process::id() / 250 % 250, std::process::id() % 250);
+    let host = crate::deployment::unused_host();
     let ports = format!(
         "resp_listen = '{host}:7001'\npeer_listen = '{host}:9001'\nhttp_listen = '{host}:8001'"
     );
