@@ -20,6 +20,7 @@ import tempfile
 import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -168,11 +169,19 @@ class Packages(unittest.TestCase):
             "full": lambda: Doubter(self.node, b"-ERR max number of clients reached\r\n" * 2),
             "late": lambda: Doubter(self.node, b"-ERR it is too late\r\n-TRYAGAIN no\r\n"),
         }
-        for name, trouble in itertools.product(SHOPS, proxies):
+
+        def give_up(name, trouble):
+            proxy = proxies[trouble]()
+            command = [*SHOPS[name], proxy.url, "give-up"]
+            return proxy, subprocess.check_output(command, text=True, timeout=120)
+
+        # Each case has a proxy of its own, and mostly waits.
+        with ThreadPoolExecutor(len(SHOPS)) as pool:
+            cases = itertools.product(proxies, SHOPS)
+            runs = {(name, trouble): pool.submit(give_up, name, trouble) for trouble, name in cases}
+        for (name, trouble), run in runs.items():
             with self.subTest(name, trouble=trouble):
-                proxy = proxies[trouble]()
-                command = [*SHOPS[name], proxy.url, "give-up"]
-                said = subprocess.check_output(command, text=True, timeout=120)
+                proxy, said = run.result()
                 self.assertRegex(said, "^UNKNOWN it may or may not have been applied")
                 self.assertGreater(proxy.cuts, 1, "it was never repeated")
                 if trouble != "cut":
