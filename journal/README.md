@@ -155,6 +155,7 @@ repository.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
 - [cost-of-the-fixes](cost-of-the-fixes.md): b542b10 measured against the code with its bugs fixed.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
+- [time-of-the-tests](time-of-the-tests.md): where `./test` spent its time, and what was cut.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.
 - [following-the-guide](following-the-guide.md): the guides and examples, tried as they are written.
