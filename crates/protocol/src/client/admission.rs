@@ -94,11 +94,6 @@ impl Admission {
         now.mono_us < self.full_until_us
     }
 
-    /// Whether it has logged nothing of ours since then.
-    pub fn is_without_room(&self, now: Now) -> bool {
-        self.found_full(now) && self.stuck_since_us.is_some()
-    }
-
     pub fn note_room(&mut self) {
         self.stuck_since_us = None;
     }

@@ -248,23 +248,16 @@ impl<T> ShardClient<T> {
         token: T,
         out: &mut Outbox<T>,
     ) {
-        match self.refusal(now, stream, &command) {
+        match self.refusal(now, stream) {
             Some(why) => out.done.push((token, Err(why.into()))),
             None => self.submit_unrefused(now, stream, (command, deadline_us), token, out),
         }
     }
 
-    fn refusal(&mut self, now: Now, stream: u64, command: &Command) -> Option<Refusal> {
+    fn refusal(&mut self, now: Now, stream: u64) -> Option<Refusal> {
         let (pending, bytes) =
             self.readers.against(stream, (self.pending.len(), self.pending_bytes));
         let (pending, bytes) = (pending.div_ceil(self.gateways), bytes / self.gateways);
-        // Steps have no deadline, so nothing else bounds how many pile up before a full log.
-        if self.admission.is_without_room(now)
-            && pending > 0
-            && onetrip_commands::transaction::Step::is_step(command)
-        {
-            return Some(Refusal::LogFull);
-        }
         self.admission.refusal(&self.settings, now, pending, bytes)
     }
 

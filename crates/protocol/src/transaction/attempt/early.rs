@@ -8,6 +8,7 @@ use onetrip_commands::transaction::StepReply;
 
 use super::{Answer, Phase};
 use crate::client::Failure;
+use crate::ids::ShardId;
 use crate::transaction::{Context, Coordinator, Serial};
 
 /// A job that has given way this often takes its steps one by one. They leave claims, so they
@@ -42,7 +43,12 @@ impl<T> Coordinator<T> {
     }
 
     /// The home shard hears of the locks from their own shards, so we only note why one failed.
-    pub(super) fn handle_early_lock(&mut self, serial: Serial, answer: Answer) {
+    pub(super) fn handle_early_lock(&mut self, serial: Serial, shard: ShardId, answer: Answer) {
+        // A refused lock has left nothing. Releases are never refused, so one for each refused lock
+        // would add to an overloaded shard's backlog as fast as callers repeat their commands.
+        if matches!(answer, Err(Failure::TryAgain(_))) {
+            self.attempt(serial).part(shard).is_touched = false;
+        }
         match answer {
             Ok((StepReply::TooLarge, _)) => {
                 self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted += 1);

@@ -57,6 +57,8 @@ pub struct Attempt {
     staged: Option<Staged>,
     /// Why an early lock could not be sent, or went unanswered.
     lock_failure: Option<&'static str>,
+    /// The refusal of its early decision, if that is to be acted on at the next tick.
+    held_refusal: Option<Failure>,
 }
 
 /// An attempt's keys in one shard, and how far locking them has got.
@@ -120,6 +122,7 @@ impl Attempt {
             may_stage: false,
             staged: None,
             lock_failure: None,
+            held_refusal: None,
         }
     }
 
@@ -145,6 +148,10 @@ impl Attempt {
             .iter()
             .filter(|(shard, _)| **shard != self.home)
             .map(|(&shard, part)| (shard, part))
+    }
+
+    fn awaits_early_lock(&self) -> bool {
+        self.is_early && self.locked_parts().any(|(_, part)| part.end.is_none())
     }
 
     fn carried(&self) -> impl Iterator<Item = &Carried> {
@@ -299,10 +306,16 @@ impl<T> Coordinator<T> {
             Some(Attempt { phase: Phase::Reading(_), .. }) => {
                 self.handle_reading(cx, serial, answer)
             }
-            Some(attempt) if attempt.home == shard => self.handle_decision(cx, serial, answer),
+            Some(attempt) if attempt.home == shard => match answer {
+                // Other threads may be about to refuse its locks too, which then need no release.
+                Err(refusal @ Failure::TryAgain(_)) if attempt.awaits_early_lock() => {
+                    self.attempt(serial).held_refusal = Some(refusal)
+                }
+                answer => self.handle_decision(cx, serial, answer),
+            },
             Some(attempt) if attempt.is_early => {
                 self.note_lock_end(serial, shard, &answer);
-                self.handle_early_lock(serial, answer);
+                self.handle_early_lock(serial, shard, answer);
                 self.conclude_staged(cx, serial);
             }
             Some(_) => self.handle_lock(cx, serial, shard, answer),

@@ -106,8 +106,9 @@ impl<T> Coordinator<T> {
     }
 
     pub(in crate::transaction) fn tick_attempts(&mut self, cx: &mut Context<T>) {
-        let (mut paused, mut timed_out) = (Vec::new(), Vec::new());
+        let (mut paused, mut timed_out, mut refused) = (Vec::new(), Vec::new(), Vec::new());
         for (&serial, attempt) in &mut self.attempts {
+            refused.extend(attempt.held_refusal.take().map(|refusal| (serial, refusal)));
             match attempt.phase {
                 Phase::Ready { since_us }
                     if cx.now.mono_us >= since_us + attempt.ready_timeout_us(since_us) =>
@@ -121,6 +122,9 @@ impl<T> Coordinator<T> {
             paused.extend(
                 parts.filter_map(|(&shard, part)| Some((serial, shard, part.paused_by.take()?))),
             );
+        }
+        for (serial, refusal) in refused {
+            self.handle_decision(cx, serial, Err(refusal));
         }
         timed_out.into_iter().for_each(|serial| self.withdraw(cx, serial));
         for (serial, shard, rival) in paused {

@@ -1,6 +1,7 @@
 //! Coordinators and real shard logic, on a network where every step takes exactly one round.
 //! Replication and its faults are the simulator's business.
 
+mod refusals;
 mod stories;
 
 use std::collections::BTreeMap;

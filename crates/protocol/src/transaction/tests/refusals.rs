@@ -1,0 +1,42 @@
+//! What a trade sends after sessions have refused its steps.
+
+use onetrip_commands::transaction::Step;
+use onetrip_commands::{Command, Moment};
+
+use super::{SHARDS, Wire};
+use crate::client::{Failure, Refusal};
+use crate::ids::Now;
+use crate::settings::{ClientSettings, TICK_US};
+use crate::transaction::{Coordinator, Token};
+
+const LOCK: usize = 0;
+const DECISION: usize = 1;
+
+/// How many releases are sent for a trade of which these steps are refused, in this order.
+fn releases_after(refused: &[usize]) -> usize {
+    let (now, wire) = (Now::default(), &mut Wire::default());
+    let mut coordinator = Coordinator::new(0, SHARDS, ClientSettings::default());
+    let trade = Command::parse(&["MSET", "a", "1", "b", "1"], Moment::default()).unwrap();
+    coordinator.submit(now, 0, trade, 0, wire);
+    wire.answer_checks(now, &mut coordinator);
+    let steps = std::mem::take(&mut wire.sent);
+    assert_eq!(steps.len(), 2);
+    for &step in refused {
+        let Token::Step(ticket) = steps[step].2 else { panic!("a trade sends only steps") };
+        coordinator.handle(now, ticket, Err(Refusal::LogFull.into()), wire);
+    }
+    coordinator.tick(Now { mono_us: TICK_US, ..now }, &|_| false, wire);
+    assert!(matches!(wire.finished[..], [(0, Err(Failure::TryAgain(_)))]));
+    assert!(wire.sent.iter().all(|(_, command, _)| Step::is_release(command)));
+    wire.sent.len()
+}
+
+#[test]
+fn a_refused_lock_gets_no_release_whichever_refusal_comes_first() {
+    assert_eq!([releases_after(&[LOCK, DECISION]), releases_after(&[DECISION, LOCK])], [0, 0]);
+}
+
+#[test]
+fn a_lock_that_was_sent_is_released_when_its_decision_is_refused() {
+    assert_eq!(releases_after(&[DECISION]), 1);
+}
