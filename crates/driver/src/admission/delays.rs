@@ -92,6 +92,29 @@ impl Delays {
         Some(period)
     }
 
+    /// Takes the delay for a longer route, if it has stayed the same while the commands under way
+    /// have become fewer. Every node cuts back under a queue of over `cut_from_us`, so a real one
+    /// would have shrunk. Without this, a limit would keep shrinking until the spans had passed.
+    pub fn notice_longer_route(&mut self, cut_from_us: u64) {
+        let Some(&then) = self.recent.get(REMEMBERED_PERIODS - 1) else { return };
+        let now = self.recent[0];
+        let is_same = |it: &Period| {
+            (cut_from_us..RISE_A_SPAN_US).contains(&it.queue_us)
+                && it.quickest_us.abs_diff(then.quickest_us) < then.quickest_us / 16
+        };
+        if now.under_way < then.under_way / 8 * 7 && self.recent.iter().all(is_same) {
+            let detour_us = now.queue_us.min(then.queue_us);
+            for distance_us in self.kinds.iter_mut().flat_map(|kind| &mut kind.distances_us) {
+                *distance_us = distance_us.saturating_add(detour_us);
+            }
+            for period in &mut self.recent {
+                let part_us = detour_us.min(period.queue_us);
+                period.queue_us -= part_us;
+                period.unqueued_us += part_us;
+            }
+        }
+    }
+
     /// How many commands have lately completed in so much time.
     pub fn completed_in(&self, time_us: u64) -> u64 {
         let sum = |pick: fn(&Period) -> u64| self.recent.iter().map(pick).sum::<u64>();

@@ -339,3 +339,43 @@ fn a_slow_bulk_load_on_one_connection_is_not_refused() {
     }
     assert_eq!(seen.refused, 0);
 }
+
+#[test]
+fn a_surge_is_refused_before_its_queue_is_long() {
+    for phase_ms in [0, 50, 100, 150] {
+        let mut world = Queueing::new();
+        world.run(2_000 + phase_ms, 1, 10);
+        let onset = world.run(6_000, 4, 10);
+        assert!(onset.longest_queue < 10 * 750, "{onset:?}");
+        assert!(onset.answered.iter().sum::<u64>() > 59_000, "{onset:?}");
+    }
+}
+
+#[test]
+fn a_short_burst_costs_no_refusal() {
+    for phase_ms in (0..200).step_by(20) {
+        let mut world = Queueing::new();
+        world.run(2_000 + phase_ms, 1, 10);
+        assert_eq!(world.run(150, 8, 10).refused + world.run(3_000, 1, 10).refused, 0);
+    }
+}
+
+#[test]
+fn a_few_pipelines_that_fill_beside_a_steady_load_are_no_surge() {
+    let mut world = Queueing::new();
+    world.run(2_000, 1, 10);
+    world.stream_of = Box::new(|number| StreamId(number % 7));
+    assert_eq!(world.run(800, 4, 10).refused + world.run(3_000, 2, 10).refused, 0);
+}
+
+#[test]
+fn refusals_end_soon_after_a_sick_leader_is_replaced_by_a_near_or_a_far_one() {
+    for (detour_ms, sick_ms, soon_ms) in [(0, 8_000, 1_000), (150, 12_000, 4_000)] {
+        let mut world = Queueing::new();
+        world.run(2_000, 4, 30);
+        assert!(world.run(sick_ms, 4, 8).refused > 0);
+        world.detour_ms = detour_ms;
+        world.run(soon_ms, 4, 30);
+        assert_eq!(world.run(2_000, 4, 30).refused, 0, "{detour_ms} ms further away");
+    }
+}

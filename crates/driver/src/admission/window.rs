@@ -14,6 +14,7 @@ use super::delays::{Delays, Period, SPAN_US};
 use super::holders::Holders;
 use super::patience::{Patience, Signs, TOLERATED_QUEUE_US};
 use super::repeats::Seniority;
+use super::surge;
 use crate::StreamId;
 
 /// The queue to keep. A refusal waits that long too, behind the earlier replies of its connection.
@@ -51,6 +52,10 @@ enum State {
 
 struct Limit {
     places: u64,
+    /// For how many periods in a row there has been no queue.
+    dry_periods: u32,
+    /// Its repeats must not come so fast that others queue behind them.
+    follows_cut: bool,
     is_draining: bool,
     ticks_since_refusal: u64,
     seniority: Seniority,
@@ -58,7 +63,15 @@ struct Limit {
 
 impl Limit {
     fn new(places: u64) -> Limit {
-        Limit { places, is_draining: false, ticks_since_refusal: 0, seniority: Seniority::new() }
+        let seniority = Seniority::new();
+        Limit {
+            places,
+            dry_periods: 0,
+            follows_cut: false,
+            is_draining: false,
+            ticks_since_refusal: 0,
+            seniority,
+        }
     }
 }
 
@@ -101,6 +114,16 @@ impl Window {
                 under_way == 0 || completed > 0 && queue_us <= TOLERATED_QUEUE_US + *slack_us;
         }
         let measured = period.filter(|period| period.completed > 0);
+        if measured.is_some() && matches!(state, State::Limited(_)) {
+            delays.notice_longer_route(*slack_us + 2 * QUEUE_US);
+        }
+        let is_surge = measured.is_some()
+            && matches!(state, State::Open(_))
+            && surge::has_begun(delays, holders, *slack_us + signs.excused_us(now.mono_us));
+        if is_surge {
+            // The earlier periods show what was offered then, and not what can be completed.
+            delays.recent.truncate(1);
+        }
         let fitting_places =
             || delays.completed_in(delays.unqueued_us() + *slack_us + QUEUE_US) + SPARE_PLACES;
         if measured.is_some() {
@@ -111,7 +134,13 @@ impl Window {
             && delays.completed_in(1_000_000) >= BUSY_FROM;
         match state {
             // Its next leader may be further away.
-            _ if is_cut_off => *state = State::Limited(Limit::new(fitting_places() * 3 / 2)),
+            _ if is_cut_off => {
+                *state = State::Limited(Limit {
+                    follows_cut: true,
+                    ..Limit::new(fitting_places() * 3 / 2)
+                })
+            }
+            _ if is_surge => *state = State::Limited(Limit::new(fitting_places())),
             State::Open(patience) => {
                 // Transactions complete in bursts, between which nothing has paused.
                 if let Some(period) = period.filter(|_| *slack_us == 0) {
@@ -131,7 +160,12 @@ impl Window {
                 if let Some(Period { queue_us, .. }) = measured {
                     // With no queue, the cluster could have taken more.
                     let is_dry = queue_us < *slack_us + QUEUE_US / 2;
-                    let widened = if is_dry { limit.places + limit.places / 8 } else { 0 };
+                    limit.dry_periods = if is_dry { limit.dry_periods + 1 } else { 0 };
+                    let has_recovered = limit.dry_periods > 2
+                        && limit.ticks_since_refusal <= 1
+                        && !limit.follows_cut;
+                    let step = limit.places / if has_recovered { 2 } else { 8 };
+                    let widened = if is_dry { limit.places + step } else { 0 };
                     limit.places = fitting_places().max(widened).max(LEAST_PLACES);
                 }
                 limit.is_draining = now.wall_ms % (SPAN_US / 1000) < DRAINS_FOR_MS;
