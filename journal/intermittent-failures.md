@@ -317,3 +317,33 @@ too, at load averages of up to 510. The nodes' logs show missed heartbeats, stal
 elections for about ten seconds, which is the time that a request has. So we take it for a timeout,
 though the test does not print the reply. It then passed 150 times, thirty at once, and was left as
 it is.
+
+## A store that shrank by itself, in 0.4.0
+
+`space_that_had_not_come_back_does_so_after_a_restart` failed in CI, and then in about one run of five
+for us, with 32 test threads. It required that the store not shrink by one byte before the restart.
+A listing of its files showed why it did. When a frozen copy is released, RocksDB rewrites the
+bottommost table without its sequence numbers, here from 7,534,553 bytes to 7,388,943. Nothing had
+been reclaimed, so the test was wrong. It now measures the files of the closed store, and requires 98%
+of the size. The rewrite takes 0.4%, and one set's share of the table alone is 4.9%.
+
+Four other tests in that file failed in two runs at a load average of about 150. Each waits 30 s for
+compactions, which have the lowest priority. We infer that those were starved, and changed nothing.
+
+## A long script that did not wait for a stalled log
+
+With 20 copies on one busy core, `a_long_script_waits_for_the_log` failed 31 times of 43. Each time, a
+write that should succeed met the test's own timeout of 1.5 s, so the test asserted a speed. With the
+default timeout it still failed 6 times of 47, now because the long script did not end as `UNKNOWN`.
+By hand, we saw it succeed. All six clusters had changed leaders, and the entries that end such a
+change [go around a stall](bugs/H25-a-handoff-meets-a-stall.md).
+
+The test now makes another attempt if a node logged a change of leader during the last. It judges the
+first attempt without one, and the long script must wait for 10 s where it was 1.5. It then passed 37
+times of 37 on one core.
+
+## Two collisions that were found by reading
+
+The thirteenth `Deployment` of a run would have got the loopback address of a test in `starting.rs`.
+One counter now gives out all of them. And a test in `files.rs` took a port for free once it had closed
+it, though a child that another thread is starting holds a copy. We saw neither fail.

@@ -135,15 +135,27 @@ fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
 /// Recovery does not replay a long script, so witnesses alone must not complete one.
 #[test]
 fn a_long_script_waits_for_the_log() {
-    let cluster =
-        Cluster::start("three-regions", |options| options.set("request_timeout_ms", 1500));
+    let cluster = Cluster::start("three-regions", |options| options);
     let mut wire = Wire::open(&cluster.node(0).resp);
     let script = "for i = 1, ARGV[1] do end return redis.call('INCR', KEYS[1])";
-    assert_eq!(wire.call(&["EVAL", script, "1", "n", "100000"]).text, ":1");
-    assert_eq!(wire.call(&["GET", "n"]).text, "$1");
-    cluster.fault(Fault::StallLog).unwrap();
-    assert_eq!(wire.call(&["EVAL", script, "1", "n", "10"]).text, ":2");
-    assert!(wire.call(&["EVAL", script, "1", "n", "100000"]).text.starts_with("-UNKNOWN"));
+    let leader_changes = || {
+        let logs = [0, 1, 2].map(|at| std::fs::read_to_string(cluster.node(at).log).unwrap());
+        ["handing off", "taking over", "fast path open"].map(|it| logs.concat().matches(it).count())
+    };
+    for key in (0..10).map(|attempt| format!("n{attempt}")) {
+        let before = leader_changes();
+        assert_eq!(wire.call(&["EVAL", script, "1", &key, "100000"]).text, ":1");
+        assert_eq!(wire.call(&["GET", &key]).text, "$1");
+        cluster.fault(Fault::StallLog).unwrap();
+        let [short, long] = ["10", "100000"].map(|it| wire.call(&["EVAL", script, "1", &key, it]));
+        // A change of leader takes the log's entries around the stall, so it spoils the attempt.
+        if leader_changes() == before {
+            assert_eq!(short.text, ":2");
+            return assert!(long.text.starts_with("-UNKNOWN"), "{long:?}");
+        }
+        cluster.fault(Fault::Heal).unwrap();
+    }
+    panic!("a leader changed in every attempt");
 }
 
 #[test]
