@@ -230,6 +230,8 @@ fn every_metric_that_alerts_and_the_guide_name_exists() {
     let metrics = get(&cluster, "eu-1", "/metrics");
     let texts = [
         include_str!("../../../../deploy/alerts.yml"),
+        include_str!("../../../../docs/maintenance.md"),
+        include_str!("../../../../docs/monitoring.md"),
         include_str!("../../../../docs/operating.md"),
     ];
     let words =

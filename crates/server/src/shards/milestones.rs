@@ -1,4 +1,4 @@
-//! The log lines of a change of leader, and of a late snapshot. `docs/operating.md` says
+//! The log lines of a change of leader, and of a late snapshot. `docs/monitoring.md` says
 //! how to read them.
 
 use onetrip_protocol::ids::{ShardId, Term};
