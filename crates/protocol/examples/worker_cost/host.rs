@@ -10,7 +10,7 @@ use onetrip_protocol::forwarding::{ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ShardId};
 use onetrip_protocol::message::{ClientBody, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::raft::Entry;
-use onetrip_protocol::replica::{Accepted, LogReader, Replica, Store, StreamBatch, Task};
+use onetrip_protocol::replica::{LogReader, RecordStream, Replica, Store, StreamBatch, Task};
 use onetrip_protocol::worker::{self, News};
 
 use crate::node::REGIONS;
@@ -123,7 +123,8 @@ impl worker::Host<()> for Host {
         (0..REGIONS as ClientId).for_each(|it| self.send_answer(it, shard, message.clone()));
     }
 
-    fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
+    fn save_records(&mut self, records: &mut RecordStream) {
+        let Some((batch, answers)) = records.take() else { return };
         self.records.push(batch);
         for answer in answers {
             self.send_answer(answer.first.session.client, answer.shard, answer.message());

@@ -6,7 +6,7 @@ use crate::client::{Completion, Failure, HeardAge};
 use crate::forwarding::{ToGateway, ToOwner};
 use crate::ids::{ClientId, NodeId, ShardId};
 use crate::message::{PeerMessage, ToClient, ToReplica};
-use crate::replica::{Accepted, Replica, Run, Store, StreamBatch, Task};
+use crate::replica::{RecordStream, Replica, Run, Store, Task};
 use crate::settings::LiveSettings;
 use crate::transaction::{LineCheck, Sessions, Ticket, Token};
 
@@ -25,9 +25,10 @@ pub trait Host<T> {
     /// Begins a task of the shard's replica. Its end is reported through
     /// [`Worker::step`](super::Worker::step).
     fn start(&mut self, shard: ShardId, task: Task);
-    /// Saves the round's witness records, after all the saves that have been started. Once that is
-    /// synced, it sends each answer to its session's client, which may be the node's own.
-    fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>);
+    /// Takes the round's witness records, if any, and saves them after all the saves that have been
+    /// started. Once that is synced, it sends each answer to its session's client, which may be the
+    /// node's own.
+    fn save_records(&mut self, records: &mut RecordStream);
     /// Takes back a replica whose last task has ended it.
     fn close(&mut self, shard: ShardId, replica: Replica);
     /// See [`Worker::note_runs`](super::Worker::note_runs).

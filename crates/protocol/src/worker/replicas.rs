@@ -226,9 +226,7 @@ impl<T> Worker<T> {
             (hosted.due_us, hosted.is_unflushed) = (due_us, false);
         }
         self.unflushed.clear();
-        if let Some((batch, answers)) = self.replica_out.stream.take() {
-            host.save_records(batch, answers);
-        }
+        host.save_records(&mut self.replica_out.stream);
     }
 
     /// Tasks go first, so that a view precedes the answers that name it, and a replica whose disk

@@ -86,6 +86,7 @@ pub struct RecentEntries {
     pub keeps_up: bool,
 }
 
+#[derive(Clone)]
 pub struct SyncedSave {
     pub shard: ShardId,
     pub id: ReplicaId,

@@ -67,6 +67,9 @@ pub struct Arrival {
 pub struct RoundInput {
     pub events: Vec<Event>,
     pub orders: Vec<(ShardId, Order<Waiter>)>,
+    /// The messages for the sessions.
+    pub answers: Vec<Arrival>,
+    /// Those for the replicas.
     pub arrivals: Vec<Arrival>,
     /// The log traffic taken since the worker last set this to zero.
     pub log_bytes: usize,
@@ -124,7 +127,7 @@ struct Waiting {
 impl Waiting {
     /// True if some were left behind.
     fn take_for_sessions(&mut self, round: &mut RoundInput) -> bool {
-        self.answers.take(4 * CLIENT_BYTES_A_ROUND, &mut round.arrivals);
+        self.answers.take(4 * CLIENT_BYTES_A_ROUND, &mut round.answers);
         round.orders.extend(self.orders.drain(..self.orders.len().min(ORDERS_A_ROUND)));
         if self.orders.is_empty() {
             self.orders.shrink_to(KEPT_ORDERS);

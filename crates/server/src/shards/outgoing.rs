@@ -1,4 +1,4 @@
-//! All that one round of a worker produced, gathered into one batch for each destination.
+//! All that a thread's workers produce in a round, gathered into one batch for each destination.
 
 use std::hash::Hash;
 use std::mem;
@@ -10,7 +10,7 @@ use onetrip_pacing::Wait;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::replica::{Accepted, StreamBatch};
+use onetrip_protocol::replica::RecordStream;
 use onetrip_storage::{CellsId, ShardSave};
 use onetrip_transport::{Batch, Endpoint, stripe};
 
@@ -35,7 +35,7 @@ pub struct Outgoing {
     to_all_clients: Batch,
     saves: Vec<ShardSave>,
     once_synced: Vec<SyncedSave>,
-    records: Option<(StreamBatch, Vec<Accepted>)>,
+    records: RecordStream,
     removals: Vec<(ShardId, CellsId)>,
     warms: Vec<WarmJob>,
 }
@@ -53,7 +53,7 @@ impl Outgoing {
             to_all_clients,
             saves,
             once_synced,
-            records: None,
+            records: RecordStream::default(),
             removals,
             warms,
         }
@@ -130,8 +130,8 @@ impl Outgoing {
         self.once_synced.push(synced);
     }
 
-    pub fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
-        assert!(self.records.replace((batch, answers)).is_none(), "a round has one batch");
+    pub fn save_records(&mut self, records: &mut RecordStream) {
+        records.add_to(&mut self.records);
     }
 
     pub fn remove(&mut self, shard: ShardId, cells: CellsId) {
@@ -142,20 +142,18 @@ impl Outgoing {
         self.warms.push(job);
     }
 
-    pub fn has_saves(&self) -> bool {
-        !self.saves.is_empty()
+    pub fn save_count(&self) -> usize {
+        self.saves.len()
     }
 
     /// Messages go first, since saving may have to wait for a slow disk.
-    pub fn dispatch(&mut self, host: &Arc<Host>, worker: usize) {
+    pub fn dispatch(&mut self, host: &Arc<Host>) {
         self.send_announcements();
         self.to_clients.send(|client, batch| self.endpoint.send_to_client(client, batch));
         self.to_nodes.send(|node, batch| self.endpoint.send_to_node(node, batch));
         self.is_congested.clear();
         self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
-        if !self.saves.is_empty() || self.records.is_some() {
-            self.hand_to_log(host, worker);
-        }
+        self.hand_to_log(host);
         // After the replica's last save.
         for (shard, cells) in self.removals.drain(..) {
             host.disk.remove(shard, cells);
@@ -166,8 +164,11 @@ impl Outgoing {
     }
 
     /// The log's thread sends the witnesses' answers itself, so they wait for no round of ours.
-    fn hand_to_log(&mut self, host: &Arc<Host>, worker: usize) {
+    fn hand_to_log(&mut self, host: &Arc<Host>) {
         let (records, answers) = self.records.take().unzip();
+        if self.saves.is_empty() && records.is_none() {
+            return;
+        }
         let (mut own_answers, own) = (answers.unwrap_or_default(), self.endpoint.client_id());
         let mut to_clients = Batches::default();
         for answer in own_answers.extract_if(.., |it| it.first.session.client != own) {
@@ -176,26 +177,35 @@ impl Outgoing {
         }
         // A reverted leader must not log other entries than it did the first time.
         onetrip_transport::generation::check();
-        let (inbox, synced) = (host.inboxes[worker].clone(), mem::take(&mut self.once_synced));
+        let synced = mem::take(&mut self.once_synced);
         let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
-        let (noting, endpoint) = (changes_members.then(|| host.clone()), self.endpoint.clone());
-        let queued = Instant::now();
+        let (disk, host, queued) = (&host.disk, host.clone(), Instant::now());
         // On the log's thread, so that no later save is reported first.
-        host.disk.queue_save(mem::take(&mut self.saves), records, move || {
+        disk.queue_save(mem::take(&mut self.saves), records, move || {
             Wait::Log.record(queued.elapsed());
-            if let Some(host) = noting
-                && let Err(error) = host.note_file.save()
-            {
+            if changes_members && let Err(error) = host.note_file.save() {
                 return (host.on_stop)(Stop::NoteIsStale(error.to_string()));
             }
-            to_clients.send(|client, batch| endpoint.send_to_client(client, batch));
-            if !own_answers.is_empty() {
-                inbox.tell(Event::Accepted(own_answers));
-            }
-            if !synced.is_empty() {
-                inbox.tell(Event::Synced(synced));
-            }
+            to_clients.send(|client, batch| host.endpoint.send_to_client(client, batch));
+            tell_workers(&host, &own_answers, |answer| answer.shard, Event::Accepted);
+            tell_workers(&host, &synced, |save| save.shard, Event::Synced);
         });
+    }
+}
+
+/// Each worker's items lie together, so it gets one event for them all.
+fn tell_workers<T: Clone>(
+    host: &Host,
+    mut items: &[T],
+    shard_of: impl Fn(&T) -> ShardId,
+    event: impl Fn(Vec<T>) -> Event,
+) {
+    let worker_of = |item: &T| host.worker_of(shard_of(item));
+    while let Some(worker) = items.first().map(worker_of) {
+        let (run, rest) =
+            items.split_at(items.iter().take_while(|it| worker_of(it) == worker).count());
+        host.inboxes[worker].tell(event(run.to_vec()));
+        items = rest;
     }
 }
 

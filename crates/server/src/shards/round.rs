@@ -9,12 +9,42 @@ use onetrip_protocol::client::Failure;
 use onetrip_protocol::forwarding::{ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::replica::{Accepted, Replica, Site, Store, StreamBatch, Task};
+use onetrip_protocol::replica::{RecordStream, Replica, Site, Store, Task};
 use onetrip_protocol::worker::{self, News};
 
 use super::host::Host;
 use super::hosted::HostedReplica;
 use super::outgoing::Outgoing;
+
+/// What all of a thread's workers share, so that their output is handed over together.
+pub struct ThreadState {
+    pub host: Arc<Host>,
+    pub executor: Executor,
+    outgoing: Outgoing,
+    outcomes: Outcomes,
+}
+
+impl ThreadState {
+    pub fn new(host: Arc<Host>, executor: Executor) -> ThreadState {
+        let outgoing = Outgoing::new(host.endpoint.clone());
+        ThreadState { host, executor, outgoing, outcomes: Outcomes::default() }
+    }
+
+    pub fn round<'a>(&'a mut self, replicas: &'a mut [Option<Box<HostedReplica>>]) -> Round<'a> {
+        let ThreadState { host, executor, outgoing, outcomes } = self;
+        Round { host, executor, replicas, outgoing, outcomes }
+    }
+
+    /// Call it while the sessions are locked, so that their news reaches the dispatcher in order.
+    pub fn hand_over_outcomes(&mut self, time: ClusterTime) {
+        self.host.client.get().inspect(|client| client.take_outcomes(time, &mut self.outcomes));
+    }
+
+    /// Call it while the workers are locked, so that each one's saves reach the log in order.
+    pub fn dispatch(&mut self) {
+        self.outgoing.dispatch(&self.host);
+    }
+}
 
 pub struct Round<'a> {
     pub host: &'a Arc<Host>,
@@ -26,11 +56,6 @@ pub struct Round<'a> {
 }
 
 impl Round<'_> {
-    /// Call it while the sessions are locked, so that their news reaches the dispatcher in order.
-    pub fn hand_over_outcomes(&mut self, time: ClusterTime) {
-        self.host.client.get().inspect(|client| client.take_outcomes(time, self.outcomes));
-    }
-
     /// The id keeps a late answer from reaching the shard's next replica.
     pub fn with_id(&mut self, shard: ShardId, id: ReplicaId) -> Option<&mut HostedReplica> {
         self.replicas[usize::from(shard)].as_deref_mut().filter(|hosted| hosted.id == id)
@@ -60,8 +85,8 @@ impl worker::Host<Waiter> for Round<'_> {
         hosted.start(task, self.host, self.outgoing);
     }
 
-    fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
-        self.outgoing.save_records(batch, answers);
+    fn save_records(&mut self, records: &mut RecordStream) {
+        self.outgoing.save_records(records);
     }
 
     fn close(&mut self, shard: ShardId, _: Replica) {

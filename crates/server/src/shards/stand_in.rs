@@ -12,6 +12,7 @@ use onetrip_commands::Executor;
 use onetrip_protocol::settings::TICK_US;
 
 use super::host::Host;
+use super::round::ThreadState;
 use super::worker::Worker;
 
 /// A worker that is not stuck begins a round at every tick.
@@ -26,7 +27,7 @@ pub fn start(host: Arc<Host>) {
 }
 
 fn run(host: &Arc<Host>) {
-    let (mut stand_ins, mut executor) = (BTreeMap::new(), None);
+    let (mut stand_ins, mut state) = (BTreeMap::new(), None);
     loop {
         let (now_us, mut pause) = (host.clock.read().mono_us, Duration::from_micros(TICK_US));
         for (number, sessions) in host.sessions.iter().enumerate() {
@@ -36,8 +37,8 @@ fn run(host: &Arc<Host>) {
             }
             let stand_in =
                 stand_ins.entry(number).or_insert_with(|| Worker::stand_in(host.clone(), number));
-            let has_more =
-                stand_in.work_for_sessions(executor.get_or_insert_with(Executor::default));
+            let new_state = || ThreadState::new(host.clone(), Executor::default());
+            let has_more = stand_in.work_for_sessions(state.get_or_insert_with(new_state));
             pause = pause.min(if has_more { Duration::ZERO } else { ROUND });
         }
         thread::sleep(pause);

@@ -1,17 +1,14 @@
 //! Runs one of the protocol's [workers](onetrip_protocol::worker), on whichever
 //! [thread](super::threads) has it.
 //!
-//! A round takes what is waiting, reads the clock, steps the worker, and then hands over one batch
-//! for each destination and one for the log. Under load its thread spaces the rounds out, so that
-//! many requests share a wake-up and an fsync.
+//! A round takes what is waiting, and steps first the sessions and then the replicas.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use onetrip_commands::Executor;
-use onetrip_driver::{Outcomes, Waiter};
+use onetrip_driver::Waiter;
 use onetrip_protocol::calendar::ClusterTime;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
@@ -27,8 +24,7 @@ use super::event::{ClusterInfo, Done, Event, FeedQuery, RecentEntries, StagedSna
 use super::host::{Host, Sessions};
 use super::hosted::HostedReplica;
 use super::inbox::{Arrival, RoundInput, Source};
-use super::outgoing::Outgoing;
-use super::round::Round;
+use super::round::{Round, ThreadState};
 use super::status::Report;
 use super::to_sessions::ToSessions;
 use super::worker_time::WorkerTime;
@@ -41,16 +37,13 @@ const SLOW_SYNC_US: u64 = 10_000;
 
 pub struct Worker {
     host: Arc<Host>,
-    number: usize,
+    pub number: usize,
     machine: Machine,
     /// By shard: whether it is this worker's.
     is_own: Vec<bool>,
     /// By shard. Other workers' shards stay empty.
     replicas: Vec<Option<Box<HostedReplica>>>,
-    round: RoundInput,
-    to_sessions: ToSessions,
-    outgoing: Outgoing,
-    outcomes: Outcomes,
+    input: RoundInput,
     cluster: Arc<ClusterInfo>,
     next_tick_us: u64,
     /// The first worker revises the caches' budget for all.
@@ -82,11 +75,8 @@ impl Worker {
             machine,
             is_own: (0..host.settings.shards).map(|it| host.worker_of(it) == number).collect(),
             replicas: (0..host.settings.shards).map(|_| None).collect(),
-            round: RoundInput::default(),
-            to_sessions: ToSessions::default(),
-            outgoing: Outgoing::new(host.endpoint.clone()),
+            input: RoundInput::default(),
             cluster: Arc::default(),
-            outcomes: Outcomes::default(),
             next_tick_us: 0,
             next_revision_us: 0,
             saves_in_flight: 0,
@@ -104,83 +94,93 @@ impl Worker {
     }
 
     /// Whether it has no input. If so, the next input unparks the calling thread.
-    pub fn awaits_input(&mut self) -> bool {
-        self.round.is_control_only = self.host.disk.is_log_behind();
-        self.host.inboxes[self.number].awaits_input(&self.round)
+    pub fn awaits_input(&mut self, is_log_behind: bool) -> bool {
+        self.input.is_control_only = is_log_behind;
+        self.host.inboxes[self.number].awaits_input(&self.input)
     }
 
-    /// Runs a round, if there is anything to do. True if another should follow at once.
-    pub fn work(&mut self, executor: &mut Executor) -> bool {
-        let mut round = std::mem::take(&mut self.round);
-        round.is_control_only = self.host.disk.is_log_behind();
-        let host = self.host.clone();
-        let mut sessions = host.sessions[self.number].lock();
-        let is_behind = self.host.inboxes[self.number].take(&mut round);
-        self.machine.set_disk_behind(round.is_control_only);
-        let time = self.host.clock.time();
-        sessions.last_round_us = time.now.mono_us;
-        // It is a round's end that makes room for more log traffic.
-        let has_input = !round.events.is_empty()
-            || !round.orders.is_empty()
-            || !round.arrivals.is_empty()
-            || round.log_bytes > 0;
-        if has_input || self.due_us() <= time.now.mono_us {
-            self.run_sessions(sessions, &mut round, time, executor);
-            self.run_replicas(&mut round, time, executor);
-        }
-        self.round = round;
-        is_behind || self.due_us() <= time.now.mono_us
+    /// Begins a round, and says whether it has left input behind. The sessions must stay locked
+    /// until they have run, or the stand-in could give them later orders first.
+    pub fn take_input<'h>(
+        &mut self,
+        host: &'h Host,
+        is_log_behind: bool,
+    ) -> (MutexGuard<'h, Sessions>, bool) {
+        let sessions = host.sessions[self.number].lock();
+        self.input.is_control_only = is_log_behind;
+        self.machine.set_disk_behind(is_log_behind);
+        let has_more = host.inboxes[self.number].take(&mut self.input);
+        self.input.arrivals.iter().for_each(|arrival| arrival.frame.prefetch());
+        (sessions, has_more)
     }
 
     /// Runs a round of another worker's sessions. True if another should follow at once.
-    pub fn work_for_sessions(&mut self, executor: &mut Executor) -> bool {
-        let (host, mut input) = (self.host.clone(), RoundInput::default());
-        let sessions = host.sessions[self.number].lock();
-        let has_more = host.inboxes[self.number].take_for_sessions(&mut input);
-        self.run_sessions(sessions, &mut input, host.clock.time(), executor);
-        self.outgoing.dispatch(&host, self.number);
+    pub fn work_for_sessions(&mut self, thread: &mut ThreadState) -> bool {
+        let host = self.host.clone();
+        let mut sessions = host.sessions[self.number].lock();
+        let has_more = host.inboxes[self.number].take_for_sessions(&mut self.input);
+        let time = host.clock.time();
+        self.run_sessions(thread, &mut sessions, time);
+        thread.hand_over_outcomes(time);
+        thread.dispatch();
         has_more
     }
 
-    /// The first part of a round, which never waits for the disk.
-    fn run_sessions(
+    /// The first part of a round, which never waits for the disk. `time` must have been read after
+    /// the input was taken.
+    pub fn run_sessions(
         &mut self,
-        mut sessions: MutexGuard<Sessions>,
-        input: &mut RoundInput,
+        thread: &mut ThreadState,
+        sessions: &mut Sessions,
         time: ClusterTime,
-        executor: &mut Executor,
     ) {
-        let Worker { host, machine, replicas, outgoing, outcomes, .. } = self;
-        let round = &mut Round { host, executor, replicas, outgoing, outcomes };
-        machine.begin_round(time);
-        input.arrivals.iter().for_each(|arrival| arrival.frame.prefetch());
-        for Arrival { source, frame, .. } in &input.arrivals {
-            if let Source::Answers(node) = *source
-                && let malformed @ 1.. = self.to_sessions.decode(node, frame)
-            {
-                round.host.malformed.fetch_add(malformed, Ordering::Relaxed);
-            }
+        let Worker { machine, replicas, input, .. } = self;
+        let Sessions { parked, next_tick_us, .. } = sessions;
+        let is_ticking = time.now.mono_us >= *next_tick_us;
+        if input.orders.is_empty() && input.answers.is_empty() && !is_ticking {
+            return;
         }
-        let Sessions { parked, next_tick_us, .. } = &mut *sessions;
-        machine.with_sessions(round, parked, |machine, round| {
-            machine.prefetch_for_orders(&input.orders);
-            self.to_sessions.prefetch(machine);
-            // Orders go first, since the first of them makes the sessions that answers are for.
-            for (shard, order) in input.orders.drain(..) {
-                machine.handle_order(round, shard, order);
+        let round = &mut thread.round(replicas);
+        machine.begin_round(time);
+        TO_SESSIONS.with_borrow_mut(|to_sessions| {
+            for Arrival { source, frame, .. } in input.answers.drain(..) {
+                if let Source::Answers(node) = source
+                    && let malformed @ 1.. = to_sessions.decode(node, &frame)
+                {
+                    round.host.malformed.fetch_add(malformed, Ordering::Relaxed);
+                }
             }
-            self.to_sessions.hand_over(machine, round);
-            if time.now.mono_us >= *next_tick_us {
-                *next_tick_us = tick_after_us(time.now.mono_us);
-                machine.tick_sessions(round);
-            }
+            machine.with_sessions(round, parked, |machine, round| {
+                machine.prefetch_for_orders(&input.orders);
+                to_sessions.prefetch(machine);
+                // Orders go first, since the first of them makes the sessions that answers are for.
+                for (shard, order) in input.orders.drain(..) {
+                    machine.handle_order(round, shard, order);
+                }
+                to_sessions.hand_over(machine, round);
+                if is_ticking {
+                    *next_tick_us = tick_after_us(time.now.mono_us);
+                    machine.tick_sessions(round);
+                }
+            });
         });
-        round.hand_over_outcomes(time);
     }
 
-    fn run_replicas(&mut self, input: &mut RoundInput, time: ClusterTime, executor: &mut Executor) {
-        let Worker { host, machine, replicas, outgoing, outcomes, .. } = self;
-        let round = &mut Round { host, executor, replicas, outgoing, outcomes };
+    /// Whether this round needs [`Worker::run_replicas`].
+    pub fn has_work_for_replicas(&self, now_us: u64) -> bool {
+        !self.input.events.is_empty()
+            || !self.input.arrivals.is_empty()
+            // It is a round's end that makes room for more log traffic.
+            || self.input.log_bytes > 0
+            || self.due_us() <= now_us
+    }
+
+    /// The second part of a round. It reads the clock again, since other workers may have run.
+    pub fn run_replicas(&mut self, thread: &mut ThreadState) {
+        let Worker { host, machine, replicas, input, .. } = self;
+        let (round, time) = (&mut thread.round(replicas), host.clock.time());
+        let earlier_saves = round.outgoing.save_count();
+        machine.begin_round(time);
         let now_us = time.now.mono_us;
         let synced = input.events.iter().filter(|event| matches!(event, Event::Synced(_))).count();
         for event in input.events.drain(..) {
@@ -204,15 +204,13 @@ impl Worker {
             machine.tick(round);
         }
         machine.end_round(round);
-        if machine.has_local_answers() {
-            let mut sessions = round.host.sessions[self.number].lock();
-            machine.with_sessions(round, &mut sessions.parked, |_, _| {});
-            round.hand_over_outcomes(time);
-        }
-
-        self.saves_in_flight += usize::from(self.outgoing.has_saves());
+        self.saves_in_flight += usize::from(round.outgoing.save_count() > earlier_saves);
         self.saves_in_flight -= synced;
-        self.outgoing.dispatch(&self.host, self.number);
+        if machine.has_local_answers() {
+            let mut sessions = host.sessions[self.number].lock();
+            machine.with_sessions(round, &mut sessions.parked, |_, _| {});
+            thread.hand_over_outcomes(time);
+        }
         if synced > 0 || self.saves_in_flight == 0 || now_us > self.log_taken_from_us + SLOW_SYNC_US
         {
             (input.log_bytes, self.log_taken_from_us) = (0, now_us);
@@ -252,9 +250,10 @@ fn tick_after_us(now_us: u64) -> u64 {
     (now_us + TICK_US / 2).next_multiple_of(TICK_US)
 }
 
+// All of a thread's workers use these, so they stay in the cache.
 thread_local! {
-    /// The request that is being handled. All of a thread's workers use it, so it stays in the
-    /// cache.
+    static TO_SESSIONS: RefCell<ToSessions> = RefCell::default();
+    /// The request that is being handled.
     static REQUEST: RefCell<Vec<u8>> = RefCell::default();
 }
 

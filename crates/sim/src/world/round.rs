@@ -6,7 +6,9 @@ use onetrip_protocol::codec;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToClient, ToReplica};
-use onetrip_protocol::replica::{Accepted, Replica, Run, Site, Store, StreamBatch, Task};
+use onetrip_protocol::replica::{
+    Accepted, RecordStream, Replica, Run, Site, Store, StreamBatch, Task,
+};
 use onetrip_protocol::worker::{self, News};
 
 use super::disk::Disk;
@@ -89,8 +91,12 @@ impl worker::Host<Ticket> for Round<'_, '_> {
         self.tasks.push((shard, task));
     }
 
-    fn save_records(&mut self, batch: StreamBatch, answers: Vec<Accepted>) {
-        assert!(self.records.replace((batch, answers)).is_none(), "a round has one batch");
+    fn save_records(&mut self, records: &mut RecordStream) {
+        assert!(self.records.is_none(), "a round has one batch");
+        // By the way that a server's thread takes them.
+        let mut joint = RecordStream::default();
+        records.add_to(&mut joint);
+        self.records = joint.take();
     }
 
     fn close(&mut self, _: ShardId, replica: Replica) {

@@ -112,6 +112,18 @@ impl RecordStream {
         Some((batch, take_copy(&mut self.answers)))
     }
 
+    /// As [`RecordStream::take`], but the batch joins the open one of `joint`, so that several
+    /// workers' records are saved as one.
+    pub fn add_to(&mut self, joint: &mut RecordStream) {
+        self.moved_bytes = 0;
+        self.taken_bytes += self.records.len() as u64;
+        joint.made_us = joint.made_us.max(self.made_us);
+        joint.records.append(&mut self.records);
+        joint.needs.append(&mut self.needs);
+        joint.answers.append(&mut self.answers);
+        self.records.shrink_to(MOST_KEPT_BYTES);
+    }
+
     /// The shard's replica has ended, perhaps without its last save. So it promises nothing more,
     /// and gives nothing up.
     pub fn withdraw(&mut self, shard: ShardId) {
@@ -251,6 +263,24 @@ mod tests {
     fn needless(index: &mut StreamIndex, shard: ShardId, since_us: Option<u64>) -> usize {
         index.add_batch(&StreamBatch { needs: vec![(shard, since_us)], ..StreamBatch::default() });
         index.take_needless()
+    }
+
+    #[test]
+    fn a_joint_batch_is_kept_for_the_worker_that_read_the_clock_last() {
+        let (mut joint, mut index) = (RecordStream::default(), StreamIndex::open(0, [0, 1]));
+        for (shard, now_us) in [(0, 20), (1, 10)] {
+            let mut stream = RecordStream::default();
+            let record = StreamedRecord { shard, replica: ReplicaId(1), term: 1, body: b"write" };
+            stream.append(&record, now_us);
+            stream.need(shard, Some(now_us));
+            let position = stream.position();
+            stream.add_to(&mut joint);
+            assert!(stream.position() == position && stream.take().is_none());
+        }
+        let (batch, _) = joint.take().unwrap();
+        index.add_batch(&batch);
+        assert_eq!(split_stream([batch.records]).unwrap().len(), 2);
+        assert_eq!([1, 0].map(|shard| needless(&mut index, shard, None)), [0, 1]);
     }
 
     /// Each worker reads the clock for itself, so batches are not saved in order of time.
