@@ -18,6 +18,8 @@ use crate::config::{BootstrapNode, Config, default_shards};
 
 /// Everything that `--add` needs to know of what was made before.
 const PLAN_FILE: &str = "plan.toml";
+/// The count can never change, so it leaves room to grow.
+const LEAST_SHARDS: u16 = 256;
 /// `default` is the user that Redis clients mean when they give a password alone.
 const USERS: [(&str, Access); 3] =
     [("admin", Access::Admin), ("default", Access::ReadWrite), ("reader", Access::ReadOnly)];
@@ -44,7 +46,7 @@ pub struct Args {
     #[arg(conflicts_with_all = ["node", "add", "shards", "data_dir", "port", "no_tls"])]
     rotate_ca: Option<authority::Step>,
     /// Can never change, and is the most nodes that a region can use [default: 8 for each node of
-    /// the largest region, and 32 at least]
+    /// the largest region, and 256 at least]
     #[arg(long, conflicts_with = "add")]
     shards: Option<u16>,
     /// Each node keeps its data in a folder of its name under this one
@@ -116,7 +118,7 @@ fn create(args: &Args) -> anyhow::Result<()> {
     };
     let regions = args.node.iter().filter_map(|node| Some(node.split_once('=')?.0));
     let mut plan = Plan {
-        shards: args.shards.unwrap_or_else(|| default_shards(regions)),
+        shards: args.shards.unwrap_or_else(|| default_shards(regions).max(LEAST_SHARDS)),
         data_dir: args.data_dir.clone(),
         port: args.port,
         cluster_secret: args.no_tls.then(Secret::random),
@@ -366,6 +368,7 @@ mod tests {
         };
         create(&args).unwrap();
         let (old, plan) = (root.path().join("old"), fs::read(dir.join(PLAN_FILE)).unwrap());
+        assert_eq!(toml::from_slice::<Plan>(&plan).unwrap().shards, 256);
         fs::hard_link(dir.join(PLAN_FILE), &old).unwrap();
 
         let synced = crate::syncs::made_by(|| add(&dir, "eu=10.0.0.2").unwrap());
