@@ -21,8 +21,11 @@ pub const STANDBY_PARTS: usize = 4;
 const JUDGE_EVERY_US: u64 = 1_000_000;
 /// A cache takes a while to fill, so a passing change of ranks must not empty it.
 const KEEP_FOR_US: u64 = 30_000_000;
+const MOST_PREFETCHED: usize = 1_024;
 const MOST_WANTED: usize = 8_192;
-/// It remembers one written field for this much of the cache's bound, up to [`MOST_WRITTEN`].
+/// A key with a value up to this long is cached at its first write.
+const SMALL_VALUE_BYTES: usize = 128;
+/// It remembers one written cell for this much of the cache's bound, up to [`MOST_WRITTEN`].
 const BYTES_PER_WRITTEN: usize = 256;
 const MOST_WRITTEN: usize = 1 << 17;
 
@@ -35,7 +38,7 @@ pub struct Standby {
     wanted: BTreeMap<Cell, Index>,
     /// Those that were wanted by this entry have been asked for.
     asked_through: Index,
-    /// Parts of the hashes of fields that were written and not cached.
+    /// Parts of the hashes of cells that were written and not cached.
     written: Vec<u16>,
     judge_at_us: u64,
     keep_until_us: u64,
@@ -87,7 +90,10 @@ impl Standby {
     /// Takes the next entry of the log, which has this `data`.
     pub fn apply(&mut self, index: Index, data: &[u8]) {
         let Some(cache) = &mut self.cache else { return };
-        entry::effects(data).for_each(|(cell, _)| _ = cache.prefetch_slot(cell));
+        let cells = entry::effects(data).flat_map(|(cell, _)| [cell, tag_cell_of(cell)]);
+        let hashes: Vec<_> =
+            cells.take(MOST_PREFETCHED).map(|cell| cache.prefetch_slot(cell)).collect();
+        hashes.iter().for_each(|&hash| cache.prefetch_record(hash, false));
         for (cell, value) in entry::effects(data) {
             let tag = tag_cell_of(cell);
             cache.update(cell, value, tag == cell);
@@ -97,18 +103,15 @@ impl Standby {
                 }
                 continue;
             };
+            let Some(value) = value else { continue };
+            let is_small_key = field.is_empty() && value.len() <= SMALL_VALUE_BYTES;
             // The lookup earns the cell its stay, as the command's read did on the leader.
-            if value.is_some()
-                && cache.get(cell).is_none()
-                && (field.is_empty() || is_written_again(&mut self.written, cell))
+            if cache.get(cell).is_none()
+                && (is_small_key || is_written_again(&mut self.written, cell))
             {
-                cache.note_read(cell, value);
+                cache.note_read(cell, Some(value));
             }
-            if value.is_some()
-                && field.is_empty()
-                && cache.get(tag).is_none()
-                && self.wanted.len() < MOST_WANTED
-            {
+            if field.is_empty() && cache.get(tag).is_none() && self.wanted.len() < MOST_WANTED {
                 self.wanted.entry(tag.to_vec()).or_insert(index);
             }
         }
@@ -146,8 +149,8 @@ impl Standby {
     }
 }
 
-/// Notes that a field was written, and says whether it probably was a short while ago too. Most
-/// that are written only once, such as the items that players buy, are not read for hours.
+/// Notes that a cell was written, and says whether it probably was a short while ago too. Most
+/// that are written only once, such as bought items and imported keys, are not read for hours.
 fn is_written_again(written: &mut [u16], cell: &[u8]) -> bool {
     let hash = FixedState::default().hash_one(cell);
     let slot = (hash as usize >> 16).checked_rem(written.len());
@@ -170,14 +173,18 @@ mod tests {
     }
 
     #[test]
-    fn a_field_takes_no_memory_until_its_second_write() {
-        let mut standby = Standby::default();
-        let field = [&header_cell(&Key::user(b"bag"))[..], b"\x01sword"].concat();
-        standby.judge(0, true, 1 << 20, 0);
-        write(&mut standby, 1, field.clone(), Some("new"));
-        assert_eq!(standby.bytes(), 0);
-        write(&mut standby, 2, field.clone(), Some("worn"));
-        assert_eq!(standby.take_cache().unwrap().get(&field), Some(Some(&b"worn"[..])));
+    fn a_field_or_a_long_value_takes_no_memory_until_its_second_write() {
+        let header = header_cell(&Key::user(b"bag"));
+        let (field, long) = ([&header[..], b"\x01sword"].concat(), "x".repeat(750).leak());
+        for (cell, value) in [(field, "new"), (header, &*long)] {
+            let mut standby = Standby::default();
+            standby.judge(0, true, 1 << 20, 0);
+            write(&mut standby, 1, cell.clone(), Some(value));
+            assert_eq!(standby.bytes(), 0);
+            write(&mut standby, 2, cell.clone(), Some(&value[1..]));
+            let mut cache = standby.take_cache().unwrap();
+            assert_eq!(cache.get(&cell), Some(Some(&value.as_bytes()[1..])));
+        }
     }
 
     #[test]
