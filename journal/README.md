@@ -115,6 +115,8 @@ repository.
   each step's gain.
 - [cost-of-the-workers](cost-of-the-workers.md): a measure that repeats, what waking a thread costs,
   and the cost of 256 shards and of trades.
+- [one-round-for-a-thread](one-round-for-a-thread.md): what each worker's round costs, the memory that
+  a bulk load left, and 256 shards as the default.
 - [client-and-wire](client-and-wire.md): scripts as hashes, fewer probes, and why a leaner client
   saved little time.
 - [closing-the-peer-port](closing-the-peer-port.md): only nodes send steps, and the Rust library

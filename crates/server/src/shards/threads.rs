@@ -3,7 +3,7 @@
 //! A thread runs several workers in turn, and there are only as many as the load needs: see
 //! [`Crew`]. The [pacer](onetrip_pacing::Pacer) says when they work.
 //!
-//! A worker often has only a request or two in a round. So a thread takes all of its workers through
+//! A worker often has only a request or two in a round. So a thread takes all its workers through
 //! each part of the round together, and hands the dispatcher, each link and the log one batch.
 
 use std::sync::Arc;
