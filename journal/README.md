@@ -130,6 +130,7 @@ repository.
 - [bad-seconds](bad-seconds.md): why a bulk load made nodes hand off their shards, and what happens
   at 200,000 writes a second.
 - [network-threads](network-threads.md): what the network threads cost, and what little came off.
+- [Fitting threads to the cores](threads-and-cores.md). Fuller threads, longer rounds on a crowded machine, and why the log stays uncompressed.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
   them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
