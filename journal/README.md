@@ -64,7 +64,7 @@ repository.
   **replaced**.
 - [overload](overload.md): when requests are refused, and when they only wait.
 - [twice-the-best-rate](twice-the-best-rate.md): cheap refusals, pauses, and old repeats.
-- [onset-and-end-of-overload](onset-and-end-of-overload.md): refusing a surge sooner, and stopping sooner.
+- [onset-and-end-of-overload](onset-and-end-of-overload.md): why refusals begin no sooner, and how they end.
 - [memory](memory.md): keeping a node within its budget.
 - [costly-requests](costly-requests.md): requests that are short to send and costly to run.
 - [budgets](budgets.md): bounding what one client can take.

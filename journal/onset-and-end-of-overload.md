@@ -6,6 +6,8 @@ has been timed on real processes.**
 
 ## The onset
 
+**This rule was taken out again**, for the reason under [Review](#review).
+
 A surge of twice the capacity was [first refused after 1.3 s](twice-the-best-rate.md), against a
 target of 100 ms. Less patience is no cure, since a leader at half its capacity for 2 s must cost no
 refusal. But the two differ: in a surge, more arrives while as much completes as ever. So
@@ -53,3 +55,23 @@ the repeats, so it is left out there.
 
 The whole cure is for the sessions to tell admission of each new leader, so that it forgets the old
 distance. That is not built.
+
+## Review
+
+The surge rule refused load that fits. Two periods cannot tell a surge from applications that catch
+up after a stall of their own. And the best recent rate is only what was offered then, so a leader
+that falters just as its load rises, as after a failover, seems as quick as ever. These are the
+model's refusals at eight phases of the period.
+
+| Story | Without the rule | With it | Phases that refuse |
+|---|---|---|---|
+| At 83% of capacity, applications stall for 0.5 s, and catch up at twice their rate | 0 | Up to 1,776 | 3 |
+| The same for 0.8 s | 0 | 4,452 to 5,508 | 8 |
+| At 67%, they stall for 0.9 s, and catch up at three times their rate | 0 | Up to 3,469 | 5 |
+| The load doubles to 71%, just as the leader pauses for 0.2 s | 0 | Up to 290 | 3 |
+| The same with a pause of 0.3 s, and 0.2 s at the old rate | 0 | Up to 1,256 | 5 |
+
+Those refusals cost more than a surge that is refused 0.75 s later. So the rule is gone, and twice
+the capacity is again first refused after 1.3 s. Its code is in
+[onset-and-end-of-overload.patch](onset-and-end-of-overload.patch), and both kinds of story are now
+tests. The two rules for the end stay, since they act only on a shard that is already limited.

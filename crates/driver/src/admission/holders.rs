@@ -49,11 +49,6 @@ impl Holders {
         self.by_group.into_iter().max().map(u64::from).filter(|&most| most > self.total / 4 * 3)
     }
 
-    /// Whether they are spread over more connections than a bulk load has.
-    pub fn are_many(&self) -> bool {
-        self.by_group.iter().all(|&count| u64::from(count) < self.total / 10)
-    }
-
     /// Whether `stream` may have one more of so many places. Each user is assured an equal part of
     /// them, or most of that of a longer queue. A connection that has nearly all of them to
     /// itself is refused alone.

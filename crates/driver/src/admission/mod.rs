@@ -7,7 +7,6 @@
 //!
 //! - `delays` measures how long a shard's commands queue.
 //! - `patience` tells a shortage from a pause or a burst, for which nothing is refused.
-//! - `surge` sees it sooner if the cause is a leap in the load.
 //! - `window` limits the commands under way during a shortage, and `holders` shares them out.
 //! - `repeats` lets those go first that have been refused for longest.
 
@@ -15,7 +14,6 @@ mod delays;
 mod holders;
 mod patience;
 mod repeats;
-mod surge;
 #[cfg(test)]
 mod tests;
 mod window;

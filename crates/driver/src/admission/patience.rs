@@ -41,7 +41,7 @@ impl Signs {
         self.until_us = 0;
     }
 
-    pub fn excused_us(&self, now_us: u64) -> u64 {
+    fn excused_us(&self, now_us: u64) -> u64 {
         if now_us < self.until_us { self.excused_us } else { 0 }
     }
 

@@ -341,31 +341,22 @@ fn a_slow_bulk_load_on_one_connection_is_not_refused() {
 }
 
 #[test]
-fn a_surge_is_refused_before_its_queue_is_long() {
+fn applications_that_catch_up_after_a_stall_cost_no_refusal() {
+    for stall_ms in [500, 800] {
+        let mut world = Queueing::new();
+        let stages = [(2_000, 2), (stall_ms, 0), (stall_ms, 4), (6_000, 2)];
+        assert_eq!(stages.map(|(ms, offered)| world.run(ms, offered, 12).refused), [0; 4]);
+    }
+}
+
+#[test]
+fn a_pause_just_as_the_load_leaps_costs_no_refusal() {
     for phase_ms in [0, 50, 100, 150] {
         let mut world = Queueing::new();
-        world.run(2_000 + phase_ms, 1, 10);
-        let onset = world.run(6_000, 4, 10);
-        assert!(onset.longest_queue < 10 * 750, "{onset:?}");
-        assert!(onset.answered.iter().sum::<u64>() > 59_000, "{onset:?}");
+        world.run(2_000 + phase_ms, 1, 14);
+        let stages = [(300, 0), (200, 5), (6_000, 14)];
+        assert_eq!(stages.map(|(ms, capacity)| world.run(ms, 2, capacity).refused), [0; 3]);
     }
-}
-
-#[test]
-fn a_short_burst_costs_no_refusal() {
-    for phase_ms in (0..200).step_by(20) {
-        let mut world = Queueing::new();
-        world.run(2_000 + phase_ms, 1, 10);
-        assert_eq!(world.run(150, 8, 10).refused + world.run(3_000, 1, 10).refused, 0);
-    }
-}
-
-#[test]
-fn a_few_pipelines_that_fill_beside_a_steady_load_are_no_surge() {
-    let mut world = Queueing::new();
-    world.run(2_000, 1, 10);
-    world.stream_of = Box::new(|number| StreamId(number % 7));
-    assert_eq!(world.run(800, 4, 10).refused + world.run(3_000, 2, 10).refused, 0);
 }
 
 #[test]

@@ -14,7 +14,6 @@ use super::delays::{Delays, Period, SPAN_US};
 use super::holders::Holders;
 use super::patience::{Patience, Signs, TOLERATED_QUEUE_US};
 use super::repeats::Seniority;
-use super::surge;
 use crate::StreamId;
 
 /// The queue to keep. A refusal waits that long too, behind the earlier replies of its connection.
@@ -117,13 +116,6 @@ impl Window {
         if measured.is_some() && matches!(state, State::Limited(_)) {
             delays.notice_longer_route(*slack_us + 2 * QUEUE_US);
         }
-        let is_surge = measured.is_some()
-            && matches!(state, State::Open(_))
-            && surge::has_begun(delays, holders, *slack_us + signs.excused_us(now.mono_us));
-        if is_surge {
-            // The earlier periods show what was offered then, and not what can be completed.
-            delays.recent.truncate(1);
-        }
         let fitting_places =
             || delays.completed_in(delays.unqueued_us() + *slack_us + QUEUE_US) + SPARE_PLACES;
         if measured.is_some() {
@@ -140,7 +132,6 @@ impl Window {
                     ..Limit::new(fitting_places() * 3 / 2)
                 })
             }
-            _ if is_surge => *state = State::Limited(Limit::new(fitting_places())),
             State::Open(patience) => {
                 // Transactions complete in bursts, between which nothing has paused.
                 if let Some(period) = period.filter(|_| *slack_us == 0) {
