@@ -49,7 +49,7 @@ standby also cached every key of that load, and now takes a long value only at i
 The caches' column is the standbys' gain, and the rest is the allocator's. A second pair had p99 of
 109 and 184 ms, and 283 and 292 µs. **So only the standbys' change was kept.** Any thread may be the
 one that gives memory back, and we suspect that. [The patch](one-round-for-a-thread-purging.patch)
-also fails its own test of the option's number, which we did not resolve. Without it, what a large
+has a test that expects a default of 16 where the library has 32. Without it, what a large
 node has freed stays in the process, even once the node has outgrown its budget.
 
 ## 256 shards
