@@ -43,8 +43,22 @@ pub struct Dialer {
     pub(crate) required_version: Arc<AtomicU8>,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) receipts: Arc<Receipts>,
-    /// The most that waits on a log link. Other lanes get a part of it.
-    pub(crate) queue_bytes: usize,
+    pub(crate) queues: QueueBounds,
+}
+
+/// The most that waits to be sent on one link.
+#[derive(Clone, Copy, Debug)]
+pub struct QueueBounds {
+    /// For the lanes that only the replicas of one shard use among themselves.
+    pub entries_bytes: usize,
+    /// The lanes that lead to every node each get a part of this.
+    pub other_bytes: usize,
+}
+
+impl Default for QueueBounds {
+    fn default() -> QueueBounds {
+        QueueBounds { entries_bytes: DEFAULT_QUEUE_BYTES, other_bytes: DEFAULT_QUEUE_BYTES }
+    }
 }
 
 /// What the dialing end hears from a link. Called on IO threads, so it must not block.
@@ -85,15 +99,15 @@ impl Dialer {
             required_version: Arc::new(wire_version(Version::OLDEST).into()),
             traffic: Arc::default(),
             receipts: Arc::default(),
-            queue_bytes: DEFAULT_QUEUE_BYTES,
+            queues: QueueBounds::default(),
         }
     }
 
     pub(crate) fn queue_bound_bytes(&self, lane: Lane) -> usize {
         match lane {
-            Lane::Control => self.queue_bytes / 8,
-            Lane::Client => self.queue_bytes / 2,
-            Lane::Log | Lane::Recovery | Lane::Snapshot => self.queue_bytes,
+            Lane::Control => self.queues.other_bytes / 8,
+            Lane::Client => self.queues.other_bytes / 2,
+            Lane::Log | Lane::Recovery | Lane::Snapshot => self.queues.entries_bytes,
         }
     }
 

@@ -122,16 +122,16 @@ impl Endpoint {
         self.0.security.tls.as_ref()
     }
 
-    /// `queue_bytes` is the most that waits on one log link. Other lanes get a part of it.
+    /// An endpoint with no links yet.
     pub fn new(
         identity: NodeIdentity,
         security: Security,
         pool: IoPool,
-        queue_bytes: usize,
+        queues: crate::QueueBounds,
     ) -> Endpoint {
         let NodeIdentity { cluster, node, region, boot } = identity;
         let mut dialer = Dialer::for_node(cluster, Some((node, boot)), region, &security);
-        dialer.queue_bytes = queue_bytes;
+        dialer.queues = queues;
         Endpoint(Arc::new(Shared {
             identity,
             cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),

@@ -51,7 +51,7 @@ mod turns;
 mod unauthenticated;
 
 pub use budget::SocketLimits;
-pub use dial::{Dialer, LinkEvents};
+pub use dial::{Dialer, LinkEvents, QueueBounds};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
 pub use error::{Error, Refusal};
 pub use fairness::{FairnessLimiter, Ticket, commands_in};

@@ -9,6 +9,7 @@ use std::path::Path;
 use nix::unistd::{SysconfVar, sysconf};
 use onetrip_protocol::settings::ShardMemory;
 use onetrip_storage::DiskSettings;
+use onetrip_transport::QueueBounds;
 
 use super::Config;
 
@@ -60,9 +61,8 @@ pub struct Resources {
     pub refusals_bytes: usize,
     /// The buffers of all Redis connections. Never too small for a few replies of the largest size.
     pub connection_bytes: usize,
-    /// What waits on one link for log entries.
-    pub link_bytes: usize,
-    /// A shard's part of such a link, so that all of them together do not overflow it.
+    pub queues: QueueBounds,
+    /// A shard's part of a link for entries, so that all of them together do not overflow it.
     pub in_flight_bytes_per_shard: usize,
     pub cache_bytes_per_shard: usize,
     pub tail_bytes_per_shard: usize,
@@ -111,7 +111,13 @@ impl Resources {
         // An operator who asks for less log than any default wants the disk spared.
         let outage_log_bytes =
             if disk.log_bytes < LEAST_DEFAULT_LOG_BYTES { 0 } else { 8 * disk.log_bytes };
-        let link_bytes = (percent(share::LINKS) / config.nodes.len()).clamp(2 * MIB, 64 * MIB);
+        let link_bytes = |links: usize| (percent(share::LINKS) / links).clamp(2 * MIB, 64 * MIB);
+        // A shard has one follower in each other region, however many nodes those have. Its window
+        // must hold a round trip's entries, or a distant follower falls behind for ever.
+        let queues = QueueBounds {
+            entries_bytes: link_bytes((config.regions.len() - 1).max(1)),
+            other_bytes: link_bytes(config.nodes.len()),
+        };
         let tail_bytes_per_shard =
             (percent(share::TAILS) / 2 / own_shards).clamp(ShardMemory::LEAST_BYTES, 256 * MIB);
         let cores_an_io_thread = if sharing == 1 { 2 } else { sharing + 2 };
@@ -129,8 +135,8 @@ impl Resources {
             disk,
             inbox_bytes: percent(share::INBOXES).min(2048 * MIB),
             refusals_bytes: percent(share::REFUSALS).min(32 * MIB),
-            link_bytes,
-            in_flight_bytes_per_shard: (link_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
+            queues,
+            in_flight_bytes_per_shard: (queues.entries_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
             connection_bytes: percent(share::CONNECTIONS).clamp(160 * MIB, 2048 * MIB),
             cache_bytes_per_shard: percent(share::CACHES) / own_shards,
             tail_bytes_per_shard,

@@ -72,7 +72,7 @@ fn a_nodes_bounds_add_up_to_its_budget_however_many_shards_it_comes_to_hold() {
             resources.own_shards * replica.cache_bytes,
             hosted * (2 * shard.tail_bytes + shard.witness_bytes + shard.token_index_bytes),
             resources.inbox_bytes,
-            config.nodes.len() * resources.link_bytes,
+            config.nodes.len() * resources.queues.other_bytes,
             usize::from(config.shards()) * config.client_settings(&resources).max_pending_bytes,
             config.gateway_limits(&resources).buffer_bytes,
             resources.refusals_bytes,
@@ -81,6 +81,23 @@ fn a_nodes_bounds_add_up_to_its_budget_however_many_shards_it_comes_to_hold() {
         let sum: usize = bounds.iter().sum();
         assert!(sum <= resources.memory_bytes, "{machine_gb} GB, {hosted} shards: {bounds:?}");
     }
+}
+
+#[test]
+fn more_nodes_do_not_narrow_a_shards_window_of_entries() {
+    let window_bytes = |nodes: usize| {
+        let node =
+            |n| format!("{{ name = 'n{n}', region = 'r{}', peer = '10.0.0.{n}:1' }},", n % 5);
+        let text = format!(
+            "name = 'n0'\ndata_dir = 'a'\nshards = {}\nallow_no_password = true\n\
+             regions = ['r0', 'r1', 'r2', 'r3', 'r4']\nnodes = [{}]",
+            nodes / 5 * 8,
+            (0..nodes).map(node).collect::<String>()
+        );
+        Resources::new(&Config::parse(&text).unwrap(), 8, 4 << 30).in_flight_bytes_per_shard
+    };
+    assert_eq!(window_bytes(40), window_bytes(5));
+    assert!(window_bytes(40) > 2 << 20);
 }
 
 #[test]

@@ -194,7 +194,7 @@ async fn start_node(
     let identity =
         NodeIdentity { cluster, node: id, region: config.region(), boot: node.boot().id };
     let pool = IoPool::start(resources.io_threads, config.batch_interval())?;
-    let endpoint = Endpoint::new(identity, security.clone(), pool, resources.link_bytes);
+    let endpoint = Endpoint::new(identity, security.clone(), pool, resources.queues);
     endpoint.require_version(versions.required);
     let told = reverts::heed_peers(&endpoint, disk.clone(), fail_stop.clone());
     if let Some(map) = learned_map {

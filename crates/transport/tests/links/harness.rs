@@ -64,7 +64,7 @@ impl TestNode {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let identity = NodeIdentity { cluster: Some(CLUSTER), node, region: node as u8, boot: 1 };
-        let endpoint = Endpoint::new(identity, security, pool, 64 << 20);
+        let endpoint = Endpoint::new(identity, security, pool, Default::default());
         let (sender, heard) = unbounded_channel();
         endpoint.serve(listener, Arc::new(Recorder(sender))).unwrap();
         endpoint.set_map(&map(&address));

@@ -70,7 +70,7 @@ fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<
         identity,
         Security::default(),
         IoPool::start(1, Duration::ZERO).unwrap(),
-        1 << 20,
+        Default::default(),
     );
     let settings = ShardsSettings {
         node,
