@@ -370,10 +370,9 @@ impl Disk {
         self.space.has_room()
     }
 
-    /// As [`Disk::has_room`], but no more is reserved for compactions than the store's own size, so
-    /// a small store on a large and mostly full disk has room too.
-    pub fn has_room_beside_store(&self) -> bool {
-        self.space.has_room_beside_store()
+    /// Whether more cells may be [staged](Disk::stage) for a copy of a shard.
+    pub fn has_room_for_copy(&self) -> bool {
+        self.space.has_room_for_copy()
     }
 
     /// How near the disk was to full a moment ago. It never waits for the disk itself.

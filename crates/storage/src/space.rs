@@ -16,8 +16,6 @@ use crate::background::BackgroundThread;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// One compaction merges eight or more flushed files with as much again.
 const COMPACTED_WRITE_BUFFERS: u64 = 32;
-/// On a large disk, one part in this many is reserved, for a large store's compactions.
-const RESERVED_SHARE: u64 = 16;
 /// A sweep of the store copies a tenth of it at a time, which must fit in a disk that is nearly
 /// full. So one part in this many of the store is reserved.
 const SWEPT_SHARE: u64 = 7;
@@ -67,8 +65,7 @@ impl Space {
                 shared.iter().zip(look()).for_each(|(found, bytes)| found.store(bytes, Relaxed));
             }
         });
-        let compaction_bytes = (COMPACTED_WRITE_BUFFERS * settings.write_buffer_bytes() as u64)
-            .max(total_bytes.unwrap_or(0) / RESERVED_SHARE);
+        let compaction_bytes = COMPACTED_WRITE_BUFFERS * settings.write_buffer_bytes() as u64;
         let least_reserved_bytes = settings.least_reserved_bytes();
         Space { total_bytes, found, least_reserved_bytes, compaction_bytes, _thread }
     }
@@ -85,14 +82,14 @@ impl Space {
     }
 
     /// Whether more than the reserve is free. False also if it is not known.
-    pub fn has_room_beside_store(&self) -> bool {
+    pub fn has_room(&self) -> bool {
         self.free_bytes() > Some(self.reserve_bytes())
     }
 
-    /// Whether that would be so with a large store too.
-    pub fn has_room(&self) -> bool {
-        self.has_room_beside_store()
-            && self.free_bytes() > self.total_bytes.map(|total| total / RESERVED_SHARE)
+    /// Whether a copy of a shard may grow. A disk that replaces a nearly full one must be able to
+    /// take the same data, but no copy may bring the node's other shards to a stop.
+    pub fn has_room_for_copy(&self) -> bool {
+        self.free_bytes().is_none_or(|free| free >= self.least_free_bytes() / 4 * 3)
     }
 
     /// The disk is nearly full while less than this is free.
@@ -121,16 +118,22 @@ pub fn free_and_total_bytes(dir: &File) -> Option<(u64, u64)> {
 mod tests {
     use super::*;
 
-    /// On a disk of 1,000 GiB. The sizes are the free space's, the log's and the store's.
+    /// The sizes are the free space's, the log's and the store's.
     fn fullness(sizes_gib: [u64; 3]) -> Fullness {
         let found = Arc::new(sizes_gib.map(|gib| AtomicU64::new(gib << 30)));
-        let watched = Space::watch(Path::new("."), &DiskSettings::new(8 << 30), |_| (0, 0));
-        Space { found, compaction_bytes: (1_000 << 30) / RESERVED_SHARE, ..watched }.fullness()
+        let watched = Space::watch(Path::new("."), &DiskSettings::new(512 << 20), |_| (0, 0));
+        Space { found, ..watched }.fullness()
     }
 
     #[test]
     fn a_long_log_needs_no_reserve_and_a_large_store_needs_a_tenth_of_its_size() {
         assert_eq!(fullness([3, 8, 1]), Fullness::HasRoom);
         assert_eq!(fullness([80, 2, 918]), Fullness::NearlyFull);
+    }
+
+    #[test]
+    fn the_reserve_goes_by_the_store_and_not_by_what_else_fills_the_file_system() {
+        assert_eq!(fullness([4, 1, 13]), Fullness::HasRoom);
+        assert_eq!(fullness([2, 1, 13]), Fullness::NearlyFull);
     }
 }

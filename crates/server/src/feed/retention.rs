@@ -128,7 +128,7 @@ impl Retention {
             }
             let left = until.saturating_duration_since(Instant::now());
             let is_in_use = !left.is_zero();
-            if is_in_use && server.disk.has_room_beside_store() {
+            if is_in_use && server.disk.has_room() {
                 let timeline = timeline.get_or_insert_with(|| Timeline::of_log(&server.disk, None));
                 timeline.add(timeline.sample(server), self.settings(server));
             } else {

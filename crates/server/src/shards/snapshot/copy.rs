@@ -150,6 +150,10 @@ impl Receiver {
     fn check_is_wanted(&self) -> Result<()> {
         ensure!(self.committed().is_some(), "the replica has stopped");
         ensure!(!self.is_needless(), "it is no longer needed");
+        ensure!(
+            self.host.disk.has_room_for_copy(),
+            "this disk has no room for it; free some space"
+        );
         ensure!(self.mandate.borrow().at.elapsed() < PATIENCE, "no leader offers it any more");
         ensure!(self.progress.borrow().1.elapsed() < PATIENCE, "it has stood still for a minute");
         Ok(())

@@ -66,7 +66,7 @@ async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usiz
         } else {
             // The earlier moment is still good, but holds on to all that has been overwritten
             // since.
-            ensure!(host.disk.has_room_beside_store(), "this disk has no room to go on with it");
+            ensure!(host.disk.has_room(), "this disk has no room to go on with it");
         }
         step_began = Instant::now();
     }
