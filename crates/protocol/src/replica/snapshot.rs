@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::applying::Applier;
 use super::{Context, Replica, Surroundings};
 use crate::codec;
+use crate::health::Load;
 use crate::ids::{Index, ReplicaId, Term};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
@@ -85,9 +86,11 @@ impl Replica {
         };
         let mut sources: Vec<_> =
             core.committed.members.all().filter(|id| *id == core.id || is_fit(id)).collect();
+        // Reading and compressing a store takes more than the cores that a full node has left.
         sources.sort_by_key(|&id| {
             (
                 id.region() != to.region(),
+                health.of(id.node()).load == Load::Full,
                 geography.distance_us(id.region(), to.region()),
                 id != core.id,
                 id,
