@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use nix::time::ClockId;
+use parking_lot::Mutex;
 
 #[derive(Clone, Copy, Default)]
 pub struct ThreadTimes {
@@ -54,6 +55,25 @@ impl ThreadClock {
 /// The processor time that this process has used.
 pub fn cpu_time() -> Duration {
     read_clock(ClockId::CLOCK_PROCESS_CPUTIME_ID)
+}
+
+/// The clocks of the threads that run only on cores which no other thread wants.
+static YIELDING: Mutex<Vec<ClockId>> = Mutex::new(Vec::new());
+
+/// Says that the calling thread has the lowest priority, and lasts as long as the process.
+pub fn note_yielding_thread() {
+    let mut clock = 0;
+    // SAFETY: the thread exists, and the call writes only that integer.
+    assert_eq!(unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) }, 0);
+    let (clock, mut clocks) = (ClockId::from_raw(clock), YIELDING.lock());
+    if !clocks.contains(&clock) {
+        clocks.push(clock);
+    }
+}
+
+/// The part of [`cpu_time`] that such threads have used. Requests could have had it.
+pub fn yielding_cpu_time() -> Duration {
+    YIELDING.lock().iter().copied().map(read_clock).sum()
 }
 
 /// The processor time that the calling thread has used.

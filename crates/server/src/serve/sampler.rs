@@ -13,6 +13,8 @@ use crate::shards::{ReplicaStatus, WorkerTime};
 struct Reading {
     at: Instant,
     cpu_seconds: f64,
+    /// The part of that which compactions used.
+    yielding_seconds: f64,
     cores: Option<CoreTimes>,
     syncs: (u32, Duration),
     offered: u64,
@@ -56,9 +58,6 @@ impl Sampler {
         let after = &self.last;
         let seconds = (after.at - before.at).as_secs_f64().max(f64::EPSILON);
 
-        // What the kernel, other programs and the host take is not ours to use, so capacity is our
-        // own use plus what was idle. But a node that does next to nothing is not busy, however
-        // full its machine is.
         let used = (after.cpu_seconds - before.cpu_seconds) / seconds;
         let (cores, idle) = match before.cores.zip(after.cores) {
             Some((from, until)) if from.cores == until.cores => {
@@ -67,7 +66,8 @@ impl Sampler {
             }
             _ => (self.quota as f64, self.quota as f64),
         };
-        let of_machine = used / (used + idle).clamp(cores / 4.0, cores);
+        let yielding = (after.yielding_seconds - before.yielding_seconds) / seconds;
+        let of_machine = share_of_capacity(used, yielding, idle, cores);
         onetrip_pacing::set_idle_cores(idle.min(cores - used) as f32);
 
         let (mut of_workers, mut waits) = (0.0, Vec::new());
@@ -103,6 +103,20 @@ impl Sampler {
     }
 }
 
+/// What the kernel, other programs and the host take is not ours to use, so capacity is our own use
+/// plus what was idle. But a node that does next to nothing is not busy, however full its machine is.
+///
+/// Compactions take every idle core for seconds at a time, and yield it to any request. So their
+/// part of what was `used` is as good as idle.
+fn share_of_capacity(used: f64, yielding: f64, idle: f64, cores: f64) -> f64 {
+    (used - yielding).max(0.0) / (used + idle).clamp(cores / 4.0, cores)
+}
+
+#[test]
+fn a_compaction_that_takes_the_idle_cores_makes_a_node_no_busier() {
+    assert_eq!(share_of_capacity(6.0, 2.0, 0.0, 8.0), share_of_capacity(4.0, 0.0, 2.0, 8.0));
+}
+
 /// What a request must expect to wait on a machine that is this busy, beyond what it would on a
 /// well used one.
 ///
@@ -123,6 +137,7 @@ impl Reading {
         Reading {
             at: Instant::now(),
             cpu_seconds: Usage::now().cpu_seconds,
+            yielding_seconds: onetrip_pacing::yielding_cpu_time().as_secs_f64(),
             cores: CoreTimes::now(),
             offered: stats.offered(),
             across_shards: stats.across_shards,

@@ -148,6 +148,7 @@ struct PlaceThreads(Arc<IoPriority>);
 impl EventListener for PlaceThreads {
     fn on_compaction_begin(&self, _: &CompactionJobInfo) {
         self.0.register_thread();
+        onetrip_pacing::note_yielding_thread();
     }
 
     fn on_flush_begin(&self, _: &FlushJobInfo) {
