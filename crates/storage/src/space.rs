@@ -120,9 +120,20 @@ mod tests {
 
     /// The sizes are the free space's, the log's and the store's.
     fn fullness(sizes_gib: [u64; 3]) -> Fullness {
+        space(sizes_gib).fullness()
+    }
+
+    fn space(sizes_gib: [u64; 3]) -> Space {
         let found = Arc::new(sizes_gib.map(|gib| AtomicU64::new(gib << 30)));
         let watched = Space::watch(Path::new("."), &DiskSettings::new(512 << 20), |_| (0, 0));
-        Space { found, ..watched }.fullness()
+        Space { found, ..watched }
+    }
+
+    #[test]
+    fn a_copy_may_make_a_disk_nearly_full_but_not_make_it_run_out() {
+        let spaces = [90, 60].map(|free_gib| space([free_gib, 2, 918]));
+        assert_eq!(spaces.each_ref().map(Space::fullness), [Fullness::NearlyFull; 2]);
+        assert_eq!(spaces.each_ref().map(Space::has_room_for_copy), [true, false]);
     }
 
     #[test]
