@@ -74,8 +74,10 @@ impl Compression {
         set_option: impl Fn(&str, &str) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let mut is_off = self.is_off.lock();
+        // The tables of a store that is being overwritten hold large values too.
+        let large_ones_shrink = self.trials[1].lock().mean_saving >= WORTHWHILE_SAVING;
         for (kind, files) in FILES.iter().enumerate() {
-            let is_useless = self.trials[kind].lock().is_useless();
+            let is_useless = !large_ones_shrink && self.trials[kind].lock().is_useless();
             if std::mem::replace(&mut is_off[kind], is_useless) != is_useless {
                 let method = if is_useless { "kNoCompression" } else { files.method };
                 set_option(files.option, method)?;

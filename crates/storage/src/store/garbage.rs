@@ -4,9 +4,9 @@
 //! store those belong to players who are away, so it must copy nearly everything to reach what the
 //! active ones have overwritten. We therefore make little garbage, and collect it in rare sweeps.
 //!
-//! Once a store is seen to be overwritten, large values stay in the tables until they reach the
-//! last level. Most die on the way, where compactions drop them at no cost. A store that is only
-//! being loaded puts them in blob files at once, and so writes each a single time.
+//! A store that is only being loaded puts large values in blob files at once, and so writes each a
+//! single time. Once it is seen to be overwritten, new values stay in the tables, where compactions
+//! drop the dead ones at no cost. Only very large ones then go to blob files, at the last level.
 //!
 //! A sweep also merges small files. Each flush may make one, and each is kept open.
 
@@ -15,12 +15,13 @@ use std::fs;
 use parking_lot::Mutex;
 
 use super::database::Database;
+use super::tuning::MIN_BLOB_BYTES;
 use crate::{DiskSettings, StorageError};
 
 /// Each of these is a part of the live data. With this much garbage, a store counts as overwritten.
 const OVERWRITTEN_PARTS: u64 = 100;
 /// With this much a sweep begins.
-const TOLERATED_PARTS: u64 = 7;
+const TOLERATED_PARTS: u64 = 5;
 /// A sweep copies this much at a time. The old files stay until all of it has been copied.
 const STEP_PARTS: u64 = 10;
 
@@ -29,6 +30,8 @@ pub const BYTES_PER_FILE: u64 = 64 << 20;
 /// A sweep goes table by table, so each of its steps leaves a file for each.
 const FILES_PER_TABLE: u64 = 2 * STEP_PARTS;
 const LEVELS: u32 = 7;
+/// More than a pack of tokens. Those live just long enough to reach the last level, and all die.
+const VERY_LARGE_BYTES: usize = 32 << 10;
 
 pub struct Collector {
     /// In a small store, amounts go by this instead.
@@ -59,6 +62,8 @@ impl Collector {
         if std::mem::replace(&mut *self.blob_level.lock(), level) == level {
             return Ok(());
         }
+        let least_bytes = if level == 0 { MIN_BLOB_BYTES } else { VERY_LARGE_BYTES };
+        db.set_option("min_blob_size", &least_bytes.to_string())?;
         db.set_option("blob_file_starting_level", &level.to_string())
     }
 
