@@ -103,6 +103,7 @@ repository.
 - [store-tuning](store-tuning.md): what RocksDB costs, and its options.
 - [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
 - [big-data](big-data.md): more data than memory, at light load and at the peak.
+- [six-times-the-memory](six-times-the-memory.md): why forty full machines failed at the peak rate.
 - [warm-leaders](warm-leaders.md): followers that keep a cache, and what still waits for the disk.
 - [garbage](garbage.md): the space of overwritten values.
 - [many-nodes](many-nodes.md): heartbeats among a hundred nodes.

@@ -104,7 +104,8 @@ impl Sampler {
 }
 
 /// What the kernel, other programs and the host take is not ours to use, so capacity is our own use
-/// plus what was idle. But a node that does next to nothing is not busy, however full its machine is.
+/// plus what was idle. But a node that does next to nothing is not busy, however full its machine
+/// is.
 ///
 /// Compactions take every idle core for seconds at a time, and yield it to any request. So their
 /// part of what was `used` is as good as idle.
