@@ -80,6 +80,7 @@ repository.
 - [lists](lists.md): a cell for each element, and runs of ids in the header.
 - [built-keys](built-keys.md): scripts that use keys which their request does not name.
 - [more-commands](more-commands.md): floats, bits, HSCAN and counting keys.
+- [jobs](jobs.md): renaming, trimming and combining a million members, as a staged generation.
 - [flushdb](flushdb.md): a write that names no keys and has no bound.
 - [cluster-clients](cluster-clients.md): a slot map for Redis Cluster clients.
 - [change-feed](change-feed.md): reading changes from the shards' logs.

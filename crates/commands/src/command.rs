@@ -213,6 +213,14 @@ impl Command {
         self
     }
 
+    /// Lets a [job](crate::job) do it, if it is too large for one turn. Release 0.3.0 would refuse
+    /// it, so its client calls this only under a later version.
+    pub fn allow_jobs(&mut self) {
+        if !self.read_only {
+            program::allow_jobs(&mut self.program);
+        }
+    }
+
     /// The same command with one more key, which it [turned out to need](crate::Outcome::Unnamed).
     pub fn with_key(&self, key: Key) -> Command {
         let mut command = self.clone();

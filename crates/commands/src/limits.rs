@@ -47,6 +47,12 @@ pub const ELEMENTS_READ: usize = 100_000;
 /// Those that one LINSERT or LREM may move, and those that one LREM may take out of the middle.
 pub const ELEMENTS_MOVED: usize = 16_000;
 
+/// The members or elements in the result of a [job](crate::job), their bytes, and the members of
+/// all its inputs. It keeps its result in memory, and must end within its request's timeout.
+pub const JOB_MEMBERS: usize = 2_000_000;
+pub const JOB_BYTES: usize = 128 << 20;
+pub const JOB_INPUT_MEMBERS: usize = 8_000_000;
+
 pub const SCRIPT_BYTES: usize = 256 << 10;
 /// What a script may allocate in total. Nothing is collected while it runs.
 pub const SCRIPT_MEMORY_BYTES: usize = 64 << 20;

@@ -75,6 +75,8 @@ pub struct Meter {
     /// While a command runs on a [ration](crate::effort): the count of steps beyond which it will
     /// be postponed.
     ration_ends_at: Cell<Option<usize>>,
+    /// See [`crate::program::Program::knows_jobs`].
+    knows_jobs: Cell<bool>,
     written_bytes: Cell<usize>,
     written_fields: Cell<usize>,
     /// Once set, the whole request fails with this and changes nothing. Neither `pcall` nor the
@@ -94,6 +96,21 @@ impl Meter {
 
     pub fn check(&self, what: &str, size: usize, limit: usize) -> Result<(), Reply> {
         limits::check(what, size, limit).map_err(|reason| self.halt(reason))
+    }
+
+    pub fn knows_jobs(&self) -> bool {
+        self.knows_jobs.get()
+    }
+
+    pub fn set_knows_jobs(&self, knows_jobs: bool) {
+        self.knows_jobs.set(knows_jobs);
+    }
+
+    /// Halts now if a command is about to go through more than `most` members, which would run
+    /// into another limit only after holding the thread.
+    pub fn foresee(&self, members: usize, most: usize) -> Result<(), Reply> {
+        let members = if self.knows_jobs() { members } else { 0 };
+        self.check("the number of members that this command handles", members, most)
     }
 
     pub fn charge(&self, steps: usize) -> Result<(), Reply> {

@@ -1,5 +1,6 @@
 //! The format of [`crate::Command::program`]: a [`kind`], then what that kind needs.
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::op::{Form, Op};
@@ -52,6 +53,7 @@ pub const HAS_TOKEN: u8 = 1;
 const MAY_BUILD_KEYS: u8 = 2;
 const MAY_PUBLISH: u8 = 4;
 const MAY_SET_RESP: u8 = 64;
+const KNOWS_JOBS: u8 = 8;
 
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
@@ -80,6 +82,9 @@ pub struct Program<'a> {
     pub may_publish: bool,
     /// It has a script that names [`setresp`](crate::setresp), which releases up to 0.3.0 lack.
     pub may_set_resp: bool,
+    /// It was sent under version 0.4 or later, so what is too large for one turn is left to a
+    /// [job](crate::job), or else refused sooner and in other words.
+    pub knows_jobs: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
     pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
@@ -190,6 +195,7 @@ impl<'a> Program<'a> {
             may_build_keys: flags & MAY_BUILD_KEYS != 0,
             may_publish: flags & MAY_PUBLISH != 0,
             may_set_resp: flags & MAY_SET_RESP != 0,
+            knows_jobs: flags & KNOWS_JOBS != 0,
             sent_hash,
             watches,
             text,
@@ -213,6 +219,23 @@ fn only_call(bytes: &[u8]) -> Option<(&'static Spec, Reader<'_>)> {
     }
     let (&[0, 1, verb], _arguments) = (reader.take(3)?, reader.number()?) else { return None };
     Some((COMMANDS.get(usize::from(verb))?, reader))
+}
+
+/// Sets [`Program::knows_jobs`], unless that is sure to make no difference.
+pub fn allow_jobs(program: &mut Bytes) {
+    let matters = match only_call(program) {
+        Some((spec, _)) => spec.may_need_job() || spec.is_script(),
+        None => program.first() == Some(&kind::BLOCK),
+    };
+    if matters
+        && let mut reader = Reader(&program[1..])
+        && let (Some(_now_ms), Some(_seed), [_, ..]) = (reader.number(), reader.number(), reader.0)
+    {
+        let flags_at = program.len() - reader.0.len();
+        let mut bytes = Vec::from(std::mem::take(program));
+        bytes[flags_at] |= KNOWS_JOBS;
+        *program = bytes.into();
+    }
 }
 
 /// A guess at what a program will do, from its first bytes.

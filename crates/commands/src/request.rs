@@ -10,7 +10,7 @@ use crate::keyspace::timer::Timer;
 use crate::lua::{Interpreter, Invocation};
 use crate::meter::{Meter, cost};
 use crate::op::check_script_size;
-use crate::ops::{Answer, Scope, undeclared};
+use crate::ops::{Answer, Scope, large, undeclared};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
 use crate::unsupported::{unknown_in_script, without_pubsub};
@@ -42,12 +42,13 @@ pub fn run<'a>(
         token = Some((fingerprint, Timer { life_ms, id: program.moment.now_ms }));
     }
 
+    scope.meter.set_knows_jobs(program.knows_jobs);
     // Caught here, a panic fails this request alone, and not the rest of a transaction's batch.
     let reply =
         panics::contain(|| run_calls(program, scope, lua)).flatten().unwrap_or_else(|error| {
             undo(scope.slots);
             scope.published.clear();
-            error
+            if scope.deferral.was_too_large { large::with_sizes(error) } else { error }
         });
     let reply = reply.encode();
 

@@ -216,6 +216,15 @@ impl Verb {
 }
 
 impl Spec {
+    /// Whether a [job](crate::job) can do it.
+    pub(crate) fn may_need_job(&self) -> bool {
+        use Verb::*;
+        matches!(self.verb, Rename | RenameNx | Copy | ZRangeStore)
+            || matches!(self.verb, ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex)
+            || matches!(self.verb, SUnionStore | SInterStore | SDiffStore)
+            || matches!(self.verb, ZUnionStore | ZInterStore | ZDiffStore)
+    }
+
     /// Looks a command up, in any case.
     pub fn named(name: &[u8]) -> Option<&'static Spec> {
         let mut buffer = [0; 16];

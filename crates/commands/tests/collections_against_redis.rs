@@ -1,6 +1,7 @@
 //! Random commands on sets, sorted sets and lists must get the same replies here as from a real
 //! redis-server 7.0: alone, in blocks and in scripts, on one shard and across two, with trees from
-//! one leaf to several levels, and with lists from one run of ids to the most.
+//! one leaf to several levels, and with lists from one run of ids to the most. Half of
+//! the commands that a job can do are done by one, however small they are.
 
 mod common;
 
@@ -198,6 +199,9 @@ impl Twins {
     fn submit(&mut self, command: Result<Command, Reply>) -> Reply {
         let Ok(command) = command else { return command.unwrap_err() };
         if !self.is_across {
+            // Every other command is sent as under version 0.4, where a job does it if one can.
+            let seq = self.shard.seq as usize;
+            self.shard.job_step = seq.is_multiple_of(2).then_some(1 + seq % 199);
             return self.shard.submit(&command);
         }
         let letter = if self.generator.templates == TEMPLATES { "k" } else { "q/z" };
@@ -336,12 +340,14 @@ impl Twins {
         let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
         let random = SmallRng::seed_from_u64(seed);
         let generator = Generator { random, members, padding, templates, upsets };
-        let shard = Shard { now_ms: 1 << 40, ..Shard::default() };
+        let mut shard = Shard { now_ms: 1 << 40, ..Shard::default() };
+        shard.executor.prefer_jobs(true);
         Twins { redis: Redis::start(), shard, generator, is_across, names_seen: BTreeSet::new() }
     }
 
     /// All of `names` have been tried, and no cell is left behind, however values grew and shrank.
     fn finish(mut self, names: impl Iterator<Item = &'static str>) {
+        assert!(self.is_across || self.shard.jobs > 10, "only {} jobs ran", self.shard.jobs);
         for name in names {
             assert!(self.names_seen.contains(name), "{name} was never tried");
         }

@@ -38,6 +38,8 @@ pub struct Bounds {
     pub resumed_per_flush: usize,
     /// Entries of the expiry index that one sweep looks at.
     pub swept_per_step: usize,
+    /// The small cells that one step of a [job](onetrip_commands::job) reads or writes.
+    pub job_step_cells: usize,
     /// A pack of ONCE tokens is sealed at this size. A repeat reads one pack, and an apply batch
     /// rewrites the open one.
     pub pack_bytes: usize,
@@ -74,6 +76,7 @@ impl Default for Bounds {
             min_replays_per_flush: 8,
             resumed_per_flush: 256,
             swept_per_step: 64,
+            job_step_cells: 1_024,
             pack_bytes: 16 << 10,
             referred_bytes: 32,
             long_read_bytes: 16 << 10,

@@ -82,6 +82,10 @@ breaks! {
     StampIgnoresWait,
     /// A leader tells clients an age that is not committed, and that its successor may fall behind.
     UncommittedAgeTold,
+    /// A job goes on though one of its keys has changed.
+    JobOutlivesChange,
+    /// The sweep deletes what a job has staged while that job is under way.
+    SweepTakesStaged,
     /// A long script may take the fast path, though no successor would replay it.
     LongScriptIsFast,
     /// So may a script that has built a key, of which the witnesses know nothing.

@@ -48,6 +48,9 @@ struct Arguments {
     /// Adds lists to those commands, and queues that must neither lose nor double a job.
     #[arg(long, global = true, requires = "assorted")]
     lists: bool,
+    /// Has jobs do those commands that they can, however small.
+    #[arg(long, global = true, requires = "assorted")]
+    jobs: bool,
     /// When the active version is raised. By default, each seed draws that.
     #[arg(long, global = true)]
     finalized: Option<schedule::Finalized>,
@@ -118,6 +121,7 @@ fn main() -> ExitCode {
         meddling,
         assorted,
         lists,
+        jobs,
         local_reads,
         ..
     } = arguments;
@@ -130,6 +134,7 @@ fn main() -> ExitCode {
         meddling,
         assorted,
         lists,
+        jobs,
         finalized: arguments.finalized,
         local_reads,
         ..Options::default()

@@ -139,6 +139,16 @@ impl Recorder {
         self.submit(world, log_end::command(0, world.map.shards()), caller, None)
     }
 
+    /// Sends a command that is no part of the history, and gives its ticket.
+    pub fn send_unrecorded(
+        &mut self,
+        world: &mut World,
+        command: Command,
+        caller: Caller,
+    ) -> usize {
+        self.submit(world, command, caller, None)
+    }
+
     fn submit(
         &mut self,
         world: &mut World,

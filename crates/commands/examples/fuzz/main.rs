@@ -7,6 +7,7 @@
 //! it. Then it fails, too, on one that holds its thread for over 100 ms of processor time.
 
 mod collections;
+mod jobs;
 mod requests;
 mod scripts;
 mod steps;
@@ -81,6 +82,7 @@ impl Fuzzer {
             now_ms += random.random_range(0..2000);
             let Some(command) = clients.next(&mut random, now_ms) else { continue };
             self.time(&command, now_ms, &shard);
+            jobs::compare(&command, now_ms, &shard);
             let effects = match self.compare(&command, now_ms, &shard) {
                 Outcome::Done { reply, mut effects } => {
                     check_tokens(&effects);

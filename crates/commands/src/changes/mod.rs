@@ -75,6 +75,14 @@ pub enum Change<'a> {
         first: i64,
         last: i64,
     },
+    /// A field, member or element is added to the key's *staged* value, which no command sees.
+    Staged(&'a Change<'a>),
+    /// The staged value is emptied.
+    Unstage,
+    /// The staged value becomes the key's, with this time to live or none, and is then empty.
+    Switch {
+        expires_ms: Option<u64>,
+    },
 }
 
 /// A score as ZSCORE gives it.
@@ -151,6 +159,12 @@ fn read_noted(note: Note, effects: &[Effect], visit: Visit) {
             let value = if let Value::String(short) = &header.value { short } else { long };
             visit(Change::Set { value, expires_ms: header.expire_at_ms });
         }
+        Note::Staged(kind) => fields
+            .into_iter()
+            .filter_map(|(field, value)| kind.change(field, value))
+            .for_each(|change| visit(Change::Staged(&change))),
+        Note::Unstaged => visit(Change::Unstage),
+        Note::Switched => visit(Change::Switch { expires_ms: header.expire_at_ms }),
         Note::Expiry => visit(expiry(&header)),
         Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed } => {
             if is_replaced {

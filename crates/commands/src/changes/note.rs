@@ -33,6 +33,12 @@ pub enum Note {
     },
     /// Stands alone, before the cells of a backup.
     Restore,
+    /// Cells of the value that a [job](crate::job) is building for the key.
+    Staged(Kind),
+    /// Whatever was staged for the key so far will never be its value.
+    Unstaged,
+    /// What was staged is now its value. The header is among the effects.
+    Switched,
 }
 
 /// The types whose values are kept in field cells.
@@ -47,14 +53,30 @@ pub enum Kind {
 impl Kind {
     const ALL: [Kind; 4] = [Kind::Hash, Kind::Set, Kind::Sorted, Kind::List];
 
+    /// The first generation from `least` on in which a value of this type may be staged. A backup
+    /// has no notes, so there the generation itself must tell the type.
+    pub fn staged_from(self, least: u64) -> Option<u64> {
+        Some(least.checked_next_multiple_of(Kind::ALL.len() as u64)? + self as u64)
+    }
+
+    /// The type of what is staged in that generation.
+    pub fn of_staged(generation: u64) -> Kind {
+        Kind::ALL[(generation % Kind::ALL.len() as u64) as usize]
+    }
+
     pub fn of(value: &Value) -> Option<Kind> {
         match value {
             Value::Hash(_) => Some(Kind::Hash),
-            Value::Collection(summary) if summary.kind == collection::Kind::Set => Some(Kind::Set),
-            Value::Collection(_) => Some(Kind::Sorted),
+            Value::Collection(summary) => Some(summary.kind.into()),
             Value::List(_) => Some(Kind::List),
             Value::Absent | Value::String(_) | Value::LongString { .. } => None,
         }
+    }
+}
+
+impl From<collection::Kind> for Kind {
+    fn from(kind: collection::Kind) -> Kind {
+        if kind == collection::Kind::Set { Kind::Set } else { Kind::Sorted }
     }
 }
 
@@ -64,7 +86,7 @@ pub fn is_note(cell: &[u8]) -> bool {
 }
 
 /// The notes that carry nothing, by their number in the log.
-const SIMPLE: [Note; 7] = [
+const SIMPLE: [Note; 9] = [
     Note::End,
     Note::Unchanged,
     Note::Deleted,
@@ -72,7 +94,11 @@ const SIMPLE: [Note; 7] = [
     Note::String,
     Note::Expiry,
     Note::Restore,
+    Note::Unstaged,
+    Note::Switched,
 ];
+/// In place of the flags of [`Note::Fields`].
+const STAGED: u8 = 8;
 
 impl Note {
     /// For a user's key that goes from `before` to `after` with these edits. `None` if its effects
@@ -81,6 +107,9 @@ impl Note {
         let existed = before.value != Value::Absent;
         let old_expiry = before.expire_at_ms.filter(|_| existed);
         if let Some(kind) = Kind::of(&after.value) {
+            if before.staged > 0 && after.generation == before.staged {
+                return Some(Note::Switched);
+            }
             let is_replaced = existed
                 && (Kind::of(&before.value) != Some(kind) || before.generation != after.generation);
             let has_new_expiry = after.expire_at_ms != old_expiry.filter(|_| !is_replaced);
@@ -108,6 +137,7 @@ impl Note {
                     | u8::from(is_trimmed) << 2;
                 vec![NOTES, kind as u8, flags]
             }
+            Note::Staged(kind) => vec![NOTES, kind as u8, STAGED],
             simple => {
                 vec![
                     NOTES,
@@ -121,6 +151,7 @@ impl Note {
     pub fn of_cell(cell: &[u8]) -> Option<Note> {
         match *cell {
             [NOTES, number] => SIMPLE.get(usize::from(number)).copied(),
+            [NOTES, kind, STAGED] => Kind::ALL.get(usize::from(kind)).copied().map(Note::Staged),
             [NOTES, kind, flags] => Some(Note::Fields {
                 kind: *Kind::ALL.get(usize::from(kind))?,
                 is_replaced: flags & 1 != 0,

@@ -10,6 +10,8 @@ pub struct StoredKeys {
     header: Header,
     /// What the names of that key's fields begin with. Its other cells are garbage.
     field_prefix: Vec<u8>,
+    /// The same for its staged fields, if it has any.
+    staged_prefix: Option<Vec<u8>>,
 }
 
 impl StoredKeys {
@@ -21,9 +23,18 @@ impl StoredKeys {
             Part::Header => {
                 self.header = decode(value);
                 self.field_prefix = layout::field_cell(cell, self.header.generation, b"");
+                let staged = self.header.staged;
+                self.staged_prefix = (staged > 0).then(|| layout::field_cell(cell, staged, b""));
                 if let Value::String(value) = &self.header.value {
                     visit(Change::Set { value, expires_ms: self.header.expire_at_ms });
                 }
+            }
+            // The feed may go on with the rest of them, and then with the switch.
+            Part::Field(field)
+                if self.staged_prefix.as_ref().is_some_and(|prefix| cell.starts_with(prefix)) =>
+            {
+                let change = Kind::of_staged(self.header.staged).change(field, Some(value));
+                change.iter().for_each(|change| visit(Change::Staged(change)));
             }
             Part::Field(_)
                 if self.field_prefix.is_empty() || !cell.starts_with(&self.field_prefix) => {}

@@ -39,7 +39,8 @@ fn remove(mut slot: Slot, meter: &Meter, effects: &mut Effects) {
     );
     transaction::horizon::note_expiry(slot.key, slot.cells, effects);
     slot.delete_all_fields(meter).expect("a step stops long before the limits");
-    slot.header = Header { generation: slot.header.generation, ..Header::default() };
+    let Header { generation, staged, .. } = slot.header;
+    slot.header = Header { generation, staged, ..Header::default() };
     slot.flush_expired(effects);
 }
 
@@ -70,6 +71,7 @@ pub fn expire_among(keys: &[Key], now_ms: u64, cells: &dyn Cells) -> Sweep {
 }
 
 pub fn sweep(
+    job_keys: &[Key],
     deadlines: Deadlines,
     now_ms: u64,
     from: &[u8],
@@ -96,7 +98,7 @@ pub fn sweep(
     }
     let mut sweep = Sweep::default();
     if deadlines == Deadlines::Expiries {
-        or_skip(&mut sweep, |sweep| garbage::collect(now_ms, cells, sweep));
+        or_skip(&mut sweep, |sweep| garbage::collect(job_keys, now_ms, cells, sweep));
     }
     let (mut bytes, meter) = (0, Meter::default());
     for (seen, (cell, value)) in due.into_iter().enumerate() {

@@ -4,7 +4,8 @@
 //! hash or set only moves the generation on, so that the fields are no longer the key's. They are
 //! *garbage*, and the leader's sweep deletes them a few at a time. No command reads garbage, so
 //! that conflicts with nothing. The cells that a trim leaves beyond the ends of a
-//! [list](super::list) are garbage too, though they are of the present generation.
+//! [list](super::list) are garbage too, though they are of the present generation. So are the
+//! cells of later generations, which a [job](crate::job) has staged, once that job is gone.
 //!
 //! Invariant: a key that has garbage, or a generation that it has no use for, has a cell in the
 //! garbage index. That cell's value is where the sweep has got to, so that it never walks over its
@@ -75,10 +76,10 @@ impl Place {
     }
 
     /// The ranges of cells that may still hold garbage of the key with this header.
-    fn walks(&self, header_cell: &[u8], header: &Header) -> Vec<Range<Cell>> {
+    fn walks(&self, header_cell: &[u8], header: &Header, has_job: bool) -> Vec<Range<Cell>> {
         let cell = |field: &[u8]| layout::field_cell(header_cell, header.generation, field);
         let start = layout::field_cell(header_cell, 0, b"");
-        let walks = match (&header.value, self.origin) {
+        let mut walks = match (&header.value, self.origin) {
             (Value::List(ids), Origin::List { until }) if ids.has_garbage => {
                 let [head, after_tail, until] = [ids.bounds().start, ids.bounds().end, until]
                     .map(|id| cell(&list::field_of(id)));
@@ -86,6 +87,13 @@ impl Place {
             }
             _ => vec![start..cell(b"")],
         };
+        if header.staged > 0 {
+            let until = match has_job {
+                true => layout::field_cell(header_cell, header.staged, b""),
+                false => layout::after_fields(header_cell),
+            };
+            walks.push(layout::after_generation(header_cell, header.generation)..until);
+        }
         let rest = walks.into_iter().map(|walk| walk.start.max(self.reached.clone())..walk.end);
         rest.filter(|walk| !walk.is_empty()).collect()
     }
@@ -137,8 +145,8 @@ pub fn rewind(value: &[u8]) -> Bytes {
     Place { reached: Cell::new(), ..Place::decode(value) }.encode()
 }
 
-/// Deletes some garbage, and adds that to `sweep`.
-pub fn collect(now_ms: u64, cells: &dyn Cells, sweep: &mut Sweep) {
+/// Deletes some garbage, and adds that to `sweep`. `job_keys` are those of a job under way.
+pub fn collect(job_keys: &[Key], now_ms: u64, cells: &dyn Cells, sweep: &mut Sweep) {
     let mut filed = Vec::new();
     cells.scan(&[layout::GARBAGE_INDEX], &[layout::GARBAGE_INDEX + 1], &mut |cell, reached| {
         filed.push((cell.to_vec(), reached.to_vec()));
@@ -152,7 +160,8 @@ pub fn collect(now_ms: u64, cells: &dyn Cells, sweep: &mut Sweep) {
         bytes += header.value.string_bytes();
         let place = Place::decode(&reached);
         let at = |cell: &[u8]| Place { reached: cell.to_vec(), ..place }.encode();
-        let walks = place.walks(&header_cell, &header);
+        let has_job = job_keys.binary_search(&key).is_ok();
+        let walks = place.walks(&header_cell, &header, has_job);
         let mut stopped_at = None;
         let mut visit = |cell: &[u8], value: Option<&[u8]>| {
             if cells_left == 0 || bytes > STEP_BYTES && cells_left < STEP_CELLS {
@@ -182,9 +191,11 @@ pub fn collect(now_ms: u64, cells: &dyn Cells, sweep: &mut Sweep) {
             }
         }
         let is_unused = header.generation > 0 && !header.value.has_cells();
+        let needs_rewrite = is_unused || header.staged > 0;
         // A transaction writes back the generation that it read, and an expiry rewrites the header
         // anyway.
-        let must_wait = is_unused && (header.holder.is_some() || header.is_overdue(now_ms));
+        let must_wait =
+            needs_rewrite && (has_job || header.holder.is_some() || header.is_overdue(now_ms));
         if stopped_at.is_some() {
             sweep.effects.push((index_cell, stopped_at));
         } else if let Some(walk) = walks.last().filter(|_| must_wait) {
@@ -193,9 +204,11 @@ pub fn collect(now_ms: u64, cells: &dyn Cells, sweep: &mut Sweep) {
             continue;
         } else {
             sweep.effects.push((index_cell, None));
-            if is_unused {
-                let rewrite = (header_cell, Header { generation: 0, ..header }.encode());
-                sweep.effects.extend([Note::Unchanged.effect(), rewrite, Note::End.effect()]);
+            if needs_rewrite {
+                let note = if header.staged > 0 { Note::Unstaged } else { Note::Unchanged };
+                let generation = if is_unused { 0 } else { header.generation };
+                let rewrite = (header_cell, Header { generation, staged: 0, ..header }.encode());
+                sweep.effects.extend([note.effect(), rewrite, Note::End.effect()]);
                 sweep.expired.push(key);
             }
         }

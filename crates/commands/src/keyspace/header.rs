@@ -33,6 +33,9 @@ pub struct Header {
     /// Which of the key's field cells are its hash's. Those of earlier generations are
     /// [garbage](super::garbage).
     pub generation: u64,
+    /// The later generation in which a [job](crate::job) last began to build the key's next value.
+    /// Invariant: if it is zero, no generation after the present one has cells.
+    pub staged: u64,
 }
 
 /// How many transactions have lately been decided on a key. It warns a gateway that has seen none
@@ -112,6 +115,9 @@ const LIST: u8 = u8::MAX - 3;
 /// In place of the flags: a generation comes first, and then the flags. As flags it would mean a
 /// timed hash.
 const GENERATION: u8 = u8::MAX;
+/// The same for a staged generation, which comes before the present one. No other header has these
+/// bytes there, since a generation of zero is written only before flags that look like the mark.
+const STAGED: [u8; 3] = [GENERATION, 0, 0];
 /// The same for the span, which comes before any generation. An old backup may have a date there,
 /// which reads as a span that began long ago.
 const SPAN: u8 = u8::MAX - 1;
@@ -196,6 +202,11 @@ impl Header {
             prefix.put_number(self.generation);
             out.insert_from_slice(0, &prefix);
         }
+        if self.staged > 0 {
+            let mut prefix = STAGED.to_vec();
+            prefix.put_number(self.staged);
+            out.insert_from_slice(0, &prefix);
+        }
         let span_ms = self.expire_at_ms.map_or(0, |_| self.span_ms);
         if span_ms > 0 || out[0] == SPAN {
             let rest = out.len();
@@ -210,6 +221,13 @@ impl Header {
         let mut reader = Reader(cell);
         let (span_ms, flags) = match reader.byte()? {
             SPAN => (reader.number()?, reader.byte()?),
+            flags => (0, flags),
+        };
+        let (staged, flags) = match flags {
+            GENERATION if reader.0.starts_with(&STAGED[1..]) => {
+                reader.take(STAGED.len() - 1)?;
+                (reader.number()?, reader.byte()?)
+            }
             flags => (0, flags),
         };
         let (generation, flags) = match flags {
@@ -259,6 +277,7 @@ impl Header {
             claimant,
             traffic,
             generation,
+            staged,
         })
     }
 
@@ -278,6 +297,15 @@ impl Value {
             Value::Collection(Summary { kind: Kind::Set, .. }) => "set",
             Value::Collection(Summary { kind: Kind::Sorted, .. }) => "zset",
             Value::List(_) => "list",
+        }
+    }
+
+    /// The members of a collection, or the elements of a list. Zero for any other value.
+    pub fn members(&self) -> usize {
+        match self {
+            Value::Collection(summary) => summary.members,
+            Value::List(ids) => ids.len(),
+            _ => 0,
         }
     }
 

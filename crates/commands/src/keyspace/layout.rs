@@ -77,6 +77,12 @@ pub fn after_fields(header: &[u8]) -> Cell {
     [header, &[u8::MAX]].concat()
 }
 
+/// After the fields of this generation, and before those of any later one.
+pub fn after_generation(header: &[u8], generation: u64) -> Cell {
+    let next = generation.checked_add(1);
+    next.map_or_else(|| after_fields(header), |next| field_cell(header, next, b""))
+}
+
 /// What a walk over a hash reads of each field.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reading {
@@ -93,8 +99,8 @@ pub fn scan_fields(
     reading: Reading,
     visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
 ) {
-    // No generation later than the header's has any fields.
-    let (first, until) = (field_cell(header, generation, b""), after_fields(header));
+    let (first, until) =
+        (field_cell(header, generation, b""), after_generation(header, generation));
     let mut visit = |cell: &[u8], value: &[u8]| {
         cell.strip_prefix(&first[..]).is_some_and(|field| visit(field, value))
     };

@@ -101,6 +101,13 @@ impl<'a> Slot<'a> {
         Ok(existed)
     }
 
+    /// Takes on the value that a [job](crate::job) has staged. All its old cells become garbage.
+    pub fn switch_to_staged(&mut self, generation: u64, value: Value) {
+        assert!(self.header.staged == generation && !self.changed, "the key is as its job left it");
+        self.touch();
+        (self.header.value, self.header.generation, self.header.staged) = (value, generation, 0);
+    }
+
     pub(super) fn set_absent(&mut self) {
         self.touch();
         self.header.value = Value::Absent;
@@ -128,6 +135,7 @@ impl<'a> Slot<'a> {
             // A client wrote it, and a generation that went back would bring garbage to life.
             generation: self.stored.generation
                 + u64::from(header.generation > self.stored.generation),
+            staged: self.stored.staged,
             ..header
         };
         self.edits = edits;

@@ -1,5 +1,5 @@
 //! RENAME and COPY. A key's name is part of the names of all its cells, so both write the whole
-//! value again.
+//! value again. A [job](crate::job) does that for a large one.
 
 use bytes::Bytes;
 
@@ -7,7 +7,7 @@ use super::{Answer, Scope, collections, count};
 use crate::keyspace::collection::{Collection, Kind};
 use crate::keyspace::layout::Reading;
 use crate::keyspace::list::List;
-use crate::keyspace::{Slot, Value};
+use crate::keyspace::{Census, Slot, Value};
 use crate::meter::{Meter, cost};
 use crate::table::{Spec, Verb};
 use crate::{Reply, limits, text};
@@ -28,7 +28,10 @@ impl Contents {
             Value::String(_) | Value::LongString { .. } => {
                 Ok(Contents::String(slot.string(meter)?.unwrap_or_default()))
             }
-            Value::Hash(_) => {
+            Value::Hash(census) => {
+                if let Census::Exact { fields, .. } = census {
+                    meter.foresee(fields, limits::REQUEST_FIELDS)?;
+                }
                 let (mut fields, mut bytes) = (Vec::new(), 0);
                 slot.visit_fields(Reading::NamesAndValues, meter, |field, value| {
                     fields.push((Bytes::copy_from_slice(field), Bytes::copy_from_slice(value)));
@@ -92,10 +95,13 @@ impl Contents {
 fn replace(scope: &mut Scope, from: &[u8], to: &[u8]) -> Result<(), Reply> {
     let (meter, now_ms) = (scope.meter, scope.moment.now_ms);
     let source = scope.slot(from)?;
-    let (contents, expire_at_ms) = (Contents::read(source, meter)?, source.expire_at_ms());
-    let span_ms = source.header.span_ms;
+    let (expire_at_ms, span_ms) = (source.expire_at_ms(), source.header.span_ms);
+    let is_string = source.header.value.type_name() == "string";
+    let copy = |scope: &mut Scope| {
+        Contents::read(scope.slot(from)?, meter)?.write(scope.slot(to)?, now_ms, meter)
+    };
+    if is_string { copy(scope) } else { scope.build(to, false, copy) }?;
     let target = scope.slot(to)?;
-    contents.write(target, now_ms, meter)?;
     target.set_expiry(expire_at_ms, meter)?;
     target.header.span_ms = span_ms;
     Ok(())

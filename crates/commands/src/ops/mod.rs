@@ -8,6 +8,7 @@ mod copying;
 mod floats;
 mod hashes;
 mod keys;
+pub mod large;
 mod lcs;
 mod lists;
 mod picking;
@@ -22,6 +23,7 @@ pub use self::popping::{Pop, timeout_ms};
 use std::collections::BTreeMap;
 
 use self::collections::{algebra, sets, sorted};
+use self::large::{Deferral, Recipe};
 use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
@@ -49,6 +51,7 @@ pub struct Scope<'s, 'a> {
     pub has_caught_up: bool,
     /// A key that a script has built, and for lack of which the request was halted.
     pub unnamed: Option<Key>,
+    pub deferral: Deferral<'s>,
     /// What the request has published so far.
     pub published: Vec<Published>,
     published_bytes: usize,
@@ -93,6 +96,7 @@ impl<'s, 'a> Scope<'s, 'a> {
             told_ms,
             has_caught_up,
             unnamed: None,
+            deferral: Deferral::default(),
             published: Vec::new(),
             published_bytes: 0,
             has_one_tag: None,
@@ -184,6 +188,25 @@ impl<'s, 'a> Scope<'s, 'a> {
         count(0)
     }
 
+    /// Runs a STORE command, which answers the size of its result.
+    fn store(&mut self, target: &[u8], run: impl FnOnce(&mut Self) -> Answer) -> Answer {
+        self.build(target, false, |scope| run(scope).map(drop))?;
+        count(self.slot(target)?.header.value.members())
+    }
+
+    /// For a command that [was too large](Deferral): the slot of its target, and what goes there.
+    pub fn recipe(&self, spec: &Spec, args: &[&[u8]]) -> Result<(usize, Recipe), Reply> {
+        use Verb::*;
+        let (target, recipe) = match spec.verb {
+            Rename | RenameNx | Copy => (args[1], Recipe::Copy(self.index_of(args[0])?)),
+            ZRangeStore | ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex => {
+                (args[0], collections::ranges::recipe(self, spec.verb, args)?)
+            }
+            _ => (args[0], algebra::recipe(self, spec, args)?),
+        };
+        Ok((self.index_of(target)?, recipe))
+    }
+
     /// Runs any command but a script. It must accept this many arguments.
     pub fn run(&mut self, spec: &'static Spec, args: &[&[u8]]) -> Answer {
         use Verb::*;
@@ -219,9 +242,14 @@ impl<'s, 'a> Scope<'s, 'a> {
                 return popping::run(self, spec, args);
             }
             Sort | SortRo => return sorting::sort(self, spec, args),
-            ZRangeStore => return collections::ranges::store(self, args),
-            SUnion | SInter | SDiff | SUnionStore | SInterStore | SDiffStore | SInterCard
-            | ZUnion | ZInter | ZDiff | ZUnionStore | ZInterStore | ZDiffStore | ZInterCard => {
+            ZRangeStore => return self.store(args[0], |it| collections::ranges::store(it, args)),
+            ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex => {
+                return collections::ranges::remove(self, spec.verb, args);
+            }
+            SUnionStore | SInterStore | SDiffStore | ZUnionStore | ZInterStore | ZDiffStore => {
+                return self.store(args[0], |scope| algebra::run(scope, spec, args));
+            }
+            SUnion | SInter | SDiff | SInterCard | ZUnion | ZInter | ZDiff | ZInterCard => {
                 return algebra::run(self, spec, args);
             }
 
@@ -274,7 +302,6 @@ impl<'s, 'a> Scope<'s, 'a> {
             ZCount | ZLexCount => collections::ranges::size,
             ZRange | ZRevRange | ZRangeByScore | ZRevRangeByScore | ZRangeByLex
             | ZRevRangeByLex => collections::ranges::list,
-            ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex => collections::ranges::remove,
             LPush | RPush | LPushX | RPushX => lists::push,
             LPop | RPop => lists::pop,
             LLen => lists::length,

@@ -217,15 +217,6 @@ impl Cells for Recorder<'_> {
     }
 }
 
-/// The members of a collection, or the elements of a list.
-fn size_of_value(value: &Value) -> usize {
-    match value {
-        Value::Collection(summary) => summary.members,
-        Value::List(ids) => ids.len(),
-        _ => 0,
-    }
-}
-
 /// Reads every cell of a collection or a list.
 fn read_all(slot: &mut Slot, meter: &Meter) -> Result<(), Reply> {
     if let Value::Collection(summary) = slot.header.value {
@@ -288,7 +279,7 @@ impl<'r> Rehearser<'r> {
         // A guess must leave the step's meter enough for what is known to be needed.
         let spare_steps = (limits::STEPS / 2).saturating_sub(meter.steps() + meter.store_steps());
         let affordable = spare_steps / STEPS_PER_MEMBER;
-        if size_of_value(&slot.header.value) <= affordable.min(whole_bytes / LEAST_MEMBER_BYTES) {
+        if slot.header.value.members() <= affordable.min(whole_bytes / LEAST_MEMBER_BYTES) {
             let (recorder, own) = (recorder(whole_bytes), Meter::default());
             let taken_steps = limits::STEPS - spare_steps;
             own.charge_store(taken_steps)?;

@@ -7,6 +7,7 @@ pub mod redis;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use onetrip_commands::job::Job;
 use onetrip_commands::{
     Cell, Cells, Command, Deadlines, Effects, Executor, Moment, Op, Outcome, Reply, Version,
     changes, start_timers,
@@ -24,6 +25,10 @@ pub struct Shard {
     pub changes: Vec<String>,
     /// Otherwise a lock that is too large fails the test, though a gateway would try with less.
     pub may_narrow: bool,
+    /// Commands are sent as under version 0.4, and jobs take steps of this size.
+    pub job_step: Option<usize>,
+    /// How many jobs have run.
+    pub jobs: usize,
     /// If present, it gets each command that has run, with its reply and effects.
     pub log: Option<Vec<(Command, Bytes, Effects)>>,
 }
@@ -85,6 +90,10 @@ fn describe(key: &[u8], change: changes::Change) -> String {
         SetElement { id, value } => format!("lset {id} {}", text(value)),
         RemoveElement { id } => format!("lrem {id}"),
         KeepElements { first, last } => format!("ltrim {first} {last}"),
+        Staged(&change) => format!("staged{}", describe(b"", change)),
+        Unstage => "unstage".into(),
+        Switch { expires_ms: None } => "switch".into(),
+        Switch { expires_ms: Some(at_ms) } => format!("switch until {at_ms}"),
     };
     format!("{} {change}", text(key))
 }
@@ -109,8 +118,22 @@ impl Shard {
     pub fn submit(&mut self, command: &Command) -> Reply {
         self.seq += 1;
         let writer = Version { client: 1, born_ms: 0, seq: self.seq };
+        let (mut command, mut job) = (command.clone(), None);
+        self.job_step.inspect(|_| command.allow_jobs());
         loop {
-            match self.executor.execute(command, writer, self.now_ms, &self.cells) {
+            let run = |it: &mut Executor| it.execute(&command, writer, self.now_ms, &self.cells);
+            let outcome = match job.take() {
+                Some(job) => self.executor.finish_job(&job, run),
+                None => run(&mut self.executor),
+            };
+            match outcome {
+                Outcome::Done { .. } if self.executor.wants_job() => {
+                    let job = job.insert(self.executor.job_for(&command));
+                    while !job.is_done() {
+                        self.step_job(job);
+                    }
+                    self.jobs += 1;
+                }
                 Outcome::Done { reply, mut effects } => {
                     start_timers(&mut effects, self.now_ms);
                     let told_time = self.executor.take_told_time();
@@ -130,6 +153,14 @@ impl Shard {
                 Outcome::Lapsed => panic!("a carried value has expired"),
             }
         }
+    }
+
+    /// Takes one step of the job, and one of the sweep.
+    pub fn step_job(&mut self, job: &mut Job) {
+        self.apply(job.step(self.job_step.unwrap(), &self.cells).effects);
+        let (keys, cells) = (job.keys(), &self.cells);
+        let sweep = self.executor.sweep_beside_job(keys, Deadlines::Expiries, 0, &[], 1, cells);
+        self.apply(sweep.effects);
     }
 
     pub fn call(&mut self, words: &[&str]) -> Reply {

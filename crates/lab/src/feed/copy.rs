@@ -62,6 +62,8 @@ impl PartialEq for Elements {
 #[derive(Default)]
 pub struct Copy {
     pub keys: BTreeMap<Bytes, Held>,
+    /// The keys' staged values, once there has been one.
+    staged: Option<Box<Copy>>,
     /// The position of each key's last change.
     positions: BTreeMap<Bytes, String>,
     /// Every short string that each key has held.
@@ -126,6 +128,16 @@ impl Copy {
             "srem" => self.remove(key, "set", &member()?)?,
             "zrem" => self.remove(key, "zset", &member()?)?,
             "lset" | "lrem" | "ltrim" => self.change_list(key, change)?,
+            "unstage" => _ = self.staged.get_or_insert_default().keys.remove(&key),
+            "switch" => {
+                let staged = self.staged.get_or_insert_default().keys.remove(&key);
+                let value = staged.context("nothing is staged")?.value;
+                self.keys.insert(key, Held { value, expires_ms: change.expires_ms });
+            }
+            other if let Some(plain) = other.strip_prefix("staged_") => {
+                let change = Change { change: plain.into(), ..change.clone() };
+                self.staged.get_or_insert_default().apply(&change)?;
+            }
             other => bail!("there is no change named {other}"),
         }
         Ok(())

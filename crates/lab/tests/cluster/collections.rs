@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use onetrip_lab::Fault;
 use onetrip_lab::check::health::Status;
 use onetrip_lab::feed::{Consumer, Copy, read_store};
 use onetrip_lab::resp::Value;
 
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, is_unsettled};
 
 const MEMBERS: usize = 500;
 
@@ -203,4 +204,40 @@ fn a_script_that_builds_keys_keeps_its_place_among_pipelined_trades() {
         let replies = [(); 3].map(|()| client.receive().unwrap().int());
         assert_eq!(replies, [Some(1), Some(1), Some(job)]);
     }
+}
+
+#[test]
+fn a_large_union_outlives_its_leader_and_reaches_a_copy_that_the_feed_makes() {
+    let cluster = TestCluster::with(|options| options.set("leader_regions", "us-east"));
+    cluster.wait_until("us-east leads", |status| {
+        status.leaders().iter().map(|it| &it.name).eq(["us-east-1"])
+    });
+    let call = |line: &str| cluster.insist("eu-1", &words(line));
+    let consumer = Consumer { cursor: cluster.dir().join("cursor"), backup: None };
+    let catch_up = |copy| {
+        consumer.catch_up(&cluster.cluster().unwrap(), &[cluster.node("eu-1")], copy).unwrap()
+    };
+    let copy = catch_up(Copy::default());
+    for start in (0..18_000).step_by(3_000) {
+        let members = String::from_iter((start..start + 3_000).map(|at| format!(" {at} m{at}")));
+        assert_eq!(call(&format!("ONCE f{start} ZADD {{b}}week{members}")).int(), Some(3_000));
+    }
+    assert_eq!(call("ONCE copy COPY {b}week {b}all").int(), Some(1));
+
+    // With the log stalled, the leader can begin the job, but nothing of it is committed.
+    cluster.apply(Fault::StallLog);
+    let union = "ONCE sum ZUNIONSTORE {b}all 2 {b}all {b}week";
+    let mut client = cluster.client("eu-1");
+    client.set_timeout(Duration::from_secs(1)).unwrap();
+    let early = client.call(&words(union)).ok().filter(|reply| !is_unsettled(reply));
+    assert_eq!(early, None, "a job's write takes no fast path");
+    cluster.apply(Fault::kill(["us-east-1"]));
+    cluster.apply(Fault::Heal);
+    assert_eq!([call(union).int(), call(union).int()], [Some(18_000); 2]);
+    assert_eq!(call("ZSCORE {b}all m700").bytes(), Some(&b"1400"[..]));
+    assert!(call("ONCE turn RENAME {b}week {b}last").is_ok());
+    let store = read_store(&mut cluster.client("eu-1")).unwrap();
+    assert!(
+        store.contains_key(&b"{b}last"[..]) && catch_up(copy).differences(&store, 0).is_empty()
+    );
 }

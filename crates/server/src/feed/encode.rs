@@ -4,6 +4,8 @@
 //! They are encoded by the node that reads the log, on the feed's own threads. The network threads,
 //! which players' requests share, then only copy them.
 
+use std::borrow::Cow;
+
 use onetrip_commands::changes::{Change, score_text};
 use onetrip_protocol::ids::{Index, ShardId};
 
@@ -38,6 +40,10 @@ pub fn change(position: Position, key: &[u8], change: Change, out: &mut Vec<u8>)
     type Texts<'a> = &'a [(&'a str, &'a [u8])];
     type Numbers<'a> = &'a [(&'a str, i64)];
     let text;
+    let (prefix, change) = match change {
+        Change::Staged(&change) => ("staged_", change),
+        change => ("", change),
+    };
     let (name, texts, numbers): (&str, Texts, Numbers) = match change {
         Change::Set { value, expires_ms: None } => ("set", &[("value", value)], &[]),
         Change::Set { value, expires_ms: Some(at_ms) } => {
@@ -59,7 +65,14 @@ pub fn change(position: Position, key: &[u8], change: Change, out: &mut Vec<u8>)
         Change::SetElement { id, value } => ("lset", &[("value", value)], &[("id", id)]),
         Change::RemoveElement { id } => ("lrem", &[], &[("id", id)]),
         Change::KeepElements { first, last } => ("ltrim", &[], &[("first", first), ("last", last)]),
+        Change::Staged(_) => unreachable!("no change is staged twice"),
+        Change::Unstage => ("unstage", &[], &[]),
+        Change::Switch { expires_ms: None } => ("switch", &[], &[]),
+        Change::Switch { expires_ms: Some(at_ms) } => {
+            ("switch", &[], &[("expires_ms", at_ms as i64)])
+        }
     };
+    let name = Cow::from(prefix) + name;
     let always = [("position", &position.text()[..]), ("key", key), ("change", name.as_bytes())];
     array(2 * (always.len() + texts.len() + numbers.len()), out);
     for (name, value) in always.iter().chain(texts) {

@@ -31,6 +31,9 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     let mut dice = Dice::new(seed);
     let is_focused = dice.chance(0.7);
     let mut setup = draw_setup(&mut dice, options, is_focused);
+    if options.jobs {
+        setup.prefer_jobs();
+    }
     executor.simulate_load(setup.hardships.busy_threads.then(|| dice.bits()));
     let start_us = setup.listen_us + setup.replica.election_timeout_us * 3;
     let first_fault_us = start_us + dice.between(500_000..=1_500_000);

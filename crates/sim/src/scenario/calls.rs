@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use onetrip_commands::restore::{Gate, GateState, RESTORING};
-use onetrip_commands::{Key, Reply, log_end, slot_of_tag};
+use onetrip_commands::{Command, Key, Reply, log_end, slot_of_tag};
 use onetrip_protocol::client::{Completion, Failure, Path};
 use onetrip_protocol::ids::Index;
 
@@ -25,6 +25,8 @@ pub struct Calls {
     lines: Vec<String>,
     /// By ticket, when the log's end was asked for, and the answer.
     log_ends: BTreeMap<usize, (Moment, Option<Index>)>,
+    /// By ticket, the one right answer to a plain Redis command.
+    expected: BTreeMap<usize, Reply>,
 }
 
 /// The key that a story's name stands for. Neighbouring letters have slots in the same range, but
@@ -62,6 +64,14 @@ impl Calls {
             let ticket = self.recorder.ask_log_end(world, Caller { gateway, stream: 0 });
             self.log_ends.insert(ticket, (self.recorder.history.next_moment(), None));
             return;
+        }
+        if verb == "redis" {
+            let argv = Vec::from_iter(words.by_ref().take_while(|&word| word != "gives"));
+            let command = Command::parse(&argv, Default::default()).expect("it is a command");
+            let caller = Caller { gateway, stream: 1 };
+            let ticket = self.recorder.send_unrecorded(world, command, caller);
+            self.expected.insert(ticket, words.word().parse().map_or(Reply::OK, Reply::Int));
+            return self.lines.push(words.line.into());
         }
         let stream = if verb == "aside" { 2 } else { 1 };
         verb = if verb == "aside" { words.word() } else { verb };
@@ -130,6 +140,13 @@ impl Calls {
         result: &Result<Completion, Failure>,
     ) -> Result<String, Violation> {
         self.recorder.record(world, ticket, result)?;
+        if let (Some(expected), Ok(done)) = (self.expected.get(&ticket), result) {
+            let (line, reply) = (&self.lines[ticket], Reply::decode(&done.reply));
+            return match reply == *expected {
+                true => Ok(format!("{line} -> right")),
+                false => Err(Promise::Serializable.broken(format!("{line}, but gave {reply:?}"))),
+            };
+        }
         let Some(send) = self.recorder.calls[ticket].send else {
             let is_ok = result.as_ref().is_ok_and(|done| match self.log_ends.get_mut(&ticket) {
                 Some((_, end)) => {

@@ -83,6 +83,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("hold_timeout", _) => setup.replica.hold_timeout_us = words.duration_us(value),
             ("token_life", _) => setup.replica.token_life_ms = words.duration_us(value) / 1000,
             ("once_ttl", _) => setup.set_once_ttl(words.duration_us(value) / 1000),
+            ("jobs", "yes") => setup.prefer_jobs(),
             ("references", "yes") => setup.replica.bounds.referred_bytes = 2,
             ("idle_cutoffs", "yes") => setup.replica.bounds.idle_cutoff_gap_ms = usual_gap_ms,
             ("give_up", _) => {

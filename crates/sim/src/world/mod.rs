@@ -76,6 +76,7 @@ impl<'a> World<'a> {
         executor: &'a mut Executor,
         traced: bool,
     ) -> World<'a> {
+        executor.prefer_jobs(setup.prefers_jobs());
         let mut env = Env::new(setup, dice, executor);
         env.trace = traced.then(String::new);
         let map = setup.bootstrap_config().map(0);

@@ -15,6 +15,7 @@
 //! The effects on the fields that start with `m` say which members were added, given a new score,
 //! or removed.
 
+mod building;
 mod node;
 mod saving;
 mod tree;
@@ -24,6 +25,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use siphasher::sip::SipHasher13;
 
+pub use self::building::{Builder, Serials, Write};
 pub use self::node::Entry;
 use self::tree::Tree;
 use super::{Fields, Slot, Value, layout, wrong_type};
@@ -32,13 +34,18 @@ use crate::table::Verb;
 use crate::wire::{Put, Reader};
 use crate::{Reply, limits};
 
-const MEMBER: u8 = b'm';
+pub const MEMBER: u8 = b'm';
+const BY_SERIAL: [u8; 2] = *b"ab";
+const BY_SCORE: [u8; 2] = *b"st";
 /// Serial numbers from this one up to twice it are hashes of their members, and the count never
 /// gets so far. A scan visits them after all the others, so a member that gets one moves ahead of
 /// the scan's cursor, or stays where it was.
 pub const FIRST_BY_NAME: u64 = 1 << 40;
 /// Up to this many members are removed by name, however few are left.
 const REMOVED_ONE_BY_ONE: usize = 1_000;
+/// No request has the steps to look up and write more members than this.
+const MOST_MOVED: usize =
+    limits::STEPS / (cost::CELL_READ + cost::LOOKUP + cost::MEMBER_CHANGED + cost::FIELD_WRITE);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -54,6 +61,17 @@ pub struct Summary {
     pub members: usize,
     /// The last number given out, as a member's serial number or as a node's id.
     pub last_number: u64,
+}
+
+impl Summary {
+    fn next_number(&mut self) -> u64 {
+        self.last_number = self.last_number.wrapping_add(1);
+        self.last_number
+    }
+}
+
+fn serial_by_name(member: &[u8]) -> u64 {
+    FIRST_BY_NAME + SipHasher13::new().hash(member) % FIRST_BY_NAME
 }
 
 /// The two orders in which members can be ranked.
@@ -177,15 +195,10 @@ impl Storage<'_, '_> {
             || slot.edits.contains_key(&field[..])
             || self.written.contains_key(&field[..]);
         if is_replacing || slot.stored.value.is_collection() && may_have_been_removed {
-            FIRST_BY_NAME + SipHasher13::new().hash(member) % FIRST_BY_NAME
+            serial_by_name(member)
         } else {
-            self.next_number()
+            self.summary.next_number()
         }
-    }
-
-    fn next_number(&mut self) -> u64 {
-        self.summary.last_number = self.summary.last_number.wrapping_add(1);
-        self.summary.last_number
     }
 }
 
@@ -214,8 +227,8 @@ impl<'s, 'a> Collection<'s, 'a> {
     ) -> Collection<'s, 'a> {
         Collection {
             storage: Storage { slot, meter, summary, base, written: Fields::new() },
-            by_serial: Tree::new(*b"ab"),
-            by_score: Tree::new(*b"st"),
+            by_serial: Tree::new(BY_SERIAL),
+            by_score: Tree::new(BY_SCORE),
         }
     }
 
@@ -365,6 +378,7 @@ impl<'s, 'a> Collection<'s, 'a> {
     /// Removes the members with these ranks in a sorted set. If few of many are to stay, it starts
     /// afresh with those, so that a leaderboard of any size can be cut down to its top.
     pub fn remove_ranks(&mut self, ranks: Range<usize>) -> Result<(), Reply> {
+        self.storage.meter.foresee(ranks.len().min(self.len() - ranks.len()), MOST_MOVED)?;
         if ranks.len() <= REMOVED_ONE_BY_ONE.max(self.len() - ranks.len()) {
             let entries = self.range(Order::ByScore, ranks)?;
             return self.remove_all(&entries);

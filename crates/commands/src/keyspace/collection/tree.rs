@@ -22,7 +22,7 @@ use crate::meter::cost;
 use crate::wire::Put;
 
 /// The root never moves: when it splits, its items go to two new nodes.
-const ROOT: u64 = 0;
+pub const ROOT: u64 = 0;
 /// Far deeper than a real tree gets. It stops a damaged one, with a cycle, from overflowing the
 /// stack.
 const MAX_DEPTH: usize = 32;
@@ -46,7 +46,7 @@ struct Open {
 /// The branches from the root down to a node, each with the position of the child that was taken.
 type Path = smallvec::SmallVec<[(u64, usize); 6]>;
 
-fn field_name(prefix: u8, id: u64) -> Vec<u8> {
+pub fn field_name(prefix: u8, id: u64) -> Vec<u8> {
     let mut name = vec![prefix];
     name.put_number(id);
     name
@@ -91,7 +91,8 @@ impl Tree {
 
     /// Makes a child of `node`.
     fn create(&mut self, separator: Entry, node: Node, storage: &mut Storage) -> Item {
-        let item = Item { entry: separator, child: storage.next_number(), count: node.count() };
+        let item =
+            Item { entry: separator, child: storage.summary.next_number(), count: node.count() };
         self.open.insert(
             item.child,
             Open { node, has_new_items: true, has_new_counts: true, ..Open::default() },

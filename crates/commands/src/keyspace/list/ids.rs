@@ -34,6 +34,11 @@ pub fn size(ids: &Range<i64>) -> usize {
 }
 
 impl Ids {
+    /// Those of a new list, which must have an element.
+    pub fn from_zero(elements: usize) -> Ids {
+        Ids { runs: std::iter::once(0..elements as i64).collect(), has_garbage: false }
+    }
+
     pub fn len(&self) -> usize {
         self.runs.iter().map(size).sum()
     }

@@ -11,22 +11,19 @@ use super::{listing, store};
 use crate::keyspace::collection::{Collection, Kind, order_of};
 use crate::keyspace::{Slot, Value};
 use crate::meter::{Meter, cost};
+use crate::ops::large::{Aggregate, Operation, Recipe, or_zero};
 use crate::ops::{Answer, Scope, at_least, count};
 use crate::table::{Spec, Verb};
 use crate::transaction::LISTED_UNASKED;
-use crate::{Reply, text};
+use crate::{Reply, limits, text};
 
 /// Looking one member up costs about as much as listing this many.
 const LISTED_PER_LOOKUP: usize = 4;
 
-type Members = Vec<(Bytes, f64)>;
+/// No request has the steps to list and sort more members than this.
+const MOST_LISTED: usize = limits::STEPS / (cost::CELL_VISITED + cost::MEMBER_SORTED);
 
-#[derive(Clone, Copy, PartialEq)]
-enum Operation {
-    Union,
-    Intersection,
-    Difference,
-}
+type Members = Vec<(Bytes, f64)>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Output {
@@ -34,13 +31,6 @@ enum Output {
     /// Into the key that is the first argument.
     Store,
     Count,
-}
-
-#[derive(Clone, Copy)]
-enum Aggregate {
-    Sum,
-    Min,
-    Max,
 }
 
 struct Input<'s, 'a> {
@@ -161,22 +151,6 @@ impl Options {
     }
 }
 
-/// Redis takes infinity times zero, and infinity less infinity, to be zero.
-fn or_zero(score: f64) -> f64 {
-    if score.is_nan() { 0.0 } else { score }
-}
-
-impl Aggregate {
-    fn merge(self, total: f64, score: f64) -> f64 {
-        match self {
-            Aggregate::Sum => or_zero(total + score),
-            Aggregate::Min if score < total => score,
-            Aggregate::Max if score > total => score,
-            Aggregate::Min | Aggregate::Max => total,
-        }
-    }
-}
-
 /// Charges for sorting a member among others, or finding it among them.
 fn charge_search(member: &[u8], meter: &Meter) -> Result<(), Reply> {
     meter.charge_ahead(cost::MEMBER_SORTED + 4 * cost::copying(member.len()))
@@ -256,7 +230,12 @@ fn filter(
     Ok(kept)
 }
 
-pub fn run(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
+/// The command's inputs, in the order in which they are combined, and its options.
+fn open_inputs<'s, 'a>(
+    scope: &'s Scope<'_, 'a>,
+    spec: &Spec,
+    args: &[&[u8]],
+) -> Result<(Vec<Input<'s, 'a>>, Options), Reply> {
     let (kind, operation, output) = shape_of(spec.verb).expect("the command combines collections");
     let (keys, words) = split_keys(spec, kind, &args[usize::from(output == Output::Store)..])?;
     let meter = scope.meter;
@@ -271,6 +250,30 @@ pub fn run(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
     // Sums of doubles depend on their order, and this is Redis's.
     if operation != Operation::Difference {
         inputs.sort_by_key(|input| input.collection.len());
+    }
+    Ok((inputs, options))
+}
+
+/// That of a STORE command.
+pub fn recipe(scope: &Scope, spec: &Spec, args: &[&[u8]]) -> Result<Recipe, Reply> {
+    let (kind, operation, _) = shape_of(spec.verb).expect("the command combines collections");
+    let (inputs, options) = open_inputs(scope, spec, args)?;
+    let index = |input: &Input| scope.slots.partition_point(|slot| slot.key < input.slot.key);
+    let inputs = inputs.iter().map(|input| (index(input), input.weight)).collect();
+    Ok(Recipe::Combine(kind, operation, options.aggregate, inputs))
+}
+
+pub fn run(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
+    let (kind, operation, output) = shape_of(spec.verb).expect("the command combines collections");
+    let ((mut inputs, options), meter) = (open_inputs(scope, spec, args)?, scope.meter);
+    let mut sizes = inputs.iter().map(|input| input.collection.len());
+    match (output, operation) {
+        (Output::Store, Operation::Union) => {
+            meter.foresee(sizes.clone().max().unwrap_or(0), limits::REQUEST_FIELDS)?;
+            meter.foresee(sizes.sum(), MOST_LISTED)?;
+        }
+        (Output::Store, _) => meter.foresee(sizes.next().unwrap_or(0), MOST_LISTED)?,
+        _ => {}
     }
     let mut members = match operation {
         Operation::Union => union(&mut inputs, options.aggregate, meter)?,

@@ -1,13 +1,16 @@
 //! The commands on a range of a sorted set. Finding the range reads two paths of the tree, whatever
 //! its length.
 
+use std::ops::Range;
+
 use super::bounds::{Bounds, By};
 use super::listing;
 use crate::keyspace::collection::{Collection, Entry, Kind, Order};
 use crate::meter::Meter;
+use crate::ops::large::Recipe;
 use crate::ops::{Answer, Call, Scope, count};
 use crate::table::Verb;
-use crate::{Reply, text};
+use crate::{Reply, limits, text};
 
 /// `None` for the commands that take it as an option.
 fn by_of(verb: Verb) -> Option<By> {
@@ -74,7 +77,7 @@ impl Query {
         })
     }
 
-    fn run(&self, set: &mut Collection) -> Result<Vec<Entry>, Reply> {
+    fn ranks(&self, set: &mut Collection) -> Result<Range<usize>, Reply> {
         let all = self.bounds.ranks(set, self.is_reversed)?;
         // A negative offset skips all, and a negative count takes all.
         let up_to = |number: i64, most: usize| {
@@ -83,7 +86,11 @@ impl Query {
         let skipped = up_to(self.limit.0, all.len());
         let taken = up_to(self.limit.1, all.len() - skipped);
         let start = if self.is_reversed { all.end - skipped - taken } else { all.start + skipped };
-        let mut entries = set.range(Order::ByScore, start..start + taken)?;
+        Ok(start..start + taken)
+    }
+
+    fn entries(&self, ranks: Range<usize>, set: &mut Collection) -> Result<Vec<Entry>, Reply> {
+        let mut entries = set.range(Order::ByScore, ranks)?;
         if self.is_reversed {
             entries.reverse();
         }
@@ -99,7 +106,7 @@ pub fn list(call: Call) -> Answer {
     if let (Some(calls), Bounds::Ranks(1.., _)) = (call.slot.calls, &query.bounds) {
         calls.note_margin(&query.bounds.ranks(&mut set, query.is_reversed)?);
     }
-    let entries = query.run(&mut set)?;
+    let entries = query.entries(query.ranks(&mut set)?, &mut set)?;
     listing(entries.into_iter().map(Entry::into_scored), query.with_scores, call.meter)
 }
 
@@ -109,7 +116,10 @@ pub fn store(scope: &mut Scope, args: &[&[u8]]) -> Answer {
     let query = Query::parse(Verb::ZRangeStore, &args[2..], meter)?;
     let source = scope.slot(args[1])?;
     source.note_call(Verb::ZRange, &args[2..], 0);
-    let entries = query.run(&mut Collection::open(source, Kind::Sorted, meter)?)?;
+    let mut set = Collection::open(source, Kind::Sorted, meter)?;
+    let ranks = query.ranks(&mut set)?;
+    meter.foresee(ranks.len(), limits::REQUEST_FIELDS)?;
+    let entries = query.entries(ranks, &mut set)?;
     super::store(
         scope.slot(args[0])?,
         Kind::Sorted,
@@ -118,20 +128,39 @@ pub fn store(scope: &mut Scope, args: &[&[u8]]) -> Answer {
     )
 }
 
-fn bounds_of(call: &Call) -> Result<Bounds, Reply> {
-    Bounds::parse(by_of(call.spec.verb).unwrap_or(By::Rank), call.args[0], call.args[1], call.meter)
+fn bounds_of(verb: Verb, args: &[&[u8]], meter: &Meter) -> Result<Bounds, Reply> {
+    Bounds::parse(by_of(verb).unwrap_or(By::Rank), args[0], args[1], meter)
 }
 
 /// ZCOUNT and ZLEXCOUNT.
 pub fn size(call: Call) -> Answer {
-    count(bounds_of(&call)?.ranks(&mut call.open()?, false)?.len())
+    count(bounds_of(call.spec.verb, call.args, call.meter)?.ranks(&mut call.open()?, false)?.len())
 }
 
 /// ZREMRANGEBYRANK, ZREMRANGEBYSCORE and ZREMRANGEBYLEX.
-pub fn remove(mut call: Call) -> Answer {
-    let bounds = bounds_of(&call)?;
-    count(call.change(|set| {
-        let ranks = bounds.ranks(set, false)?;
-        set.remove_ranks(ranks.clone()).map(|()| ranks.len())
-    })?)
+pub fn remove(scope: &mut Scope, verb: Verb, args: &[&[u8]]) -> Answer {
+    let (meter, index) = (scope.meter, scope.index_of(args[0])?);
+    let bounds = bounds_of(verb, &args[1..], meter)?;
+    let before = scope.slots[index].header.value.members();
+    scope.build(args[0], true, |scope| {
+        let slot = &mut scope.slots[index];
+        slot.note_call(verb, &args[1..], scope.moment.seed);
+        let mut set = Collection::open(slot, Kind::Sorted, meter)?;
+        let ranks = bounds.ranks(&mut set, false)?;
+        set.remove_ranks(ranks)?;
+        let update = set.finish()?;
+        slot.save(update, meter)
+    })?;
+    count(before.saturating_sub(scope.slots[index].header.value.members()))
+}
+
+/// That of ZRANGESTORE, or of a ZREMRANGE command.
+pub fn recipe(scope: &Scope, verb: Verb, args: &[&[u8]]) -> Result<Recipe, Reply> {
+    let (meter, is_store) = (scope.meter, verb == Verb::ZRangeStore);
+    let index = scope.index_of(args[usize::from(is_store)])?;
+    let set = &mut Collection::open(&scope.slots[index], Kind::Sorted, meter)?;
+    Ok(match is_store {
+        true => Recipe::Within(index, Query::parse(verb, &args[2..], meter)?.ranks(set)?),
+        false => Recipe::Without(index, bounds_of(verb, &args[1..], meter)?.ranks(set, false)?),
+    })
 }

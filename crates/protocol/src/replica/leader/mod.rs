@@ -422,6 +422,7 @@ impl Leader {
             self.log_barrier(core, cx);
         }
         self.flusher.advance(core, cx, &mut self.shard, self.phase.is_serving(core), None);
+        self.shard.advance_job(core, cx, self.phase.is_serving(core));
         self.pipeline(core, cx).resume_rate_limited();
         self.maintenance.sweep_if_due(core, cx, &self.phase, &mut self.shard);
     }
@@ -456,6 +457,7 @@ impl Leader {
             self.shard.tail.close_at_us(),
             self.maintenance.due_us(),
             self.flusher.due_us(),
+            self.shard.job.as_ref().map(|job| job.step_at_us),
             self.throttles.due_us(),
         ];
         timers.into_iter().flatten().min()

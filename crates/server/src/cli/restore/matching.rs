@@ -54,6 +54,9 @@ fn size(command: &Words) -> usize {
 impl Tag {
     /// Returns about how much memory it takes.
     fn add(&mut self, key: &[u8], change: Change) -> usize {
+        if let Change::Staged(_) = change {
+            return 0;
+        }
         if let Change::Set { expires_ms: Some(at_ms), .. } | Change::Expire { expires_ms: at_ms } =
             change
         {

@@ -82,8 +82,9 @@ impl Sweeper {
             Deadlines::Timers => shard.tail.age_ms(now),
         };
         cx.store.allow_disk_reads(is_warmed);
+        let (job_keys, cells) = (shard.keys_of_job(), &shard.tail.over(cx.store));
         let mut sweep =
-            cx.executor.sweep(deadlines, now_ms, &self.cursor, limit, &shard.tail.over(cx.store));
+            cx.executor.sweep_beside_job(job_keys, deadlines, now_ms, &self.cursor, limit, cells);
         if let Err(Cold(id)) = shard.warming.check(cx) {
             let work = WarmWork::Sweep { deadlines, now_ms, from: self.cursor.clone(), limit };
             cx.out.tasks.push(Task::Warm(Warm { id, work }));

@@ -20,6 +20,7 @@ use onetrip_commands::Key;
 pub use self::lock_queue::{LockQueue, Rank};
 use self::work::WorkId;
 pub use self::work::{Address, Blocker, RemoteStep, Work, Write};
+use crate::deadline::Deadline;
 use crate::ids::{Now, RequestId, Seq, SessionId};
 use crate::message::Class;
 use crate::settings::ReplicaSettings;
@@ -75,6 +76,12 @@ impl Parked {
     /// Whether this work, or an earlier try of it, is parked.
     pub fn holds(&self, work: &Work) -> bool {
         self.work.contains_key(&work.id())
+    }
+
+    /// The deadline of this write, if it is parked.
+    pub fn deadline_of(&self, id: RequestId) -> Option<Deadline> {
+        let Work::Write(write) = self.work.get(&WorkId::Write(id))? else { return None };
+        Some(write.request.deadline)
     }
 
     /// Files the work under its blocker, whether or not there is room.

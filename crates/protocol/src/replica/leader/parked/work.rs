@@ -234,6 +234,10 @@ pub enum Blocker {
     Pin(Key),
     /// It is this step of a transaction, and waits for other shards or in the lock queue.
     Shards(RequestId),
+    /// Its job is building its result.
+    OwnJob,
+    /// Another write's job is under way, and it needs one of that job's keys, or a job too.
+    OtherJob,
     /// It is part of a bulk load, and a follower must catch up.
     Follower,
     /// It is a flush that waits for locks, or has many flushed keys. Each tick tries it again.
@@ -261,7 +265,7 @@ impl Blocker {
 
     /// Whether the wait ends without any further request.
     pub(super) fn ends_by_itself(&self) -> bool {
-        matches!(self, Blocker::Follower | Blocker::FlushTick | Blocker::Room)
+        matches!(self, Blocker::Follower | Blocker::FlushTick | Blocker::Room | Blocker::OwnJob)
             || Blocker::RATE_LIMITS.contains(self)
     }
 

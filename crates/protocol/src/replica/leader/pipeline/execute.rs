@@ -6,7 +6,7 @@
 
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Beneath, Step, StepReply};
-use onetrip_commands::{Cells, Command, Key, Outcome, Postponed};
+use onetrip_commands::{Cells, Command, Executor, Key, Outcome, Postponed};
 
 use super::Pipeline;
 use crate::ids::RequestId;
@@ -48,6 +48,9 @@ impl Pipeline<'_, '_> {
             return Ok(Output::reply_only(StepReply::GaveWay.encode()));
         }
         self.flusher.check_may_run(self.core, self.cx, self.shard, command)?;
+        if let Some(refusal) = self.yield_to_job(command, writer)? {
+            return Ok(refusal);
+        }
         let now = self.cx.now;
         // A write is first tried by the latest date that its replay might go by.
         let replay_ms = writer.map_or(0, |_| self.shard.tail.replay_date_ms(command));
@@ -63,6 +66,14 @@ impl Pipeline<'_, '_> {
                     continue;
                 }
                 Outcome::Done { reply, effects } => {
+                    if let Some(writer) = writer.filter(|_| self.cx.executor.wants_job()) {
+                        let job = self.cx.executor.job_for(command);
+                        // The holder of a lock would change the key beneath the job.
+                        return Err(match passable.pop() {
+                            Some((key, _)) => Blocker::Lock(key),
+                            None => self.shard.begin_job(self.cx, job, writer),
+                        });
+                    }
                     depends_on_our_clock |=
                         self.cx.executor.went_by_date() && !broken(Break::DatedWriteIsFast);
                     self.throttles.costly.note_reply(&self.core.settings.bounds, reply.len(), now);
@@ -114,6 +125,28 @@ impl Pipeline<'_, '_> {
         }
     }
 
+    /// Keeps writes off the keys of a job that is under way. A transaction's lock or decision is
+    /// refused and not parked, so that it frees its keys in other shards.
+    fn yield_to_job(
+        &self,
+        command: &Command,
+        writer: Option<RequestId>,
+    ) -> Result<Option<Output>, Blocker> {
+        let Some((running, writer)) = self.shard.job.as_ref().zip(writer) else { return Ok(None) };
+        if running.writer == writer {
+            return if running.job.is_done() { Ok(None) } else { Err(Blocker::OwnJob) };
+        }
+        if command.read_only || !command.keys.iter().any(|key| running.has(key)) {
+            return Ok(None);
+        }
+        if !Step::is_step(command) {
+            return Err(Blocker::OtherJob);
+        }
+        // A successor has no job, so its replay would not give way.
+        let refusal = Output::reply_only(StepReply::GaveWay.encode());
+        Ok(Step::heading(command).map(|_| Output { depends_on_our_clock: true, ..refusal }))
+    }
+
     /// One call of the executor, in which the `passable` locks are not seen.
     fn execute_once(
         &mut self,
@@ -128,9 +161,13 @@ impl Pipeline<'_, '_> {
             let shard = tokens::unpacked(self.core, &self.shard.tail, self.cx.store);
             let beneath = Beneath::new(&shard, passable);
             let cells: &dyn Cells = if passable.is_empty() { &shard } else { &beneath };
-            let mut outcome = match mode.is_long {
-                true => Ok(self.cx.executor.execute(command, version, now_ms, cells)),
-                false => self.cx.executor.execute_briefly(command, version, now_ms, cells),
+            let run = |executor: &mut Executor| match mode.is_long {
+                true => Ok(executor.execute(command, version, now_ms, cells)),
+                false => executor.execute_briefly(command, version, now_ms, cells),
+            };
+            let mut outcome = match self.shard.job.as_ref().filter(|it| Some(it.writer) == writer) {
+                Some(running) => self.cx.executor.finish_job(&running.job, run),
+                None => run(self.cx.executor),
             };
             if let Ok(Outcome::Done { effects, .. }) = &mut outcome {
                 beneath.restore_locks(effects);

@@ -223,6 +223,7 @@ impl Pipeline<'_, '_> {
         {
             self.shard.tail.log(self.core, Op::GateChanged);
             self.shard.peeked.forget_all();
+            self.shard.drop_job();
             self.shard.tail.clear_cache();
         }
 

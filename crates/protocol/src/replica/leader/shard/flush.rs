@@ -55,6 +55,7 @@ impl Flusher {
     pub fn begin(&mut self, cx: &Context, shard: &mut Shard) {
         *self = Flusher::load(cx, &shard.tail);
         shard.peeked.forget_all();
+        shard.drop_job();
     }
 
     fn load(cx: &Context, tail: &Tail) -> Flusher {

@@ -9,6 +9,7 @@ mod conflicts;
 mod flush;
 mod gate;
 mod homes;
+mod jobs;
 mod peeked;
 mod pins;
 mod readers;
@@ -26,6 +27,7 @@ pub use self::flush::Flusher;
 use self::gate::Gatekeeper;
 use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
+use self::jobs::RunningJob;
 use self::peeked::Peeked;
 use self::pins::Pins;
 use self::readers::LateReads;
@@ -53,6 +55,7 @@ pub struct Shard {
     pub conflicts: Conflicts,
     pub gate: Gatekeeper,
     pub homes: Homes,
+    pub job: Option<Box<RunningJob>>,
     pub late_reads: LateReads,
     pub peeked: Peeked,
     pub pins: Pins,
@@ -110,6 +113,7 @@ impl Shard {
             conflicts: Conflicts::default(),
             gate: Gatekeeper::default(),
             homes: Homes::default(),
+            job: None,
             late_reads: LateReads::new(),
             peeked: Peeked::default(),
             pins: Pins::default(),
@@ -275,6 +279,7 @@ impl Shard {
     pub fn note_change(&mut self, key: &Key, is_for_reading: bool) {
         if !is_for_reading {
             self.peeked.forget(key);
+            self.drop_job_of(key);
         }
         self.parked.lock_queue().wake_key(key);
     }

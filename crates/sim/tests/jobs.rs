@@ -1,0 +1,82 @@
+//! Jobs rebuild a leaderboard again and again while players score on it, and leaders die.
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Executor, Moment, Op, Reply};
+use onetrip_protocol::client::Failure;
+use onetrip_sim::dice::Dice;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Notice, World};
+
+/// The first two score a point, one of them across shards. The rest leave the board as it is.
+const REQUESTS: [&str; 5] = [
+    "ZINCRBY {b}board 1 ana",
+    "ZINCRBY {b}board 1 ana;INCR {a}wins;INCR {c}wins",
+    "ZUNIONSTORE {b}board 2 {b}board {b}none",
+    "ZREMRANGEBYSCORE {b}board -9 -1",
+    "COPY {b}board {b}copy REPLACE",
+];
+
+fn command(text: &str) -> Command {
+    let words = |line: &str| line.split(' ').map(|word| Bytes::from(word.to_owned())).collect();
+    let ops = Vec::from_iter(text.split(';').map(|line| Op::parse(words(line)).unwrap()));
+    Command::block(&ops, &[], None, Moment::default()).unwrap()
+}
+
+/// The tickets and the results of the answers that come within that time.
+fn wait(world: &mut World, time_us: u64) -> Vec<(usize, Result<Reply, Failure>)> {
+    let (until_us, mut answers) = (world.env.now_us + time_us, Vec::new());
+    while world.env.now_us < until_us {
+        world.run_until(until_us);
+        for notice in std::mem::take(&mut world.env.notices) {
+            match notice {
+                Notice::Answered(ticket, result) => {
+                    answers.push((ticket, result.map(|done| Reply::decode(&done.reply))));
+                }
+                Notice::Broken(violation) => panic!("{violation:?}"),
+                _ => {}
+            }
+        }
+    }
+    answers
+}
+
+#[test]
+fn no_point_is_lost_or_doubled_while_jobs_rebuild_a_board() {
+    for seed in 0..8 {
+        let (mut setup, mut dice) = (Setup { shards: 4, ..Setup::calm(5) }, Dice::new(seed));
+        setup.prefer_jobs();
+        let mut executor = Executor::default();
+        let world = &mut World::new(&setup, dice.fork(), &mut executor, false);
+        wait(world, 5_000_000);
+        let others = String::from_iter((0..30).map(|number| format!(" 0 m{number}")));
+        world.submit(0, 0, command(&format!("ZADD {{b}}board 0 ana{others}")), 0);
+        wait(world, 2_000_000);
+
+        let (mut sure, mut unsure, mut jobs, mut dead) = (0, 0, 0, None);
+        for turn in 1..=200 {
+            let ticket = dice.below(REQUESTS.len());
+            world.submit(dice.below(5), turn, command(REQUESTS[ticket]), ticket);
+            if turn % 25 == 0 {
+                match dead.take() {
+                    Some(node) => world.start(node),
+                    None => dead = world.leader(dice.below(4) as u16).map(|(node, _)| node),
+                }
+                dead.inspect(|&node| world.cut_power(node));
+            }
+            let time_us = if turn < 200 { dice.between(1..=200_000) } else { 30_000_000 };
+            for answer in wait(world, time_us) {
+                match answer {
+                    (_, Ok(Reply::Error(error))) => panic!("seed {seed}: {error}"),
+                    (0 | 1, Ok(_)) => sure += 1,
+                    (0 | 1, Err(Failure::Unknown(_))) => unsure += 1,
+                    (_, result) => jobs += i64::from(result.is_ok()),
+                }
+            }
+        }
+        assert!(sure > 20 && jobs > 20, "seed {seed}: {sure} points and {jobs} jobs");
+        let check = format!("ZCOUNT {{b}}board {sure} {};ZCARD {{b}}board", sure + unsure);
+        world.submit(0, 0, command(&check), 0);
+        let (_, reply) = wait(world, 2_000_000).remove(0);
+        assert_eq!(reply.unwrap(), Reply::Array(vec![Reply::Int(1), Reply::Int(31)]), "{seed}");
+    }
+}
