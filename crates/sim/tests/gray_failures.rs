@@ -282,12 +282,12 @@ fn a_node_that_stops_cleanly_beside_a_lost_minority_serves_again() {
 }
 
 /// On a starved thread, costly scripts can make every round that long. One tick passes in each.
-fn keeps_the_lead_with_rounds_of(round_us: u64) -> bool {
+fn keeps_the_lead_with_rounds_of(rounds_us: &[u64]) -> bool {
     let (setup, mut executor) = (Setup::calm(3), Executor::default());
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(5_000_000);
     let (leader, before) = world.leader(0).unwrap();
-    for _ in 0..10 {
+    for round_us in rounds_us {
         world.pause(leader);
         world.run_until(world.env.now_us + round_us);
         world.resume(leader);
@@ -299,7 +299,15 @@ fn keeps_the_lead_with_rounds_of(round_us: u64) -> bool {
 
 #[test]
 fn a_leader_whose_rounds_are_shorter_than_the_timeout_is_not_unseated() {
-    assert!(keeps_the_lead_with_rounds_of(400_000));
+    assert!(keeps_the_lead_with_rounds_of(&[400_000; 10]));
+}
+
+#[test]
+fn followers_sit_out_a_leader_s_hiccups_as_they_grow_but_not_without_end() {
+    let mut rounds_us = vec![450_000, 600_000, 800_000, 800_000];
+    assert!(keeps_the_lead_with_rounds_of(&rounds_us));
+    rounds_us.push(2_500_000);
+    assert!(!keeps_the_lead_with_rounds_of(&rounds_us));
 }
 
 /// Known issue H261. No script is stopped before it has had 10 ms of a core, which takes this long
@@ -307,5 +315,5 @@ fn a_leader_whose_rounds_are_shorter_than_the_timeout_is_not_unseated() {
 #[test]
 #[should_panic(expected = "H261")]
 fn one_script_on_a_starved_thread_unseats_no_leader() {
-    assert!(keeps_the_lead_with_rounds_of(800_000), "H261: there was an election");
+    assert!(keeps_the_lead_with_rounds_of(&[800_000; 10]), "H261: there was an election");
 }

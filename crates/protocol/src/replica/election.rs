@@ -4,12 +4,14 @@
 //! leader's death is usually unopposed, and won by the replica that can recover soonest.
 //! With the default timeout of 500 ms, the first campaigns 550 ms after the leader's last
 //! message, or at its next tick if the leader's link closes, and each next one 170 ms later. If the
-//! leader was busy, all of them have a [head start](head_start_ticks) of up to 150 ms.
+//! leader was busy, all of them have a [head start](head_start_ticks) of up to 150 ms. After a
+//! [hiccup](super::silence), all of them wait longer.
 //!
 //! Nothing here bears on safety. `journal/failover.md` says what each rule gains.
 
 use super::leader::placement;
-use super::raft::{MessageType, Role};
+use super::raft::{Message, MessageType, Role};
+use super::silence::Silence;
 use super::{Context, Core, Milestone};
 use crate::health::Load;
 use crate::ids::{NodeId, Now, Regions, ReplicaId, majority};
@@ -27,8 +29,9 @@ pub struct Election {
     random: u64,
 
     last_leader: Option<LastLeader>,
-    /// The leader's node closed its link, and has sent no heartbeat since.
-    hang_up: Option<HangUp>,
+    silence: Silence,
+    /// When the leader's node closed its link, if it has sent no heartbeat since.
+    hung_up_us: Option<u64>,
     /// We have refused our vote to a candidate whose log is shorter, and have not campaigned since.
     has_longer_log: bool,
     /// Our rank in the order of campaigning, once the leader is overdue. It is kept until we
@@ -53,20 +56,13 @@ struct LastLeader {
     heard_us: u64,
 }
 
-#[derive(Clone, Copy)]
-struct HangUp {
-    /// When the link closed.
-    at_us: u64,
-    /// When the last of the leader's entries arrived, if that was later.
-    quiet_from_us: u64,
-}
-
 impl Election {
-    pub fn new(seed: u64, now: Now) -> Election {
+    pub fn new(core: &Core, seed: u64, now: Now) -> Election {
         Election {
             random: seed,
             last_leader: None,
-            hang_up: None,
+            silence: Silence::new(core.raft.timeout_ticks()),
+            hung_up_us: None,
             has_longer_log: false,
             rank: None,
             yields_until_us: None,
@@ -81,14 +77,14 @@ impl Election {
     /// is the clock's beginning, so that it counts as long silent.
     pub fn last_leader(&self) -> Option<(ReplicaId, u64)> {
         let LastLeader { id, heard_us } = self.last_leader?;
-        Some((id, if self.hang_up.is_some() { 0 } else { heard_us }))
+        Some((id, if self.hung_up_us.is_some() { 0 } else { heard_us }))
     }
 
     /// A process that dies closes its links, so there is no need to sit out its silence. If the
     /// leader is alive after all, the others still hear it and refuse our pre-vote.
     pub fn note_hang_up(&mut self, core: &mut Core, node: NodeId, now: Now) {
         if core.known_leader().is_some_and(|leader| leader != core.id && leader.node() == node) {
-            self.hang_up = Some(HangUp { at_us: now.mono_us, quiet_from_us: now.mono_us });
+            self.hung_up_us = Some(now.mono_us);
             core.raft.expire_lease();
         }
     }
@@ -129,6 +125,11 @@ impl Election {
         }
     }
 
+    /// The messages that Raft is to see now that `message` has come.
+    pub fn pass(&mut self, message: Message) -> impl Iterator<Item = Message> + use<> {
+        self.silence.pass(message, self.hung_up_us.is_some())
+    }
+
     /// Call after Raft has seen a message of this `kind`. Only the leader's matter.
     pub fn heard(&mut self, core: &mut Core, from: ReplicaId, kind: MessageType, now: Now) {
         if core.known_leader() == Some(from) {
@@ -136,15 +137,8 @@ impl Election {
             // tick: that one may have been waiting in our host's queue.
             let is_same = self.last_leader.is_some_and(|leader| leader.id == from);
             let is_entries = kind == MessageType::MsgAppend;
-            self.hang_up.take_if(|hang_up| {
-                !is_same || !is_entries && now.mono_us > hang_up.at_us + TICK_US
-            });
-            // Entries travel on another link, so they may arrive long after their sender has died.
-            // But each would end a campaign of ours, so we count the wait from the last of them.
-            if let Some(hang_up) = self.hang_up.as_mut().filter(|_| is_entries) {
-                hang_up.quiet_from_us = now.mono_us;
-                core.raft.expire_lease();
-            }
+            self.hung_up_us
+                .take_if(|at_us| !is_same || !is_entries && now.mono_us > *at_us + TICK_US);
             self.last_leader = Some(LastLeader { id: from, heard_us: now.mono_us });
             self.yields_until_us = None;
             (self.campaigns, self.lost_elections) = (0, 0);
@@ -159,9 +153,10 @@ impl Election {
         let is_alone = members.voters == [core.id] && members.outgoing.is_empty();
         let took_us = cx.now.mono_us.saturating_sub(self.ticked_us);
         self.ticked_us = cx.now.mono_us;
+        self.silence.tick();
         if core.raft.role() == Role::Leader {
             (self.last_leader, self.campaigns, self.lost_elections) = (None, 0, 0);
-            (self.hang_up, self.has_longer_log) = (None, false);
+            (self.hung_up_us, self.has_longer_log) = (None, false);
             core.raft.tick_leader(took_us);
             // The map has given our place to another node, whose replica may not know whom to ask.
             if !cx.surroundings.owners.contains(&core.id.node()) {
@@ -182,11 +177,15 @@ impl Election {
     fn campaign_if_due(&mut self, core: &mut Core, cx: &mut Context) {
         let was_candidate = core.raft.role() == Role::Candidate;
         let base = core.raft.timeout_ticks();
-        if let Some(HangUp { quiet_from_us, .. }) =
-            self.hang_up.filter(|_| core.known_leader().is_some())
-        {
-            let quiet_us = cx.now.mono_us.saturating_sub(quiet_from_us);
-            core.raft.backdate_lease((quiet_us / TICK_US) as usize);
+        if let Some(leader) = core.known_leader() {
+            if let Some(at_us) = self.hung_up_us {
+                let since_us = cx.now.mono_us.saturating_sub(at_us);
+                core.raft.backdate_lease(base + (since_us / TICK_US) as usize);
+            } else if self.silence.is_excused() && cx.surroundings.health.can_work(leader.node()) {
+                return;
+            } else {
+                core.raft.backdate_lease(self.silence.unexcused_ticks());
+            }
         }
         if let Some(ticks) = head_start_ticks(core, cx)
             && core.raft.elapsed_ticks() + 1 + ticks == base
@@ -235,10 +234,7 @@ impl Election {
     fn timeout_ticks(&self, rank: usize, base: usize) -> usize {
         // The order of ranks has failed once if we campaign again, so chance decides too.
         let jitter = if self.campaigns > 0 { (self.random >> 33) as usize % base } else { 0 };
-        let has_late_entries =
-            self.hang_up.is_some_and(|hang_up| hang_up.quiet_from_us > hang_up.at_us);
-        let by_rank = rank * base / 3 + usize::from(has_late_entries);
-        let wait = if self.has_longer_log { 0 } else { by_rank };
+        let wait = if self.has_longer_log { 0 } else { rank * base / 3 };
         // A tick more than the others' leases, so that theirs have run out when we ask.
         (base + 1 + wait + jitter) << self.lost_elections.min(MAX_DOUBLINGS)
     }

@@ -18,6 +18,7 @@
 use std::collections::VecDeque;
 
 use super::raft::{Entry, Message, MessageType};
+use super::references::is_abridged;
 use super::{Context, Core, Replica};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, Now, ReplicaId, Term};
@@ -53,6 +54,12 @@ struct IncomingHandoff {
     streaming: Vec<(ReplicaId, Index)>,
     /// The old leader's clock when it made the entry.
     clock_ms: u64,
+}
+
+/// Whether `entry`, as it came from the leader, hands the term to anybody.
+pub fn is_handoff(entry: &Entry) -> bool {
+    !is_abridged(entry)
+        && matches!(entry::ops(entry::data_of(entry)).nth(1), Some(Op::Handoff { .. }))
 }
 
 impl Handoff {

@@ -32,6 +32,7 @@ mod resuming;
 mod retention;
 mod roll_call;
 mod saving;
+mod silence;
 mod slots;
 mod snapshot;
 mod standing;
@@ -267,7 +268,7 @@ impl Replica {
             clock_offset_ms: 0,
         };
         Ok(Replica {
-            election: Election::new(seed, now),
+            election: Election::new(&core, seed, now),
             tally: Tally::default(),
             roll_call: RollCall::default(),
             vote_piggyback: VotePiggyback::default(),

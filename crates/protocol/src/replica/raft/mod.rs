@@ -90,7 +90,7 @@ use super::Damaged;
 use crate::ids::{Index, ReplicaId, Term};
 use crate::settings::{ReplicaSettings, TICK_US};
 
-const HEARTBEAT_TICKS: usize = 2;
+pub(super) const HEARTBEAT_TICKS: usize = 2;
 /// No wait before a campaign is as long as this many election timeouts.
 const MAX_TIMEOUTS: usize = 64;
 

@@ -244,7 +244,7 @@ fn common_suffix(one: &[u8], other: &[u8]) -> usize {
     bytes + count(&one[..one.len() - bytes], &other[..other.len() - bytes])
 }
 
-fn is_abridged(entry: &Entry) -> bool {
+pub(super) fn is_abridged(entry: &Entry) -> bool {
     entry.entry_type == EntryType::EntryNormal && !entry.context.is_empty()
 }
 
