@@ -15,6 +15,8 @@ use crate::ids::NodeId;
 /// A node is [`Condition::Stalled`] once a write, a sync or a worker's round has taken this long.
 /// That is far beyond any healthy one, and leaves time to move its work within a few seconds.
 pub const STALLED_AFTER_US: u64 = 1_000_000;
+/// A node's queues are this long only if they are growing.
+const SWAMPED_FROM_US: u64 = 150_000;
 
 /// How able a node is to lead and to witness, best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +93,11 @@ impl NodeHealth {
         freeze: None,
         is_cordoned: false,
     };
+
+    /// Whether it is so short of cores or network that it cannot keep up.
+    pub fn is_swamped(&self) -> bool {
+        self.slow_by_us >= SWAMPED_FROM_US && !self.is_slow_only_to_sync
+    }
 
     /// How much later than its distance explains its witnesses answer.
     ///

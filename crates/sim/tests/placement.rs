@@ -13,6 +13,7 @@ const SECOND_US: u64 = 1_000_000;
 const SHARDS: u16 = 24;
 const US_EAST: Region = 0;
 const US_WEST: Region = 1;
+const EU: Region = 2;
 /// The first node of us-east.
 const VICTIM: NodeId = 0;
 /// The second.
@@ -235,6 +236,73 @@ fn a_far_region_that_is_elected_does_not_wait_for_the_dead_leader() {
     });
 }
 
+#[test]
+fn a_near_node_is_elected_though_it_is_slow_but_not_if_it_is_swamped() {
+    for (cores_us, region) in [(50_000, US_WEST), (200_000, EU)] {
+        with_cluster(|world| {
+            for node in [3, 4] {
+                world.slow_down(node, Slowness { cores_us, ..Slowness::default() });
+            }
+            assert_eq!(run(world, 5), 0);
+            assert_eq!(health_seen_by(world, VICTIM).condition(3), Condition::Slow);
+            world.cut_power(VICTIM);
+            world.run_until(world.env.now_us + 1_050_000);
+            assert_eq!(led_by_region(world)[usize::from(region)], 8);
+        });
+    }
+}
+
+#[test]
+fn entries_that_arrive_after_their_leader_s_death_do_not_put_the_election_off() {
+    with_cluster(|world| {
+        world.env.network.append_delay_us = 3 * SECOND_US;
+        (0..80).for_each(|_| write_for_a_twentieth_of_a_second(world, 4 * SHARDS));
+        assert_eq!(led_by_region(world), [24, 0, 0, 0, 0]);
+        world.cut_power(VICTIM);
+        world.env.network.append_delay_us = 0;
+        run(world, 2);
+        assert_eq!(led_by_region(world), [16, 8, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn a_swamped_leader_makes_way_however_many_followers_are_slow() {
+    at_peak(|world| {
+        for node in [9, 10, 12] {
+            world.slow_down(node, Slowness { sync_us: 50_000, ..Slowness::default() });
+        }
+        assert_eq!(run(world, 5), 0);
+        world.slow_down(VICTIM, Slowness { cores_us: 300_000, ..Slowness::default() });
+        assert_eq!((run(world, 3), led_in(world, US_EAST)), (4, vec![0, 4, 4]));
+    });
+}
+
+#[test]
+fn a_slow_node_gives_no_shard_back_to_a_slower_one() {
+    at_peak(|world| {
+        world.slow_down(VICTIM, Slowness { sync_us: 100_000, ..Slowness::default() });
+        assert_eq!(run(world, 6), 4);
+        world.slow_down(3, Slowness { sync_us: 40_000, ..Slowness::default() });
+        run(world, 6);
+        assert_eq!(health_seen_by(world, VICTIM).condition(3), Condition::Slow);
+        assert_eq!(led_in(world, US_EAST)[0], 0);
+    });
+}
+
+#[test]
+fn a_stopping_stand_in_prefers_a_full_node_to_a_far_one() {
+    at_peak(|world| {
+        world.env.load = 1.05;
+        run(world, 3);
+        world.slow_down(VICTIM, Slowness { sync_us: 100_000, ..Slowness::default() });
+        run(world, 10);
+        assert_eq!(led_in(world, EU), [2, 0, 0]);
+        world.ask_to_stop(6);
+        run(world, 1);
+        assert_eq!(led_by_region(world), [10, 14, 0, 0, 0]);
+    });
+}
+
 /// The queues come at once, or when they have coped for a while.
 #[test]
 fn nodes_that_a_dead_leaders_shards_overload_pass_them_on_by_degrees() {
@@ -246,9 +314,9 @@ fn nodes_that_a_dead_leaders_shards_overload_pass_them_on_by_degrees() {
             for node in 0..15 {
                 world.slow_down(node, Slowness { cores_us: 40_000, ..Slowness::default() });
             }
-            let early = run(world, 4);
+            let early = run(world, 2);
             assert!(early < 4);
-            assert_eq!(early + run(world, 7), 4);
+            assert_eq!(early + run(world, 4), 4);
             assert_eq!(led_by_region(world), [8, 12, 4, 0, 0]);
         });
     }
@@ -260,11 +328,11 @@ fn with_a_leading_region_cut_off_two_others_share_the_leading() {
         (1..5).for_each(|far| Lasting::CutLink(US_EAST, far).begin(world));
         assert_eq!(run(world, 1), 12);
         assert_eq!(led_by_region(world), [0, 24, 0, 0, 0], "us-west recovers soonest");
-        let early = run(world, 4);
-        let soon = early + run(world, 6);
-        assert!(early < soon, "a stand-in's links are idle, so it gets its shards by degrees");
+        let early = run(world, 1);
+        let soon = early + run(world, 3);
+        assert!(early < soon, "a stand-in gets its shards by degrees");
         assert_eq!((soon, led_in(world, US_WEST)), (6, vec![6; 3]), "each has room again");
-        assert_eq!(run(world, 50), 0, "the region may yet come back");
+        assert_eq!(run(world, 56), 0, "the region may yet come back");
         assert_eq!(soon + run(world, 10), 12);
         assert_eq!(led_by_region(world), [0, 12, 12, 0, 0]);
         assert_eq!(run(world, 20), 0);

@@ -71,9 +71,6 @@ const BUSY_STOP_US: u64 = 20_000;
 const SLOW_FACTOR: u64 = 3;
 /// What is usual falls by this part at each sample, and so by half in about four seconds.
 const USUAL_FADES_BY: u64 = 32;
-/// A want of cores or of network may be an overload, which would follow the shards to their next
-/// node, and the next. So it makes no node slow while one in this many is slow already.
-const NODES_PER_SLOW_NODE: usize = 8;
 /// A node that was short of cores looks well as soon as it has handed its shards over, so only
 /// taking them back can tell. It stays slow for this long, and twice as long each time that it
 /// relapses.
@@ -296,9 +293,8 @@ impl LoadTracker {
         let lacks_network =
             exceeds(self.lag.links_us, theirs.links_us, &mut self.usual.links_us, queue_margin_us);
         let is_spreading = self.load > Load::Light && now_us < self.busy_from_us + SPREADING_US;
-        let is_rare = peers.slow * NODES_PER_SLOW_NODE <= peers.lags.len() + peers.slow;
         let has_queues = (lacks_cores || lacks_network) && now_us >= self.excused_until_us;
-        let lacks_other = (is_stopped || has_queues) && is_rare && !is_spreading;
+        let lacks_other = (is_stopped || has_queues) && !is_spreading;
         lacks_other.then_some(Want::Other).or(lacks_disk.then_some(Want::Syncs))
     }
 

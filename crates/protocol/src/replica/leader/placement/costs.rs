@@ -75,7 +75,7 @@ pub fn rank(
 ///
 /// Every client waits for the winner's recovery. The most central region is elected soonest, and is
 /// a witness for most homes, so it has few records to fetch. It therefore goes first, even if the
-/// shard is assigned elsewhere and must later be handed off.
+/// shard is assigned elsewhere or its node is somewhat slow, and it must later hand off.
 pub fn rank_candidates(core: &Core, cx: &Context, up: Regions) -> Vec<(Region, f64)> {
     rank_given(core, cx, up, None, |_| 1.0 / up.len() as f64)
 }
@@ -110,11 +110,12 @@ fn rank_given(
     let cost = |region| {
         let is_incumbent = is_leader && region == core.id.region();
         let health = health_of(core, cx, region);
-        let is_unwell = health.condition == Condition::Slow
+        let is_unwell = health.condition == Condition::Slow && (is_leader || health.is_swamped())
             || health.condition == Condition::CatchingUp && !is_incumbent;
-        // A dead node's shards must go somewhere, room or not. A slow node's need not, even if they
-        // were a dead one's.
+        // The shards of a node that is dead or leaving must go somewhere, room or not. A slow node's
+        // need not, even if they were a dead one's.
         let is_extra = !is_incumbent
+            && up.contains(core.id.region())
             && assignment.is_some_and(|assignment| {
                 assignment.usual != region && (is_slow_leader || up.contains(assignment.usual))
             });
@@ -136,15 +137,15 @@ fn rank_given(
 }
 
 /// The regions that a slow leader should not hand off to. Its shards go no further than they would
-/// if it died, and only where the distance costs clients less than its slowness does.
+/// if it died, and only where distance and slowness cost clients less than its own do.
 fn too_far_to_help(core: &Core, cx: &Context, geography: &Geography, up: Regions) -> Regions {
     let (here, quorum) = (core.id.region(), majority(core.settings.regions));
     let others = up.without(Regions::NONE.with(here));
     let beyond_us = |region, up| geography.beyond_floors_us(region, up, quorum);
     let least_us = others.iter().map(|region| beyond_us(region, others)).min().unwrap_or(0);
-    let slowness_us = beyond_us(here, up) + health_of(core, cx, here).slow_by_us;
+    let delay_us = |region| beyond_us(region, up) + health_of(core, cx, region).slow_by_us;
     let is_too_far = |&region: &Region| {
-        beyond_us(region, others) > least_us + NO_FURTHER_US || beyond_us(region, up) > slowness_us
+        beyond_us(region, others) > least_us + NO_FURTHER_US || delay_us(region) > delay_us(here)
     };
     others.iter().filter(is_too_far).collect()
 }

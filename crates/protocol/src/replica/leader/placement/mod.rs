@@ -32,17 +32,15 @@ use crate::replica::{Context, Core};
 /// How long a move that is not pressing is put off while a voter is down. One that is only
 /// restarting is back by then, and has cost two handoffs fewer.
 const OUTAGE_DELAY: f64 = 60.0;
-/// The time over which a busy cluster gives shards to a recovering node or a stand-in. TCP needs
-/// seconds to bring an idle link up to the rate of several shards' logs.
-const COLD_NODE_SPAN: f64 = 8.0;
+/// The time over which a busy cluster gives shards to a recovering node or a stand-in. Its links
+/// and caches are cold, and both nodes should say what one move has done before the next.
+const COLD_NODE_SPAN: f64 = 4.0;
 /// The time over which a slow node's shards leave it. It is long enough for a node that fills up
 /// with them to say so, which takes 0.4 s.
 const SHEDDING_SPAN: f64 = 2.0;
 /// In place of that if it cannot keep up. Each moment then adds to the backlog that the next leader
 /// must work off with a cold cache.
 const URGENT_SHEDDING_SPAN: f64 = 0.5;
-/// A node's queues are this long only if they are growing.
-const SWAMPED_FROM_US: u64 = 150_000;
 
 /// Watches where the lead and the witnesses are, and moves them.
 #[derive(Default)]
@@ -154,9 +152,9 @@ impl Rebalancer {
         let is_stall = is_lagging && !followers.is_log_moving(core) && reaches_all;
         self.misplaced_since_us.take_if(|_| is_stall);
         let mut since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
-        // A handoff to a stand-in, whose links are idle, holds writes up for a second or two. So
-        // the node that was elected in a dead one's place keeps the shard while it copes. If the
-        // outage lasts it hands off all the same, to have room for the next fault.
+        // Each handoff holds writes up, so the node that was elected in a dead one's place keeps
+        // the shard while it copes. If the outage lasts it hands off all the same, to have room for
+        // the next fault.
         if alive == up && is_standing_in(core, cx, up) {
             let outage_us = (OUTAGE_DELAY * core.settings.placement_delay_us as f64) as u64;
             since_us = self.coped_at_us.clamp(since_us, since_us + outage_us);
@@ -276,10 +274,8 @@ fn needs_relief(core: &Core, cx: &Context) -> bool {
     own.condition == Condition::Slow || own.load > Load::Light
 }
 
-/// Whether this node is so short of cores or network that it cannot keep up.
 fn is_swamped(core: &Core, cx: &Context) -> bool {
-    let own = costs::health_of(core, cx, core.id.region());
-    own.slow_by_us >= SWAMPED_FROM_US && !own.is_slow_only_to_sync
+    costs::health_of(core, cx, core.id.region()).is_swamped()
 }
 
 /// For how many placement delays the lead must have been better off in `to` before it moves there.
@@ -308,7 +304,7 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
         Condition::Fit if condition(to) == Condition::Recovering => (1.0, COLD_NODE_SPAN),
         _ if is_usual => (0.25, 1.0),
         // A stand-in has led nothing, so its links for the log are as idle as a returning node's.
-        _ => (1.0, COLD_NODE_SPAN),
+        _ => (0.25, COLD_NODE_SPAN),
     };
     // Multiples of the golden ratio leave evenly spaced fractions, whichever shards a node has.
     first + span * (f64::from(core.shard) * 0.618_034).fract()
