@@ -48,6 +48,8 @@ repository.
 - [counting-keys](counting-keys.md): DBSIZE without a walk, and sweeps that leave players alone.
 - [failures-unnoticed](failures-unnoticed.md): where the slowest write's time goes when a machine
   dies, returns or is starved.
+- [leaders-under-load](leaders-under-load.md): late entries, hiccups, moves that made things worse,
+  and real power cuts.
 - [failures-at-peak](failures-at-peak.md): losing a leader, a disk or half the cores on real
   machines.
 - [frozen-machines](frozen-machines.md): clocks that stood still, and the date in small regions.

@@ -67,6 +67,10 @@ second on forty machines, where one node got four shards at once over links that
 writes waited up to 7 s. Such handoffs have since been spread out, and idle links now start with a wide
 receive window, which is what had held them back. On ten machines at the same load each, a death
 went from 3.1 s to 1.4 s in one run and 2.0 s in another.
-[The measurements](../failures-unnoticed.md) also show what is left: up to
-9.8 s if a long stall of the log ends just as its leader hangs. Slow start with packets of 1,500
+It took [up to 9.8 s](../failures-unnoticed.md) if a long stall of the log ended just as its leader
+hung, since each late entry ended a campaign. [That is fixed](../leaders-under-load.md), and took 1.7 s.
+The test is `entries_that_arrive_after_their_leader_s_death_do_not_put_the_election_off`.
+
+What is left is overload after a fault, as when whole regions' players turn to the others.
+Slow start with packets of 1,500
 bytes has not been measured.
