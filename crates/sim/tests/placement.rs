@@ -337,9 +337,9 @@ fn with_a_leading_region_cut_off_two_others_share_the_leading() {
         assert_eq!(led_by_region(world), [0, 12, 12, 0, 0]);
         assert_eq!(run(world, 20), 0);
         world.heal();
-        let early = run(world, 6);
+        let early = run(world, 4);
         assert!(early < 6);
-        assert_eq!(early + run(world, 10), 12, "each goes straight back");
+        assert_eq!(early + run(world, 6), 12, "each goes straight back");
     });
 }
 

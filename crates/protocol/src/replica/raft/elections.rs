@@ -40,8 +40,8 @@ impl Raft {
         self.node.raft.election_elapsed = self.timeout_ticks();
     }
 
-    /// Acts as if the leader had been silent for at least `ticks`. This undoes the renewal by messages
-    /// that it sent before it died, and is as safe as [`Raft::expire_lease`].
+    /// Acts as if the leader had been silent for at least `ticks`. This undoes the renewal by
+    /// messages that it sent before it died, and is as safe as [`Raft::expire_lease`].
     pub fn backdate_lease(&mut self, ticks: usize) {
         assert_eq!(self.role(), Role::Follower);
         self.node.raft.election_elapsed = self.elapsed_ticks().max(ticks);

@@ -112,8 +112,8 @@ fn rank_given(
         let health = health_of(core, cx, region);
         let is_unwell = health.condition == Condition::Slow && (is_leader || health.is_swamped())
             || health.condition == Condition::CatchingUp && !is_incumbent;
-        // The shards of a node that is dead or leaving must go somewhere, room or not. A slow node's
-        // need not, even if they were a dead one's.
+        // The shards of a node that is dead or leaving must go somewhere, room or not. A slow
+        // node's need not, even if they were a dead one's.
         let is_extra = !is_incumbent
             && up.contains(core.id.region())
             && assignment.is_some_and(|assignment| {
