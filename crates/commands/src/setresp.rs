@@ -17,9 +17,14 @@ const TYPED: &[u8] = b"\0typed";
 /// Its lines are joined, so that errors keep their line numbers.
 const WRAPPER: &str = include_str!("setresp.lua");
 
+/// Only as a whole word: a script with a `setrespawn` must be neither wrapped nor refused.
 pub fn is_named_in(source: &[u8]) -> bool {
     static NAME: LazyLock<Finder> = LazyLock::new(|| Finder::new("setresp"));
-    NAME.find(source).is_some()
+    let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+    NAME.find_iter(source).any(|at| {
+        let neighbours = [source[..at].last(), source.get(at + NAME.needle().len())];
+        !neighbours.into_iter().flatten().any(is_in_word)
+    })
 }
 
 pub fn run(lua: &mut Interpreter, source: &[u8], invocation: Invocation) -> Answer {
@@ -53,4 +58,16 @@ fn with_types(reply: Reply) -> Reply {
         plain => return plain,
     };
     Reply::Array([Reply::bulk(name)].into_iter().chain(items.into_iter().map(with_types)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_named_in;
+
+    #[test]
+    fn only_the_whole_word_names_it() {
+        assert!(!is_named_in(b"local setrespawn, resetresp = 1, 2"));
+        assert!(is_named_in(b"local setrespawn = 1 redis.setresp(3)"));
+        assert!(is_named_in(b"redis['setresp'](3)"));
+    }
 }
