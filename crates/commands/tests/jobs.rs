@@ -6,7 +6,9 @@ mod common;
 use common::{Shard, assert_error, op, ops};
 use onetrip_commands::changes::{Change, StoredKeys};
 use onetrip_commands::job::Job;
-use onetrip_commands::{Command, Key, Once, Reply};
+use onetrip_commands::{Command, Deadlines, Key, Once, Reply};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 /// A sorted set `z`, a set `s`, a hash `h` and a list `l`, each of so many thousands.
 fn shard_with(thousands: usize) -> Shard {
@@ -138,4 +140,62 @@ fn the_feed_and_a_backup_show_what_is_staged_apart_from_the_value() {
     let job = ["to unstage", "to staged zadd a 1", "to staged zadd b 2"];
     let switch = ["to switch until 50", "z del"];
     assert_eq!(shard.changes, [&job[..], &["to unstage"], &job, &switch].concat());
+}
+
+/// One shard does by jobs all that it can, drops others half way, and sweeps by fits. It also runs
+/// some commands as transactions. The other shard does none of that.
+#[test]
+fn dropped_jobs_sweeps_and_transactions_change_no_answer() {
+    const BY_JOB: [&str; 6] = [
+        "COPY K K REPLACE",
+        "RENAME K K",
+        "ZUNIONSTORE K 2 K K",
+        "SDIFFSTORE K K K",
+        "ZRANGESTORE K K 1 -2",
+        "ZREMRANGEBYRANK K 2 9",
+    ];
+    const OTHERS: &str = "ZADD K NN,SADD K N,HSET K NN,RPUSH K N,LPUSH K N,LTRIM K 150 -150,DEL K,\
+        PEXPIRE K 9,SETRANGE K 9000 x,ZRANGE K 0 -1 WITHSCORES,SORT K,HGETALL K,LRANGE K 0 -1,PTTL K";
+    let others = Vec::from_iter(OTHERS.split(','));
+    for seed in 0..std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (mut shard, mut plain) = (shard_with(0), Shard::default());
+        shard.executor.prefer_jobs(true);
+        for _ in 0..1_500 {
+            (shard.now_ms, plain.now_ms) = (shard.now_ms + 1, plain.now_ms + 1);
+            shard.job_step = Some(random.random_range(50..500));
+            let choice = random.random_range(0..10);
+            let line = draw(if choice < 4 { &BY_JOB } else { &others }, random);
+            let command = Command::single(&ops(&[&line])[0], None, shard.moment()).unwrap();
+            if choice < 2 {
+                let mut job = shard.executor.job_for(&command);
+                (0..random.random_range(0..20)).for_each(|_| shard.step_job(&mut job));
+            } else if choice == 4 {
+                let (kind, now_ms) = (Deadlines::Expiries, shard.now_ms);
+                shard.apply(shard.executor.sweep(kind, now_ms, &[], 2, &shard.cells).effects);
+            } else {
+                let reply = match random.random_range(0..4) {
+                    0 => shard.submit_across(&command, |key| *key == Key::user(b"z")).0,
+                    _ => shard.submit(&command),
+                };
+                assert!(reply == plain.submit(&command), "seed {seed}: {line:.40}: {reply:.9?}");
+            }
+        }
+        assert!(shard.jobs > 50);
+        assert_no_cell_is_left(shard);
+    }
+}
+
+/// One of `templates`, with a key for each K, and numbers or pairs of them for N and NN.
+fn draw(templates: &[&str], random: &mut SmallRng) -> String {
+    let words = templates[random.random_range(0..templates.len())].split(' ');
+    let words = words.map(|word| match word {
+        "K" => ["z", "s", "to"][random.random_range(0..3)].to_owned(),
+        "N" | "NN" => {
+            let count = word.len() * [3, 400][random.random_range(0..2)];
+            Vec::from_iter((0..count).map(|_| random.random_range(0..900).to_string())).join(" ")
+        }
+        word => word.to_owned(),
+    });
+    Vec::from_iter(words).join(" ")
 }
