@@ -63,3 +63,38 @@ We read these changes, and did not run the tests.
 | 5e89b9ec, reads without a majority | Stricter. The test keeps its 790 and 810 ms, and adds a write and a read of two tags. |
 | f6b61c05, diagnostics | As strict. Only the loading changed, whose errors were ignored before. |
 | b6ffefdf, a full log | The change is safe for data, since it only puts off a refusal of what has not been sent, and the limits on pending requests stay. The test keeps both old cases, a second later, and adds both ways in which that second starts again. No test sends a bulk load through a full log. |
+
+## Again, after the last changes
+
+**On f6f3bef5 no write was lost or doubled, and no answer was wrong. Four runs passed, and one failed
+on a demand that Onetrip does not promise to meet.** Each ran once on 9 January 2027, side by side,
+with new seeds and without LTO. The later fix to `redis.setresp`, 09deb033, was not in the programs.
+
+| Program | Seed | Regions x nodes | What it saw | Verdict |
+|---|---|---|---|---|
+| The outside checker | 65034 | 3 x 1 | 36 episodes, 115 faults, 894,439 requests, 21,988 in doubt | **Failed:** P15 |
+| The same | 65035 | 5 x 1 | 36 episodes, 117 faults, 798,548 requests, 19,712 in doubt | Passed |
+| The same | 65036 | 7 x 1 | 36 episodes, 122 faults, 867,614 requests, 20,129 in doubt | Passed |
+| Operations, `check` | 65037 | 3 x 1 at first | 4,330 tracked writes, 45,397 changes, 18 faults, 2 changes of members, 7 flushes, 8 backups and 2 that failed | Passed |
+| The upgrade from 0.3.0 | | | 803,454 requests. New leaders replayed 2,885 writes, and old ones only 5. The slowest write took 6.8 s. | Passed |
+
+The failure is finding 3 again: `outlast-tokens` takes two of the three regions away for 40 s and
+calls them a minority. The checker excused no wait. No run of it had several nodes in a region.
+
+**New promises since 932c4fd5.** PROMISES.md gained jobs on large collections (P99), and a node that
+stops writing before its disk is full (P24, P93). The guide adds that a copy of a shard leaves half of
+the reserve, which we put into P93. `redis.setresp` falls under P13. None of these was checked in the
+runs. The list wrongly said that Operations checks P99, but its collections are too small for a job.
+
+We read these changes to tests, and did not run them.
+
+| Commit | Verdict |
+|---|---|
+| adddb3ae, a long script | As strict. The script must now wait 10 s instead of 1.5. An attempt is dropped by the nodes' logs and never by its replies, and ten dropped attempts fail. |
+| 9f988de2, space after a restart | As strict. Only the precondition gave way, by 2%, which is less than one set. The store must still shrink to a tenth. |
+| 029e6a72 and 3e360075, placement | **Their timing changed,** with the deliberate halving of the span from 8 s to 4. The deadlines are stricter: 10 s for 16, 6 for 11, and 4 for 10. The demands that moves be gradual are looser: 4 s for 6, 2 for 4, and 1 for 4. Counts and places are the same. So they are as strict about the new span, but no longer require the old pace. |
+| 13cd3eff, a large union | New, and sound for a repeat under `ONCE` and for the feed. It does not show that the job had begun, and the log is stalled, so no step is committed when the leader dies. Its check of the fast path also passes if the job merely takes over a second. Deaths between committed steps are left to the simulator. |
+| 13cd3eff, the comparison with Redis | As strict. Jobs take half of the commands that they can do, and it requires that some ran. |
+| b20c8d77, a copy on a filling disk | New, and weakens nothing. It tests the threshold, and not that a copy stops. |
+| 07710393, blob files | It changes no test and adds none, though it raises the tolerated garbage from a seventh to a fifth. |
+| 98628dce, hiccups | The two old cases are the same, and the new one bounds the wait from both sides. |
