@@ -72,3 +72,51 @@ found their replies and their players' final state right. We did not wait for `o
 - **Leaders kept changing:** 225 elections and 294 handoffs, counting those of the loading.
 - **Sending snapshots is costly.** One sender's threads took 455 s of processor time. The emptied node
   had 11.7 GB again within six minutes, but had not reported every shard whole when we stopped.
+
+## The release
+
+Five and ten machines had shown the remedies for [full disks](six-times-the-memory.md) and for
+[failures](leaders-under-load.md). The question was whether they hold on forty. The build was
+f6f3bef5, with link-time optimisation and a fresh profile. [The results](../docs/results.md) have the
+figures, and this is what lies behind them.
+
+**Full disks failed again, twice, but for another reason.** Loading took under 7 minutes in place of
+14, no disk filled, and leaders mostly stayed.
+
+| | Writes a second | Reads a second | Refusals a second |
+|---|---|---|---|
+| Without link-time optimisation, straight after loading. We stopped it after five minutes, unchecked. | 540,000 to 580,000 | 380,000 | 2 million |
+| The release, restarted and run for 80 s at a third of the rate: second minute | 590,000 | 520,000 | 0.6 million |
+| The same, fourteenth minute | 490,000 | 300,000 | 4.1 million |
+
+Cold requests rose from 20,000 to 72,000 a second in the second run, as the leaders' caches shrank. In
+the first, the leading machines were 80 to 95% busy, and one's generator took over a core of it. We
+think that the repeats keep the overload going, since each refusal costs a gateway and a generator on
+the same machines. The next things to try are to find what holds a leader's memory, and to put the
+generators on machines of their own. The full size was not run, since this had not passed.
+
+**A death.** Requests were already being refused in second 0, before the fault, at about 2,000 a
+second. We do not know why. The death raised that to 5,000, and it ended at second 21.
+
+**Local reads.** At five reads a write, 0.02% of the recorded home reads were local. We suspect the
+[known weakness](local-reads.md#left) that leases lapse when the log lags.
+
+**What we lost.** We gave the machines back before all reports had been copied. So the surge, the local
+reads and twice the peak rest on a few generators, and a cut of us-east gave no figure for the other
+regions. That trial also outlasted our time limit. The next one, of restarts and bursts, then failed
+without a report, and we did not see why.
+
+## One machine, three times
+
+| At 100,000 writes a second | 0.1.0 | 0.4.0 |
+|---|---|---|
+| 932c4fd5, on a host that withheld 3 to 7 cores | 161, 170 and 160 µs. One run refused 250,051 | 110, 109 and 108 µs |
+| f6f3bef5, on a quiet host | 195, 196 and 193 µs | 100, 98 and 99 µs |
+
+A crowded machine makes fuller batches, so it flatters the cost of a release that it overloads.
+
+`scripts/results` also ran f6f3bef5 on a third machine, which lost about a tenth of its time to other
+guests when we looked before and afterwards. There all six runs at 100,000 writes a second were
+overloaded. They refused 107,000 to 831,000 requests in 9 s, and the one with JSON-like values
+completed only 18,000 writes a second. No answer was wrong. Their warm-up was 3 s, straight after the
+players had been created, and we did not separate that from the host's part.
