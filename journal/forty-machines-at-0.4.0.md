@@ -120,3 +120,7 @@ guests when we looked before and afterwards. There all six runs at 100,000 write
 overloaded. They refused 107,000 to 831,000 requests in 9 s, and the one with JSON-like values
 completed only 18,000 writes a second. No answer was wrong. Their warm-up was 3 s, straight after the
 players had been created, and we did not separate that from the host's part.
+
+The workloads were then run on a fourth machine, whose host was crowded too, and the results have
+those runs. The reference workload held there, but 256 shards and TLS did not. On the third machine
+256 shards had done better than 32. So neither has a clean figure for the release.
