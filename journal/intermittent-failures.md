@@ -347,3 +347,11 @@ times of 37 on one core.
 The thirteenth `Deployment` of a run would have got the loopback address of a test in `starting.rs`.
 One counter now gives out all of them. And a test in `files.rs` took a port for free once it had closed
 it, though a child that another thread is starting holds a copy. We saw neither fail.
+
+## Ready at the instant that a restore ends
+
+`a_cluster_that_a_restore_creates_is_never_ready_without_its_data` failed in one of four rounds, at a
+load average of about 180. Its last check wanted every node to be ready the moment that the tool
+ended. Nothing promises that: a follower applies the end of the restore later than its leader, and a
+starved node calls itself stalled. The log does not say which of them it was. The test now waits for
+readiness. Its check that no node is ready too early is unchanged.
