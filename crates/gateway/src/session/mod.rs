@@ -6,6 +6,7 @@
 //! `Session::after`.
 
 mod admission;
+mod answering;
 mod apart;
 mod batch;
 mod block;
@@ -40,7 +41,7 @@ use onetrip_services::TopicKind;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::time::timeout;
 
-use self::batch::{invites_repeat, not_begun};
+use self::batch::not_begun;
 use self::block::Block;
 pub use self::state::Session;
 use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
@@ -48,11 +49,9 @@ pub use self::verbs::VERBS;
 use self::verbs::{InBlock, Verb, wrong_arity};
 use crate::command_counts::CommandNumber;
 use crate::replies::Purpose;
-use crate::resp::{self, Parsed, ProtocolError};
+use crate::resp::{Parsed, ProtocolError};
 use crate::{flush, scan};
 
-/// Replies grow as they are written out, so the budget must be asked again after this much.
-const OUTPUT_BYTES_A_TURN: usize = 256 << 10;
 /// How many `ONETRIP STATUS` commands one user has under way at most.
 const WRITERS_POLLS: usize = 256;
 const READERS_POLLS: usize = 16;
@@ -80,79 +79,6 @@ impl Session {
             self.now = Instant::now();
             let handled = continuation(self);
             self.finish(handled);
-        }
-    }
-
-    /// Answers with an error all that is under way, since the node is about to exit.
-    pub fn give_up(&mut self, cx: &Context) {
-        self.replies.give_up(cx, SHUTTING_DOWN);
-        // One that has yet to start gets its turn first.
-        if self.suspended.take_if(|suspended| !suspended.behind_earlier).is_some() {
-            self.finish(Err(Reply::error(format!("UNKNOWN {SHUTTING_DOWN}"))));
-            cx.waker().wake_by_ref();
-        }
-    }
-
-    /// Appends the replies whose turn has come.
-    pub fn write_replies(&mut self, cx: &Context, output: &mut Vec<u8>) {
-        self.replies.collect(cx);
-        let end_bytes = output.len() + OUTPUT_BYTES_A_TURN;
-        self.write_messages(cx, output, end_bytes);
-        loop {
-            self.write_invalidations(output);
-            let (published, ticket) = (self.replies.take_published(), self.replies.first_ticket());
-            let Some((mut reply, purpose, version)) = self.replies.pop() else { return };
-            self.publish_all(published, &mut reply);
-            let answer = match purpose {
-                Purpose::Answer => Some(reply),
-                Purpose::Group(members) => match self.handle_group(members, reply, version) {
-                    None => continue,
-                    answer => answer,
-                },
-                Purpose::OrderedRead(has_failed) => {
-                    let is_behind_failure = has_failed.fetch_or(invites_repeat(&reply), Relaxed);
-                    Some(if is_behind_failure { not_begun() } else { reply })
-                }
-                Purpose::Refusals(count) => {
-                    let start = output.len();
-                    resp::encode(&reply, version, output);
-                    let first = start..output.len();
-                    (1..count).for_each(|_| output.extend_from_within(first.clone()));
-                    self.shared.errors.note("TRYAGAIN", count as u64);
-                    None
-                }
-                Purpose::Encoded => {
-                    let Reply::Bulk(part) = reply else {
-                        unreachable!("it was pushed as a bulk string")
-                    };
-                    output.extend_from_slice(&part);
-                    None
-                }
-                Purpose::Mark { key, round, last } => {
-                    self.watches.handle_mark(key, round, last, reply)
-                }
-                Purpose::Stored { sha, answers } => {
-                    answers.then_some(self.handle_stored(sha, reply))
-                }
-                Purpose::Confirm(_) if reply.is_error() => Some(reply),
-                Purpose::Confirm(confirmation) => {
-                    self.confirm(*confirmation, version, output);
-                    self.write_messages(cx, output, end_bytes);
-                    None
-                }
-                Purpose::Publish(publication) => Some(self.publish(*publication)),
-            };
-            answer.iter().for_each(|answer| self.note_end_of_attempt(ticket, answer));
-            if let Some(Reply::Error(error)) = &answer {
-                self.shared.errors.note(error, 1);
-            }
-            if let Some(batch) = &mut self.batch {
-                batch.note_reply(answer.as_ref());
-            }
-            answer.inspect(|answer| resp::encode(answer, version, output));
-            if output.len() >= end_bytes {
-                return cx.waker().wake_by_ref();
-            }
         }
     }
 
