@@ -19,7 +19,6 @@ use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::node::ClusterMap;
 use crate::settings::{ClientSettings, LiveSettings};
 use crate::transaction::{self, Coordinator, LineCheck, Sessions, Token};
-use crate::version::Version;
 use crate::worker::{News, Order, Route};
 
 /// A caller's command.
@@ -138,9 +137,7 @@ impl<T> Dispatcher<T> {
     fn send(&mut self, now: Now, held_since_us: Option<u64>, submission: Submission<T>) {
         let Submission { shard, stream, command, sent_us, token } = submission;
         let (mut command, count) = (command.dated(now.wall_ms), self.shards.known.len() as u16);
-        if self.settings.version.has(Version::V0_4) {
-            command.allow_jobs();
-        }
+        command.allow_jobs();
         let Dispatcher { coordinator, shards, .. } = self;
         match (shard, held_since_us) {
             (Some(shard), Some(since_us)) if command.keys.is_empty() => {

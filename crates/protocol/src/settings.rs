@@ -193,7 +193,6 @@ impl ReplicaSettings {
     /// Whether leases are asked for and granted. In one region, every read is local without them.
     pub(crate) fn uses_leases(&self) -> bool {
         self.local_reads != LocalReads::Off
-            && self.version.has(Version::V0_4)
             && self.regions > 1
             && self.request_timeout_us >= LEAST_REQUEST_TIMEOUT_US
     }
@@ -287,7 +286,7 @@ impl ClientSettings {
 
     /// Whether reads are tried in the client's own region first.
     pub(crate) fn tries_local_reads(&self) -> bool {
-        self.local_reads != LocalReads::Off && self.version.has(Version::V0_4)
+        self.local_reads != LocalReads::Off
     }
 
     /// The [deadline](crate::deadline) of a command that arrived no earlier than `sent_us`. That

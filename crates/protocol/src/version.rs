@@ -17,20 +17,21 @@ use serde::{Deserialize, Serialize};
 /// The releases that share their forms and their commands' results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Version {
-    /// That of a cluster which release 0.3.0, or an earlier one, has created.
+    /// That of release 0.4.0. A cluster of an earlier release has it too once this program runs,
+    /// since those releases can neither run beside this one nor take a folder back from it.
     #[default]
-    #[serde(rename = "0.3")]
-    V0_3,
-    /// That of release 0.4.0.
-    #[serde(rename = "0.4")]
+    #[serde(rename = "0.4", alias = "0.3")]
     V0_4,
+    /// That of release 0.5.0.
+    #[serde(rename = "0.5")]
+    V0_5,
 }
 
 impl Version {
     /// The oldest that this program can write.
-    pub const OLDEST: Version = Version::V0_3;
+    pub const OLDEST: Version = Version::V0_4;
     /// This program's own, with which a new cluster begins.
-    pub const NEWEST: Version = Version::V0_4;
+    pub const NEWEST: Version = Version::V0_5;
 
     /// Whether the program of a release, such as "0.4.1", is at least this new.
     pub fn is_known_to(self, release: &str) -> bool {

@@ -77,9 +77,10 @@ fn pins_cluster_config() {
     );
     let mut config = Config::parse(&file).unwrap().seed();
     config.set(ClusterSettings { once_ttl_s: 1, ..config.settings.clone() }, 0);
-    pins.bytes("ClusterConfig", "one-user", config.encode().0);
+    pins.bytes("ClusterConfig", "of-0.4", config.encode().0);
     let finalized = ClusterConfig { versions: Versions::NEWEST, ..config.clone() };
-    pins.bytes("ClusterConfig", "finalized", finalized.encode().0);
+    pins.bytes("ClusterConfig", "of-0.5", finalized.encode().0);
+    pins.keep_released("bytes ClusterConfig ");
     pins.reads("ClusterConfig", |text| {
         let read = serde_json::from_slice::<ClusterConfig>(text);
         read.is_ok_and(|read| ClusterConfig { versions: config.versions, ..read } == config)

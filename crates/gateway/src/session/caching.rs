@@ -115,7 +115,6 @@ impl Session {
             [switch, options @ ..] if is_option(switch, "on") => parse_options(options)?,
             _ => return Err(Reply::error("ERR syntax error")),
         };
-        self.require_version_0_4("CLIENT TRACKING")?;
         if self.version != Version::Resp3 {
             return Err(Reply::error("ERR CLIENT TRACKING needs RESP3; send HELLO 3 first"));
         }

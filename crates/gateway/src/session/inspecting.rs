@@ -48,7 +48,6 @@ impl Session {
         };
         match args {
             [usage, key, options @ ..] if is_option(usage, "usage") && is_samples(options) => {
-                self.require_version_0_4("MEMORY USAGE")?;
                 self.submit(Command::usage(key)?, Purpose::Answer);
                 Ok(())
             }

@@ -210,9 +210,6 @@ impl Session {
 
     pub(super) fn run(&mut self, mut op: Op, once: Option<Once>) -> Handled {
         op.apply_script_flags()?;
-        if op.may_set_resp() {
-            self.require_version_0_4("redis.setresp")?;
-        }
         if self.block.is_some() {
             return self.queue(op);
         }
@@ -315,13 +312,6 @@ impl Session {
             Some(_) => Err(Reply::error(format!(
                 "NOPERM this user has no permissions to run '{what}' commands"
             ))),
-        }
-    }
-
-    pub(super) fn require_version_0_4(&self, what: &str) -> Handled {
-        match self.shared.client.version().has(onetrip_protocol::version::Version::V0_4) {
-            true => Ok(()),
-            false => Err(Reply::error(format!("ERR {what} needs `onetrip upgrade --finalize`"))),
         }
     }
 

@@ -6,8 +6,8 @@ use crate::expected::unpack;
 use crate::nodes::Nodes;
 
 /// The data format and the node file's version.
-const OF_0_3: (u32, u8) = (12, 5);
 const OF_0_4: (u32, u8) = (13, 6);
+const OF_0_5: (u32, u8) = (14, 7);
 
 fn formats(nodes: &Nodes, name: &str) -> (u32, u8) {
     let folder = nodes.dir().join(name);
@@ -29,15 +29,12 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     let (names, last) = (&expected.members, expected.members.last().unwrap());
     let mut nodes = Nodes::start(dir, names);
     nodes.wait_until_whole();
-    assert_says(&nodes, &["upgrade"], true, "active version: 0.3");
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.4");
     assert_says(&nodes, &["status"], true, "`onetrip upgrade --finalize`");
-    assert_says(&nodes, &["node", "cordon", last], false, "`onetrip upgrade --finalize`");
-    let scanned = nodes.session(0).call(&["SCAN", &(1u64 << 40).to_string()]).to_string();
-    assert!(scanned.contains("ERR"), "a cursor that 0.3.0 may have given was taken: {scanned}");
 
     nodes.kill_last();
     assert_says(&nodes, &["upgrade", "--finalize"], false, &format!("{last} does not answer"));
-    names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_3, "{name}"));
+    names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_4, "{name}"));
 
     nodes.kill_and_start();
     nodes.wait_until_whole();
@@ -45,16 +42,16 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     let draft = nodes.dir().join(last).join("FORMAT.new");
     fs::create_dir(&draft).unwrap();
     assert_says(&nodes, &["upgrade", "--finalize"], false, "can no longer go back");
-    assert_eq!(formats(&nodes, last), OF_0_3);
+    assert_eq!(formats(&nodes, last), OF_0_4);
     nodes.kill_last();
     fs::remove_dir(draft).unwrap();
 
     nodes.kill_and_start();
     nodes.wait_until_whole();
-    assert_says(&nodes, &["upgrade"], true, "active version: 0.3\nfinalizing was interrupted");
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.4\nfinalizing was interrupted");
     for _ in 0..2 {
-        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.4");
-        names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_4, "{name}"));
+        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
+        names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_5, "{name}"));
     }
 
     // The version outlives a crash of all nodes, and an empty one learns it.
@@ -62,8 +59,8 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     fs::remove_dir_all(nodes.dir().join(&names[1])).unwrap();
     nodes.kill_and_start();
     nodes.wait_until_whole();
-    assert_eq!(formats(&nodes, &names[1]), OF_0_4);
-    assert_says(&nodes, &["upgrade"], true, "active version: 0.4");
+    assert_eq!(formats(&nodes, &names[1]), OF_0_5);
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.5");
     nodes.session(1).assert_holds(&expected);
     nodes.session(0).assert_takes_writes();
     nodes.assert_replicas_are_alike();

@@ -46,6 +46,7 @@ macro_rules! test_folders_of {
 test_folders_of!(release_0_1_0, "0.1.0");
 test_folders_of!(release_0_2_0, "0.2.0");
 test_folders_of!(release_0_3_0, "0.3.0");
+test_folders_of!(release_0_4_0, "0.4.0");
 
 fn a_stopped_cluster_is_taken_over(release: &str) {
     let (dir, expected) = unpack(&format!("{release}/stopped"));
@@ -126,6 +127,11 @@ fn writes_that_only_witnesses_hold_are_replayed(release: &str) {
 }
 
 #[test]
+fn a_backup_of_0_4_0_is_restored() {
+    assert_restores("0.4.0/backup");
+}
+
+#[test]
 fn a_backup_of_format_6_is_restored() {
     assert_restores("0.3.0/backup");
 }
@@ -171,7 +177,7 @@ fn assert_opens_whole(nodes: &Nodes, expected: &Expected) {
 
     for node in &expected.members {
         let format = fs::read_to_string(nodes.dir().join(node).join("FORMAT")).unwrap();
-        let is_old = ["format 10", "format 11"].iter().any(|old| format.contains(old));
+        let is_old = ["format 10", "format 11", "format 12"].iter().any(|old| format.contains(old));
         assert!(!is_old, "an old release would go on using the folder of {node}");
     }
 }

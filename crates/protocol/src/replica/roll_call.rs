@@ -5,8 +5,8 @@
 //!
 //! Without a leader it takes an election. As a candidate's real campaign begins, it copies the
 //! boots that it has heard. That is its *roll*, and every run on it is older than the term. The
-//! winner welcomes those runs. While the active version is 0.3 that is the only way, so a leader
-//! that is called campaigns for the next term.
+//! winner welcomes those runs. A leader that is called while it recovers campaigns for the next
+//! term, since it may need the caller's list.
 
 use std::collections::BTreeMap;
 

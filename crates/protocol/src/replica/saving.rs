@@ -9,7 +9,6 @@ use crate::ids::{ClientId, Index, ReplicaId, Term};
 use crate::message::{ClientBody, PeerBody};
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
-use crate::version::Version;
 
 /// A message that may have to wait for the disk.
 enum Reply {
@@ -154,7 +153,6 @@ impl Replica {
             core.witness.set_stamp(None, cx.now);
         } else if core.witness.len() > 0
             && (!save.entries.is_empty() || save.install_snapshot.is_some())
-            && core.settings.version.has(Version::V0_4)
             && !broken(Break::LeaveRecordsUndated)
         {
             core.witness.set_stamp(Some(core.records_as_of), cx.now);

@@ -7,8 +7,6 @@ use anyhow::{Context, bail, ensure};
 use onetrip_gateway::Lease;
 use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::node::{ClusterId, ClusterMap, Member};
-use onetrip_protocol::settings::LocalReads;
-use onetrip_protocol::version::Version;
 use onetrip_transport::{Access, User};
 use serde::{Deserialize, Serialize};
 
@@ -83,10 +81,6 @@ impl Change {
             }
         };
         let settings = config.settings.with(&values, &map.regions)?;
-        ensure!(
-            settings.local_reads == LocalReads::Off || server.version.has(Version::V0_4),
-            "`local_reads` needs the active version 0.4; run `onetrip upgrade --finalize` first"
-        );
         config.set(settings, date_ms(server));
         config.former_once_ttl.take_if(|_| now && values.contains_key("once_ttl_s"));
         Ok(())

@@ -5,7 +5,6 @@ use std::future::ready;
 use anyhow::{Context, ensure};
 use onetrip_protocol::node::{ClusterMap, MapChange, MapError};
 
-use super::upgrade::require_finalized;
 use crate::config::{ClusterConfig, check_name};
 use crate::node::Server;
 
@@ -16,8 +15,7 @@ pub async fn set_cordoned(
     is_cordoned: bool,
 ) -> anyhow::Result<u64> {
     let change = |map: ClusterMap| {
-        let mut config = ClusterConfig::decode(&map.config).unwrap_or_default();
-        require_finalized(&config, "a cordon")?;
+        let mut config = ClusterConfig::agreed_in(&map)?;
         for &name in names {
             let node = map.present().find(|node| node.name == name);
             let id = node.ok_or_else(|| MapError::UnknownNode(name.into()))?.id;
@@ -41,8 +39,7 @@ pub async fn set_cordoned(
 pub async fn rename_region(server: &Server, old: &str, new: &str) -> anyhow::Result<u64> {
     check_name(new).context("in the region's new name")?;
     let change = |map: ClusterMap| {
-        let mut config = ClusterConfig::decode(&map.config).unwrap_or_default();
-        require_finalized(&config, "renaming a region")?;
+        let mut config = ClusterConfig::agreed_in(&map)?;
         let mut next =
             map.changed(&MapChange::RenameRegion { old: old.into(), new: new.into() })?;
         config.settings.rename_region(old, new);

@@ -44,7 +44,6 @@ use onetrip_commands::activity::Report;
 use onetrip_commands::{Command, Reply};
 use onetrip_gateway::{Tracking, WatchClaim, WatchTurns};
 use onetrip_protocol::node::MapChange;
-use onetrip_protocol::version::Version;
 use onetrip_transport::BoxFuture;
 pub use starting::Unformed;
 #[cfg(test)]
@@ -112,7 +111,7 @@ impl onetrip_gateway::Admin for AdminCommands {
 
     fn spread_claim(&self, claim: WatchClaim) {
         if self.server.watch_turns.hear(claim.clone()) {
-            self.server.tell_others(Version::V0_4, &NodeMessage::WatchClaim(claim));
+            self.server.tell_others(&NodeMessage::WatchClaim(claim));
         }
     }
 

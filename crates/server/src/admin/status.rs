@@ -21,7 +21,7 @@ use crate::shards::ReplicaStatus;
 pub struct ClusterStatus {
     pub cluster: String,
     pub map_version: u64,
-    /// The version whose forms the nodes write. A node of release 0.3.0 does not say.
+    /// The version whose forms the nodes write.
     #[serde(default)]
     pub active_version: Version,
     /// The oldest version that a node may run.

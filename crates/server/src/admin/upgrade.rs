@@ -27,18 +27,6 @@ pub async fn finalize(server: &Server) -> anyhow::Result<()> {
     }
 }
 
-/// Fails unless `config` may hold `what`. An older program would drop that from the map.
-pub fn require_finalized(config: &ClusterConfig, what: &str) -> anyhow::Result<()> {
-    let active = config.versions.active;
-    ensure!(
-        active == Version::NEWEST,
-        "{what} needs version {}, and the cluster's active version is {active}; nothing was \
-         changed. Upgrade every node, and run `onetrip upgrade --finalize`",
-        Version::NEWEST
-    );
-    Ok(())
-}
-
 async fn take_next_step(server: &Server, map: ClusterMap) -> anyhow::Result<ClusterMap> {
     let old = ClusterConfig::versions_in(Some(&map));
     let (versions, state) = match old {
@@ -60,9 +48,7 @@ async fn take_next_step(server: &Server, map: ClusterMap) -> anyhow::Result<Clus
         obstacles.join(", "),
         Version::NEWEST
     );
-    let Some(config) = ClusterConfig::decode(&map.config) else {
-        anyhow::bail!("the nodes have yet to agree on their users and settings; try again");
-    };
+    let config = ClusterConfig::agreed_in(&map)?;
     Ok(map.with_config(ClusterConfig { versions, ..config }.encode()))
 }
 

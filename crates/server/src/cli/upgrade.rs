@@ -29,7 +29,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Fails if a node that is up runs the previous release, since the cluster then cannot do `what`.
-pub fn refuse_old_nodes(status: &ClusterStatus, what: &str) -> anyhow::Result<()> {
+fn refuse_old_nodes(status: &ClusterStatus, what: &str) -> anyhow::Result<()> {
     let old = status.nodes.iter().filter(|it| it.up && !it.runs(Version::NEWEST));
     let old = Vec::from_iter(old.map(|node| format!("{} runs {}", node.name, node.version)));
     ensure!(

@@ -36,7 +36,7 @@ pub struct ClusterSettings {
     pub write_path: WritePath,
     pub leader_regions: String,
     pub feed_retention_s: u64,
-    /// While it is off, a map's text is as Onetrip 0.3.0 writes it.
+    /// While it is off, a map's text is as earlier releases write it.
     #[serde(skip_serializing_if = "is_off")]
     pub local_reads: LocalReads,
 }
@@ -58,8 +58,6 @@ pub struct ClusterConfig {
     /// stored by a repeat, which may come after the change. So new tokens get the former life.
     pub former_once_ttl: Option<FormerTtl>,
     pub former_request_timeout: Option<FormerTtl>,
-    /// Left out until it rises, so that the text is what the oldest version would write.
-    #[serde(skip_serializing_if = "Versions::are_oldest")]
     pub versions: Versions,
     /// The nodes that should lead nothing.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
@@ -190,6 +188,12 @@ impl ClusterConfig {
     pub fn decode(text: &ConfigText) -> Option<ClusterConfig> {
         let decode = || serde_json::from_str(&text.0).expect("only nodes write it");
         (!text.0.is_empty()).then(decode)
+    }
+
+    /// The same, for a change that has to wait until the map has this.
+    pub fn agreed_in(map: &ClusterMap) -> anyhow::Result<ClusterConfig> {
+        ClusterConfig::decode(&map.config)
+            .context("the nodes have yet to agree on their users and settings; try again")
     }
 
     /// A node that has no map must assume the oldest.

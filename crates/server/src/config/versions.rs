@@ -13,8 +13,4 @@ pub struct Versions {
 
 impl Versions {
     pub const NEWEST: Versions = Versions { required: Version::NEWEST, active: Version::NEWEST };
-
-    pub fn are_oldest(&self) -> bool {
-        *self == Versions::default()
-    }
 }

@@ -85,10 +85,6 @@ pub async fn redis_addresses(server: &Server) -> BTreeMap<NodeId, String> {
 ///
 /// If that node may be down, the shard is begun again, since SCAN may give a key twice.
 pub async fn find_cursor(server: &Server, cursor: u64) -> Option<Bytes> {
-    // Nobody can be asked yet, and a cursor from 0.3.0 does not name its shard.
-    if !server.version.has(Question::ScanCursor(cursor).since()) {
-        return None;
-    }
     let node_state = server.node_state();
     let (near, far): (Vec<_>, Vec<_>) =
         node_state.map.as_ref()?.present().partition(|node| node.region == server.config.region());

@@ -15,7 +15,6 @@ use std::time::{Duration, Instant};
 
 use onetrip_commands::Command;
 use onetrip_protocol::ids::{NodeId, ShardId, majority};
-use onetrip_protocol::version::Version;
 use onetrip_storage::Fullness;
 use parking_lot::{Mutex, RwLock};
 
@@ -83,7 +82,7 @@ impl FullDisks {
         let node_state = server.node_state();
         if fullness >= Fullness::NearlyFull {
             self.hear(server.id);
-            server.tell_others(Version::V0_4, &NodeMessage::DiskNearlyFull);
+            server.tell_others(&NodeMessage::DiskNearlyFull);
         }
         let mut heard_at = self.heard_at.lock();
         heard_at.retain(|_, heard_at| heard_at.elapsed() < HEARD_FOR);
@@ -94,9 +93,7 @@ impl FullDisks {
                 let with_room = up.clone().filter(|node| !heard_at.contains_key(node)).count();
                 with_room < up.count().min(majority(map.regions.len()))
             }));
-            // Before 0.4 no node hears of the others' disks, so a majority might hold its logs.
             must_hold = fullness == Fullness::RunningOut
-                && server.version.has(Version::V0_4)
                 && map.shards_of(server.id).any(|shard| !full.contains(&shard));
         }
         server.disk.hold_writes(must_hold);

@@ -87,10 +87,7 @@ pub enum Question {
 impl Question {
     /// The first version whose nodes can read it.
     pub fn since(&self) -> Version {
-        match self {
-            Question::Activity | Question::ClearSlowLog | Question::ScanCursor(_) => Version::V0_4,
-            _ => Version::V0_3,
-        }
+        Version::V0_4
     }
 }
 

@@ -117,11 +117,10 @@ impl Server {
         self.endpoint.send(to, Lane::Control, &Batch::of(NODE_CHANNEL, message));
     }
 
-    /// Sends it to every other node that is up, if they can all read the messages of `since`.
-    pub fn tell_others(&self, since: onetrip_protocol::version::Version, message: &NodeMessage) {
+    /// Sends it to every other node that is up.
+    pub fn tell_others(&self, message: &NodeMessage) {
         let node_state = self.node_state();
-        let others =
-            node_state.up.iter().filter(|&&node| node != self.id && self.version.has(since));
+        let others = node_state.up.iter().filter(|&&node| node != self.id);
         others.for_each(|&node| self.send(node, message));
     }
 

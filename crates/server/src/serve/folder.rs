@@ -32,8 +32,8 @@ const MOST_COPIES_ASIDE: usize = 8;
 
 const fn node_file_version(version: Version) -> u8 {
     match version {
-        Version::V0_3 => 5,
         Version::V0_4 => 6,
+        Version::V0_5 => 7,
     }
 }
 
@@ -325,11 +325,12 @@ mod tests {
         let mut pins = onetrip_pins::Pins::new("node-file", &[onetrip_pins::NODE_FILE]);
         for (label, (identity, id, record)) in pins.samples::<(Identity, NodeId, Record)>() {
             folder.identity = identity;
-            folder.save(id, &record, Version::V0_3).unwrap();
-            pins.bytes(NODE_FILE, &label, fs::read(&file).unwrap());
-            folder.save(id, &record, Version::V0_4).unwrap();
-            pins.bytes(NODE_FILE, &format!("{label}-0.4"), fs::read(&file).unwrap());
+            for version in [Version::OLDEST, Version::NEWEST] {
+                folder.save(id, &record, version).unwrap();
+                pins.bytes(NODE_FILE, &format!("{label}-{version}"), fs::read(&file).unwrap());
+            }
         }
+        pins.keep_released("bytes node ");
         pins.reads(NODE_FILE, |bytes| {
             fs::write(&file, bytes).unwrap();
             matches!(folder.load().unwrap(), Found::Saved(1, record) if record.map().is_some())

@@ -53,7 +53,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("more_nodes_beside_n0", _) => {
                 setup.bootstrap_nodes.extend(vec![0; words.number(value) as usize])
             }
-            ("version", "0.3") => setup.finalized_us = u64::MAX,
+            ("version", "0.4") => setup.finalized_us = u64::MAX,
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,

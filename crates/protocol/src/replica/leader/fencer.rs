@@ -23,7 +23,6 @@ use crate::node::BootId;
 use crate::replica::{Context, Core, Milestone};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
-use crate::version::Version;
 
 /// What a leader goes by when it changes the fence.
 pub struct Fencer {
@@ -166,7 +165,6 @@ impl Fencer {
             };
             if !is_present(id)
                 && !next.barred.contains(&id)
-                && core.settings.version.has(Version::V0_4)
                 && self.is_dead(core, cx, group.followers, id)
                 && !group.tail.is_lagging(core, cx.now)
                 && is_majority(core, 0, remains)

@@ -81,7 +81,6 @@ use crate::message::{
 use crate::node::BootId;
 use crate::prefetch::prefetch_value;
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 /// The processor can wait for only so many places at once.
 const PREFETCHED_KEYS: usize = 4;
@@ -511,7 +510,7 @@ impl Leader {
 
     /// A mute member has called, and is not on our roll.
     pub fn let_in(&mut self, core: &mut Core, cx: &mut Context, from: ReplicaId, boot: BootId) {
-        if self.needs_term_to_let_in(core) {
+        if self.needs_term_to_let_in() {
             self.new_term.get_or_insert(NewTerm::new(cx.now));
         } else if self.phase.has_logged_barrier() {
             let group =
@@ -521,12 +520,12 @@ impl Leader {
     }
 
     /// A recovery may need the member's list, which it gives only in a term that it has voted in.
-    fn needs_term_to_let_in(&self, core: &Core) -> bool {
-        matches!(self.phase, Phase::Recovering(_)) || !core.settings.version.has(Version::V0_4)
+    fn needs_term_to_let_in(&self) -> bool {
+        matches!(self.phase, Phase::Recovering(_))
     }
 
     fn advance_fence(&mut self, core: &mut Core, cx: &mut Context) {
-        if !self.needs_term_to_let_in(core) {
+        if !self.needs_term_to_let_in() {
             self.new_term = None;
         }
         if self.phase.handoff().is_none() {

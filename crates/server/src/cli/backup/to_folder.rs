@@ -20,7 +20,6 @@ use crate::backup::{Request, Sources};
 use crate::cli::connection::Target;
 use crate::cli::signals::{is_told_to_stop, stop_on_signals};
 use crate::cli::times::show;
-use crate::cli::upgrade::refuse_old_nodes;
 
 pub fn run(target: &Target, path: &Path) -> Result<Summary> {
     let folder = open(path)?;
@@ -31,10 +30,6 @@ pub fn run(target: &Target, path: &Path) -> Result<Summary> {
 pub fn follow(target: &Target, path: &Path) -> Result<()> {
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
-    // A node that is still starting has no status, and is waited for below.
-    if let Ok(status) = target.status() {
-        refuse_old_nodes(&status, "keep a backup current")?;
-    }
     let folder = open(path)?;
     let base = match folder.load::<Manifest>(MANIFEST)? {
         Some((manifest, _)) => manifest.summary,

@@ -1,0 +1,28 @@
+//! The time from which a command's [deadline](onetrip_protocol::deadline) counts.
+
+use std::time::Instant;
+
+/// The earliest time at which a command may have been asked for.
+///
+/// A write cannot be submitted without one. A request may have lain in a paused node for any length
+/// of time, so whatever is written on its behalf must carry the request's own, however much later
+/// that is. Otherwise it could undo what its caller did after giving it up.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent(Instant);
+
+impl Sent {
+    /// For a request that is known not to have reached this machine before `time`.
+    pub fn after(time: Instant) -> Sent {
+        Sent(time)
+    }
+
+    /// For a read, or for a write that no caller's giving up can make wrong.
+    pub fn own_work() -> Sent {
+        Sent(Instant::now())
+    }
+
+    /// The time itself.
+    pub fn time(self) -> Instant {
+        self.0
+    }
+}
