@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use onetrip_commands::{Command, late};
 use onetrip_protocol::calendar::ClusterTime;
+use onetrip_protocol::deadline;
 use onetrip_protocol::dispatcher::shard_of;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
@@ -15,7 +16,8 @@ use onetrip_transport::{Endpoint, IoThread};
 
 use crate::shards::Shards;
 use crate::{
-    ClientSettings, Clock, Intake, Outcomes, Pending, Recipient, Stats, StreamId, UserId, Workers,
+    ClientSettings, Clock, Error, Intake, Outcomes, Pending, Recipient, Sent, Stats, StreamId,
+    UserId, Workers,
 };
 
 /// A node's way to all shards. Clone it freely.
@@ -98,6 +100,14 @@ impl Client {
         Duration::from_micros(self.shards.live.request_timeout_us.load(Ordering::Relaxed))
     }
 
+    /// Refuses an overdue request. A write needs no such call, but any other effect does.
+    pub fn check_deadline(&self, sent: Sent) -> Result<(), Error> {
+        match sent.time().elapsed() < self.request_timeout() {
+            true => Ok(()),
+            false => Err(Error::TryAgain(deadline::REFUSAL)),
+        }
+    }
+
     /// For how long an application may repeat a send that it first makes now.
     pub fn once_ttl(&self) -> Duration {
         Duration::from_millis(self.shards.live.once_ttl_ms.load(Ordering::Relaxed))
@@ -128,35 +138,30 @@ impl Client {
         self.shards.note_refused(count);
     }
 
-    /// Sends a command now, in no order with any other.
+    /// Sends a read now, in no order with any other command. A write needs a [`Sent`].
     pub fn submit(&self, command: Command) -> Pending {
-        self.submit_on(self.user.fresh_stream(), command)
+        assert!(command.read_only, "a write must say when it was sent");
+        self.submit_sent_at(command, Sent::own_work())
     }
 
-    /// Sends a command now, without waiting for the stream's earlier ones.
-    pub fn submit_on(&self, stream: StreamId, command: Command) -> Pending {
-        self.submit_on_at(stream, command, Instant::now())
-    }
-
-    /// As [`Client::submit`], for a command whose time counts from `sent`.
-    pub fn submit_sent_at(&self, command: Command, sent: Instant) -> Pending {
+    /// Sends any command, in no order with any other.
+    pub fn submit_sent_at(&self, command: Command, sent: Sent) -> Pending {
         self.submit_on_at(self.user.fresh_stream(), command, sent)
     }
 
-    /// As [`Client::submit_on`], for a command whose time counts from `sent`.
-    pub fn submit_on_at(&self, stream: StreamId, command: Command, sent: Instant) -> Pending {
+    /// Sends a command, without waiting for the stream's earlier ones.
+    pub fn submit_on_at(&self, stream: StreamId, command: Command, sent: Sent) -> Pending {
         let (pending, recipient) = Pending::new(&self.shards);
         self.submit_to(stream, command, sent, recipient, 0);
         pending
     }
 
-    /// As [`Client::submit_on`], but the outcome goes to `recipient` with `ticket`. `sent` is
-    /// the earliest time at which the application may have sent it.
+    /// As [`Client::submit_on_at`], but the outcome goes to `recipient` with `ticket`.
     pub fn submit_to(
         &self,
         stream: StreamId,
         command: Command,
-        sent: Instant,
+        sent: Sent,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
@@ -165,12 +170,11 @@ impl Client {
             .submit([self.shards.submission(shard, stream, command, sent, recipient, ticket)]);
     }
 
-    /// Sends a command that has no keys, such as a step of a scan, to a shard of the caller's
-    /// choice.
+    /// Sends a read that has no keys, such as a step of a scan, to a shard of the caller's choice.
     pub fn submit_to_shard(&self, shard: ShardId, command: Command) -> Pending {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new(&self.shards);
-        let (stream, now) = (self.user.fresh_stream(), Instant::now());
+        let (stream, now) = (self.user.fresh_stream(), Sent::own_work());
         self.shards.submit([self.shards.submission(
             Some(shard),
             stream,

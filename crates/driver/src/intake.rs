@@ -6,7 +6,6 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Instant;
 
 use onetrip_commands::{Command, Key};
 use onetrip_protocol::dispatcher::{Submission, shard_of};
@@ -15,7 +14,7 @@ use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
 use crate::shards::Shards;
-use crate::{Error, Recipient, StreamId, Waiter};
+use crate::{Error, Recipient, Sent, StreamId, Waiter};
 
 /// The way in for one thread's connections. A stream stays in order only if all its commands go
 /// through the same intake.
@@ -73,7 +72,7 @@ impl Intake {
         &self,
         stream: StreamId,
         command: Command,
-        sent: Instant,
+        sent: Sent,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {

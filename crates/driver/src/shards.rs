@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use onetrip_commands::Command;
 use onetrip_protocol::assignment;
@@ -25,7 +25,7 @@ use crate::admission::Admission;
 use crate::links::Links;
 use crate::live::Live;
 use crate::stats::LiveStats;
-use crate::{Clock, Completion, Recipient, Stats, StreamId};
+use crate::{Clock, Completion, Recipient, Sent, Stats, StreamId};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
@@ -169,7 +169,7 @@ impl Shards {
         shard: Option<ShardId>,
         stream: StreamId,
         command: Command,
-        sent: Instant,
+        sent: Sent,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) -> Submission<Waiter> {
@@ -179,7 +179,13 @@ impl Shards {
         self.admission.begin(shard, stream);
         let read_only = command.read_only;
         let token = Waiter { recipient, ticket, began_us: 0, stream, shard, read_only };
-        Submission { shard, stream: stream.0, command, sent_us: self.clock.signed_us(sent), token }
+        Submission {
+            shard,
+            stream: stream.0,
+            command,
+            sent_us: self.clock.signed_us(sent.time()),
+            token,
+        }
     }
 
     /// Every command passes through here. Its time counts from now.

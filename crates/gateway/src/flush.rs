@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::{Reply, is_option};
-use onetrip_protocol::deadline;
+use onetrip_driver::Sent;
 
 use crate::replies::reply_of;
 use crate::shared::Shared;
@@ -15,19 +15,14 @@ use crate::shared::Shared;
 const POLL: Duration = Duration::from_millis(20);
 
 /// The keys are gone once the shards have answered. Unless told ASYNC, it also waits for their
-/// cells to be deleted. The command arrived after `sent`, if anybody can tell.
-pub async fn flush(
-    shared: Arc<Shared>,
-    args: Vec<Bytes>,
-    sent: Option<Instant>,
-) -> Result<Reply, Reply> {
+/// cells to be deleted.
+pub async fn flush(shared: Arc<Shared>, args: Vec<Bytes>, sent: Sent) -> Result<Reply, Reply> {
     let waits = match &args[..] {
         [] => true,
         [mode] if is_option(mode, "SYNC") => true,
         [mode] if is_option(mode, "ASYNC") => false,
         _ => return Err(Reply::error("ERR syntax error")),
     };
-    let sent = sent.ok_or_else(|| Reply::error(format!("TRYAGAIN {}", deadline::REFUSAL)))?;
     let shards = shared.client.map().shards();
     check_all_serve(&shared, shards).await?;
     let asked: Vec<_> = (0..shards)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use onetrip_commands::Reply;
 use onetrip_commands::count::{Count, Totals};
-use onetrip_driver::Client;
+use onetrip_driver::{Client, Sent};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -118,7 +118,12 @@ async fn count(shared: &Shared, client: &Client) -> Result<Totals, Reply> {
 /// Has these shards count all the keys that they have never counted, side by side.
 async fn advance(shared: &Shared, shards: Vec<u16>) -> Result<(), Reply> {
     let (_turn, client) = (shared.key_count.advancing.lock().await, &shared.client);
-    let step = |shard| (shard, client.submit(Count::advance(shard, client.map().shards())));
+    let step = |shard| {
+        (
+            shard,
+            client.submit_sent_at(Count::advance(shard, client.map().shards()), Sent::own_work()),
+        )
+    };
     let mut steps: VecDeque<_> = shards.into_iter().map(step).collect();
     while let Some((shard, asked)) = steps.pop_front() {
         match reply_of(asked.await) {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use onetrip_commands::Reply;
 use onetrip_commands::functions::Libraries;
-use onetrip_driver::Client;
+use onetrip_driver::{Client, Sent};
 use parking_lot::Mutex;
 
 use crate::replies::reply_of;
@@ -51,6 +51,7 @@ impl LibrariesCopy {
 /// Applies `edit` to the cluster's libraries.
 pub async fn change(
     client: &Client,
+    sent: Sent,
     edit: impl Fn(&mut Libraries) -> Result<(), Reply>,
 ) -> Result<(), Reply> {
     let began = Instant::now();
@@ -61,7 +62,7 @@ pub async fn change(
         edit(&mut after)?;
         let stored = match after == before {
             true => Reply::OK,
-            false => reply_of(client.submit(after.store(&fetched)?).await),
+            false => reply_of(client.submit_sent_at(after.store(&fetched)?, sent).await),
         };
         if stored.is_error() {
             return Err(stored);

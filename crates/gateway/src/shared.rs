@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use onetrip_commands::activity::Report;
 use onetrip_commands::{Command, Reply};
-use onetrip_driver::Client;
+use onetrip_driver::{Client, Sent};
 use onetrip_services::Services;
 use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
@@ -54,7 +54,7 @@ impl Default for Limits {
 pub trait Admin: Send + Sync + 'static {
     /// `args` starts with the subcommand. The future runs on an IO thread, so it must not block,
     /// and it is dropped if the connection breaks.
-    fn call(&self, args: Vec<Bytes>) -> BoxFuture<Reply>;
+    fn call(&self, args: Vec<Bytes>, sent: Sent) -> BoxFuture<Reply>;
 
     /// The same for `FEED <subcommand> ...`, which is for any user. Its replies are large, so they
     /// come encoded already, in parts, and alike for both versions of the protocol.

@@ -43,20 +43,24 @@ impl Session {
 
     pub(super) fn function(&mut self, args: Vec<Bytes>) -> Handled {
         let (subcommand, client) = (args[0].to_ascii_uppercase(), self.client_of_user());
-        if subcommand != b"LIST" {
-            self.require(Access::ReadWrite, "function")?;
-            self.time_of_sending(false)?;
+        if subcommand == b"LIST" {
+            return self.list_functions(&args[1..]);
         }
+        self.require(Access::ReadWrite, "function")?;
+        let sent = self.time_of_sending(false)?;
         match (&subcommand[..], &args[1..]) {
-            (b"LIST", options) => self.list_functions(options),
             (b"LOAD", [options @ .., source])
                 if options.iter().all(|it| is_option(it, "replace")) =>
             {
                 let ((name, listing), source) = (Library::inspect(source)?, source.clone());
                 let may_replace = !options.is_empty();
                 self.answer_in_turn(async move {
-                    let library = Library::new(&source, reply_of(client.submit(listing).await))?;
-                    change(&client, |all| all.add(&name, library.clone(), may_replace)).await?;
+                    let library = Library::new(
+                        &source,
+                        reply_of(client.submit_sent_at(listing, sent).await),
+                    )?;
+                    change(&client, sent, |all| all.add(&name, library.clone(), may_replace))
+                        .await?;
                     Ok(Reply::bulk(name))
                 })
             }
@@ -68,9 +72,9 @@ impl Session {
                         .map(drop)
                         .ok_or_else(|| Reply::error("ERR Library not found"))
                 };
-                self.answer_in_turn(
-                    async move { change(&client, delete).await.map(|()| Reply::OK) },
-                )
+                self.answer_in_turn(async move {
+                    change(&client, sent, delete).await.map(|()| Reply::OK)
+                })
             }
             (b"FLUSH", modes @ ([] | [_]))
                 if modes.iter().all(|it| is_option(it, "sync") || is_option(it, "async")) =>
@@ -80,7 +84,9 @@ impl Session {
                     all.0.clear();
                     Ok(())
                 };
-                self.answer_in_turn(async move { change(&client, clear).await.map(|()| Reply::OK) })
+                self.answer_in_turn(async move {
+                    change(&client, sent, clear).await.map(|()| Reply::OK)
+                })
             }
             _ => Err(unknown_subcommand("FUNCTION", &args[0], "LOAD, DELETE, FLUSH and LIST")),
         }

@@ -23,7 +23,8 @@ impl Session {
             },
             (b"RESET", []) => {
                 self.require(Access::Admin, "slowlog|reset")?;
-                let cleared = self.shared.admin.call(vec!["CLEAR-SLOWLOG".into()]);
+                let sent = self.arrival_of_write()?;
+                let cleared = self.shared.admin.call(vec!["CLEAR-SLOWLOG".into()], sent);
                 return self.answer_in_turn(async { Ok(cleared.await) });
             }
             _ => return Err(unknown_subcommand("SLOWLOG", &args[0], "GET, LEN and RESET")),

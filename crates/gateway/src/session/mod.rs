@@ -37,6 +37,7 @@ use bytes::Bytes;
 use onetrip_commands::{
     COMMANDS, Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes,
 };
+use onetrip_driver::Sent;
 use onetrip_services::TopicKind;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::time::timeout;
@@ -194,7 +195,7 @@ impl Session {
             }
             Verb::FlushDb | Verb::FlushAll if let Some(reply) = self.instead_of_flush() => reply,
             Verb::FlushDb | Verb::FlushAll => {
-                let sent = self.arrival_of_write();
+                let sent = self.arrival_of_write()?;
                 return self.answer_in_turn(flush::flush(self.shared.clone(), args, sent));
             }
             Verb::Info if self.block.is_none() => return self.info(args),
@@ -268,11 +269,12 @@ impl Session {
 
     fn admin(&mut self, args: Vec<Bytes>) -> Handled {
         if [&b"status"[..], b"top"].iter().any(|name| args[0].eq_ignore_ascii_case(name)) {
-            return self.answer_in_turn(self.poll(self.shared.admin.call(args)));
+            return self.answer_in_turn(self.poll(self.shared.admin.call(args, Sent::own_work())));
         }
         self.require(Access::Admin, "onetrip")?;
         self.is_changing_users = args[0].eq_ignore_ascii_case(b"user");
-        let answer = self.shared.admin.call(args);
+        let sent = self.arrival_of_write()?;
+        let answer = self.shared.admin.call(args, sent);
         self.answer_in_turn(async { Ok(answer.await) })
     }
 

@@ -3,11 +3,10 @@
 //! A request always carries its script's source, so EVALSHA is turned into EVAL here.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Outcome, Recipient, UserId};
+use onetrip_driver::{Client, Outcome, Recipient, Sent, UserId};
 use onetrip_transport::Access;
 use tokio::sync::mpsc;
 
@@ -94,7 +93,7 @@ async fn exist(client: Client, user: UserId, fetches: Vec<Command>) -> Result<Re
     let (sender, mut findings) = mpsc::unbounded_channel();
     let (finder, mut found) = (Arc::new(Finder(sender)), vec![Reply::Nil; fetches.len()]);
     for (position, fetch) in (0..).zip(fetches) {
-        client.submit_to(user.fresh_stream(), fetch, Instant::now(), finder.clone(), position);
+        client.submit_to(user.fresh_stream(), fetch, Sent::own_work(), finder.clone(), position);
     }
     for _ in 0..found.len() {
         let (position, exists) = findings.recv().await.expect("the finder is still here");

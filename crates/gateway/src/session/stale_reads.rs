@@ -7,11 +7,11 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Reply, parse_integer, transaction};
-use onetrip_driver::{Completion, Path, Recipient};
+use onetrip_driver::{Completion, Path, Recipient, Sent};
 use parking_lot::Mutex;
 
 use super::state::Session;
@@ -87,7 +87,7 @@ impl Session {
     pub(super) fn send_in_stale_mode(
         &mut self,
         command: Command,
-        sent: Instant,
+        sent: Sent,
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
         let mode = self.stale_mode.as_mut().expect("only called in the mode");
@@ -115,7 +115,7 @@ impl Session {
         }
         for (_, unanswered) in earlier {
             if let Some((read, recipient, ticket)) = unanswered.lock().take() {
-                self.send_in_stream(read, Instant::now(), (recipient, ticket));
+                self.send_in_stream(read, Sent::own_work(), (recipient, ticket));
             }
         }
         self.send_in_stream(command, sent, (recipient, ticket));

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Error, Intake, Recipient, StreamId, UserId, moment};
+use onetrip_driver::{Client, Error, Intake, Recipient, Sent, StreamId, UserId, moment};
 use onetrip_protocol::deadline;
 use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{Access, BoxFuture};
@@ -251,7 +251,7 @@ impl Session {
     pub(super) fn send_in_stream(
         &mut self,
         command: Command,
-        sent: Instant,
+        sent: Sent,
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
         let stream = self.stream();
@@ -259,7 +259,7 @@ impl Session {
     }
 
     /// When the command that is being handled counts as sent, or why it may not be sent now.
-    pub(super) fn time_of_sending(&mut self, is_read: bool) -> Result<Instant, Error> {
+    pub(super) fn time_of_sending(&mut self, is_read: bool) -> Result<Sent, Error> {
         if self.shared.draining.load(Relaxed) {
             return Err(Error::TryAgain(SHUTTING_DOWN));
         }
@@ -267,15 +267,14 @@ impl Session {
             self.shared.client.note_refused(1);
             return Err(Error::TryAgain(OUT_OF_TOUCH));
         }
-        let sent = if is_read { Some(self.now) } else { self.arrival_of_write() };
-        sent.ok_or(Error::TryAgain(deadline::REFUSAL))
+        if is_read { Ok(Sent::after(self.now)) } else { self.arrival_of_write() }
     }
 
     /// A time before which the write that is being handled had not arrived. If none is known, none
     /// would be for any later write, so the connection is closed.
-    pub(super) fn arrival_of_write(&mut self) -> Option<Instant> {
+    pub(super) fn arrival_of_write(&mut self) -> Result<Sent, Error> {
         self.closing |= self.arrived_after.is_none();
-        self.arrived_after
+        self.arrived_after.map(Sent::after).ok_or(Error::TryAgain(deadline::REFUSAL))
     }
 
     pub(super) fn may_write(&self) -> bool {

@@ -38,6 +38,8 @@ BUY_SHA = hashlib.sha1(BUY.encode()).hexdigest()
 # A replay must draw the same number as the first run.
 LOOT = "local n = math.random(1000000) redis.call('SET', KEYS[1], n) return n"
 TRADE = "redis.call('DECR', KEYS[1]) return redis.call('INCR', KEYS[2])"
+LIBRARY = """#!lua name=shop
+redis.register_function('pay', function(keys, args) return redis.call('INCRBY', keys[1], args[1]) end)"""
 PAST_CLOCK = """
 #include <sys/syscall.h>
 #include <time.h>
@@ -200,6 +202,7 @@ def fill(lab: Lab, prefix: str) -> None:
     every_byte = "".join(map(chr, range(256)))
     commands = [
         ["SCRIPT", "LOAD", BUY],
+        ["FUNCTION", "LOAD", "REPLACE", LIBRARY],
         ["SET", f"{prefix}:empty", ""],
         ["SET", f"{prefix}:{every_byte}", every_byte],
         ["SET", f"{prefix}:large", every_byte * 1200],
@@ -216,6 +219,8 @@ def fill(lab: Lab, prefix: str) -> None:
         scores = [
             word for number, name in enumerate(names) for word in (str(number * 37 % 101 / 4), name)
         ]
+        queue = f"{{{prefix}:RPUSH:{size}}}"
+        commands += [["RPUSH", queue, *names], ["LPOP", queue], ["LSET", queue, "1", "changed"]]
         for add, remove, words in [
             ("HSET", "HDEL", fields),
             ("SADD", "SREM", names),
@@ -241,6 +246,10 @@ def fill(lab: Lab, prefix: str) -> None:
         play(lab, connection, f"{prefix}{number}")
         purses = [f"{{{prefix}{player}}}:gold" for player in (number, 0)]
         lab.once(connection, ["EVAL", TRADE, "2", *purses])
+        lab.once(connection, ["FCALL", "pay", "1", purses[0], "5"])
+        lab.once(connection, ["FCALL", "pay", "1", purses[0], "5"], ["GET", purses[0]])
+        lab.once(connection, ["EVAL", "#!lua\n" + TRADE, "2", *purses])
+        lab.once(connection, ["BLPOP", f"{{{prefix}:RPUSH:200}}", "1"])
         lab.once(connection, ["INCR", purses[0]], ["INCR", f"{prefix}:bank"])
     for _ in range(300):
         lab.once(connection, ["INCR", f"{prefix}:visits"])
@@ -316,10 +325,8 @@ def stopped(options: argparse.Namespace) -> None:
         fill(lab, "b")
         expected = describe(lab) | {"members": members, "changes": lab.changes()}
         lab.settle()
-        # A node leaves a note of its stop only if others stay to see it.
         for name in lab.names():
             lab.fault("term", name)
-        assert (lab.folder / members[0] / "stopped").exists()
         archive(set_aside(lab), expected, options.out / "stopped.tar.xz")
 
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use onetrip_driver::Sent;
 use onetrip_gateway::Lease;
 use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::node::{ClusterId, ClusterMap, Member};
@@ -106,16 +107,16 @@ fn revoke_as_before(config: &mut ClusterConfig, former: &ClusterConfig) -> anyho
 
 /// The newest values, which this node may not have heard of yet.
 pub async fn read(server: &Server) -> anyhow::Result<ClusterConfig> {
-    Ok(update(server, u64::MAX, |_| Ok(())).await?.1)
+    Ok(update(server, Sent::own_work(), u64::MAX, |_| Ok(())).await?.1)
 }
 
 /// Returns once no node serves data by the values from before, with what the operator should know.
-pub async fn change(server: &Arc<Server>, json: &str) -> anyhow::Result<Vec<String>> {
+pub async fn change(server: &Arc<Server>, sent: Sent, json: &str) -> anyhow::Result<Vec<String>> {
     let request = serde_json::from_str(json)
         .ok()
         .context("malformed change; use `onetrip user` or `onetrip config`")?;
     // On a task of its own, so that a change that commits is spread even if its caller has gone.
-    tokio::spawn(make(server.clone(), request)).await?
+    tokio::spawn(make(server.clone(), sent, request)).await?
 }
 
 /// The same for a caller on the peer port, which knows this node only by its address.
@@ -125,17 +126,22 @@ pub async fn change_for_node(
     json: &str,
 ) -> anyhow::Result<Vec<String>> {
     ensure!(name == server.config.name, "the node at that address is not {name}");
-    change(&server, json).await
+    // This port keeps no times of arrival, but the request names the map that its caller saw.
+    change(&server, Sent::own_work(), json).await
 }
 
-async fn make(server: Arc<Server>, request: ChangeRequest) -> anyhow::Result<Vec<String>> {
+async fn make(
+    server: Arc<Server>,
+    sent: Sent,
+    request: ChangeRequest,
+) -> anyhow::Result<Vec<String>> {
     let ChangeRequest { change, seen_version } = request;
     let own = server.node_state().map.as_ref().map(|map| map.cluster);
     // A cluster that is only rolled back has newer users and settings than its backup.
     if matches!(change, Change::Restore { cluster, .. } if Some(cluster) == own) {
         return Ok(Vec::new());
     }
-    let outcome = update(&server, seen_version, |config| {
+    let outcome = update(&server, sent, seen_version, |config| {
         let before = config.users.clone();
         change.apply(config, &server)?;
         users::check_admin_is_left(&before, &config.users)?;
@@ -207,7 +213,7 @@ pub async fn seed_if_lacking(server: Arc<Server>) {
         }
         let seeds = seeds(&server).await;
         if seeds.len() >= map.present().count() {
-            _ = update_from(&server, &seeds, u64::MAX, |_| Ok(())).await;
+            _ = update_from(&server, Sent::own_work(), &seeds, u64::MAX, |_| Ok(())).await;
         }
     }
 }
@@ -224,6 +230,7 @@ async fn seeds(server: &Server) -> Vec<(bool, ClusterConfig)> {
 
 async fn update(
     server: &Server,
+    sent: Sent,
     seen_version: u64,
     edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
 ) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
@@ -231,11 +238,12 @@ async fn update(
         server.node_state().map.clone().context("this node has not joined its cluster yet")?;
     let is_seeded = ClusterConfig::decode(&map.config).is_some();
     let seeds = if is_seeded { Vec::new() } else { seeds(server).await };
-    update_from(server, &seeds, seen_version, edit).await
+    update_from(server, sent, &seeds, seen_version, edit).await
 }
 
 async fn update_from(
     server: &Server,
+    sent: Sent,
     seeds: &[(bool, ClusterConfig)],
     seen_version: u64,
     edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
@@ -250,7 +258,7 @@ async fn update_from(
         ensure!(next.version == map.version || map.version <= seen_version, MAP_HAS_CHANGED);
         Ok(next)
     };
-    let map = super::map::update(server, |map| std::future::ready(edited(map))).await?;
+    let map = super::map::update(server, sent, |map| std::future::ready(edited(map))).await?;
     let config = config_of(&map);
     Ok((map, config))
 }

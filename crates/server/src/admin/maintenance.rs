@@ -3,6 +3,7 @@
 use std::future::ready;
 
 use anyhow::{Context, ensure};
+use onetrip_driver::Sent;
 use onetrip_protocol::node::{ClusterMap, MapChange, MapError};
 
 use crate::config::{ClusterConfig, check_name};
@@ -11,6 +12,7 @@ use crate::node::Server;
 /// Returns the version of the map that has the change.
 pub async fn set_cordoned(
     server: &Server,
+    sent: Sent,
     names: &[&str],
     is_cordoned: bool,
 ) -> anyhow::Result<u64> {
@@ -30,13 +32,18 @@ pub async fn set_cordoned(
         }
         Ok(map.with_config(config.encode()))
     };
-    let version = super::map::update(server, |map| ready(change(map))).await?.version;
+    let version = super::map::update(server, sent, |map| ready(change(map))).await?.version;
     tracing::info!(?names, is_cordoned, version, "changed the cluster map");
     Ok(version)
 }
 
 /// Returns the version of the map that has the change.
-pub async fn rename_region(server: &Server, old: &str, new: &str) -> anyhow::Result<u64> {
+pub async fn rename_region(
+    server: &Server,
+    sent: Sent,
+    old: &str,
+    new: &str,
+) -> anyhow::Result<u64> {
     check_name(new).context("in the region's new name")?;
     let change = |map: ClusterMap| {
         let mut config = ClusterConfig::agreed_in(&map)?;
@@ -46,7 +53,7 @@ pub async fn rename_region(server: &Server, old: &str, new: &str) -> anyhow::Res
         next.config = config.encode();
         Ok(next)
     };
-    let version = super::map::update(server, |map| ready(change(map))).await?.version;
+    let version = super::map::update(server, sent, |map| ready(change(map))).await?.version;
     tracing::info!(old, new, version, "renamed a region");
     Ok(version)
 }

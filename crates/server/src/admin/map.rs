@@ -5,6 +5,7 @@
 
 use anyhow::{Context, bail};
 use onetrip_commands::{Command, Reply};
+use onetrip_driver::Sent;
 use onetrip_protocol::codec;
 use onetrip_protocol::node::ClusterMap;
 
@@ -17,11 +18,12 @@ const MOST_ATTEMPTS: usize = 32;
 /// If this fails halfway, any later call finishes it.
 pub async fn update<Changed: Future<Output = anyhow::Result<ClusterMap>>>(
     server: &Server,
+    sent: Sent,
     change: impl Fn(ClusterMap) -> Changed,
 ) -> anyhow::Result<ClusterMap> {
     let known =
         server.node_state().map.clone().context("this node has not joined its cluster yet")?;
-    let mut found = server.run(Command::system_get(MAP_KEY)).await?;
+    let mut found = server.read(Command::system_get(MAP_KEY)).await?;
     for _ in 0..MOST_ATTEMPTS {
         let stored = match &found {
             Reply::Bulk(bytes) => Some(&bytes[..]),
@@ -37,7 +39,8 @@ pub async fn update<Changed: Future<Output = anyhow::Result<ClusterMap>>>(
         if next.version == current.version {
             return Ok(current);
         }
-        found = server.run(Command::system_swap(MAP_KEY, stored, &codec::encode(&next))).await?;
+        found =
+            server.run(Command::system_swap(MAP_KEY, stored, &codec::encode(&next)), sent).await?;
         if found == Reply::OK {
             server.spread_map(next.clone()).await;
             return Ok(next);

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use onetrip_driver::Sent;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::{ClusterMap, MapChange, Member};
 
@@ -39,7 +40,7 @@ pub fn is_too_early(server: &Server, change: &MapChange) -> anyhow::Result<bool>
 }
 
 /// Returns the version that has the change. If this fails halfway, asking again finishes it.
-pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u64> {
+pub async fn change_map(server: &Server, sent: Sent, change: MapChange) -> anyhow::Result<u64> {
     ensure!(
         !server.config.is_standalone,
         "this node's config lists no `nodes`, so if it lost its disk it would create a second \
@@ -60,13 +61,18 @@ pub async fn change_map(server: &Server, change: MapChange) -> anyhow::Result<u6
         }
         Ok(next)
     };
-    let version = super::map::update(server, make).await?.version;
+    let version = super::map::update(server, sent, make).await?.version;
     tracing::info!(?change, version, "changed the cluster map");
     Ok(version)
 }
 
 /// Returns the version that has the change.
-pub async fn move_shard(server: &Server, shard: ShardId, to: &str) -> anyhow::Result<u64> {
+pub async fn move_shard(
+    server: &Server,
+    sent: Sent,
+    shard: ShardId,
+    to: &str,
+) -> anyhow::Result<u64> {
     let make = |current: ClusterMap| async move {
         let next = current.changed(&MapChange::MoveShard { shard, to: to.into() })?;
         let nodes = ClusterStatus::gather(server).await?.nodes;
@@ -76,7 +82,7 @@ pub async fn move_shard(server: &Server, shard: ShardId, to: &str) -> anyhow::Re
         );
         Ok(next)
     };
-    let version = super::map::update(server, make).await?.version;
+    let version = super::map::update(server, sent, make).await?.version;
     tracing::info!(shard, to, version, "moving a shard");
     Ok(version)
 }

@@ -42,6 +42,7 @@ pub use cluster_config::{
 pub use membership::TOO_EARLY;
 use onetrip_commands::activity::Report;
 use onetrip_commands::{Command, Reply};
+use onetrip_driver::Sent;
 use onetrip_gateway::{Tracking, WatchClaim, WatchTurns};
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
@@ -66,10 +67,10 @@ pub struct AdminCommands {
 }
 
 impl onetrip_gateway::Admin for AdminCommands {
-    fn call(&self, args: Vec<Bytes>) -> BoxFuture<Reply> {
+    fn call(&self, args: Vec<Bytes>, sent: Sent) -> BoxFuture<Reply> {
         let commands = self.clone();
         Box::pin(async move {
-            run(&commands, &args).await.unwrap_or_else(|error| {
+            run(&commands, &args, sent).await.unwrap_or_else(|error| {
                 match error.downcast::<onetrip_driver::Error>() {
                     Ok(error) => Reply::error(error.to_string()),
                     Err(error) => Reply::error(format!("ERR {error:#}")),
@@ -121,12 +122,12 @@ impl onetrip_gateway::Admin for AdminCommands {
     }
 }
 
-async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> {
+async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Result<Reply> {
     let AdminCommands { server, feed, uploads } = commands;
     if let [verb, request] = args
         && verb.eq_ignore_ascii_case(b"BACKUP")
     {
-        return Ok(Reply::Bulk(crate::backup::answer(server, feed, uploads, request).await?));
+        return Ok(Reply::Bulk(crate::backup::answer(server, feed, uploads, request, sent).await?));
     }
     let words: Vec<&str> =
         args.iter().map(|word| str::from_utf8(word)).collect::<Result<_, _>>()?;
@@ -135,6 +136,7 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
         ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
         ("TOP", []) => json(&Top::gather(server).await),
         ("CLEAR-SLOWLOG", []) => {
+            server.wait_for_client().await.check_deadline(sent)?;
             ask_all(server, Question::ClearSlowLog).await;
             Ok(Reply::OK)
         }
@@ -142,9 +144,9 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
         ("BOOTSTRAP", _) => starting::parse_bootstrap(&args[1..]).map(|_| Reply::OK),
         ("TRUST-DISKS", ["DATE", date_ms, names @ ..]) => {
             let date_ms = date_ms.parse().context("the date must be a number")?;
-            json(&starting::trust_disks(server, Some(date_ms), names).await?)
+            json(&starting::trust_disks(server, sent, Some(date_ms), names).await?)
         }
-        ("TRUST-DISKS", names) => json(&starting::trust_disks(server, None, names).await?),
+        ("TRUST-DISKS", names) => json(&starting::trust_disks(server, sent, None, names).await?),
         ("DIGESTS", [id, shards @ ..]) => {
             let id = id.parse().context("the id must be a number")?;
             let shard =
@@ -171,21 +173,22 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
         ("USER", ["LIST"]) => json(&users::list(&cluster_config::read(server).await?.users)),
         ("CONFIG", ["GET"]) => json(&cluster_config::read(server).await?.settings),
         ("USER" | "CONFIG", ["CHANGE", change]) => {
-            json(&cluster_config::change(server, change).await?)
+            json(&cluster_config::change(server, sent, change).await?)
         }
         ("UPGRADE", ["FINALIZE"]) => {
-            upgrade::finalize(server).await?;
+            upgrade::finalize(server, sent).await?;
             json(&ClusterStatus::gather(server).await?)
         }
         ("SHARD", ["MOVE", shard, to]) => {
             let shard = shard.parse().context("the shard must be a number")?;
-            Ok(Reply::Int(membership::move_shard(server, shard, to).await? as i64))
+            Ok(Reply::Int(membership::move_shard(server, sent, shard, to).await? as i64))
         }
         ("REGION", ["RENAME", old, new]) => {
-            Ok(Reply::Int(maintenance::rename_region(server, old, new).await? as i64))
+            Ok(Reply::Int(maintenance::rename_region(server, sent, old, new).await? as i64))
         }
         ("NODE", [action @ ("CORDON" | "UNCORDON"), names @ ..]) => {
-            let version = maintenance::set_cordoned(server, names, *action == "CORDON").await?;
+            let version =
+                maintenance::set_cordoned(server, sent, names, *action == "CORDON").await?;
             Ok(Reply::Int(version as i64))
         }
         ("NODE", [action, rest @ ..]) => {
@@ -193,7 +196,7 @@ async fn run(commands: &AdminCommands, args: &[Bytes]) -> anyhow::Result<Reply> 
             if membership::is_too_early(server, &change)? {
                 return Ok(Reply::error(format!("TRYAGAIN {TOO_EARLY}")));
             }
-            let version = membership::change_map(server, change).await?;
+            let version = membership::change_map(server, sent, change).await?;
             Ok(Reply::Int(version as i64))
         }
         _ => bail!("unknown ONETRIP subcommand, or wrong arguments; try STATUS, DIGESTS or NODE"),

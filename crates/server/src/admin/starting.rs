@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use onetrip_commands::Reply;
+use onetrip_driver::Sent;
 use onetrip_gateway::{Starting, Users};
 use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId};
 use onetrip_transport::BoxFuture;
@@ -74,6 +75,7 @@ pub fn parse_bootstrap(options: &[Bytes]) -> anyhow::Result<BootstrapRequest> {
 /// that waited, and fails if one may not have heard.
 pub async fn trust_disks(
     server: &Server,
+    sent: Sent,
     date_ms: Option<u64>,
     names: &[&str],
 ) -> anyhow::Result<Vec<String>> {
@@ -95,6 +97,7 @@ pub async fn trust_disks(
             "{} did not answer, and may still wait; any others have been told. Run this again",
             unanswered[0].name
         );
+        server.wait_for_client().await.check_deadline(sent)?;
         let questions = unanswered.iter().map(|node| (node.id, Question::TrustDisk { date_ms }));
         let answers = ask_each(server, questions.collect()).await;
         for node in unanswered.extract_if(.., |node| answers.contains_key(&node.id)) {

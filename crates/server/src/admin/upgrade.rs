@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use onetrip_driver::Sent;
 use onetrip_protocol::node::{ClusterMap, Member};
 use onetrip_protocol::version::Version;
 
@@ -17,9 +18,9 @@ use crate::node::{Answer, Question, Server, ask_each};
 const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 /// If this fails half way, asking again finishes it.
-pub async fn finalize(server: &Server) -> anyhow::Result<()> {
+pub async fn finalize(server: &Server, sent: Sent) -> anyhow::Result<()> {
     loop {
-        let map = super::map::update(server, |map| take_next_step(server, map)).await?;
+        let map = super::map::update(server, sent, |map| take_next_step(server, map)).await?;
         if ClusterConfig::versions_in(Some(&map)) == Versions::NEWEST {
             tracing::info!(version = %Version::NEWEST, "the upgrade is finalized");
             return Ok(());

@@ -41,6 +41,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use load::{Begun, OVERTAKEN, Readiness};
 use onetrip_commands::restore::GateState;
+use onetrip_driver::Sent;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,7 @@ pub async fn answer(
     feed: &Arc<Feed>,
     uploads: &Uploads,
     request: &[u8],
+    sent: Sent,
 ) -> anyhow::Result<Bytes> {
     let request = match codec::decode(request)? {
         Request::Uploaded { upload } => codec::decode(&uploads.take(upload)?)?,
@@ -116,7 +118,7 @@ pub async fn answer(
         Request::NoteTaken { taken_ms } => codec::encode(&age::note(server, taken_ms).await?),
         Request::Prepare => codec::encode(&load::prepare(server).await?),
         Request::BeginRestore { file, replaces } => {
-            codec::encode(&load::begin(server, file, replaces).await?)
+            codec::encode(&load::begin(server, sent, file, replaces).await?)
         }
         Request::Restore { id, chunks } => codec::encode(&load::write(server, id, chunks).await?),
         Request::Owners => codec::encode(&load::owners(server).await?),

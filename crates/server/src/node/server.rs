@@ -9,7 +9,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use onetrip_commands::{Command, Reply};
-use onetrip_driver::{Client, ClientSettings};
+use onetrip_driver::{Client, ClientSettings, Sent};
 use onetrip_gateway::{Cursors, Directory, Tracking, WatchTurns};
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::NodeId;
@@ -108,7 +108,12 @@ impl Server {
     }
 
     /// Runs a command as the gateway would.
-    pub async fn run(&self, command: Command) -> anyhow::Result<Reply> {
+    pub async fn run(&self, command: Command, sent: Sent) -> anyhow::Result<Reply> {
+        Ok(Reply::decode(&self.wait_for_client().await.submit_sent_at(command, sent).await?.reply))
+    }
+
+    /// The same for a read.
+    pub async fn read(&self, command: Command) -> anyhow::Result<Reply> {
         Ok(Reply::decode(&self.wait_for_client().await.submit(command).await?.reply))
     }
 

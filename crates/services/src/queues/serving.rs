@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_commands::blocking::{self, Source};
-use onetrip_driver::{Pending, StreamId};
+use onetrip_driver::{Pending, Sent, StreamId};
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
@@ -166,7 +166,7 @@ impl Queues {
     /// Its deadline counts from a time at which the caller was still waiting. So once a caller has
     /// had an answer, or has lost its line, its pop takes effect within the usual time or never.
     fn submit(&self, stream: StreamId, (line, wait): &(Arc<Line>, Wait)) -> Pending {
-        self.node.client.submit_on_at(stream, wait.attempt.clone(), line.heard_until())
+        self.node.client.submit_on_at(stream, wait.attempt.clone(), Sent::after(line.heard_until()))
     }
 
     async fn finish_pop(

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use onetrip_commands::blocking::{self, BlockingPop};
 use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Once, Reply};
-use onetrip_driver::{Error, Outcome, moment};
+use onetrip_driver::{Error, Outcome, Sent, moment};
 use onetrip_protocol::ids::{NodeId, ShardId};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
@@ -80,7 +80,7 @@ impl Waiters {
         self: Arc<Self>,
         pop: BlockingPop,
         once: Option<Once>,
-        sent: Instant,
+        sent: Sent,
         waited: Option<Duration>,
     ) -> Result<Bytes, Error> {
         let may_be_repeated = once.is_some();
@@ -118,7 +118,7 @@ impl Waiters {
         Once::with_life(token, self.node.client.longest_once_ttl_ms())
     }
 
-    async fn run(self: &Arc<Self>, mut call: Call, sent: Instant) {
+    async fn run(self: &Arc<Self>, mut call: Call, sent: Sent) {
         let failure = match self.wait(&mut call, sent).await {
             Ok(answer) => return self.answer(call, answer).await,
             Err(Interruption::TimedOut) => None,
@@ -151,7 +151,7 @@ impl Waiters {
     async fn wait(
         self: &Arc<Self>,
         call: &mut Call,
-        sent: Instant,
+        sent: Sent,
     ) -> Result<Result<Bytes, Error>, Interruption> {
         let longest = call.pop.timeout.unwrap_or(Duration::MAX);
         let time_is_up = sleep(longest.saturating_sub(call.waited.unwrap_or_default()));
@@ -241,7 +241,7 @@ impl Waiters {
         loop {
             let sent =
                 Some(Instant::now()).filter(|&it| it - began < self.node.client.once_ttl())?;
-            let outcome = self.node.client.submit_sent_at(command.clone(), sent).await;
+            let outcome = self.node.client.submit_sent_at(command.clone(), Sent::after(sent)).await;
             if let Some(reply) = final_reply(outcome) {
                 return Some(reply);
             }

@@ -27,7 +27,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use onetrip_commands::restore::{Contents, Gate, GateState, Inspection};
 use onetrip_commands::{Command, Reply};
-use onetrip_driver::Client;
+use onetrip_driver::{Client, Sent};
 use onetrip_protocol::ids::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -79,8 +79,13 @@ pub async fn prepare(server: &Server) -> Result<Readiness> {
 }
 
 /// Readies every shard for the backup whose checksum is `file`.
-pub async fn begin(server: &Server, file: u64, replaces: Option<GateState>) -> Result<Begun> {
-    Gates::of(server)?.begin(file, replaces, rand::random()).await
+pub async fn begin(
+    server: &Server,
+    sent: Sent,
+    file: u64,
+    replaces: Option<GateState>,
+) -> Result<Begun> {
+    Gates { sent, ..Gates::of(server)? }.begin(file, replaces, rand::random()).await
 }
 
 pub async fn write(server: &Server, restore: u64, chunks: Vec<(ShardId, Bytes)>) -> Result<()> {
@@ -124,17 +129,22 @@ pub async fn finish(server: &Server, restore: u64, file: u64) -> Result<()> {
 trait Runner {
     /// The replies, in order.
     async fn run_all(&self, commands: Vec<Command>) -> Result<Vec<Reply>>;
+
+    /// Runs the command by the deadline of the request that asks for it, or never.
+    async fn run_in_time(&self, command: Command, sent: Sent) -> Result<Reply>;
 }
 
 struct Gates<'a, R = Client> {
     runner: &'a R,
     shards: u16,
+    /// That of the request which is being served.
+    sent: Sent,
 }
 
 impl Gates<'_> {
     fn of(server: &Server) -> Result<Gates<'_>> {
         let client = server.client().context(NOT_JOINED)?;
-        Ok(Gates { runner: client, shards: server.config.shards() })
+        Ok(Gates { runner: client, shards: server.config.shards(), sent: Sent::own_work() })
     }
 }
 
@@ -153,7 +163,7 @@ impl<R: Runner> Gates<'_, R> {
                 return self.carry_on(restore, file).await;
             }
             _ if replaces == Some(states[0]) || states[0] == GateState::Awaiting => {
-                self.run_all_ok(vec![self.gate(0).change(states[0], clearing)]).await?
+                self.take_first(states[0], clearing).await?
             }
             Some(_) => bail!(
                 "this cluster has a part of another backup; nothing was changed. Restore that \
@@ -228,10 +238,10 @@ impl<R: Runner> Gates<'_, R> {
             return Ok(false);
         }
         let reserved = GateState::Reserved { attempt };
-        let (first, mut states) = (self.gate(0).change(states[0], reserved), states.to_vec());
+        let (first, mut states) = (states[0], states.to_vec());
         loop {
             // If we have it after the others were read, none of those states is a later attempt's.
-            self.run_all_ok(vec![first.clone()]).await?;
+            self.take_first(first, reserved).await?;
             let reserve = |shard| self.gate(shard).change(states[usize::from(shard)], reserved);
             let replies = self.runner.run_all((1..self.shards).map(reserve).collect()).await?;
             if replies.iter().all(|reply| *reply == Reply::OK) {
@@ -244,7 +254,15 @@ impl<R: Runner> Gates<'_, R> {
         if !self.are_empty().await? {
             return Ok(false);
         }
-        self.run_all_ok(vec![self.gate(0).change(reserved, clearing)]).await.map(|()| true)
+        self.take_first(reserved, clearing).await.map(|()| true)
+    }
+
+    /// Only these changes begin a restore, so a request that was given up must not make them. All
+    /// later steps belong to a restore that keeps users out until somebody finishes it.
+    async fn take_first(&self, from: GateState, to: GateState) -> Result<()> {
+        let reply = self.runner.run_in_time(self.gate(0).change(from, to), self.sent).await?;
+        ensure!(reply == Reply::OK, OVERTAKEN);
+        Ok(())
     }
 
     /// Lets users in again, unless a restore is decided or another attempt has begun since the
@@ -302,12 +320,17 @@ impl<R: Runner> Gates<'_, R> {
 }
 
 impl Runner for Client {
+    async fn run_in_time(&self, command: Command, sent: Sent) -> Result<Reply> {
+        Ok(Reply::decode(&self.submit_sent_at(command, sent).await?.reply))
+    }
+
     /// The client may have room for only some of the commands at a time.
     async fn run_all(&self, commands: Vec<Command>) -> Result<Vec<Reply>> {
         let (started, mut replies) = (Instant::now(), vec![None; commands.len()]);
         loop {
             let unanswered = (0..commands.len()).filter(|&at| replies[at].is_none());
-            let submit = |at: usize| (at, self.submit(commands[at].clone()));
+            let submit =
+                |at: usize| (at, self.submit_sent_at(commands[at].clone(), Sent::own_work()));
             for (at, pending) in unanswered.map(submit).collect::<Vec<_>>() {
                 match pending.await {
                     Ok(done) => replies[at] = Some(Reply::decode(&done.reply)),

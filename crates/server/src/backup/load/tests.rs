@@ -72,6 +72,10 @@ impl Cluster {
 }
 
 impl Runner for RefCell<Cluster> {
+    async fn run_in_time(&self, command: Command, _: Sent) -> Result<Reply> {
+        Ok(self.run_all(vec![command]).await?.remove(0))
+    }
+
     async fn run_all(&self, commands: Vec<Command>) -> Result<Vec<Reply>> {
         let mut replies = Vec::new();
         for command in commands {
@@ -99,7 +103,7 @@ async fn restores_that_fail_or_collide_never_leave_a_cluster_half_shut() {
     for seed in 0..2_000 {
         let user = Command::parse(&["SET", &format!("key{seed}"), "1"], Moment::default()).unwrap();
         let cluster = Cluster::new(seed, [0.0, 0.02, 0.1][seed as usize % 3]);
-        let gates = Gates { runner: &cluster, shards: SHARDS };
+        let gates = Gates { runner: &cluster, shards: SHARDS, sent: Sent::own_work() };
         let twice = async |attempt| {
             _ = gates.begin(7, None, attempt).await;
             _ = gates.begin(7, None, attempt + 1).await;
@@ -136,7 +140,7 @@ async fn restores_that_replace_the_data_and_each_other_empty_no_shard_while_one_
             let user = Command::parse(&["SET", &format!("key{key}"), "1"], Moment::default());
             cluster.borrow_mut().run(&user.unwrap());
         }
-        let gates = Gates { runner: &cluster, shards: SHARDS };
+        let gates = Gates { runner: &cluster, shards: SHARDS, sent: Sent::own_work() };
         let replace = async |file, attempt| {
             let first_gate = cluster.borrow().states()[0];
             gates.begin(file, Some(first_gate), attempt).await
@@ -168,7 +172,7 @@ async fn restores_that_replace_the_data_and_each_other_empty_no_shard_while_one_
 #[tokio::test]
 async fn a_late_request_to_replace_the_data_deletes_nothing() {
     let cluster = Cluster::new(0, 0.0);
-    let gates = Gates { runner: &cluster, shards: SHARDS };
+    let gates = Gates { runner: &cluster, shards: SHARDS, sent: Sent::own_work() };
     let open = |shard| gates.gate(shard).change(GateState::Unused, GateState::Done { restore: 1 });
     gates.run_all_ok((0..SHARDS).map(open).collect()).await.unwrap();
     cluster.borrow_mut().run(&Command::parse(&["SET", "key", "1"], Moment::default()).unwrap());
@@ -179,7 +183,8 @@ async fn a_late_request_to_replace_the_data_deletes_nothing() {
 #[tokio::test]
 async fn one_of_two_restores_at_once_goes_ahead() {
     for seed in 0..1_000 {
-        let gates = Gates { runner: &Cluster::new(seed, 0.0), shards: SHARDS };
+        let gates =
+            Gates { runner: &Cluster::new(seed, 0.0), shards: SHARDS, sent: Sent::own_work() };
         let second = async {
             for _ in 0..seed % 100 {
                 tokio::task::yield_now().await;
@@ -196,7 +201,7 @@ async fn a_restore_that_says_that_nothing_was_changed_has_left_no_gate_shut() {
     for seed in 0..2_000 {
         let user = Command::parse(&["SET", &format!("key{seed}"), "1"], Moment::default()).unwrap();
         let cluster = Cluster::new(seed, 0.05);
-        let gates = Gates { runner: &cluster, shards: SHARDS };
+        let gates = Gates { runner: &cluster, shards: SHARDS, sent: Sent::own_work() };
         let write = async {
             for _ in 0..seed % 100 {
                 tokio::task::yield_now().await;
@@ -216,7 +221,7 @@ async fn a_restore_that_says_that_nothing_was_changed_has_left_no_gate_shut() {
 #[tokio::test]
 async fn a_repeat_of_a_restore_that_ran_to_its_end_says_so() {
     let cluster = Cluster::new(0, 0.0);
-    let gates = Gates { runner: &cluster, shards: SHARDS };
+    let gates = Gates { runner: &cluster, shards: SHARDS, sent: Sent::own_work() };
     let open = |shard| gates.gate(shard).change(GateState::Unused, GateState::Done { restore: 1 });
     gates.run_all_ok((0..SHARDS).map(open).collect()).await.unwrap();
     cluster.borrow_mut().run(&Command::parse(&["SET", "key", "1"], Moment::default()).unwrap());

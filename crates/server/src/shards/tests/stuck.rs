@@ -33,7 +33,8 @@ async fn a_node_whose_workers_are_stuck_still_runs_its_commands_through_the_othe
     start_clients(&nodes, peers);
     let run = async |words: [&str; 2]| {
         let command = Command::parse(&words, onetrip_driver::moment()).unwrap();
-        let pending = nodes[0].client().unwrap().submit(command);
+        let pending =
+            nodes[0].client().unwrap().submit_sent_at(command, onetrip_driver::Sent::own_work());
         let outcome = tokio::time::timeout(Duration::from_secs(90), pending).await;
         Reply::decode(&outcome.expect("it is answered").unwrap().reply)
     };
