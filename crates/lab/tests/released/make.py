@@ -268,6 +268,7 @@ def describe(lab: Lab) -> Json:
         reads += [["TYPE", key], ["PEXPIRETIME", key]]
         reads += {
             "string": [["GET", key]],
+            "list": [["LRANGE", key, "0", "-1"], ["LLEN", key]],
             "hash": [["HGETALL", key], ["HLEN", key]],
             "set": [["SMEMBERS", key], ["SCARD", key], ["SISMEMBER", key, "member-1"]],
             "zset": [["ZRANGE", key, "0", "-1", "WITHSCORES"], ["ZRANK", key, "member-1"]],
