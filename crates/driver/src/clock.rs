@@ -1,9 +1,10 @@
 //! A process's clocks, and the cluster's date by them. See [`onetrip_protocol::calendar`].
 
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use onetrip_commands::Moment;
+use onetrip_pacing::{Uptime, time_awake};
 use onetrip_protocol::calendar::{Calendar, ClusterTime};
 use onetrip_protocol::ids::Now;
 
@@ -17,10 +18,19 @@ pub fn moment() -> Moment {
     Moment { now_ms: now.as_millis() as u64, seed: rand::random() }
 }
 
+/// Waits until another node's lease of that length is over. A timer alone may be slewed.
+pub async fn outlast(length: Duration) {
+    let end = time_awake() + length;
+    while let Some(left) = end.checked_sub(time_awake()) {
+        tokio::time::sleep(left).await;
+    }
+}
+
 /// Any thread may read it without a lock. One thread at a time sets its calendar.
 #[derive(Debug)]
 pub struct Clock {
-    started: Instant,
+    started: Uptime,
+    awake_at_start: Duration,
     date_ms: AtomicI64,
     own_ms: AtomicI64,
 }
@@ -28,23 +38,27 @@ pub struct Clock {
 impl Default for Clock {
     fn default() -> Clock {
         let Calendar { date_ms, own_ms } = Calendar::UNSET;
-        Clock { started: Instant::now(), date_ms: date_ms.into(), own_ms: own_ms.into() }
+        let (started, awake_at_start) = Uptime::with_time_awake();
+        Clock { started, awake_at_start, date_ms: date_ms.into(), own_ms: own_ms.into() }
     }
 }
 
 impl Clock {
     /// Zero on its monotonic clock.
-    pub fn started(&self) -> Instant {
+    pub fn started(&self) -> Uptime {
         self.started
     }
 
     /// The machine's own clocks, uncorrected.
     pub fn read(&self) -> Now {
         loop {
-            let mono = self.started.elapsed();
+            let (uptime, awake) = Uptime::with_time_awake();
             let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            if self.started.elapsed() < mono + READ_WITHIN {
-                return Now { mono_us: mono.as_micros() as u64, wall_ms: wall.as_millis() as u64 };
+            if time_awake() < awake + READ_WITHIN {
+                let awake = awake - self.awake_at_start;
+                let slept_us = (uptime - (self.started + awake)).as_micros() as u64;
+                let mono_us = awake.as_micros() as u64 + slept_us;
+                return Now { mono_us, slept_us, wall_ms: wall.as_millis() as u64 };
             }
         }
     }
@@ -54,12 +68,9 @@ impl Clock {
         self.calendar().time(self.read())
     }
 
-    /// An instant on its monotonic clock, which may lie before zero.
-    pub(crate) fn signed_us(&self, instant: Instant) -> i64 {
-        match instant.checked_duration_since(self.started) {
-            Some(after) => after.as_micros() as i64,
-            None => -((self.started - instant).as_micros() as i64),
-        }
+    /// A time on its monotonic clock, which may lie before zero.
+    pub(crate) fn signed_us(&self, time: Uptime) -> i64 {
+        (time - self.started).as_micros() as i64 - (self.started - time).as_micros() as i64
     }
 
     /// What gives the cluster's date for a [reading](Clock::read).
@@ -69,9 +80,9 @@ impl Clock {
         Calendar { own_ms, date_ms: self.date_ms.load(Ordering::Relaxed) }
     }
 
-    /// Takes a calendar whose monotonic clock was at zero at `started`, which is not before ours.
-    pub fn set_calendar(&self, calendar: Calendar, started: Instant) {
-        let later_ms = (started - self.started).as_millis() as i64;
+    /// Takes a calendar that counts the time awake from `later_us` on ours.
+    pub fn set_calendar(&self, calendar: Calendar, later_us: u64) {
+        let later_ms = (later_us / 1000) as i64;
         self.date_ms.store(calendar.date_ms.saturating_sub(later_ms), Ordering::Relaxed);
         self.own_ms.store(calendar.own_ms.saturating_sub(later_ms), Ordering::Release);
     }

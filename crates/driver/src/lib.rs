@@ -21,9 +21,10 @@ mod stats;
 mod stream;
 
 pub use client::Client;
-pub use clock::{Clock, moment};
+pub use clock::{Clock, moment, outlast};
 pub use error::Error;
 pub use intake::Intake;
+pub use onetrip_pacing::Uptime;
 pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;
 pub use outcome::{Outcome, Pending, Recipient};

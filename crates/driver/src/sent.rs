@@ -1,6 +1,6 @@
 //! The time from which a command's [deadline](onetrip_protocol::deadline) counts.
 
-use std::time::Instant;
+use onetrip_pacing::Uptime;
 
 /// The earliest time at which a command may have been asked for.
 ///
@@ -8,21 +8,21 @@ use std::time::Instant;
 /// of time, so whatever is written on its behalf must carry the request's own, however much later
 /// that is. Otherwise it could undo what its caller did after giving it up.
 #[derive(Clone, Copy, Debug)]
-pub struct Sent(Instant);
+pub struct Sent(Uptime);
 
 impl Sent {
     /// For a request that is known not to have reached this machine before `time`.
-    pub fn after(time: Instant) -> Sent {
+    pub fn after(time: Uptime) -> Sent {
         Sent(time)
     }
 
     /// For a read, or for a write that no caller's giving up can make wrong.
     pub fn own_work() -> Sent {
-        Sent(Instant::now())
+        Sent(Uptime::now())
     }
 
     /// The time itself.
-    pub fn time(self) -> Instant {
+    pub fn time(self) -> Uptime {
         self.0
     }
 }

@@ -6,9 +6,9 @@
 //! latest time at which it is known not to have been there.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use onetrip_driver::Client;
+use onetrip_driver::{Client, Uptime};
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -24,18 +24,18 @@ const MARKS_IN_A_LONG_WAIT: u32 = 20;
 const SURELY_FITS_BYTES: u64 = 8 << 10;
 
 /// The last beats of one network thread, oldest first. They stop while it does.
-pub struct Pulse(Mutex<[Instant; BEATS_TO_SEE_ALL]>);
+pub struct Pulse(Mutex<[Uptime; BEATS_TO_SEE_ALL]>);
 
 impl Pulse {
     pub fn start(thread: &IoThread, client: Client) -> Arc<Pulse> {
-        let pulse = Arc::new(Pulse(Mutex::new([Instant::now(); _])));
+        let pulse = Arc::new(Pulse(Mutex::new([Uptime::now(); _])));
         let weak = Arc::downgrade(&pulse);
         thread.spawn(async move {
             while let Some(pulse) = weak.upgrade() {
                 let timeout = client.request_timeout();
                 tokio::time::sleep(LONGEST_BEAT.min(timeout / BEATS_IN_A_TIMEOUT)).await;
                 let mut beats = pulse.0.lock();
-                beats[0] = Instant::now();
+                beats[0] = Uptime::now();
                 beats.rotate_left(1);
             }
         });
@@ -43,7 +43,7 @@ impl Pulse {
     }
 
     /// Input that arrived before this time has woken its connection, if that had been accepted.
-    pub fn seen_until(&self) -> Instant {
+    pub fn seen_until(&self) -> Uptime {
         self.0.lock()[0]
     }
 }
@@ -51,12 +51,12 @@ impl Pulse {
 /// What is known of one connection's input.
 pub struct Arrival {
     /// The next command arrived after this.
-    after: Instant,
+    after: Uptime,
     /// Its thread has watched the socket since then. Until the thread has looked at it once, a read
     /// finds nothing, whatever the socket holds.
-    accepted: Instant,
+    accepted: Uptime,
     /// What lies beyond so many bytes arrived after that time.
-    mark: Option<(u64, Instant)>,
+    mark: Option<(u64, Uptime)>,
     /// The last turn ended for lack of input.
     is_starved: bool,
     parsed_bytes: u64,
@@ -67,7 +67,7 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    pub fn new(connected: Instant, accepted: Instant, long_wait: Duration) -> Arrival {
+    pub fn new(connected: Uptime, accepted: Uptime, long_wait: Duration) -> Arrival {
         Arrival {
             after: connected,
             accepted,
@@ -83,7 +83,7 @@ impl Arrival {
     /// Begins a turn, and returns a time before which none of its commands had arrived. There is
     /// none if the socket may have been full for long. What comes later may then have waited just
     /// as long in the sender's kernel, which goes on sending even if the application has hung up.
-    pub fn begin_turn(&mut self, seen_until: impl FnOnce() -> Instant) -> Option<Instant> {
+    pub fn begin_turn(&mut self, seen_until: impl FnOnce() -> Uptime) -> Option<Uptime> {
         if self.stale_bytes > SURELY_FITS_BYTES {
             return None;
         }
@@ -99,7 +99,7 @@ impl Arrival {
     /// Ends a turn. The counts are totals, and `unread_bytes` bounds what the socket still holds.
     pub fn end_turn(
         &mut self,
-        now: Instant,
+        now: Uptime,
         (parsed_bytes, read_bytes): (u64, u64),
         is_starved: bool,
         unread_bytes: impl FnOnce() -> u64,
@@ -125,8 +125,8 @@ impl Arrival {
 mod tests {
     use super::*;
 
-    fn start() -> (Arrival, impl Fn(u64) -> Instant) {
-        let start = Instant::now();
+    fn start() -> (Arrival, impl Fn(u64) -> Uptime) {
+        let start = Uptime::now();
         (Arrival::new(start, start, Duration::from_secs(30)), move |s| {
             start + Duration::from_secs(s)
         })

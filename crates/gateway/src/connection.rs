@@ -8,9 +8,10 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Buf;
+use onetrip_driver::Uptime;
 use onetrip_services::MAX_SUBSCRIBER_BYTES;
 use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -66,7 +67,7 @@ pub struct Connection {
     backlog: Option<Backlog>,
     arrival: Arrival,
     /// What `arrival` says of this turn's commands.
-    arrived_after: Option<Instant>,
+    arrived_after: Option<Uptime>,
     parser: Parser,
     session: Session,
     output: Vec<u8>,
@@ -90,7 +91,7 @@ impl Connection {
         shared: Arc<Shared>,
         socket: Socket,
         address: SocketAddr,
-        connected: Instant,
+        connected: Uptime,
         permit: Option<UnauthenticatedPermit>,
         limiters: Limiters,
     ) -> Connection {
@@ -98,7 +99,7 @@ impl Connection {
         let long_wait = Duration::from_millis(shared.client.grace_ms() / 2)
             .min(shared.client.request_timeout());
         Connection {
-            arrival: Arrival::new(connected, Instant::now(), long_wait),
+            arrival: Arrival::new(connected, Uptime::now(), long_wait),
             arrived_after: None,
             limiter: if session.is_logged_in() {
                 limiters.users.clone()
@@ -175,7 +176,7 @@ impl Connection {
             return Poll::Ready(Ok(()));
         }
         let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
-        self.session.now = Instant::now();
+        self.session.now = Uptime::now();
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
         let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
         if allowed > 0 && self.session.is_logged_in() {
@@ -267,7 +268,7 @@ impl Connection {
             self.backlog = None;
         } else if self.backlog.is_none_or(|backlog| self.parsed_bytes() >= backlog.end_bytes) {
             let end_bytes = self.received_bytes + self.socket.unread_bytes() as u64;
-            self.backlog = Some(Backlog { since: Instant::now(), end_bytes });
+            self.backlog = Some(Backlog { since: Uptime::now(), end_bytes });
         }
         Ok(starved)
     }
@@ -314,7 +315,7 @@ impl Connection {
             if !starved {
                 steps += 1;
                 self.session.resume(cx);
-                self.session.now = Instant::now();
+                self.session.now = Uptime::now();
             }
             // Some short commands are costly, such as those that ask every shard.
             steps = steps.max(commands_in(self.session.now - began));

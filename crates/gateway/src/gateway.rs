@@ -4,8 +4,9 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use onetrip_driver::Uptime;
 use onetrip_services::Services;
 use onetrip_transport::{
     IoPool, NodeTls, Socket, SocketLimits, Unauthenticated, UnauthenticatedPermit, accept_next,
@@ -73,7 +74,7 @@ impl Gateway {
             command_counts: Default::default(),
             key_count: Arc::default(),
             errors: ErrorCounts::default(),
-            started: Instant::now(),
+            started: Uptime::now(),
             draining: AtomicBool::new(false),
             debts: Arc::default(),
             is_out_of_time: AtomicBool::new(false),
@@ -99,7 +100,7 @@ impl Gateway {
         const POLL: Duration = Duration::from_millis(10);
         self.0.draining.store(true, Relaxed);
         self.0.services.waiters.stop();
-        let began = Instant::now();
+        let began = Uptime::now();
         // A FLUSHDB is between its requests at times, and a long reply outlasts its request.
         let has_debts = || Arc::strong_count(&self.0.debts) > 1;
         while (self.0.client.stats().pending > 0 || has_debts())
@@ -109,7 +110,7 @@ impl Gateway {
         }
         self.0.is_out_of_time.store(true, Relaxed);
         self.0.last_call.notify_waiters();
-        let called = Instant::now();
+        let called = Uptime::now();
         while has_debts() && called.elapsed() < LAST_CALL {
             sleep(POLL).await;
         }
@@ -173,7 +174,7 @@ async fn serve_one(
     limiters: Limiters,
 ) -> io::Result<()> {
     // It may have waited to be accepted, with its commands in it.
-    let connected = Instant::now() - onetrip_transport::time_since_connected(&tcp)?;
+    let connected = Uptime::now() - onetrip_transport::time_since_connected(&tcp)?;
     let tcp = TcpStream::from_std(tcp)?;
     let socket = match &shared.tls {
         Some(tls) => {

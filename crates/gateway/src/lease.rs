@@ -6,13 +6,14 @@
 //! cluster map, and whoever changes the map waits that long for the nodes that do not answer.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use onetrip_driver::Uptime;
 use tokio::sync::Notify;
 
 /// It is over until it is first renewed. No read or write relies on it for its order.
 pub struct Lease {
-    made: Instant,
+    made: Uptime,
     /// Counted from `made`.
     end_us: AtomicU64,
     renewal: Notify,
@@ -20,7 +21,7 @@ pub struct Lease {
 
 impl Default for Lease {
     fn default() -> Lease {
-        Lease { made: Instant::now(), end_us: AtomicU64::new(0), renewal: Notify::new() }
+        Lease { made: Uptime::now(), end_us: AtomicU64::new(0), renewal: Notify::new() }
     }
 }
 
@@ -29,22 +30,22 @@ impl Lease {
     pub const LENGTH: Duration = Duration::from_secs(5);
 
     /// Says that the users and settings now in force were current at that time.
-    pub fn renew(&self, confirmed: Instant) {
-        let end = (confirmed + Lease::LENGTH).duration_since(self.made);
+    pub fn renew(&self, confirmed: Uptime) {
+        let end = confirmed + Lease::LENGTH - self.made;
         let end_us = end.as_micros() as u64;
         if self.end_us.fetch_max(end_us, Ordering::SeqCst) < end_us {
             self.renewal.notify_waiters();
         }
     }
 
-    pub(crate) fn holds_at(&self, now: Instant) -> bool {
+    pub(crate) fn holds_at(&self, now: Uptime) -> bool {
         now - self.made < Duration::from_micros(self.end_us.load(Ordering::SeqCst))
     }
 
     pub(crate) async fn wait(&self) {
         loop {
             let renewal = self.renewal.notified();
-            if self.holds_at(Instant::now()) {
+            if self.holds_at(Uptime::now()) {
                 return;
             }
             renewal.await;

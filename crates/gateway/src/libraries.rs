@@ -5,11 +5,11 @@
 //! answered only when that long has passed.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use onetrip_commands::Reply;
 use onetrip_commands::functions::Libraries;
-use onetrip_driver::{Client, Sent};
+use onetrip_driver::{Client, Sent, Uptime};
 use parking_lot::Mutex;
 
 use crate::replies::reply_of;
@@ -21,7 +21,7 @@ pub struct LibrariesCopy(Mutex<Option<Fetched>>);
 
 struct Fetched {
     libraries: Arc<Libraries>,
-    asked_at: Instant,
+    asked_at: Uptime,
     is_being_renewed: bool,
 }
 
@@ -39,7 +39,7 @@ impl LibrariesCopy {
     }
 
     pub async fn fetch(self: Arc<Self>, client: Client) -> Result<Arc<Libraries>, Reply> {
-        let asked_at = Instant::now();
+        let asked_at = Uptime::now();
         let libraries =
             Arc::new(Libraries::from_reply(reply_of(client.submit(Libraries::fetch()).await))?);
         *self.0.lock() =
@@ -54,7 +54,7 @@ pub async fn change(
     sent: Sent,
     edit: impl Fn(&mut Libraries) -> Result<(), Reply>,
 ) -> Result<(), Reply> {
-    let began = Instant::now();
+    let began = Uptime::now();
     while began.elapsed() < client.request_timeout() / 2 {
         let fetched = reply_of(client.submit(Libraries::fetch()).await);
         let before = Libraries::from_reply(fetched.clone())?;
@@ -69,7 +69,7 @@ pub async fn change(
         } else if stored == Reply::OK {
             // Even if nothing has changed, since this may repeat a change that was made just now.
             // The margin is for clocks that run at different rates.
-            tokio::time::sleep(COPY_LIFE + COPY_LIFE / 20).await;
+            onetrip_driver::outlast(COPY_LIFE + COPY_LIFE / 20).await;
             return Ok(());
         }
     }

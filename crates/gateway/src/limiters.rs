@@ -1,9 +1,8 @@
 //! The turns that Redis connections take on one network thread.
 
 use std::sync::Arc;
-use std::time::Instant;
 
-use onetrip_driver::{Client, Intake};
+use onetrip_driver::{Client, Intake, Uptime};
 use onetrip_transport::{FairnessLimiter, IoThread};
 use parking_lot::Mutex;
 
@@ -49,6 +48,6 @@ pub struct Limiter {
 impl Limiter {
     /// Whether the rest of `backlog` has waited so long that it should be refused.
     pub fn is_stale(&self, backlog: Backlog) -> bool {
-        self.shedder.lock().is_stale(Instant::now(), backlog, self.turns.queued())
+        self.shedder.lock().is_stale(Uptime::now(), backlog, self.turns.queued())
     }
 }

@@ -1,10 +1,10 @@
 //! The commands of a batch that run as one block, while they wait for its reply.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::Op;
+use onetrip_driver::Uptime;
 
 pub struct Members {
     /// Those that have no reply yet, each with its place in the batch.
@@ -16,7 +16,7 @@ pub struct Members {
     pub answered: usize,
     /// The token of the block that had them all.
     pub token: Bytes,
-    pub arrived_after: Option<Instant>,
+    pub arrived_after: Option<Uptime>,
 }
 
 impl Members {

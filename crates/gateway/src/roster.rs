@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
-use std::time::Instant;
 
 use bytes::Bytes;
+use onetrip_driver::Uptime;
 use parking_lot::Mutex;
 
 use crate::command_counts::CommandNumber;
@@ -19,7 +19,7 @@ pub struct Roster(Mutex<BTreeMap<u64, Arc<Card>>>);
 pub struct Card {
     pub id: u64,
     pub address: SocketAddr,
-    pub since: Instant,
+    pub since: Uptime,
     pub details: Mutex<Details>,
     commands: AtomicU64,
     last_command: AtomicUsize,
@@ -44,7 +44,7 @@ impl Roster {
         let card = Arc::new(Card {
             id,
             address,
-            since: Instant::now(),
+            since: Uptime::now(),
             details: Mutex::default(),
             commands: 0.into(),
             last_command: usize::MAX.into(),
@@ -68,7 +68,7 @@ impl Roster {
 
 impl Card {
     /// Only the connection itself calls this.
-    pub fn note_command(&self, command: CommandNumber, now: Instant) {
+    pub fn note_command(&self, command: CommandNumber, now: Uptime) {
         self.commands.store(self.commands.load(Relaxed) + 1, Relaxed);
         self.last_command.store(command.0, Relaxed);
         self.last_command_s.store((now - self.since).as_secs(), Relaxed);

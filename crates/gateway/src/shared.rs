@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::activity::Report;
 use onetrip_commands::{Command, Reply};
-use onetrip_driver::{Client, Sent};
+use onetrip_driver::{Client, Sent, Uptime};
 use onetrip_services::Services;
 use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
@@ -117,7 +116,7 @@ pub(crate) struct Shared {
     pub command_counts: CommandCounts,
     pub key_count: Arc<KeyCounter>,
     pub errors: ErrorCounts,
-    pub started: Instant,
+    pub started: Uptime,
     pub draining: AtomicBool,
     /// Each connection that is owed a reply holds a clone, so that a drain can count them.
     pub debts: Arc<()>,

@@ -6,7 +6,9 @@
 //! whatever has gone stale, which costs a fraction of serving it. Each connection is first served
 //! its share of every pass, so the thread never does nothing but refuse.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use onetrip_driver::Uptime;
 
 /// Shedding begins when input has waited this long. A pause or a burst leaves less, and costs only
 /// waiting.
@@ -23,7 +25,7 @@ const LEAST_QUEUED: usize = 32;
 #[derive(Clone, Copy, Debug)]
 pub struct Backlog {
     /// All of it had arrived by then.
-    pub since: Instant,
+    pub since: Uptime,
     /// Where it ends, among all the bytes that the connection has received.
     pub end_bytes: u64,
 }
@@ -31,13 +33,13 @@ pub struct Backlog {
 /// One for each network thread.
 #[derive(Default)]
 pub struct Shedder {
-    shedding_until: Option<Instant>,
+    shedding_until: Option<Uptime>,
 }
 
 impl Shedder {
     /// Whether what is left of `backlog` should be refused, while `queued` connections wait for the
     /// thread.
-    pub fn is_stale(&mut self, now: Instant, backlog: Backlog, queued: usize) -> bool {
+    pub fn is_stale(&mut self, now: Uptime, backlog: Backlog, queued: usize) -> bool {
         let is_shedding = self.shedding_until.is_some_and(|until| now < until);
         let limit = if is_shedding { STALE_AFTER } else { BEGINS_AFTER };
         let is_stale = queued >= LEAST_QUEUED && now >= backlog.since + limit;
@@ -54,7 +56,7 @@ mod tests {
 
     #[test]
     fn only_a_long_wait_of_many_connections_starts_it_and_calm_ends_it() {
-        let (start, mut shedder) = (Instant::now(), Shedder::default());
+        let (start, mut shedder) = (Uptime::now(), Shedder::default());
         let mut is_stale = |now_ms: u64, waited_ms: u64, queued: usize| {
             let at = |ms| start + Duration::from_millis(ms);
             shedder.is_stale(

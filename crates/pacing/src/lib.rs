@@ -12,12 +12,14 @@ mod pacer;
 mod packing;
 mod tempo;
 mod thread_times;
+mod uptime;
 mod waits;
 
 pub use self::affinity::{Affinity, allowed_cores, keep_threads_to_cores, run_on_any_core};
 pub use self::crew::{Crew, Load, Member, set_idle_cores};
 pub use self::pacer::Pacer;
 pub use self::thread_times::{cpu_time, note_yielding_thread, thread_cpu_time, yielding_cpu_time};
+pub use self::uptime::{Uptime, time_awake};
 pub use self::waits::{Wait, WaitCounts};
 
 /// Tells the kernel that no client waits for the calling thread. On a full core it then gets a

@@ -21,7 +21,7 @@ pub const MAX_ROUND_TRIP_MS: i64 = 1_000;
 /// A peer that is further ahead than this shows that our clocks have stood still.
 pub const SHORTEST_FREEZE_MS: u64 = 1_000;
 
-/// What to add to this host's monotonic clock to get some date.
+/// What to add to this host's [time awake](Now::awake_us) to get some date.
 pub type OffsetMs = i64;
 
 /// The offset of a clock that shows `date_ms` at `mono_us`.
@@ -132,7 +132,7 @@ impl Calendar {
 
     /// The cluster's date, if it is known. `clocks` are the host's own, uncorrected.
     pub fn date_ms(self, clocks: Now) -> Option<u64> {
-        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
+        let own_ms = offset_ms(clocks.wall_ms, clocks.awake_us());
         if is_near(own_ms, self.date_ms) || broken(Break::OwnDateIsTrusted) {
             Some(clocks.wall_ms)
         } else {
@@ -157,7 +157,7 @@ impl Calendar {
     fn guess_ms(self, clocks: Now) -> u64 {
         match self == Calendar::UNSET {
             true => clocks.wall_ms,
-            false => (clocks.mono_us / 1000).saturating_add_signed(self.date_ms),
+            false => (clocks.awake_us() / 1000).saturating_add_signed(self.date_ms),
         }
     }
 
@@ -197,7 +197,11 @@ mod tests {
     const DATE_MS: u64 = 1_800_000_000_000;
 
     fn at(ms: u64, error_ms: i64) -> Now {
-        Now { mono_us: ms * 1000, wall_ms: (DATE_MS + ms).saturating_add_signed(error_ms) }
+        Now {
+            mono_us: ms * 1000,
+            wall_ms: (DATE_MS + ms).saturating_add_signed(error_ms),
+            slept_us: 0,
+        }
     }
 
     #[test]

@@ -32,14 +32,21 @@ pub const MAX_REGIONS: usize = 7;
 /// Both of a machine's clocks, as of one step.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Now {
-    /// Never goes back. Drives timers.
+    /// Never goes back, and counts the machine's sleep. Drives timers and deadlines.
     pub mono_us: u64,
+    /// For how much of that the machine was suspended, or is known to have been frozen.
+    pub slept_us: u64,
     /// Milliseconds since 1970. May jump: it decides when things expire, never whether replicas
     /// agree. Replicas and clients get [the cluster's date](crate::calendar) here.
     pub wall_ms: u64,
 }
 
 impl Now {
+    /// The clock of whatever must last. It leaves out sleep, whose length may be overstated.
+    pub fn awake_us(self) -> u64 {
+        self.mono_us - self.slept_us
+    }
+
     /// A replica whose node does not know the date is given zero, by which nothing has expired.
     pub fn knows_date(self) -> bool {
         self.wall_ms > 0

@@ -127,7 +127,7 @@ mod tests {
     /// Hears `reading` at `ms`. Our date and the reading's are so far ahead of the usual.
     fn hear(clock: &mut RemoteClock, ms: u64, reading: (u64, u64), ahead_ms: [i64; 2]) {
         let [wall_ms, date_ms] = ahead_ms.map(|it| (DATE_MS + ms).saturating_add_signed(it));
-        clock.hear(Now { mono_us: ms * 1000, wall_ms }, reading, date_ms, TIMEOUT_US);
+        clock.hear(Now { mono_us: ms * 1000, wall_ms, slept_us: 0 }, reading, date_ms, TIMEOUT_US);
     }
 
     #[test]

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use onetrip_driver::Uptime;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
 use onetrip_transport::{Error, Stream};
@@ -30,7 +31,7 @@ pub struct Line {
     /// A later line has a higher one.
     pub id: u64,
     pub peer: NodeId,
-    made: Instant,
+    made: Uptime,
     /// When the last ping that was answered had been sent.
     confirmed_us: AtomicU64,
     state: Mutex<State>,
@@ -50,7 +51,7 @@ impl Line {
     /// Messages can be sent at once. They wait until the line runs.
     pub fn new(peer: NodeId) -> Arc<Line> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Instant::now());
+        let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Uptime::now());
         let (confirmed_us, state, has_unsent, closing) = Default::default();
         Arc::new(Line { id, peer, made, confirmed_us, state, has_unsent, closing })
     }
@@ -95,7 +96,7 @@ impl Line {
     }
 
     /// All that the peer sent before this time has been received.
-    pub fn heard_until(&self) -> Instant {
+    pub fn heard_until(&self) -> Uptime {
         self.instant(self.confirmed_us.load(Relaxed))
     }
 
@@ -108,7 +109,7 @@ impl Line {
         self.made.elapsed().as_micros() as u64
     }
 
-    pub fn instant(&self, time_us: u64) -> Instant {
+    pub fn instant(&self, time_us: u64) -> Uptime {
         self.made + Duration::from_micros(time_us)
     }
 

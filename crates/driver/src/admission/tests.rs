@@ -92,7 +92,7 @@ impl Queueing {
             seen.answered[client] += 1;
         }
         if (now_ms + 7 * client as u64).is_multiple_of(TICK_US / 1000) {
-            admission.tick(Now { mono_us: now_ms * 1000, wall_ms: now_ms });
+            admission.tick(Now { mono_us: now_ms * 1000, wall_ms: now_ms, slept_us: 0 });
         }
         for _ in 0..offered {
             self.commands += 1;
@@ -325,7 +325,7 @@ fn a_node_that_lost_its_clients_in_a_cut_is_not_overloaded() {
     world.cut_off = Some(1);
     world.run(6_000, 1, 10);
     world.run(1_000, 0, 10);
-    assert!(!world.clients[1].tick(Now { mono_us: 9_000_000, wall_ms: 9_000 }));
+    assert!(!world.clients[1].tick(Now { mono_us: 9_000_000, wall_ms: 9_000, slept_us: 0 }));
     assert!(world.clients[1].may_refuse(), "their repeats may still come");
 }
 

@@ -7,11 +7,11 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, Watch, is_option, limits, parse_integer};
-use onetrip_driver::moment;
+use onetrip_driver::{Uptime, moment};
 
 use super::apart::block_of;
 use super::block::Watches;
@@ -44,7 +44,7 @@ pub(super) struct Batch {
     earlier_replies: usize,
     pub groups: Groups,
     /// When the first command of the round arrived, which is when its groups count as sent.
-    arrived_after: Option<Instant>,
+    arrived_after: Option<Uptime>,
 }
 
 impl Batch {

@@ -31,13 +31,13 @@ mod watching;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{
     COMMANDS, Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes,
 };
-use onetrip_driver::Sent;
+use onetrip_driver::{Sent, Uptime};
 use onetrip_services::TopicKind;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::time::timeout;
@@ -77,7 +77,7 @@ impl Session {
             }
             let Poll::Ready(continuation) = suspended.work.as_mut().poll(cx) else { return };
             self.suspended = None;
-            self.now = Instant::now();
+            self.now = Uptime::now();
             let handled = continuation(self);
             self.finish(handled);
         }

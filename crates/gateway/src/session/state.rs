@@ -3,11 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Error, Intake, Recipient, Sent, StreamId, UserId, moment};
+use onetrip_driver::{Client, Error, Intake, Recipient, Sent, StreamId, Uptime, UserId, moment};
 use onetrip_protocol::deadline;
 use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{Access, BoxFuture};
@@ -95,10 +94,10 @@ pub struct Session {
     /// While set, commands on data are refused.
     pub(super) is_shedding: bool,
     /// The command that is being handled arrived after this. `None` if nobody can tell when.
-    pub(super) arrived_after: Option<Instant>,
+    pub(super) arrived_after: Option<Uptime>,
     /// Invariant: it was read after the command that is being handled had been, and had ended any
     /// wait.
-    pub now: Instant,
+    pub now: Uptime,
 }
 
 impl Session {
@@ -131,7 +130,7 @@ impl Session {
             closing: false,
             is_shedding: false,
             arrived_after: None,
-            now: Instant::now(),
+            now: Uptime::now(),
         };
         session.update_card();
         session
@@ -168,7 +167,7 @@ impl Session {
     }
 
     /// Says what is known of when the next command arrived. See [`crate::arrival`].
-    pub fn set_arrival(&mut self, after: Option<Instant>) {
+    pub fn set_arrival(&mut self, after: Option<Uptime>) {
         self.arrived_after = after;
     }
 

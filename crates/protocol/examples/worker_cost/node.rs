@@ -34,7 +34,7 @@ const RTT_MS: [[u32; REGIONS]; REGIONS] = [
 const HORIZON_MS: usize = 128;
 
 pub fn time_at(ms: u64) -> ClusterTime {
-    let now = Now { mono_us: ms * 1000, wall_ms: 1_800_000_000_000 + ms };
+    let now = Now { mono_us: ms * 1000, wall_ms: 1_800_000_000_000 + ms, slept_us: 0 };
     ClusterTime { now, is_date_known: true }
 }
 

@@ -8,7 +8,7 @@ use crate::message::{
     ClientBody, CommitRule, Position, Quorum, ToClient, ViewVersion, WriteResult,
 };
 
-const NOW: Now = Now { mono_us: 0, wall_ms: 0 };
+const NOW: Now = Now { mono_us: 0, wall_ms: 0, slept_us: 0 };
 
 /// A client of three regions, of which the first leads.
 struct Reader(ShardClient<()>);

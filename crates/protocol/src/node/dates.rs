@@ -100,7 +100,7 @@ impl Dates {
     pub fn show(&self, now_us: u64) -> Option<Dated> {
         let own_ms = self.own_ms.filter(|_| now_us <= self.read_at_us + SHOWN_FOR_US)?;
         let wall_ms = (now_us / 1000).saturating_add_signed(own_ms);
-        let date_ms = self.calendar.for_peer_ms(Now { mono_us: now_us, wall_ms });
+        let date_ms = self.calendar.for_peer_ms(Now { mono_us: now_us, wall_ms, slept_us: 0 });
         let steady_for_ms = now_us.saturating_sub(self.steady.0) / 1000;
         Some(Dated { wall_ms, steady_for_ms, date_ms })
     }
@@ -158,24 +158,25 @@ impl Dates {
         map: Option<&ClusterMap>,
         is_running: bool,
     ) -> bool {
-        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
+        let own_ms = offset_ms(clocks.wall_ms, clocks.awake_us());
         let has_stepped = self.own_ms.replace(own_ms).is_some_and(|it| !is_near(it, own_ms));
-        self.read_at_us = clocks.mono_us;
+        self.read_at_us = clocks.awake_us();
         if has_stepped {
-            self.stepped_at_us = clocks.mono_us;
+            self.stepped_at_us = clocks.awake_us();
             self.has_counted_on &= broken(Break::CountOutlivesSuspension);
         }
         if has_stepped || !is_near(self.steady.1, own_ms) {
-            self.steady = (clocks.mono_us, own_ms);
+            self.steady = (clocks.awake_us(), own_ms);
         }
-        self.heard.retain(|_, heard| !has_stepped && clocks.mono_us < heard.at_us + FRESH_US);
+        self.heard.retain(|_, heard| !has_stepped && clocks.awake_us() < heard.at_us + FRESH_US);
         if let Some(map) = map {
             self.judge(clocks, own, map);
             let knows_date = self.calendar.date_ms(clocks).is_some();
             self.has_counted_on |= knows_date;
             // Until it runs it needs no date, and the right clocks may merely be starting later.
             let waits = is_running && !knows_date;
-            self.unknown_since_us = waits.then(|| self.unknown_since_us.unwrap_or(clocks.mono_us));
+            self.unknown_since_us =
+                waits.then(|| self.unknown_since_us.unwrap_or(clocks.awake_us()));
             if let Some((freeze, old_ms)) = self.waking.take_if(|_| knows_date) {
                 let lost_ms = self.calendar.date_ms.saturating_sub(old_ms).max(0) as u64;
                 self.freeze = Some(Freeze { lost_ms, ..freeze });
@@ -196,7 +197,7 @@ impl Dates {
     }
 
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
-        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
+        let own_ms = offset_ms(clocks.wall_ms, clocks.awake_us());
         let (mut walls, mut regions, mut nodes, mut missed) = (0, Regions::NONE, 0, 0);
         let (mut by_region, oldest) = (Vec::new(), self.oldest_readings());
         for node in map.present() {
@@ -249,7 +250,7 @@ impl Dates {
             // Its clocks have only drifted apart, and so may every peer's have. The right date is
             // within the bounds, so no wrong clock can move the count away from it.
             self.calendar = Calendar { date_ms, own_ms };
-        } else if self.is_lost(clocks.mono_us)
+        } else if self.is_lost(clocks.awake_us())
             && regions.len() >= majority(map.regions.len())
             && let Some(span) = self.last_resort(walls, &of_one_moment, missed)
         {

@@ -24,6 +24,7 @@ mod peer;
 mod receipts;
 mod reconcile;
 mod released;
+mod sleep;
 #[cfg(test)]
 mod tests;
 

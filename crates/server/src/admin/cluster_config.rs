@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use onetrip_driver::Sent;
 use onetrip_gateway::Lease;
+use onetrip_pacing::time_awake;
 use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::node::{ClusterId, ClusterMap, Member};
 use onetrip_transport::{Access, User};
@@ -271,13 +272,13 @@ async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::Resul
     let mut silent: Vec<&Member> = map.present().collect();
     let names = |nodes: &[&Member]| Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
     let (began, mut leases_end) = (Instant::now(), None);
-    while !silent.is_empty() && leases_end.is_none_or(|end| Instant::now() < end) {
+    while !silent.is_empty() && leases_end.is_none_or(|end| time_awake() < end) {
         let questions = silent.iter().map(|node| (node.id, Question::HasMap(map.version)));
         let answers = ask_each(server, questions.collect()).await;
         silent.retain(|node| !matches!(answers.get(&node.id), Some(Answer::HasMap(true))));
         let regions: Regions = silent.iter().map(|node| node.region).collect();
         if regions.len() < majority(map.regions.len()) {
-            leases_end.get_or_insert(Instant::now() + Lease::LENGTH + LEASE_MARGIN);
+            leases_end.get_or_insert(time_awake() + Lease::LENGTH + LEASE_MARGIN);
         } else {
             ensure!(
                 began.elapsed() < CONFIRM_WITHIN,

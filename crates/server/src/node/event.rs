@@ -1,13 +1,12 @@
 //! The input of the thread that runs the node's state machine.
 
-use std::time::Instant;
-
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, Heartbeat};
 use tokio::sync::mpsc;
 
 pub enum Event {
-    Heartbeat(Box<Heartbeat>, Instant),
+    /// With the process's time awake when it arrived, in microseconds.
+    Heartbeat(Box<Heartbeat>, u64),
     Connected(NodeId),
     /// A node of another cluster is at this peer's address.
     OtherCluster(NodeId),

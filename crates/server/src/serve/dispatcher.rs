@@ -25,7 +25,7 @@ impl Handler for Dispatcher {
         let server = &self.server;
         match codec::decode(&message) {
             Ok(NodeMessage::Heartbeat(heartbeat)) => {
-                server.notify(Event::Heartbeat(heartbeat, Instant::now()))
+                server.notify(Event::Heartbeat(heartbeat, server.shards.clock().read().awake_us()))
             }
             Ok(NodeMessage::Ask(id, question)) => {
                 let asked = server.clone();

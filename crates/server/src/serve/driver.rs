@@ -39,8 +39,8 @@ pub struct Driver {
     pub told: Arc<Mutex<Told>>,
     /// Asked for and not yet done.
     pub actions: Vec<Action>,
-    /// Zero on the state machine's clock.
-    pub started: Instant,
+    /// The process's time awake at which the state machine's is zero.
+    pub started_us: u64,
 }
 
 impl Driver {
@@ -57,7 +57,7 @@ impl Driver {
             if now >= next_tick {
                 sampler.note_wake_up(now - next_tick);
                 next_tick = now + TICK;
-                let now_us = self.micros(now);
+                let now_us = self.now_us();
                 self.read_clocks();
                 self.node.handle_vitals(now_us, self.server.vitals());
                 if self.server.config.is_standalone {
@@ -94,7 +94,11 @@ impl Driver {
                 self.server.follow_settings();
                 // Only now, since it vouches for the map that has just been published.
                 if let Some(at_us) = self.node.map_confirmed_us(now_us) {
-                    self.server.in_force.lease.renew(self.started + Duration::from_micros(at_us));
+                    let since_start = Duration::from_micros(self.started_us + at_us);
+                    self.server
+                        .in_force
+                        .lease
+                        .renew(self.server.shards.clock().started() + since_start);
                 }
             } else if let Ok(event) = events.recv_timeout(next_tick - now) {
                 self.handle(event);
@@ -103,24 +107,26 @@ impl Driver {
         }
     }
 
-    fn micros(&self, time: Instant) -> u64 {
-        time.duration_since(self.started).as_micros() as u64
+    fn clocks(&self) -> Now {
+        let clocks = self.server.shards.clock().read();
+        Now { mono_us: clocks.mono_us - self.started_us, ..clocks }
+    }
+
+    fn now_us(&self) -> u64 {
+        self.clocks().awake_us()
     }
 
     /// Shows the node the machine's clocks, and the rest of the process what date it makes of them.
     fn read_clocks(&mut self) {
-        let clock = self.server.shards.clock();
-        let (clocks, later) = (clock.read(), self.started - clock.started());
-        let mono_us = clocks.mono_us.saturating_sub(later.as_micros() as u64);
-        self.node.handle_clocks(Now { mono_us, ..clocks });
-        clock.set_calendar(self.node.calendar(), self.started);
+        self.node.handle_clocks(self.clocks());
+        self.server.shards.clock().set_calendar(self.node.calendar(), self.started_us);
     }
 
     fn handle(&mut self, event: Event) {
-        let now_us = self.micros(Instant::now());
+        let now_us = self.now_us();
         match event {
-            Event::Heartbeat(heartbeat, arrived) => {
-                let arrived_us = self.micros(arrived);
+            Event::Heartbeat(heartbeat, awake_us) => {
+                let arrived_us = awake_us.saturating_sub(self.started_us);
                 self.node.handle_heartbeat(now_us, arrived_us, *heartbeat, &mut self.actions);
                 // Before its votes are counted, rather than at the next tick.
                 self.server.endpoint.set_refused(self.node.stale_peers().collect());
@@ -247,7 +253,7 @@ impl Driver {
             server.endpoint.set_peers(&node.contacts().into_iter().map(peer).collect::<Vec<_>>());
         }
         let old = server.node_state();
-        let now_us = self.micros(Instant::now());
+        let now_us = self.now_us();
         let map_is_new =
             old.map.as_ref().map(|map| map.version) != node.map().map(|map| map.version);
         if map_is_new && let Some(map) = node.map() {

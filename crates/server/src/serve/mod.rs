@@ -221,7 +221,7 @@ async fn start_node(
         node,
         told,
         actions,
-        started: Instant::now(),
+        started_us: server.shards.clock().read().awake_us(),
     };
     std::thread::Builder::new().name("node".into()).spawn(move || driver.run(waiting_events))?;
     Ok((server, feed))

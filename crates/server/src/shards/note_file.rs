@@ -175,7 +175,8 @@ mod tests {
     /// Notes a new replica in a new process, and says which of the first three are then noted.
     fn note(places: &[PathBuf], cluster: ClusterId, nonce: u64) -> Vec<u64> {
         let id = |nonce| ReplicaId::new(0, 0, nonce);
-        let (settings, now) = (ReplicaSettings::new(3), Now { mono_us: 0, wall_ms: 1 });
+        let (settings, now) =
+            (ReplicaSettings::new(3), Now { mono_us: 0, wall_ms: 1, slept_us: 0 });
         let replica =
             Replica::open(id(nonce), 0, settings, Saved::default(), Box::new(NoLog), 0, now);
         let file = NoteFile::open(places.to_vec());

@@ -82,7 +82,7 @@ fn run(host: &Arc<Host>, workers: &[Mutex<Worker>], mut member: Member) {
             }
             due_us = due_us.min(worker.due_us());
         }
-        let due_in = Duration::from_micros(due_us).saturating_sub(now - host.clock.started());
+        let due_in = Duration::from_micros(due_us).saturating_sub(host.clock.started().elapsed());
         if !has_more && !due_in.is_zero() {
             let due_in = if lacks_a_worker { due_in.min(COSTLY_FROM) } else { due_in };
             pacer.wait_for_work(began, has_input, due_in);

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use onetrip_driver::Waiter;
 use onetrip_protocol::calendar::ClusterTime;
@@ -186,7 +186,7 @@ impl Worker {
         for event in input.events.drain(..) {
             handle_event(machine, round, &mut self.cluster, event);
         }
-        let began = round.host.clock.started() + Duration::from_micros(now_us);
+        let began = Instant::now();
         for arrival in input.arrivals.drain(..) {
             if let Source::Client(_) = arrival.source {
                 let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;

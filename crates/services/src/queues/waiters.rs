@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::blocking::{self, BlockingPop};
 use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Once, Reply};
-use onetrip_driver::{Error, Outcome, Sent, moment};
+use onetrip_driver::{Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::{NodeId, ShardId};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
@@ -237,10 +237,10 @@ impl Waiters {
 
     /// Repeats a command that has a token, for as long as that token surely lasts.
     async fn insist(&self, command: Command) -> Option<Bytes> {
-        let began = Instant::now();
+        let began = Uptime::now();
         loop {
             let sent =
-                Some(Instant::now()).filter(|&it| it - began < self.node.client.once_ttl())?;
+                Some(Uptime::now()).filter(|&it| it - began < self.node.client.once_ttl())?;
             let outcome = self.node.client.submit_sent_at(command.clone(), Sent::after(sent)).await;
             if let Some(reply) = final_reply(outcome) {
                 return Some(reply);

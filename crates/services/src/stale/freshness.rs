@@ -7,8 +7,8 @@
 //! it holds even if that clock stops.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
+use onetrip_driver::Uptime;
 use onetrip_protocol::ids::Index;
 
 /// A few seconds' worth.
@@ -17,10 +17,10 @@ pub const KEPT_MARKS: usize = 64;
 #[derive(Clone, Copy)]
 pub struct Mark {
     /// Every write that was complete by this time is at `index` or before it.
-    pub asked: Instant,
+    pub asked: Uptime,
     pub index: Index,
     /// `index` was committed before this time.
-    pub answered: Instant,
+    pub answered: Uptime,
 }
 
 /// One shard's latest marks, oldest first.
@@ -43,14 +43,14 @@ impl Freshness {
     }
 
     /// An index that was committed before `instant`.
-    pub fn committed_before(&self, instant: Instant) -> Option<Index> {
+    pub fn committed_before(&self, instant: Uptime) -> Option<Index> {
         self.0.iter().rfind(|mark| mark.answered < instant).map(|mark| mark.index)
     }
 }
 
 #[test]
 fn only_a_mark_that_was_answered_earlier_shows_what_was_committed() {
-    let start = Instant::now();
+    let start = Uptime::now();
     let at = |ms| start + std::time::Duration::from_millis(ms);
     let mut freshness = Freshness::default();
     for (asked_ms, index, answered_ms) in [(0, 5, 300), (100, 7, 400), (50, 6, 450)] {

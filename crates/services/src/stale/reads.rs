@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::transaction::{LastPeek, Seen, Step, StepReply, Wanted, keys_by_shard};
 use onetrip_commands::{Command, Key, Placement, limits};
+use onetrip_driver::Uptime;
 use onetrip_protocol::ids::{Index, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -152,17 +153,17 @@ impl StaleReads {
         Some(all)
     }
 
-    pub(crate) fn handle_fresh(&self, shard: ShardId, asked: Instant, index: Index) {
+    pub(crate) fn handle_fresh(&self, shard: ShardId, asked: Uptime, index: Index) {
         let mut freshness = self.shards[usize::from(shard)].lock();
-        freshness.note(Mark { asked, index, answered: Instant::now() });
+        freshness.note(Mark { asked, index, answered: Uptime::now() });
     }
 
     pub(crate) async fn keep_refreshing(self: Arc<Self>) {
         // By each age, when it was last wanted.
-        let mut ages = BTreeMap::<u64, Instant>::new();
+        let mut ages = BTreeMap::<u64, Uptime>::new();
         loop {
             let wanted_ms = Some(self.wanted_ms.swap(u64::MAX, Relaxed));
-            ages.extend(wanted_ms.filter(|&ms| ms < u64::MAX).map(|ms| (ms, Instant::now())));
+            ages.extend(wanted_ms.filter(|&ms| ms < u64::MAX).map(|ms| (ms, Uptime::now())));
             ages.retain(|_, wanted| wanted.elapsed() < LINGER);
             let Some((&age_ms, _)) = ages.first_key_value() else {
                 self.is_wanted.notified().await;

@@ -23,6 +23,7 @@ impl Clock {
     pub fn read(&self, true_us: u64) -> Now {
         Now {
             mono_us: (true_us - self.started_us) * self.speed / 1000,
+            slept_us: 0,
             wall_ms: (EPOCH_MS + true_us / 1000).saturating_add_signed(self.wall_error_ms),
         }
     }

@@ -96,7 +96,8 @@ impl Node {
     /// no newer map than ours. A change that all the nodes of a majority of regions had by then is
     /// therefore in ours.
     ///
-    /// It goes by when we sent the heartbeats that they answered, as answers can be held up.
+    /// It goes by when we sent the heartbeats that they answered, as answers can be held up. Unlike
+    /// the node's other times, the result counts sleep.
     pub fn map_confirmed_us(&self, now_us: u64) -> Option<u64> {
         let map = self.map().filter(|map| map.present().any(|node| node.id == self.settings.id))?;
         let mut by_region = vec![None; self.regions()];
@@ -111,7 +112,7 @@ impl Node {
             by_region[usize::from(self.settings.region)] = Some(now_us);
         }
         by_region.sort_unstable_by(|a, b| b.cmp(a));
-        by_region[majority(self.regions()) - 1]
+        by_region[majority(self.regions()) - 1].map(|at_us| self.sleeps.least_mono_us(at_us))
     }
 
     /// True if that boot was not the one last heard.

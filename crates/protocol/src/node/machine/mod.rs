@@ -20,6 +20,7 @@ use super::monitor::Monitor;
 use super::peer::Peer;
 use super::receipts::Receipt;
 use super::reconcile::shards_to_join;
+use super::sleep::Sleeps;
 use crate::calendar::Calendar;
 use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
@@ -70,6 +71,7 @@ pub struct Node {
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     dates: Dates,
+    sleeps: Sleeps,
     /// When the first bootstrap node was last found to have a new disk.
     first_node_since_us: u64,
     next_heartbeat_us: u64,
@@ -129,6 +131,7 @@ impl Node {
             peers: BTreeMap::new(),
             distances: Distances::default(),
             dates: Dates::new(),
+            sleeps: Sleeps::default(),
             first_node_since_us: 0,
             next_heartbeat_us: now_us,
             rounds: 0,
@@ -207,6 +210,7 @@ impl Node {
         // A node runs once the voters of its own shards have answered, and those may be few.
         self.dates.expected = self.active_peers();
         let (map, is_running) = (self.record.map(), self.phase == Phase::Running);
+        self.sleeps.note(clocks);
         self.has_news |= self.dates.note_clocks(clocks, self.settings.id, map, is_running);
     }
 

@@ -41,7 +41,7 @@ fn a_request_needs_no_confirmation_only_while_every_clock_is_before_the_deadline
         for (id, wall_ms) in walls_ms.into_iter().enumerate() {
             world.start(id);
             world.step(id, |node, mono_us, _| {
-                node.handle_clocks(crate::ids::Now { mono_us, wall_ms })
+                node.handle_clocks(crate::ids::Now { mono_us, wall_ms, slept_us: 0 })
             });
         }
         world.run_ms(3000);

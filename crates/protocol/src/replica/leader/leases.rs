@@ -61,7 +61,7 @@ impl Leases {
             Some(cell) => codec::decode(&cell).expect("a leader has encoded it"),
             None => Vec::new(),
         };
-        let (named_at, until_us) = (epoch.first_index, cx.now.mono_us + HONOURED_US);
+        let (named_at, until_us) = (epoch.first_index, cx.now.awake_us() + HONOURED_US);
         let holders = ids.iter().map(|&id| Holder { id, named_at, until_us }).collect();
         core.raft.set_holders(ids);
         Leases {
@@ -92,7 +92,7 @@ impl Leases {
         {
             return;
         }
-        let (until_us, index) = (cx.now.mono_us + HONOURED_US, core.committed.index);
+        let (until_us, index) = (cx.now.awake_us() + HONOURED_US, core.committed.index);
         if let Some(holder) = self.holders.iter_mut().find(|holder| holder.id == from) {
             holder.until_us = until_us;
             if holder.named_at <= index || broken(Break::LeaseBeforeNamingCommits) {
@@ -148,7 +148,7 @@ impl Leases {
         self.penalised.retain(|&(_, until_us)| now.mono_us < until_us);
         let early_us = if broken(Break::HolderDroppedEarly) { HONOURED_US * 3 / 4 } else { 0 };
         let count = self.holders.len();
-        for lapsed in self.holders.extract_if(.., |it| it.until_us <= now.mono_us + early_us) {
+        for lapsed in self.holders.extract_if(.., |it| it.until_us <= now.awake_us() + early_us) {
             if core.raft.is_held_back_by(lapsed.id) {
                 self.penalised.push((lapsed.id, now.mono_us + PENALTY_US));
             }

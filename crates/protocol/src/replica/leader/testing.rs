@@ -22,7 +22,7 @@ pub const TERM: Term = 2;
 
 /// The time at which both clocks have run for so long.
 pub fn at(mono_us: u64) -> Now {
-    Now { mono_us, wall_ms: 1_000_000 + mono_us / 1000 }
+    Now { mono_us, wall_ms: 1_000_000 + mono_us / 1000, slept_us: 0 }
 }
 
 /// The first voter of a region. That of region 0 leads.

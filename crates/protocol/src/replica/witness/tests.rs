@@ -29,7 +29,7 @@ impl Hosted {
     fn open(saved: Vec<(u64, Bytes)>, streamed: VecDeque<Bytes>) -> Hosted {
         let settings = ReplicaSettings { witness_bytes: 4 << 20, ..ReplicaSettings::new(3) };
         let own = split_stream(streamed.clone()).unwrap().remove(&(0, REPLICA)).unwrap_or_default();
-        let (state, now) = (State::default(), Now { mono_us: 1, wall_ms: 0 });
+        let (state, now) = (State::default(), Now { mono_us: 1, wall_ms: 0, slept_us: 0 });
         let witness = Witness::open(saved.clone(), own, &state, &settings, 0, now).unwrap();
         let index = StreamIndex::open(streamed.len(), [0]);
         Hosted { witness, stream: RecordStream::default(), now, index, streamed, saved }

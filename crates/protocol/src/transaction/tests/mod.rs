@@ -101,7 +101,7 @@ fn apply(cells: &mut BTreeMap<Cell, Bytes>, effects: Effects) {
 
 impl World {
     fn now(&self) -> Now {
-        Now { mono_us: self.round * ROUND_MS * 1000, wall_ms: self.round * ROUND_MS }
+        Now { mono_us: self.round * ROUND_MS * 1000, wall_ms: self.round * ROUND_MS, slept_us: 0 }
     }
 
     fn moment(&self) -> Moment {

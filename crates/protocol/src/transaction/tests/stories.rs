@@ -407,7 +407,7 @@ fn a_full_leader_does_not_stop_the_lock_resolver() {
 
 #[test]
 fn a_release_does_not_follow_a_refusal_that_may_wait_for_it() {
-    let (now, mut out) = (Now { mono_us: 0, wall_ms: 1 }, Outbox::default());
+    let (now, mut out) = (Now { mono_us: 0, wall_ms: 1, slept_us: 0 }, Outbox::default());
     let mut sessions = Sessions::<()>::new(1, 0, 0, vec![0], ClientSettings::default());
     let leader = ReplicaId(0);
     let view = View {
@@ -444,7 +444,7 @@ fn a_release_does_not_follow_a_refusal_that_may_wait_for_it() {
 #[test]
 fn a_command_that_was_held_for_the_date_gets_no_second_timeout() {
     let (settings, mut wire) = (ClientSettings::default(), super::Wire::default());
-    let at = |mono_us| Now { mono_us, wall_ms: 1 };
+    let at = |mono_us| Now { mono_us, wall_ms: 1, slept_us: 0 };
     let timeout_us = settings.give_up_after_us;
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
     let command = Command::parse(&["GET", "ann"], Moment::default()).unwrap();
@@ -458,7 +458,7 @@ fn a_command_that_was_held_for_the_date_gets_no_second_timeout() {
 #[test]
 fn a_held_command_without_keys_gets_no_second_timeout() {
     let (settings, mut wire) = (ClientSettings::default(), super::Wire::default());
-    let at = |mono_us| Now { mono_us, wall_ms: 1 };
+    let at = |mono_us| Now { mono_us, wall_ms: 1, slept_us: 0 };
     let timeout_us = settings.give_up_after_us;
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
     let command = onetrip_commands::flush::Flush::progress_command();
@@ -476,7 +476,7 @@ fn an_attempt_that_keeps_giving_way_starts_again_only_at_the_next_tick() {
     // The first is that of a flush that waits, and the second that of a value that has lapsed.
     for locks_give_way in [true, false] {
         let settings = ClientSettings { leaders_assist: false, ..ClientSettings::default() };
-        let (now, mut wire) = (Now { mono_us: 0, wall_ms: 1 }, super::Wire::default());
+        let (now, mut wire) = (Now { mono_us: 0, wall_ms: 1, slept_us: 0 }, super::Wire::default());
         let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
         let command = Command::parse(&["MSET", "ann", "1", "bob", "1"], Moment::default()).unwrap();
         coordinator.submit(now, 0, command, 7, &mut wire);
@@ -514,7 +514,7 @@ fn only_the_steps_of_readers_reads_go_in_a_readers_stream() {
             let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
             let command = super::Command::parse(&[name, "a", "b"], Default::default()).unwrap();
             let mut wire = super::Wire::default();
-            let now = Now { mono_us: 0, wall_ms: 1 };
+            let now = Now { mono_us: 0, wall_ms: 1, slept_us: 0 };
             coordinator.submit(now, stream, command, 0, &mut wire);
             wire.answer_checks(now, &mut coordinator);
             assert!(!wire.sent.is_empty() && wire.sent.iter().all(|sent| sent.0 == expected));
@@ -524,7 +524,7 @@ fn only_the_steps_of_readers_reads_go_in_a_readers_stream() {
 
 #[test]
 fn a_job_that_gives_way_step_by_step_goes_back_to_the_leaders() {
-    let (mut wire, now) = (super::Wire::default(), Now { mono_us: 0, wall_ms: 9 });
+    let (mut wire, now) = (super::Wire::default(), Now { mono_us: 0, wall_ms: 9, slept_us: 0 });
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, ClientSettings::default());
     let command = super::Command::parse(&["DEL", "a", "b"], Default::default()).unwrap();
     coordinator.submit(now, 7, command, 0, &mut wire);
@@ -550,7 +550,7 @@ fn growth_of_locks(calls: Vec<Vec<String>>) -> f64 {
     let (bytes, mut wire) = (command.program.len(), super::Wire::default());
     let settings = ClientSettings { leaders_assist: false, ..ClientSettings::default() };
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
-    let now = Now { mono_us: 0, wall_ms: 9 };
+    let now = Now { mono_us: 0, wall_ms: 9, slept_us: 0 };
     coordinator.submit(now, 7, command, 0, &mut wire);
     wire.answer_checks(now, &mut coordinator);
     assert!(wire.sent.len() > 32);
@@ -587,7 +587,7 @@ fn readers_costly_scripts_that_ask_the_time_do_not_keep_a_trade_from_its_keys() 
 
 #[test]
 fn a_readers_script_that_asks_the_time_may_take_long_if_it_is_in_nobodys_way() {
-    let (mut wire, mut now) = (super::Wire::default(), Now { mono_us: 0, wall_ms: 9 });
+    let (mut wire, mut now) = (super::Wire::default(), Now { mono_us: 0, wall_ms: 9, slept_us: 0 });
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, ClientSettings::default());
     let command = Command::parse(&COSTLY_READ, Default::default()).unwrap();
     coordinator.submit(now, crate::client::FIRST_READERS_STREAM, command, 0, &mut wire);

@@ -133,7 +133,8 @@ mod tests {
 
     /// The bytes sent in the last of ten seconds, while the log grows by `growth` a millisecond.
     fn last_second(growth: u64, is_strained: bool, delay_us: impl Fn(u64) -> u64) -> u64 {
-        let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
+        let (settings, at) =
+            (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0, slept_us: 0 });
         let (mut rate, mut sent) = (CatchUpRate::new(at(0), 0), 0);
         for ms in 0..10_000 {
             rate.note_confirmed(delay_us(ms), MESSAGE_BYTES);
@@ -159,7 +160,8 @@ mod tests {
     /// A large message takes longer than a small one on an idle link too.
     #[test]
     fn large_entries_catch_up_once_the_load_has_ended() {
-        let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
+        let (settings, at) =
+            (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0, slept_us: 0 });
         let (mut rate, mut sent, mut due_ms) = (CatchUpRate::new(at(0), 0), 0, Vec::new());
         rate.note_confirmed(150_000, 100);
         for ms in 0..20_000_u64 {
@@ -180,7 +182,8 @@ mod tests {
     #[test]
     fn a_backlog_is_sent_in_about_the_time_that_it_took_to_grow() {
         const GROWTH: u64 = 20_000;
-        let (settings, at) = (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0 });
+        let (settings, at) =
+            (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0, slept_us: 0 });
         let (mut rate, mut sent) = (CatchUpRate::new(at(0), 0), 0);
         rate.note_confirmed(70_000, 100);
         for ms in 0..27_000 {

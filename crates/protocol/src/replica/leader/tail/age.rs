@@ -1,6 +1,6 @@
 //! The shard's age: the clock of everything that must be kept for at least a while.
 //!
-//! Wall clocks leap and disagree, so the age goes by the leaders' monotonic clocks alone. A new
+//! Wall clocks leap and disagree, so the age goes by the leaders' time awake alone. A new
 //! leader counts on from the last age in its log. That loses a little time, which only keeps things
 //! for longer.
 
@@ -23,7 +23,7 @@ pub struct Age {
 impl Age {
     /// Counts on from the last age in the log.
     pub fn resume(logged_ms: u64, now: Now) -> Age {
-        Age { logged_ms, since_us: now.mono_us, commits: VecDeque::new() }
+        Age { logged_ms, since_us: now.awake_us(), commits: VecDeque::new() }
     }
 
     /// Notes the last age that is committed.
@@ -46,6 +46,6 @@ impl Age {
         if broken(Break::AgeByWallClock) {
             return now.wall_ms;
         }
-        self.logged_ms + now.mono_us.saturating_sub(self.since_us) / 1000
+        self.logged_ms + now.awake_us().saturating_sub(self.since_us) / 1000
     }
 }
