@@ -10,6 +10,7 @@ use onetrip_protocol::deadline;
 use onetrip_protocol::dispatcher::shard_of;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::raise::Raise;
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_protocol::version::ActiveVersion;
 use onetrip_transport::{Endpoint, IoThread};
@@ -102,7 +103,7 @@ impl Client {
 
     /// Refuses an overdue request. A write needs no such call, but any other effect does.
     pub fn check_deadline(&self, sent: Sent) -> Result<(), Error> {
-        match sent.time().elapsed() < self.request_timeout() {
+        match self.shards.is_in_time(sent) {
             true => Ok(()),
             false => Err(Error::TryAgain(deadline::REFUSAL)),
         }
@@ -111,6 +112,13 @@ impl Client {
     /// For how long an application may repeat a send that it first makes now.
     pub fn once_ttl(&self) -> Duration {
         Duration::from_millis(self.shards.live.once_ttl_ms.load(Ordering::Relaxed))
+    }
+
+    /// The same for a send that was first made so long ago, when the setting may have been lower.
+    pub fn once_ttl_of(&self, age: Duration) -> Duration {
+        let sent_ms = self.date_ms().saturating_sub(age.as_millis() as u64);
+        let raised = self.shards.live.raised_once_ttl.lock();
+        Duration::from_millis(Raise::limit_ms(*raised, sent_ms, self.once_ttl().as_millis() as u64))
     }
 
     /// See [`LiveSettings::longest_once_ttl_ms`].

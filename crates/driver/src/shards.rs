@@ -112,6 +112,13 @@ impl Shards {
         self.dispatch(self.clock.time(), |dispatcher| dispatcher.follow(live));
     }
 
+    /// Whether a write that was sent then has yet to reach its deadline.
+    pub fn is_in_time(&self, sent: Sent) -> bool {
+        let sent_us = self.clock.signed_us(sent.time());
+        let deadline_us = self.dispatcher.lock().settings().deadline_us(sent_us);
+        self.clock.read().mono_us < deadline_us
+    }
+
     pub fn count(&self) -> u16 {
         self.count
     }

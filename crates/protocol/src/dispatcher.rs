@@ -214,6 +214,11 @@ impl<T> Dispatcher<T> {
         self.order_all(|| Order::Reconnect(node));
     }
 
+    /// What it goes by now.
+    pub fn settings(&self) -> &ClientSettings {
+        &self.settings
+    }
+
     /// Takes up the cluster's settings.
     pub fn follow(&mut self, live: &LiveSettings) {
         self.settings.follow(live);

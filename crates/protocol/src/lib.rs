@@ -60,6 +60,7 @@ pub mod message;
 pub mod node;
 mod peer_form;
 pub mod prefetch;
+pub mod raise;
 mod remote_clock;
 pub mod replica;
 pub mod sabotage;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::Bounds;
 use crate::ids::Regions;
 use crate::lease::LEAST_REQUEST_TIMEOUT_US;
+use crate::raise::Raise;
 use crate::version::{ActiveVersion, Version};
 
 /// How writes complete, so that designs can be compared on one build.
@@ -56,10 +57,14 @@ pub struct LiveSettings {
     pub leader_regions: Regions,
     /// How long a request may take.
     pub request_timeout_us: u64,
+    /// When this node took up a longer one, by its monotonic clock.
+    pub raised_timeout: Option<Raise>,
     /// For how long an application may repeat a send that it first makes now.
     pub once_ttl_ms: u64,
     /// The life of new tokens: that, or more while a send from before a change may be repeated.
     pub longest_once_ttl_ms: u64,
+    /// Until when tokens may have been given a shorter life, by cluster time.
+    pub raised_once_ttl: Option<Raise>,
 }
 
 /// The host calls `tick` on replicas and clients this often.
@@ -257,6 +262,8 @@ pub struct ClientSettings {
     pub retry_after_us: u64,
     /// The caller is told of failure after this. By then a write has taken effect or never will.
     pub give_up_after_us: u64,
+    /// See [`LiveSettings::raised_timeout`].
+    pub raised_timeout: Option<Raise>,
     /// The most requests that may be incomplete. Any more are refused unsent.
     pub max_pending: usize,
     /// The same bound, in bytes.
@@ -281,6 +288,7 @@ impl ClientSettings {
         self.write_path = live.write_path;
         self.local_reads = live.local_reads;
         self.give_up_after_us = live.request_timeout_us;
+        self.raised_timeout = live.raised_timeout;
         self.once_ttl_ms = live.longest_once_ttl_ms;
     }
 
@@ -292,7 +300,9 @@ impl ClientSettings {
     /// The [deadline](crate::deadline) of a command that arrived no earlier than `sent_us`. That
     /// time is negative if the command is older than this client.
     pub fn deadline_us(&self, sent_us: i64) -> u64 {
-        self.give_up_after_us.saturating_add_signed(sent_us)
+        let (sent_ms, present_ms) = (sent_us.max(0) as u64 / 1000, self.give_up_after_us / 1000);
+        (Raise::limit_ms(self.raised_timeout, sent_ms, present_ms) * 1000)
+            .saturating_add_signed(sent_us)
     }
 
     /// The reverse of [`ClientSettings::deadline_us`].
@@ -314,6 +324,7 @@ impl Default for ClientSettings {
             local_reads: LocalReads::Off,
             retry_after_us: 700_000,
             give_up_after_us: REQUEST_TIMEOUT_US,
+            raised_timeout: None,
             max_pending: 32_768,
             max_pending_bytes: 16 << 20,
             rotate_idle_us: 60_000_000,

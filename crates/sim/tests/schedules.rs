@@ -7,7 +7,7 @@ use onetrip_sim::coverage::{Coverage, Stat};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::schedule::{self, Options};
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Notice, World};
+use onetrip_sim::world::{Notice, World, names_in};
 
 fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
     let (mut executor, mut coverage) = (Executor::default(), Coverage::default());
@@ -108,8 +108,8 @@ fn local_reads_keep_every_promise() {
     assert!(coverage.total(Stat::LocalReads) > 500 && coverage.total(Stat::Freezes) > 10);
 }
 
-/// Local reads have messages of their own. The hosts go on sending them, since they never hear of a
-/// version that falls.
+/// Local reads have messages that 0.3.0 lacks. The hosts go on sending them, since they never hear
+/// of a version that falls.
 #[test]
 fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
     let (mut setup, mut executor) = (Setup::calm(3), Executor::default());
@@ -118,6 +118,7 @@ fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
     world.run_until(5_000_000);
     assert!(world.env.notices.is_empty());
     world.env.finalized_us = u64::MAX;
+    world.env.old_names = Some(names_in(&onetrip_pins::previous_release().with_file_name("0.3.0")));
     world.run_until(10_000_000);
     let noticed = world.env.notices.first();
     assert!(matches!(noticed, Some(Notice::Broken(it)) if it.promise == Promise::OldFormsOnly));

@@ -8,6 +8,7 @@
 use std::pin::Pin;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -80,8 +81,8 @@ pub trait Handler: Send + Sync + 'static {
     fn services(&self, _from: NodeId, _stream: Stream) -> BoxFuture<()> {
         Box::pin(async {})
     }
-    /// Answers a call on the admin lane.
-    fn call(&self, request: Bytes) -> BoxFuture<Bytes>;
+    /// Answers a call on the admin lane, which cannot have been sent before `asked_after`.
+    fn call(&self, request: Bytes, asked_after: Instant) -> BoxFuture<Bytes>;
 }
 
 /// Cheap to clone. Sending works from any thread, never blocks, and may lose messages.

@@ -32,11 +32,28 @@ const NOT_FOR_CLIENTS: &[u8] = b"-ERR this is a node's peer port, which is only 
 
 /// What an accepted dialer came for.
 enum Purpose {
-    Peer { node: NodeId, boot: u64, cluster: Option<u64>, lane: Lane },
-    Snapshot { node: NodeId, boot: u64 },
-    Pair { node: NodeId, client: ClientId, joins: bool },
-    Services { node: NodeId },
-    Call,
+    Peer {
+        node: NodeId,
+        boot: u64,
+        cluster: Option<u64>,
+        lane: Lane,
+    },
+    Snapshot {
+        node: NodeId,
+        boot: u64,
+    },
+    Pair {
+        node: NodeId,
+        client: ClientId,
+        joins: bool,
+    },
+    Services {
+        node: NodeId,
+    },
+    /// A caller waits for each of our answers, the welcome included, before it asks.
+    Call {
+        asked_after: Instant,
+    },
 }
 
 impl Purpose {
@@ -46,7 +63,7 @@ impl Purpose {
             | Purpose::Snapshot { node, .. }
             | Purpose::Services { node }
             | Purpose::Pair { node, .. } => Some(node),
-            Purpose::Call => None,
+            Purpose::Call { .. } => None,
         }
     }
 }
@@ -184,7 +201,7 @@ fn admit(endpoint: &Endpoint, preamble: Preamble, hello: Hello) -> Result<Purpos
         (None, Some((node, _)), _) if preamble.lane == SERVICES_LANE => {
             Ok(Purpose::Services { node })
         }
-        _ if preamble.lane == ADMIN_LANE => Ok(Purpose::Call),
+        _ if preamble.lane == ADMIN_LANE => Ok(Purpose::Call { asked_after: Instant::now() }),
         _ => Err(Refusal::WrongLane),
     }
 }
@@ -248,9 +265,11 @@ async fn serve(
             handler.services(node, stream).await;
             Ok(())
         }
-        Purpose::Call => loop {
+        Purpose::Call { mut asked_after } => loop {
             let request = stream.recv().await?;
-            stream.send(&handler.call(request).await).await?;
+            let answer = handler.call(request, asked_after).await;
+            asked_after = Instant::now();
+            stream.send(&answer).await?;
         },
     }
 }

@@ -119,7 +119,9 @@ impl Session {
             ))
         })?;
         // The other half of the tokens' life is for the way to this machine.
-        let is_late = Duration::from_millis(age_ms) > self.shared.client.once_ttl() / 2;
+        let age = Duration::from_millis(age_ms);
+        let unread_for = self.arrived_after.map_or(Duration::ZERO, |after| self.now - after);
+        let is_late = age_ms > 0 && age > self.shared.client.once_ttl_of(age + unread_for) / 2;
         (batch.has_failed, batch.earlier_replies) = (is_late, self.replies.len());
         self.batch = Some(Box::new(batch));
         self.answer(if is_late {

@@ -21,6 +21,7 @@ mod full_disks;
 mod gray_failures;
 mod harness;
 mod lab;
+mod late_commands;
 mod load;
 mod local_reads;
 mod maintenance;

@@ -115,6 +115,27 @@ fn configs_that_disagree_give_the_cluster_one_set_of_users_and_settings() {
     assert_users_keep_their_access(&nodes, &expected);
 }
 
+#[test]
+fn a_node_that_starts_late_has_its_say_in_the_first_settings() {
+    let (dir, expected) = unpack("0.1.0/stopped");
+    let late = &expected.members[2];
+    let file = dir.path().join(format!("{late}.toml"));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("86400", "90000")).unwrap();
+    let mut nodes = Nodes::start_first(dir, &expected.members, 2);
+    let await_words = |nodes: &Nodes, args: &[&str], words: &str| {
+        let says = || {
+            nodes.onetrip(&["trust-disks"]);
+            Ok(format!("{:?}", nodes.onetrip(args)).contains(words).then_some(()))
+        };
+        assert!(wait_for(PATIENCE, says).unwrap().is_some(), "{:?}", nodes.onetrip(args));
+    };
+    await_words(&nodes, &["config", "get", "once_ttl_s"], "86400");
+    await_words(&nodes, &["config", "set", "write_path", "raft"], &format!("waits for {late}"));
+
+    nodes.kill_and_start();
+    await_words(&nodes, &["config", "get", "once_ttl_s"], "90000");
+}
+
 /// No log but the leader's had the last writes.
 fn writes_that_only_witnesses_hold_are_replayed(release: &str) {
     let (dir, expected) = unpack(&format!("{release}/crashed"));

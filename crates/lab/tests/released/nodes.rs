@@ -26,10 +26,14 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn start(dir: TempDir, names: &[String]) -> Nodes {
+        Nodes::start_first(dir, names, names.len())
+    }
+
+    pub fn start_first(dir: TempDir, names: &[String], count: usize) -> Nodes {
         let ports = Claim::anywhere(names.len() * PORTS_PER_NODE).unwrap();
         let mut nodes = Nodes { names: names.to_vec(), servers: Vec::new(), ports, dir };
         nodes.move_ports();
-        nodes.kill_and_start();
+        nodes.spawn(count);
         nodes
     }
 
@@ -65,7 +69,11 @@ impl Nodes {
 
     pub fn kill_and_start(&mut self) {
         self.kill();
-        for name in &self.names {
+        self.spawn(self.names.len());
+    }
+
+    fn spawn(&mut self, count: usize) {
+        for name in &self.names[..count] {
             let path = self.dir.path().join(name);
             let log = File::options().create(true).append(true).open(path.with_extension("log"));
             let mut command = Command::new(binary("onetrip").unwrap());

@@ -67,7 +67,11 @@ impl<T> Sessions<T> {
         self.forwarder.settings_mut().follow(live);
         self.plain.settings_mut().follow(live);
         let steps = self.steps.settings_mut();
-        steps.follow(&LiveSettings { request_timeout_us: steps.give_up_after_us, ..*live });
+        steps.follow(&LiveSettings {
+            request_timeout_us: steps.give_up_after_us,
+            raised_timeout: None,
+            ..*live
+        });
     }
 
     /// Says which nodes should now hold the shard, by region.

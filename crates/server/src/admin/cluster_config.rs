@@ -12,14 +12,17 @@ use onetrip_protocol::node::{ClusterId, ClusterMap, Member};
 use onetrip_transport::{Access, User};
 use serde::{Deserialize, Serialize};
 
+use super::seeding;
 use super::users::{self, UserChange};
 use crate::config::{ClusterConfig, Stated, Values};
-use crate::node::{Answer, Question, Server, ask_all, ask_each};
+use crate::node::{Answer, Question, Server, ask_each};
 
 /// A node's clock may run a little slower than ours.
 const LEASE_MARGIN: Duration = Duration::from_millis(250);
 const CONFIRM_WITHIN: Duration = Duration::from_secs(15);
-const TRY_SEEDING_EVERY: Duration = Duration::from_secs(1);
+/// A change of the map reads and then writes it, and each can take two. With a shorter timeout, not
+/// even that setting could be changed again.
+const ROUND_TRIPS_IN_A_TIMEOUT: u64 = 4;
 
 /// The tool asks again when it gets this, for the map that it then sees.
 pub const MAP_HAS_CHANGED: &str = "others are changing the cluster at the same time; try again";
@@ -83,6 +86,13 @@ impl Change {
             }
         };
         let settings = config.settings.with(&values, &map.regions)?;
+        let round_trip_ms = server.node_state().longest_round_trip().as_millis() as u64;
+        let least_ms = ROUND_TRIPS_IN_A_TIMEOUT * round_trip_ms;
+        ensure!(
+            settings.request_timeout_ms >= least_ms.min(config.settings.request_timeout_ms),
+            "these regions are up to {round_trip_ms} ms apart, so `request_timeout_ms` must be at \
+             least {least_ms}; nothing was changed"
+        );
         config.set(settings, date_ms(server));
         config.former_once_ttl.take_if(|_| now && values.contains_key("once_ttl_s"));
         Ok(())
@@ -108,7 +118,8 @@ fn revoke_as_before(config: &mut ClusterConfig, former: &ClusterConfig) -> anyho
 
 /// The newest values, which this node may not have heard of yet.
 pub async fn read(server: &Server) -> anyhow::Result<ClusterConfig> {
-    Ok(update(server, Sent::own_work(), u64::MAX, |_| Ok(())).await?.1)
+    let map = super::map::update(server, Sent::own_work(), async |map| Ok(map)).await?;
+    Ok(seeding::config_so_far(server, &map).await.0)
 }
 
 /// Returns once no node serves data by the values from before, with what the operator should know.
@@ -123,12 +134,12 @@ pub async fn change(server: &Arc<Server>, sent: Sent, json: &str) -> anyhow::Res
 /// The same for a caller on the peer port, which knows this node only by its address.
 pub async fn change_for_node(
     server: Arc<Server>,
+    sent: Sent,
     name: &str,
     json: &str,
 ) -> anyhow::Result<Vec<String>> {
     ensure!(name == server.config.name, "the node at that address is not {name}");
-    // This port keeps no times of arrival, but the request names the map that its caller saw.
-    change(&server, Sent::own_work(), json).await
+    change(&server, sent, json).await
 }
 
 async fn make(
@@ -202,65 +213,22 @@ fn differences_from_backup(own: &ClusterConfig, former: &ClusterConfig) -> Vec<S
     notes
 }
 
-/// Gives a cluster whose map has no users and settings those of its nodes' configs, once all its
-/// nodes are up. Until then each goes by its own.
-pub async fn seed_if_lacking(server: Arc<Server>) {
-    loop {
-        tokio::time::sleep(TRY_SEEDING_EVERY).await;
-        let state = server.node_state();
-        let Some(map) = &state.map else { continue };
-        if ClusterConfig::decode(&map.config).is_some() {
-            return;
-        }
-        let seeds = seeds(&server).await;
-        if seeds.len() >= map.present().count() {
-            _ = update_from(&server, Sent::own_work(), &seeds, u64::MAX, |_| Ok(())).await;
-        }
-    }
-}
-
-/// What the configs of the nodes that answer would begin a cluster with, each with whether its node
-/// is one of the first.
-async fn seeds(server: &Server) -> Vec<(bool, ClusterConfig)> {
-    let seed = |(node, answer)| {
-        let Answer::Seed(text) = answer else { return None };
-        Some((usize::from(node) < server.config.nodes.len(), ClusterConfig::decode(&text)?))
-    };
-    ask_all(server, Question::Seed).await.into_iter().filter_map(seed).collect()
-}
-
 async fn update(
     server: &Server,
     sent: Sent,
     seen_version: u64,
     edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
 ) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
-    let map =
-        server.node_state().map.clone().context("this node has not joined its cluster yet")?;
-    let is_seeded = ClusterConfig::decode(&map.config).is_some();
-    let seeds = if is_seeded { Vec::new() } else { seeds(server).await };
-    update_from(server, sent, &seeds, seen_version, edit).await
-}
-
-async fn update_from(
-    server: &Server,
-    sent: Sent,
-    seeds: &[(bool, ClusterConfig)],
-    seen_version: u64,
-    edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
-) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
-    let config_of = |map: &ClusterMap| {
-        ClusterConfig::decode(&map.config).unwrap_or_else(|| ClusterConfig::merged(seeds))
-    };
-    let edited = |map: ClusterMap| {
-        let mut config = config_of(&map);
+    let edit = &edit;
+    let edited = |map: ClusterMap| async move {
+        let mut config = seeding::agreed_config(server, &map).await?;
         edit(&mut config)?;
         let next = map.with_config(config.encode());
         ensure!(next.version == map.version || map.version <= seen_version, MAP_HAS_CHANGED);
         Ok(next)
     };
-    let map = super::map::update(server, sent, |map| std::future::ready(edited(map))).await?;
-    let config = config_of(&map);
+    let map = super::map::update(server, sent, edited).await?;
+    let config = ClusterConfig::agreed_in(&map)?;
     Ok((map, config))
 }
 

@@ -49,11 +49,15 @@ pub async fn change_map(server: &Server, sent: Sent, change: MapChange) -> anyho
     if let MapChange::Remove { name } = &change {
         confirm_unneeded(server, name).await?;
     }
-    // A new node must find the cluster's users and settings in the map.
-    super::cluster_config::read(server).await?;
     let change = &change;
     let make = |current: ClusterMap| async move {
-        let next = current.changed(change)?;
+        let mut next = current.changed(change)?;
+        // A new node must find the cluster's users and settings in the map. It has no say in them.
+        if next.nodes.len() > current.nodes.len() {
+            let mut earlier_nodes = next.clone();
+            earlier_nodes.nodes.truncate(current.nodes.len());
+            next.config = super::seeding::agreed_config(server, &earlier_nodes).await?.encode();
+        }
         let moved =
             current.nodes.iter().zip(&next.nodes).find(|(old, new)| old.address != new.address);
         if let Some((node, _)) = moved {

@@ -26,6 +26,7 @@ mod cluster_config;
 mod maintenance;
 mod map;
 mod membership;
+mod seeding;
 mod starting;
 mod status;
 mod top;
@@ -36,9 +37,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-pub use cluster_config::{
-    Change, ChangeRequest, MAP_HAS_CHANGED, change_for_node, seed_if_lacking,
-};
+pub use cluster_config::{Change, ChangeRequest, MAP_HAS_CHANGED, change_for_node};
 pub use membership::TOO_EARLY;
 use onetrip_commands::activity::Report;
 use onetrip_commands::{Command, Reply};
@@ -46,6 +45,7 @@ use onetrip_driver::Sent;
 use onetrip_gateway::{Tracking, WatchClaim, WatchTurns};
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
+pub use seeding::seed_if_lacking;
 pub use starting::Unformed;
 #[cfg(test)]
 pub use status::VoterStatus;

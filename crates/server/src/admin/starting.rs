@@ -8,13 +8,16 @@ use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_driver::Sent;
 use onetrip_gateway::{Starting, Users};
-use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId};
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId, Member};
+use onetrip_protocol::version::Version;
 use onetrip_transport::BoxFuture;
 
-use crate::node::{Answer, Question, Server, ask_each};
+use crate::node::{Answer, Question, Server, Start, ask_each};
 
 /// Longer than it takes to find a node down, and well within the time for which the tool waits.
 const ASK_FOR: Duration = Duration::from_secs(4);
+/// A running node knows of a command's arrival to within this.
+const ARRIVAL_ERROR: Duration = Duration::from_secs(1);
 
 /// What the Redis port has to say while the node knows of no cluster.
 pub struct Unformed(pub Arc<Server>);
@@ -73,6 +76,8 @@ pub fn parse_bootstrap(options: &[Bytes]) -> anyhow::Result<BootstrapRequest> {
 
 /// Tells those nodes, or all that are up, that their disks are current. Returns the names of those
 /// that waited, and fails if one may not have heard.
+///
+/// The operator speaks of the starts that there have been so far. A later one may be on a copy.
 pub async fn trust_disks(
     server: &Server,
     sent: Sent,
@@ -90,6 +95,21 @@ pub async fn trust_disks(
     }
     let mut unanswered: Vec<_> =
         up().filter(|node| names.is_empty() || names.contains(&&*node.name)).collect();
+    let start_of = |node: &Member| node_state.starts.get(&node.id);
+    for node in &unanswered {
+        ensure!(
+            start_of(node).is_none_or(|it| it.first_heard < sent.time() + ARRIVAL_ERROR),
+            "{} may have started since this command was given; nothing was changed. If its disk is \
+             still no copy, run this again",
+            node.name
+        );
+    }
+    let question = |node: &Member| match start_of(node) {
+        Some(&Start { boot, .. }) if server.version.has(Version::V0_5) => {
+            Question::TrustDiskOf { boot, date_ms }
+        }
+        _ => Question::TrustDisk { date_ms },
+    };
     let (deadline, mut waited) = (Instant::now() + ASK_FOR, Vec::new());
     while !unanswered.is_empty() {
         ensure!(
@@ -98,9 +118,11 @@ pub async fn trust_disks(
             unanswered[0].name
         );
         server.wait_for_client().await.check_deadline(sent)?;
-        let questions = unanswered.iter().map(|node| (node.id, Question::TrustDisk { date_ms }));
+        let questions = unanswered.iter().map(|node| (node.id, question(node)));
         let answers = ask_each(server, questions.collect()).await;
-        for node in unanswered.extract_if(.., |node| answers.contains_key(&node.id)) {
+        let has_heard =
+            |node: &mut &Member| matches!(answers.get(&node.id), Some(Answer::TrustedDisk(_)));
+        for node in unanswered.extract_if(.., has_heard) {
             if matches!(answers[&node.id], Answer::TrustedDisk(true)) {
                 waited.push(node.name.clone());
             }

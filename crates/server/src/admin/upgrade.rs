@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use onetrip_driver::Sent;
+use onetrip_driver::{Error, Sent};
 use onetrip_protocol::node::{ClusterMap, Member};
 use onetrip_protocol::version::Version;
 
@@ -19,8 +19,14 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 
 /// If this fails half way, asking again finishes it.
 pub async fn finalize(server: &Server, sent: Sent) -> anyhow::Result<()> {
+    let mut has_taken_a_step = false;
     loop {
-        let map = super::map::update(server, sent, |map| take_next_step(server, map)).await?;
+        let map = super::map::update(server, sent, |map| take_next_step(server, map)).await;
+        let map = map.map_err(|error| match error.downcast_ref() {
+            Some(&Error::TryAgain(why)) if has_taken_a_step => Error::Unknown(why).into(),
+            _ => error,
+        })?;
+        has_taken_a_step = true;
         if ClusterConfig::versions_in(Some(&map)) == Versions::NEWEST {
             tracing::info!(version = %Version::NEWEST, "the upgrade is finalized");
             return Ok(());

@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::lease::LEAST_REQUEST_TIMEOUT_US;
 use onetrip_protocol::node::{ClusterMap, ConfigText};
-
+use onetrip_protocol::raise::Raise;
 use onetrip_protocol::settings::{ClientSettings, LiveSettings, LocalReads, WritePath};
 use onetrip_transport::{PasswordHash, User};
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,11 @@ pub struct ClusterConfig {
     /// stored by a repeat, which may come after the change. So new tokens get the former life.
     pub former_once_ttl: Option<FormerTtl>,
     pub former_request_timeout: Option<FormerTtl>,
+    /// Both are by cluster time. A node that was away learns from them what it has missed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub raised_once_ttl: Option<Raise>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub raised_request_timeout: Option<Raise>,
     pub versions: Versions,
     /// The nodes that should lead nothing.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
@@ -216,7 +221,9 @@ impl ClusterConfig {
             local_reads: settings.local_reads,
             leader_regions: leader_regions.map(|position| position as Region).collect(),
             request_timeout_us: settings.request_timeout_ms * 1000,
+            raised_timeout: None,
             once_ttl_ms: settings.once_ttl_s * 1000,
+            raised_once_ttl: self.raised_once_ttl,
             longest_once_ttl_ms: settings.once_ttl_s.max(former_s) * 1000,
         }
     }
@@ -232,6 +239,15 @@ impl ClusterConfig {
         self.settings.request_timeout_ms.max(left_ms)
     }
 
+    /// The shortest that the timeout has been since the `earlier` values, if it was then raised.
+    pub fn timeout_raised_since(&self, earlier: &ClusterConfig) -> Option<u64> {
+        let was_ms = earlier.settings.request_timeout_ms;
+        let missed =
+            self.raised_request_timeout.filter(|&it| Some(it) != earlier.raised_request_timeout);
+        let shortest_ms = missed.map_or(was_ms, |it| it.from_ms.min(was_ms));
+        (shortest_ms < self.settings.request_timeout_ms).then_some(shortest_ms)
+    }
+
     pub fn note_from_files(&mut self, hashes: impl IntoIterator<Item = PasswordHash>) {
         for hash in hashes {
             if !self.from_files.contains(&hash) {
@@ -245,7 +261,7 @@ impl ClusterConfig {
         self.from_files.contains(hash) && self.users.iter().all(|it| it.password_hash != *hash)
     }
 
-    /// Changes the settings at that date, and keeps the longer times that sends were promised.
+    /// Changes the settings at that date, and keeps the times that earlier sends were promised.
     pub fn set(&mut self, settings: ClusterSettings, date_ms: u64) {
         let old = std::mem::replace(&mut self.settings, settings);
         let lower = |former: &mut Option<FormerTtl>, old_s| {
@@ -256,6 +272,16 @@ impl ClusterConfig {
         }
         if self.settings.request_timeout_ms < old.request_timeout_ms {
             lower(&mut self.former_request_timeout, old.request_timeout_ms.div_ceil(1000));
+        }
+        let raise = |earlier: &mut Option<Raise>, from_ms| {
+            let until_ms = date_ms + from_ms + SPREADING_MS;
+            *earlier = Some(Raise { from_ms, until_ms }.after(*earlier, date_ms));
+        };
+        if self.settings.once_ttl_s > old.once_ttl_s {
+            raise(&mut self.raised_once_ttl, old.once_ttl_s * 1000);
+        }
+        if self.settings.request_timeout_ms > old.request_timeout_ms {
+            raise(&mut self.raised_request_timeout, old.request_timeout_ms);
         }
     }
 

@@ -54,7 +54,10 @@ impl Question {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
                 Answer::HasMap(has_map.await.is_ok())
             }
-            Question::TrustDisk { date_ms } => {
+            Question::TrustDiskOf { boot, .. } if boot != server.endpoint.identity().boot => {
+                Answer::Done
+            }
+            Question::TrustDisk { date_ms } | Question::TrustDiskOf { date_ms, .. } => {
                 Answer::TrustedDisk(server.trust_disk(date_ms).await)
             }
             Question::Fence(shards) => Answer::Fences(server.shards.log_fences(shards).await),

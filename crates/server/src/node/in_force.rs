@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use onetrip_gateway::{Lease, Users};
 use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::raise::Raise;
 use onetrip_protocol::settings::LiveSettings;
 use parking_lot::Mutex;
 
@@ -17,14 +18,16 @@ pub struct InForce {
     config: Mutex<Arc<ClusterConfig>>,
     /// What the replicas and the client were last given.
     live: Mutex<Option<LiveSettings>>,
+    /// See [`LiveSettings::raised_timeout`].
+    raised_timeout: Mutex<Option<Raise>>,
 }
 
 impl InForce {
     pub fn new(config: &Config) -> InForce {
         let (users, seed) = (Arc::<Users>::default(), config.seed());
         users.replace(&seed.users, config.exposed_address().is_none());
-        let (lease, live) = Default::default();
-        InForce { users, lease, config: Mutex::new(Arc::new(seed)), live }
+        let (lease, live, raised_timeout) = Default::default();
+        InForce { users, lease, config: Mutex::new(Arc::new(seed)), live, raised_timeout }
     }
 }
 
@@ -41,6 +44,14 @@ impl Server {
     pub(super) fn take_cluster_config(&self, map: &ClusterMap) {
         if let Some(config) = ClusterConfig::decode(&map.config) {
             self.in_force.users.replace(&config.users, self.config.exposed_address().is_none());
+            // Nothing can have arrived under the values of the node's own config.
+            if let Some(from_ms) = config.timeout_raised_since(&self.cluster_config())
+                && self.client().is_some()
+            {
+                let now_ms = self.shards.clock().read().mono_us / 1000;
+                let mut raised = self.in_force.raised_timeout.lock();
+                *raised = Some(Raise { from_ms, until_ms: now_ms }.after(*raised, now_ms));
+            }
             *self.in_force.config.lock() = Arc::new(config);
         }
         self.config_problem().inspect(|problem| tracing::warn!("this node {problem}"));
@@ -51,6 +62,7 @@ impl Server {
         let (Some(client), clock) = (self.client(), self.shards.clock()) else { return };
         let date_ms = clock.calendar().date_ms(clock.read());
         let live = self.cluster_config().live(&client.map().regions, date_ms);
+        let live = LiveSettings { raised_timeout: *self.in_force.raised_timeout.lock(), ..live };
         if self.in_force.live.lock().replace(live) != Some(live) {
             self.shards.follow(live);
             client.follow(&live);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use onetrip_commands::activity::Report;
 use onetrip_gateway::{RedisAddress, WatchClaim};
 use onetrip_protocol::ids::{Index, ShardId};
-use onetrip_protocol::node::{ConfigText, Heartbeat};
+use onetrip_protocol::node::{BootId, ConfigText, Heartbeat};
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
@@ -82,12 +82,20 @@ pub enum Question {
     ClearSlowLog,
     /// Where a SCAN goes on from, if this node gave out that cursor.
     ScanCursor(u64),
+    /// As `TrustDisk`, but for this start of the node alone.
+    TrustDiskOf {
+        boot: BootId,
+        date_ms: Option<u64>,
+    },
 }
 
 impl Question {
     /// The first version whose nodes can read it.
     pub fn since(&self) -> Version {
-        Version::V0_4
+        match self {
+            Question::TrustDiskOf { .. } => Version::V0_5,
+            _ => Version::V0_4,
+        }
     }
 }
 

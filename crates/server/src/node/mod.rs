@@ -29,5 +29,5 @@ pub use full_disks::FullDisks;
 pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};
 pub use report::{DigestReport, NodeReport, clock_problem};
 pub use server::Server;
-pub use state::NodeState;
+pub use state::{NodeState, Start};
 pub use usage::{Usage, available_memory_bytes};

@@ -68,6 +68,7 @@ impl Server {
             geography: Geography::default(),
             health: Arc::default(),
             up: vec![id],
+            starts: Default::default(),
         }));
         let directory = Arc::new(Directory::new(id));
 

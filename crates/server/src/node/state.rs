@@ -1,12 +1,13 @@
 //! What the node's state machine last knew, published for every other thread to read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Regions};
-use onetrip_protocol::node::{ClusterMap, Phase};
+use onetrip_protocol::node::{BootId, ClusterMap, Phase};
 
 /// What the node's state machine last knew.
 #[derive(Debug, PartialEq)]
@@ -18,6 +19,14 @@ pub struct NodeState {
     pub health: Arc<Health>,
     /// This node among them.
     pub up: Vec<NodeId>,
+    /// The latest start of each peer that this node has heard.
+    pub starts: BTreeMap<NodeId, Start>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Start {
+    pub boot: BootId,
+    pub first_heard: Instant,
 }
 
 impl NodeState {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use onetrip_driver::Sent;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
@@ -60,7 +61,7 @@ impl Handler for Dispatcher {
         }
     }
 
-    fn call(&self, request: Bytes) -> BoxFuture<Bytes> {
+    fn call(&self, request: Bytes, asked_after: Instant) -> BoxFuture<Bytes> {
         let (server, feed) = (self.server.clone(), self.feed.clone());
         Box::pin(async move {
             match codec::decode(&request) {
@@ -74,7 +75,13 @@ impl Handler for Dispatcher {
                     request.answer(&feed, Form::Keys).await.encode()
                 }
                 Ok(NodeCall::ChangeConfig { node, change }) => {
-                    let outcome = crate::admin::change_for_node(server, &node, &change).await;
+                    let outcome = crate::admin::change_for_node(
+                        server,
+                        Sent::after(asked_after),
+                        &node,
+                        &change,
+                    )
+                    .await;
                     codec::encode(&outcome.map_err(|error| format!("{error:#}")))
                 }
                 Err(_) => Bytes::new(),

@@ -22,7 +22,7 @@ use super::folder::DataFolder;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
 use crate::config::ClusterConfig;
-use crate::node::{Event, NodeMessage, NodeState, Server, clock_problem};
+use crate::node::{Event, NodeMessage, NodeState, Server, Start, clock_problem};
 use crate::shards::ReplicaStatus;
 
 /// Short, because it is part of the time for which peers don't know that the log has advanced.
@@ -265,7 +265,12 @@ impl Driver {
         }
         let mut health = node.health(now_us);
         server.cluster_config().cordoned.iter().for_each(|&node| health.cordon(node));
+        let start = |(peer, boot)| {
+            let known = old.starts.get(&peer).filter(|it| it.boot == boot).copied();
+            (peer, known.unwrap_or(Start { boot, first_heard: Instant::now() }))
+        };
         let new = NodeState {
+            starts: node.boots_of_peers().map(start).collect(),
             phase: node.phase(),
             waiting_for: node.waiting_for(now_us),
             map: match node.map() {

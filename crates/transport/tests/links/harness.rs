@@ -46,7 +46,7 @@ impl Handler for Recorder {
         })
     }
 
-    fn call(&self, request: Bytes) -> BoxFuture<Bytes> {
+    fn call(&self, request: Bytes, _: std::time::Instant) -> BoxFuture<Bytes> {
         Box::pin(async move { request })
     }
 }

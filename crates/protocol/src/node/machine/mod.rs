@@ -164,6 +164,11 @@ impl Node {
         self.boot
     }
 
+    /// The latest run that it has heard of each peer.
+    pub fn boots_of_peers(&self) -> impl Iterator<Item = (NodeId, crate::node::BootId)> {
+        self.peers.iter().map(|(&node, peer)| (node, peer.boot.id))
+    }
+
     /// How far it has got with starting.
     pub fn phase(&self) -> Phase {
         self.phase

@@ -28,8 +28,8 @@ impl Handler for Intercepted {
         Box::pin(async {})
     }
 
-    fn call(&self, request: Bytes) -> BoxFuture<Bytes> {
-        self.0.call(request)
+    fn call(&self, request: Bytes, asked_after: std::time::Instant) -> BoxFuture<Bytes> {
+        self.0.call(request, asked_after)
     }
 }
 

@@ -1,0 +1,53 @@
+//! Gives a cluster of release 0.1.0, whose map has no users and settings, those of its nodes'
+//! configs. Until then each node goes by its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use onetrip_driver::Sent;
+use onetrip_protocol::node::{ClusterMap, MemberState};
+
+use crate::config::ClusterConfig;
+use crate::node::{Answer, Question, Server, ask_all};
+
+const TRY_EVERY: Duration = Duration::from_secs(1);
+
+pub async fn seed_if_lacking(server: Arc<Server>) {
+    let server = &*server;
+    let seed = |map: ClusterMap| async move {
+        Ok(map.with_config(agreed_config(server, &map).await?.encode()))
+    };
+    while ClusterConfig::decode(&server.wait_for_client().await.map().config).is_none() {
+        tokio::time::sleep(TRY_EVERY).await;
+        _ = super::map::update(server, Sent::own_work(), seed).await;
+    }
+}
+
+/// The only values that may be saved. A node that has not answered may have promised longer times.
+pub async fn agreed_config(server: &Server, map: &ClusterMap) -> anyhow::Result<ClusterConfig> {
+    let (config, silent) = config_so_far(server, map).await;
+    ensure!(
+        silent.is_empty(),
+        "the cluster takes its users and settings from the configs of all its nodes, and still \
+         waits for {}; nothing was changed. Start, replace or remove each of those first",
+        silent.join(", ")
+    );
+    Ok(config)
+}
+
+/// With the names of the nodes whose configs are still missing from it.
+pub async fn config_so_far(server: &Server, map: &ClusterMap) -> (ClusterConfig, Vec<String>) {
+    if let Some(config) = ClusterConfig::decode(&map.config) {
+        return (config, Vec::new());
+    }
+    let answers = ask_all(server, Question::Seed).await;
+    let staying = map.nodes.iter().filter(|node| node.state == MemberState::Active);
+    let silent = staying.filter(|node| !answers.contains_key(&node.id));
+    let silent = silent.map(|node| node.name.clone()).collect();
+    let seed = |(node, answer)| {
+        let Answer::Seed(text) = answer else { return None };
+        Some((usize::from(node) < server.config.nodes.len(), ClusterConfig::decode(&text)?))
+    };
+    (ClusterConfig::merged(&Vec::from_iter(answers.into_iter().filter_map(seed))), silent)
+}
