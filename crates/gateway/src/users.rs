@@ -16,10 +16,14 @@ use crate::budget::Account;
 /// most.
 static SLOW_HASHING: Semaphore = Semaphore::const_new(1);
 
+/// No user of the cluster can have this name.
+const REPAIR_USER: &str = "@node";
+
 /// The users of one node's Redis port. Until the first [`Users::replace`], nobody gets in.
 #[derive(Default)]
 pub struct Users {
     logins: RwLock<Vec<Arc<Login>>>,
+    for_repairs: OnceLock<Arc<Login>>,
     failures: LogLimiter,
 }
 
@@ -58,6 +62,13 @@ impl Users {
         }
     }
 
+    /// Lets in whoever has this password, as an admin. The node shows it only on its own machine.
+    pub fn allow_repairs(&self, password: &str) {
+        let password_hash = PasswordHash::of(password.as_bytes());
+        let user = User { name: REPAIR_USER.into(), access: Access::Admin, password_hash };
+        self.for_repairs.get_or_init(|| Arc::new(Login::new(Some(user), [].iter())));
+    }
+
     /// The way in that needs no password, if there is one.
     pub(crate) fn anonymous(&self) -> Option<Arc<Login>> {
         self.logins.read().first().filter(|login| login.user.is_none()).cloned()
@@ -75,7 +86,14 @@ impl Users {
         from: SocketAddr,
     ) -> Option<Arc<Login>> {
         let is_named = |login: &&Arc<Login>| login.name().is_none_or(|it| it.as_bytes() == name);
-        let mut named: Vec<_> = self.logins.read().iter().filter(is_named).cloned().collect();
+        let mut named: Vec<_> = self
+            .logins
+            .read()
+            .iter()
+            .chain(self.for_repairs.get())
+            .filter(is_named)
+            .cloned()
+            .collect();
         // A password that has been seen must not wait for the slow hash of the user's other one.
         named.sort_by_key(|login| login.known.get().is_none());
         for login in &named {
@@ -121,6 +139,11 @@ impl Login {
 
     pub fn user_id(&self) -> UserId {
         self.id
+    }
+
+    /// Whether it rests on a password that a node which is cut off cannot know to be still valid.
+    pub fn has_clusters_password(&self) -> bool {
+        self.name().is_some_and(|name| name != REPAIR_USER)
     }
 
     pub fn is_revoked(&self) -> bool {

@@ -31,6 +31,7 @@ pub struct Services {
     pub stale_reads: Arc<StaleReads>,
     queues: Arc<Queues>,
     checkpoints: Arc<Checkpoints>,
+    endpoint: Endpoint,
 }
 
 impl Services {
@@ -47,6 +48,7 @@ impl Services {
             stale_reads: Arc::new(StaleReads::new(node.clone(), checkpoints.clone())),
             queues: Arc::new(Queues::new(node)),
             checkpoints,
+            endpoint: endpoint.clone(),
         });
         let pool = endpoint.pool();
         pool.spawn(services.pubsub.clone().keep_peers_informed());
@@ -56,7 +58,7 @@ impl Services {
         let (dialing, endpoint) = (services.clone(), endpoint.clone());
         pool.spawn(async move {
             while let Some(line) = new_lines.recv().await {
-                endpoint.pool().spawn(dialing.clone().dial(endpoint.clone(), line));
+                endpoint.pool().spawn(dialing.clone().dial(line));
             }
         });
         services
@@ -72,11 +74,11 @@ impl Services {
         self.queues.note_entries(shard, entries);
     }
 
-    async fn dial(self: Arc<Self>, endpoint: Endpoint, line: Arc<Line>) {
-        if line.peer == endpoint.identity().node {
+    async fn dial(self: Arc<Self>, line: Arc<Line>) {
+        if line.peer == self.endpoint.identity().node {
             return self.run(line, None).await;
         }
-        match endpoint.open_services(line.peer).await {
+        match self.endpoint.open_services(line.peer).await {
             Ok(stream) => self.run(line, Some(stream)).await,
             Err(error) => {
                 tracing::debug!(peer = line.peer, %error, "could not dial a line");
@@ -89,7 +91,10 @@ impl Services {
     async fn run(self: Arc<Self>, line: Arc<Line>, stream: Option<Stream>) {
         let services = self.clone();
         let receiver: Receiver = Arc::new(move |line, message| services.handle(line, message));
-        line.run(stream, &receiver).await;
+        tokio::select! {
+            () = line.run(stream, &receiver) => {}
+            () = self.endpoint.removal_of(line.peer) => line.close(),
+        }
         self.pubsub.handle_closed(&line);
         self.queues.handle_closed(&line);
     }

@@ -8,15 +8,16 @@
 use std::pin::Pin;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use onetrip_pacing::Uptime;
 use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::node::{ClusterMap, Member};
+use onetrip_protocol::node::{ClusterMap, Member, MemberState};
 use onetrip_protocol::version::Version;
 use parking_lot::RwLock;
+use tokio::sync::watch;
 
 use crate::dial::Route;
 use crate::hello::wire_version;
@@ -82,7 +83,7 @@ pub trait Handler: Send + Sync + 'static {
         Box::pin(async {})
     }
     /// Answers a call on the admin lane, which cannot have been sent before `asked_after`.
-    fn call(&self, request: Bytes, asked_after: Instant) -> BoxFuture<Bytes>;
+    fn call(&self, request: Bytes, asked_after: Uptime) -> BoxFuture<Bytes>;
 }
 
 /// Cheap to clone. Sending works from any thread, never blocks, and may lose messages.
@@ -93,6 +94,7 @@ pub(crate) struct Shared {
     identity: NodeIdentity,
     cluster: OnceLock<u64>,
     refused: RwLock<Vec<(NodeId, u64)>>,
+    removed: watch::Sender<Vec<NodeId>>,
     pub security: Security,
     pub dialer: Dialer,
     pub pool: IoPool,
@@ -137,6 +139,7 @@ impl Endpoint {
             identity,
             cluster: cluster.map_or_else(OnceLock::new, OnceLock::from),
             refused: RwLock::default(),
+            removed: watch::Sender::default(),
             dialer,
             security,
             pool,
@@ -190,6 +193,18 @@ impl Endpoint {
             shares_shards: partners.contains(&member.id),
         };
         self.set_peers(&map.present().map(peer).collect::<Vec<_>>());
+        let removed = map.nodes.iter().filter(|node| node.state == MemberState::Removed);
+        self.0.removed.send_replace(removed.map(|node| node.id).collect());
+    }
+
+    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
+        self.0.removed.borrow().contains(&node)
+    }
+
+    /// Ends once `node` has been removed from the cluster. It then hears of no more changes of
+    /// users, so it must be given no more data.
+    pub async fn removal_of(&self, node: NodeId) {
+        _ = self.0.removed.subscribe().wait_for(|removed| removed.contains(&node)).await;
     }
 
     /// From now on no connection is made, in either direction, with a program before `version`.

@@ -52,4 +52,6 @@ pub enum Refusal {
     WrongLane,
     #[error("the node has yet to find its cluster")]
     Starting,
+    #[error("the dialer has been removed from the cluster; stop it")]
+    Removed,
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use onetrip_pacing::Uptime;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
@@ -52,7 +53,8 @@ enum Purpose {
     },
     /// A caller waits for each of our answers, the welcome included, before it asks.
     Call {
-        asked_after: Instant,
+        node: Option<NodeId>,
+        asked_after: Uptime,
     },
 }
 
@@ -185,6 +187,8 @@ fn admit(endpoint: &Endpoint, preamble: Preamble, hello: Hello) -> Result<Purpos
     if !endpoint.0.security.is_member(hello.credentials.secret.as_ref()) {
         return Err(Refusal::NotMember);
     }
+    let node = hello.credentials.node.map(|(node, _)| node);
+    check_not_removed(endpoint, node)?;
     match (preamble.message_lane(), hello.credentials.node, hello.client) {
         // The client may be of an earlier cluster at this address. It would judge our answers by
         // that cluster's terms and commit indexes.
@@ -201,7 +205,7 @@ fn admit(endpoint: &Endpoint, preamble: Preamble, hello: Hello) -> Result<Purpos
         (None, Some((node, _)), _) if preamble.lane == SERVICES_LANE => {
             Ok(Purpose::Services { node })
         }
-        _ if preamble.lane == ADMIN_LANE => Ok(Purpose::Call { asked_after: Instant::now() }),
+        _ if preamble.lane == ADMIN_LANE => Ok(Purpose::Call { node, asked_after: Uptime::now() }),
         _ => Err(Refusal::WrongLane),
     }
 }
@@ -212,6 +216,13 @@ fn check_cluster(endpoint: &Endpoint, dialers: Option<u64>) -> Result<(), Refusa
         (Some(expected), Some(found)) if expected != found => {
             Err(Refusal::OtherCluster { expected, found })
         }
+        _ => Ok(()),
+    }
+}
+
+fn check_not_removed(endpoint: &Endpoint, dialer: Option<NodeId>) -> Result<(), Refusal> {
+    match dialer {
+        Some(node) if endpoint.is_removed(node) => Err(Refusal::Removed),
         _ => Ok(()),
     }
 }
@@ -230,6 +241,7 @@ async fn serve(
             let outcome = connection::run(stream, lane, &nothing_to_say, |frame| {
                 // We may have learned our cluster since the hello.
                 check_cluster(endpoint, cluster)?;
+                check_not_removed(endpoint, Some(node))?;
                 let frame = frame.filtered(|shard, message| {
                     if shard == NODE_CHANNEL {
                         handler.node_message(node, Bytes::copy_from_slice(message));
@@ -265,10 +277,11 @@ async fn serve(
             handler.services(node, stream).await;
             Ok(())
         }
-        Purpose::Call { mut asked_after } => loop {
+        Purpose::Call { node, mut asked_after } => loop {
             let request = stream.recv().await?;
+            check_not_removed(endpoint, node)?;
             let answer = handler.call(request, asked_after).await;
-            asked_after = Instant::now();
+            asked_after = Uptime::now();
             stream.send(&answer).await?;
         },
     }

@@ -166,7 +166,11 @@ impl Pair {
             self.endpoint.pair_frame(self.node, self.client, frame);
             Ok(())
         };
-        connection::run(stream, Lane::Client, &self.link.add_writer(thread), receive).await
+        let writer = self.link.add_writer(thread);
+        tokio::select! {
+            outcome = connection::run(stream, Lane::Client, &writer, receive) => outcome,
+            () = self.endpoint.removal_of(self.node) => Err(Error::Closed),
+        }
     }
 
     /// Dials one more connection, and serves it on the next thread.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Reply, is_option};
-use onetrip_transport::Access;
 use tokio::time::timeout;
 
 use super::state::{Handled, Session};
@@ -27,17 +26,14 @@ enum Need {
 }
 
 impl Need {
-    fn of(words: &[Bytes], is_admin: bool) -> Need {
-        let is_for_repairs = |word: &Bytes| {
-            let names = ["status", "trust-disks", "bootstrap"];
-            names.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes()))
-        };
-        // Once a majority is lost for good, only the feed has the writes since the last backup.
-        let is_salvage = is_admin && words.get(1).is_some_and(|word| is_option(word, "read"));
+    fn of(words: &[Bytes], may_repair: bool) -> Need {
+        let is = |name| words.get(1).is_some_and(|word| is_option(word, name));
         match Verb::named(&words[0]) {
-            Some(Verb::Feed) if is_salvage => Need::Wait,
+            // Once a majority is lost for good, only the feed has the writes since the last backup.
+            Some(Verb::Feed) if may_repair && is("read") => Need::Wait,
             None | Some(Verb::Auth | Verb::Hello) => Need::Wait,
-            Some(Verb::Onetrip) if words.get(1).is_some_and(is_for_repairs) => Need::Nothing,
+            Some(Verb::Onetrip) if is("status") || is("bootstrap") => Need::Nothing,
+            Some(Verb::Onetrip) if may_repair && is("trust-disks") => Need::Nothing,
             Some(verb) => match verb.about().in_block {
                 InBlock::Queued => Need::Nothing,
                 InBlock::Immediate => Need::Wait,
@@ -62,7 +58,8 @@ impl Session {
             self.has_waited_for_lease = false;
             return self.dispatch(words);
         }
-        let need = Need::of(&words, self.require(Access::Admin, "").is_ok());
+        let may_repair = self.login.as_ref().is_some_and(|it| !it.has_clusters_password());
+        let need = Need::of(&words, may_repair);
         // Only one command waits, or a pipeline would take the sum of their waits.
         if need != Need::Nothing && !std::mem::replace(&mut self.has_waited_for_lease, true) {
             let shared = self.shared.clone();

@@ -179,6 +179,16 @@ fn a_restore_into_a_new_cluster_keeps_once_ttl_s_and_names_what_else_differs() {
 
 #[test]
 fn a_restore_from_the_old_configs_brings_back_no_revoked_password() {
+    assert_a_restore_revives_no_password(true);
+}
+
+#[test]
+fn a_restore_brings_back_no_password_that_was_revoked_after_the_backup() {
+    assert_a_restore_revives_no_password(false);
+}
+
+/// Either the backup or one machine knows of the revocations.
+fn assert_a_restore_revives_no_password(backup_knows: bool) {
     let mut cluster = Deployment::start();
     let first_password = cluster.read("admin.password");
     let change_password = |cluster: &Deployment, password: &str| {
@@ -186,11 +196,19 @@ fn a_restore_from_the_old_configs_brings_back_no_revoked_password() {
         fs::write(cluster.path("admin.password"), password).unwrap();
     };
     succeeds(cluster.tool("a-1", "config set once_ttl_s 3600"));
+    if !backup_knows {
+        succeeds(cluster.tool("a-1", "backup --to backup"));
+    }
     succeeds(cluster.tool("a-1", "user remove default"));
     change_password(&cluster, "second");
-    succeeds(cluster.tool("a-1", "backup --to backup"));
+    if backup_knows {
+        succeeds(cluster.tool("a-1", "backup --to backup"));
+    }
     for node in FIRST_NODES {
         cluster.kill(node);
+        if backup_knows || node != FIRST_NODES[1] {
+            _ = fs::remove_file(cluster.path(&format!("{node}/onetrip.toml.cluster")));
+        }
         fs::remove_dir_all(cluster.path(&format!("{node}/data"))).unwrap();
     }
     FIRST_NODES.iter().for_each(|node| cluster.serve(node));

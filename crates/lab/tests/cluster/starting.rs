@@ -1,7 +1,8 @@
 //! The two things that nodes leave to the operator: creating a cluster, and trusting a disk.
 
 use std::fs;
-use std::process::{Command, Output, Stdio};
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
 use std::time::UNIX_EPOCH;
 
 use onetrip_lab::process::{binary, spawn_tied};
@@ -117,21 +118,49 @@ fn a_bootstrap_fails_while_bootstrap_nodes_are_stranded_and_its_advice_works() {
     assert_eq!(cluster.insist("eu-1", &["INCRBY", "gold", "0"]).int(), Some(0));
 }
 
-#[test]
-fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
-    let dir = tempfile::tempdir().unwrap();
-    let host = crate::deployment::unused_host();
+/// Starts a node whose config lists no others, and connects to it.
+fn start_lone_node(dir: &Path, host: &str) -> (Child, Client) {
     let ports = format!(
         "resp_listen = '{host}:7001'\npeer_listen = '{host}:9001'\nhttp_listen = '{host}:8001'"
     );
-    let config = dir.path().join("onetrip.toml");
+    let config = dir.join("onetrip.toml");
     fs::write(&config, format!("name = 'laptop'\ndata_dir = 'data'\nworkers = 1\n{ports}"))
         .unwrap();
     let mut command = Command::new(binary("onetrip").unwrap());
     command.arg("serve").arg("--config").arg(config).stderr(Stdio::null());
-    let mut server = spawn_tied(command).unwrap();
+    let server = spawn_tied(command).unwrap();
+    (server, eventually("it listens", || Client::connect(&format!("{host}:7001")).ok()))
+}
 
-    let mut client = eventually("it listens", || Client::connect(&format!("{host}:7001")).ok());
+#[test]
+fn a_lone_node_that_has_lost_its_folder_waits_for_the_operator() {
+    let (dir, host) = (tempfile::tempdir().unwrap(), crate::deployment::unused_host());
+    let (mut server, mut client) = start_lone_node(dir.path(), &host);
+    assert!(client.call(&["SET", "gold", "7"]).unwrap().is_ok());
+    server.kill().and_then(|()| server.wait()).unwrap();
+    fs::rename(dir.path().join("data"), dir.path().join("unmounted")).unwrap();
+
+    let (mut server, _) = start_lone_node(dir.path(), &host);
+    let address = format!("{host}:7001");
+    let read = || Client::connect(&address).ok()?.call(&["GET", "gold"]).ok();
+    eventually("it says why it waits", || {
+        let reply = read()?;
+        assert!(reply.is_error("TRYAGAIN"), "{reply}");
+        reply.to_string().contains("mounted").then_some(())
+    });
+    let bootstrap = |more: &[&str]| {
+        let mut command = Command::new(binary("onetrip").unwrap());
+        command.args(["bootstrap", "--at", &address]).args(more).output().unwrap()
+    };
+    succeeds(crate::harness::confirming(bootstrap));
+    assert!(eventually("it serves", || read().filter(|it| !it.is_error(""))).bytes().is_none());
+    server.kill().and_then(|()| server.wait()).unwrap();
+}
+
+#[test]
+fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut server, mut client) = start_lone_node(dir.path(), &crate::deployment::unused_host());
     let replies =
         [&["SET", "gold", "7"][..], &["ONETRIP", "NODE", "ADD", "second", "local", "127.0.0.1:1"]]
             .map(|command| client.call(command).map(|reply| (reply.is_ok(), reply.to_string())));

@@ -224,7 +224,7 @@ fn a_change_that_lay_in_a_paused_node_brings_back_no_password() {
 }
 
 #[test]
-fn only_an_admin_reads_the_feed_of_a_node_that_has_outlived_the_majority() {
+fn repairs_on_a_node_that_has_outlived_the_majority_take_its_own_password() {
     let cluster = start();
     succeeds(admin(&cluster, "eu-1", "user add game --access read-write", "password"));
     let mut game = log_in(&cluster, "eu-1", "password").unwrap();
@@ -236,6 +236,59 @@ fn only_an_admin_reads_the_feed_of_a_node_that_has_outlived_the_majority() {
     cluster.apply(Fault::wipe(["us-east-1", "us-west-1"]));
     let is_refused = |reply: Value| reply.is_error("TRYAGAIN this node has not heard");
     eventually("the lease ends", || is_refused(game.call(&read).unwrap()).then_some(()));
-    let changes = cluster.client("eu-1").call(&read).unwrap().to_string();
+    let (mut admin, trust) = (cluster.client("eu-1"), ["ONETRIP", "TRUST-DISKS"]);
+    assert!(is_refused(admin.call(&read).unwrap()) && is_refused(admin.call(&trust).unwrap()));
+
+    let password = fs::read_to_string(cluster.node("eu-1").data.join("repair.password")).unwrap();
+    assert!(admin.call(&["AUTH", "@node", ADMINS_PASSWORD]).unwrap().is_error("WRONGPASS"));
+    assert!(admin.call(&["AUTH", "@node", &password]).unwrap().is_ok());
+    let changes = admin.call(&read).unwrap().to_string();
     assert!(changes.contains("payment"), "{changes}");
+    assert!(!admin.call(&trust).unwrap().is_error(""));
+}
+
+#[test]
+fn an_admin_ends_the_wait_of_a_majority_that_has_restarted() {
+    let cluster = start();
+    assert!(cluster.insist("eu-1", &["SET", "gold", "100"]).is_ok());
+    cluster.apply(Fault::kill(cluster.names()));
+    cluster.apply(Fault::start(["eu-1", "us-west-1"]));
+    eventually("the two serve", || {
+        admin(&cluster, "eu-1", "trust-disks", "");
+        cluster.client("eu-1").call(&["GET", "gold"]).ok()?.int().filter(|&gold| gold == 100)
+    });
+}
+
+#[test]
+fn a_node_that_was_removed_gives_a_revoked_password_nothing() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        nodes_per_region: Some(2),
+        password: Some(ADMINS_PASSWORD.into()),
+        ..options
+    });
+    succeeds(admin(&cluster, "eu-1", "user add game --access read-write", "leaked"));
+    let [mut subscriber, mut waiter, mut reader] =
+        [(); 3].map(|()| eventually("the user is known", || log_in(&cluster, "eu-2", "leaked")));
+    cluster.insist("eu-2", &["SET", "card", "private"]);
+    subscriber.call(&["SUBSCRIBE", "news"]).unwrap();
+    waiter.send(&["BLPOP", "payments", "0"]);
+    waiter.flush().unwrap();
+    assert!(reader.call(&["READONLY", "60000"]).unwrap().is_ok());
+
+    succeeds(admin(&cluster, "eu-1", "node remove eu-2", ""));
+    succeeds(admin(&cluster, "eu-1", "user remove game", ""));
+    let read = reader.call(&["GET", "card"]);
+    assert!(!read.is_ok_and(|reply| reply.to_string().contains("private")));
+    assert_eq!(cluster.insist("us-east-1", &["PUBLISH", "news", "private"]).int(), Some(0));
+    cluster.insist("us-east-1", &["ONCE", "pay", "RPUSH", "payments", "private"]);
+    for mut client in [subscriber, waiter] {
+        client.set_timeout(std::time::Duration::from_secs(1)).unwrap();
+        assert!(!client.receive().is_ok_and(|reply| reply.to_string().contains("private")));
+    }
+    assert_eq!(cluster.insist("us-east-1", &["LLEN", "payments"]).int(), Some(1));
+    eventually("the node is told that it was removed", || {
+        let log = fs::read_to_string(cluster.node("eu-2").log).ok()?;
+        log.contains("has been removed from the cluster").then_some(())
+    });
 }

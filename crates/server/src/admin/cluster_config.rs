@@ -19,6 +19,7 @@ use crate::node::{Answer, Question, Server, ask_each};
 
 /// A node's clock may run a little slower than ours.
 const LEASE_MARGIN: Duration = Duration::from_millis(250);
+const REMOVAL_SPREADS_WITHIN: Duration = Duration::from_secs(60);
 const CONFIRM_WITHIN: Duration = Duration::from_secs(15);
 /// A change of the map reads and then writes it, and each can take two. With a shorter timeout, not
 /// even that setting could be changed again.
@@ -107,8 +108,8 @@ fn revoke_as_before(config: &mut ClusterConfig, former: &ClusterConfig) -> anyho
         config.users.iter().find(|user| user.access == Access::Admin && is_revoked(user))
     {
         bail!(
-            "{name} has its password from an old config, and that had been revoked by the time of \
-             the backup; give it another with `onetrip user password {name}`"
+            "{name} has its password from an old config, and that has been revoked; give it \
+             another with `onetrip user password {name}`"
         );
     }
     config.users.retain(|user| !is_revoked(user));
@@ -153,8 +154,14 @@ async fn make(
     if matches!(change, Change::Restore { cluster, .. } if Some(cluster) == own) {
         return Ok(Vec::new());
     }
+    // The nodes' notes know of revocations since the backup too.
+    let seeds = match change {
+        Change::Restore { .. } => seeding::seeds(&server).await,
+        _ => Default::default(),
+    };
     let outcome = update(&server, sent, seen_version, |config| {
         let before = config.users.clone();
+        seeds.values().try_for_each(|seed| revoke_as_before(config, seed))?;
         change.apply(config, &server)?;
         users::check_admin_is_left(&before, &config.users)?;
         match before == config.users {
@@ -255,6 +262,10 @@ async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::Resul
                 names(&silent).join(", ")
             );
         }
+    }
+    // A node that has just been removed cannot be asked, and may still have its lease.
+    if server.in_force.last_removal.lock().is_some_and(|at| at.elapsed() < REMOVAL_SPREADS_WITHIN) {
+        tokio::time::sleep(leases_end.unwrap_or_default().saturating_sub(time_awake())).await;
     }
     Ok(names(&silent))
 }

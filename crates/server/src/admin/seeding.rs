@@ -1,11 +1,13 @@
 //! Gives a cluster of release 0.1.0, whose map has no users and settings, those of its nodes'
 //! configs. Until then each node goes by its own.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use onetrip_driver::Sent;
+use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::{ClusterMap, MemberState};
 
 use crate::config::ClusterConfig;
@@ -41,13 +43,19 @@ pub async fn config_so_far(server: &Server, map: &ClusterMap) -> (ClusterConfig,
     if let Some(config) = ClusterConfig::decode(&map.config) {
         return (config, Vec::new());
     }
-    let answers = ask_all(server, Question::Seed).await;
+    let seeds = seeds(server).await;
     let staying = map.nodes.iter().filter(|node| node.state == MemberState::Active);
-    let silent = staying.filter(|node| !answers.contains_key(&node.id));
+    let silent = staying.filter(|node| !seeds.contains_key(&node.id));
     let silent = silent.map(|node| node.name.clone()).collect();
+    let is_first = |(node, seed)| (usize::from(node) < server.config.nodes.len(), seed);
+    (ClusterConfig::merged(&Vec::from_iter(seeds.into_iter().map(is_first))), silent)
+}
+
+/// What each node that answers would begin a cluster with.
+pub async fn seeds(server: &Server) -> BTreeMap<NodeId, ClusterConfig> {
     let seed = |(node, answer)| {
         let Answer::Seed(text) = answer else { return None };
-        Some((usize::from(node) < server.config.nodes.len(), ClusterConfig::decode(&text)?))
+        Some((node, ClusterConfig::decode(&text)?))
     };
-    (ClusterConfig::merged(&Vec::from_iter(answers.into_iter().filter_map(seed))), silent)
+    ask_all(server, Question::Seed).await.into_iter().filter_map(seed).collect()
 }

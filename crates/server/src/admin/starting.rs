@@ -28,7 +28,12 @@ impl Starting for Unformed {
     }
 
     fn waiting_for(&self) -> String {
-        let why = self.0.node_state().waiting_for.clone().unwrap_or_default();
+        let mut why = self.0.node_state().waiting_for.clone().unwrap_or_default();
+        if self.0.config.is_standalone && !self.0.creates_its_cluster_unasked() {
+            why = format!(
+                "it has had data before, so check that its disk is mounted. If that data is gone for good: {why}"
+            );
+        }
         match self.0.config.check_suits(&self.0.cluster_config().users) {
             Ok(()) => why,
             Err(error) => format!("{why} It can only join a cluster that has users, since {error}"),

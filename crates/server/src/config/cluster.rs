@@ -19,6 +19,7 @@ use serde_json::{Map, Value};
 
 use super::Config;
 use super::file::comma_list;
+use super::quoting::unknown_word;
 use super::validate::check_range;
 use super::versions::Versions;
 
@@ -180,7 +181,8 @@ impl ClusterSettings {
         for region in comma_list(&new.leader_regions) {
             ensure!(
                 regions.iter().any(|known| known == region),
-                "`leader_regions` names {region:?}, but `regions` has {}",
+                "`leader_regions` names {:?}, but `regions` has {}",
+                unknown_word(region, regions.iter().map(String::as_str)),
                 regions.join(", ")
             );
         }

@@ -37,7 +37,7 @@ pub struct Config {
     pub resp_tls: bool,
     pub cluster_secret: Option<Secret>,
     pub allow_no_password: bool,
-    pub compress_links: bool,
+    pub compress_links: Option<bool>,
 
     pub(super) write_path: Option<WritePath>,
     pub(super) local_reads: Option<LocalReads>,
@@ -111,7 +111,7 @@ impl Default for Config {
             resp_tls: true,
             cluster_secret: None,
             allow_no_password: false,
-            compress_links: true,
+            compress_links: None,
             write_path: None,
             local_reads: None,
             leader_regions: None,
@@ -244,13 +244,16 @@ impl Config {
         }
     }
 
-    /// Where the node may keep its note of changes of members. The config is the more likely to
-    /// outlive the data's disk, but its folder may be read-only. One region has no use for a note.
+    /// Where the node may keep a file that must outlive its data. The config is the more likely to
+    /// outlive the data's disk, but its folder may be read-only.
+    pub fn places_beside(&self, extension: &str) -> [PathBuf; 2] {
+        [&self.path, &self.data_dir]
+            .map(|path| path.components().collect::<PathBuf>().with_added_extension(extension))
+    }
+
+    /// The same for its note of changes of members, for which one region has no use.
     pub fn note_places(&self) -> Vec<PathBuf> {
-        let beside =
-            |path: &PathBuf| path.components().collect::<PathBuf>().with_added_extension("members");
-        let places = [&self.path, &self.data_dir].map(beside);
-        if self.regions.len() > 1 { places.into() } else { Vec::new() }
+        if self.regions.len() > 1 { self.places_beside("members").into() } else { Vec::new() }
     }
 
     pub fn batch_interval(&self) -> Duration {

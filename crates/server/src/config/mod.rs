@@ -5,6 +5,7 @@
 
 mod cluster;
 mod file;
+mod quoting;
 mod resources;
 mod security;
 mod settings;
@@ -46,7 +47,7 @@ impl Config {
         // The parser's own message quotes the line, which may hold a secret.
         let mut config: Config = toml::from_str(text).map_err(|error| {
             let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
-            anyhow::anyhow!("line {line}: {}", without_the_value(error.message()))
+            anyhow::anyhow!("line {line}: {}", quoting::without_the_value(error.message()))
         })?;
         if config.nodes.is_empty() && config.regions.len() <= 1 {
             let region =
@@ -58,17 +59,5 @@ impl Config {
         }
         validate::check(&config)?;
         Ok(config)
-    }
-}
-
-/// Drops the value that the parser quotes, since a secret may have been put in the wrong place.
-/// Only a wrong choice outside `users` is kept, as the name of a setting's choice is no secret.
-fn without_the_value(message: &str) -> String {
-    let is_access = message.starts_with("unknown variant") && message.contains("`read-only`");
-    match message.rsplit_once(", expected ") {
-        Some((_, expected)) if message.starts_with("invalid ") || is_access => {
-            format!("invalid value, expected {expected}")
-        }
-        _ => message.into(),
     }
 }

@@ -29,6 +29,11 @@ impl Config {
         }
     }
 
+    /// The sizes of compressed packets tell of their contents, which TLS is there to hide.
+    fn compresses_links(&self) -> bool {
+        self.compress_links.unwrap_or(self.tls_ca.is_none())
+    }
+
     /// Reads the certificates, if there are any.
     pub fn security(&self) -> anyhow::Result<Security> {
         let files =
@@ -47,7 +52,7 @@ impl Config {
         Ok(Security {
             tls,
             cluster_secret: self.cluster_secret.clone(),
-            never_compresses: !self.compress_links,
+            never_compresses: !self.compresses_links(),
         })
     }
 }
@@ -100,6 +105,20 @@ mod tests {
     }
 
     #[test]
+    fn links_with_tls_are_compressed_only_on_request() {
+        let tls = "tls_ca = 'a'\ntls_cert = 'b'\ntls_key = 'c'";
+        let compresses = |lines: &str| {
+            Config::parse(&format!("name = 'a'\ndata_dir = 'd'\n{lines}"))
+                .unwrap()
+                .compresses_links()
+        };
+        assert_eq!(
+            ["", tls, &format!("{tls}\ncompress_links = true")].map(compresses),
+            [true, false, true]
+        );
+    }
+
+    #[test]
     fn complaints_never_quote_a_secret() {
         for setting in [
             "cluster_secret = 31337",
@@ -119,6 +138,25 @@ mod tests {
         ] {
             let complaint = complaint(setting);
             assert!(!complaint.is_empty() && !complaint.contains("31337"), "{complaint}");
+        }
+    }
+
+    #[test]
+    fn no_setting_has_a_secret_in_its_place_quoted() {
+        let cluster = "name = 'a'\ndata_dir = 'd'\nregions = ['r']\n\
+                       nodes = [{ name = 'a', region = 'r', peer = '127.0.0.1:1' }]";
+        let of_unknown_setting = complaint("unknown = 1");
+        let settings = Vec::from_iter(of_unknown_setting.split('`').skip(1).step_by(2));
+        assert!(settings.len() > 30, "{of_unknown_setting}");
+        for secret in ["Zq7-31337-4f1c9a", "31337+/=", "x`, expected 31337"] {
+            for setting in settings.iter().copied().chain([secret]) {
+                for value in [toml::Value::from(secret), vec![secret].into()] {
+                    let mut config: toml::Table = cluster.parse().unwrap();
+                    config.insert(setting.into(), value);
+                    let complaint = format!("{:?}", Config::parse(&config.to_string()).err());
+                    assert!(!complaint.contains("31337"), "{setting}: {complaint}");
+                }
+            }
         }
     }
 

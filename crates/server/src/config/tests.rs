@@ -36,7 +36,10 @@ fn mistakes_are_named() {
     for (text, expected) in [
         (cluster.replacen("eu-1", "eu-2", 1), "set its `region`"),
         (cluster.replacen(", \"eu\"]", "]", 1), "1, 3, 5 or 7"),
-        (cluster.replacen("region = \"eu\"", "region = \"us-west\"", 1), "region eu has no node"),
+        (
+            cluster.replacen("region = \"eu\"", "region = \"us-west\"", 1),
+            "entry 3 of `regions` has no node",
+        ),
         (cluster.replacen("9006", "9007", 1), "127.0.0.1:9007 appears twice"),
         (cluster.replacen(":9006", "", 1), "host:port"),
         (format!("{cluster}leader_regions = \"eu,mars\""), "names \"mars\""),

@@ -8,25 +8,25 @@ use onetrip_protocol::ids::MAX_REGIONS;
 
 use super::ClusterSettings;
 use super::file::{Config, comma_list};
+use super::quoting::unknown_word;
 
 pub fn check_name(name: &str) -> anyhow::Result<()> {
     let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
     ensure!(
         (1..=63).contains(&name.len()) && name.chars().all(allowed),
-        "{name:?} is not a valid name: use 1 to 63 letters, digits, dots, dashes and underscores"
+        "that is not a valid name: use 1 to 63 letters, digits, dots, dashes and underscores"
     );
     Ok(())
 }
 
 pub fn check_address(address: &str) -> anyhow::Result<()> {
-    // It is not quoted, since what stands before the sign is usually a password.
     ensure!(!address.contains('@'), "an address has no `@`: write it as host:port");
     let valid = |(host, port): (&str, &str)| {
         !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0)
     };
     ensure!(
         address.rsplit_once(':').is_some_and(valid),
-        "{address:?} is not an address: write it as host:port"
+        "that is not an address: write it as host:port"
     );
     Ok(())
 }
@@ -88,8 +88,7 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     check_range("snapshot_mb_per_s", Some(config.snapshot_mb_per_s), 1..=100_000)?;
     ensure!(
         config.log_level.parse::<tracing::Level>().is_ok(),
-        "`log_level` is {:?}, but must be error, warn, info, debug or trace",
-        config.log_level
+        "`log_level` must be error, warn, info, debug or trace"
     );
     Ok(())
 }
@@ -104,15 +103,17 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
     check_distinct("region", &config.regions)?;
     let known = |region: &str, place: &str| {
         let regions = config.regions.join(", ");
+        let word = || unknown_word(region, config.regions.iter().map(String::as_str));
         config
             .region_named(region)
-            .with_context(|| format!("{place} names {region:?}, but `regions` has {regions}"))
+            .with_context(|| format!("{place} names {:?}, but `regions` has {regions}", word()))
     };
-    for region in &config.regions {
+    for (position, region) in config.regions.iter().enumerate() {
         check_name(region).context("in `regions`")?;
         ensure!(
             config.nodes.iter().any(|node| node.region == *region),
-            "region {region} has no node: add a [[nodes]] entry for it"
+            "entry {} of `regions` has no node: add a [[nodes]] entry for it",
+            position + 1
         );
     }
     ensure!(config.nodes.len() <= 1024, "[[nodes]] lists more than 1024 nodes");
@@ -126,14 +127,13 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
     comma_list(&config.join).try_for_each(check_address).context("in `join`")?;
     match (config.nodes.iter().find(|node| node.name == config.name), &config.region) {
         (Some(node), Some(region)) if node.region != *region => {
-            bail!("`region` is {region}, but [[nodes]] puts {} in {}", node.name, node.region)
+            bail!("`region` differs from [[nodes]], which puts {} in {}", node.name, node.region)
         }
         (Some(_), _) => Ok(()),
         (None, Some(region)) => known(region, "`region`").map(drop),
         (None, None) => bail!(
-            "{} is not in [[nodes]]. Correct its `name` or, if it is being added to a running \
-             cluster, set its `region`",
-            config.name
+            "this node is not in [[nodes]]. Correct its `name` or, if it is being added to a \
+             running cluster, set its `region`"
         ),
     }
 }

@@ -49,7 +49,9 @@ impl Question {
                 Answer::Done
             }
             Question::ScanCursor(cursor) => Answer::ScanCursor(server.cursors.recall(cursor)),
-            Question::Seed => Answer::Seed(server.config.seed().encode()),
+            Question::Seed => {
+                Answer::Seed(server.cluster_note.correct(server.config.seed()).encode())
+            }
             Question::HasMap(version) => {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
                 Answer::HasMap(has_map.await.is_ok())

@@ -1,6 +1,7 @@
 //! The users and settings that this node goes by, and how its parts come to follow them.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use onetrip_gateway::{Lease, Users};
 use onetrip_protocol::node::ClusterMap;
@@ -20,14 +21,23 @@ pub struct InForce {
     live: Mutex<Option<LiveSettings>>,
     /// See [`LiveSettings::raised_timeout`].
     raised_timeout: Mutex<Option<Raise>>,
+    /// When this process last learned of a node that has been removed.
+    pub last_removal: Mutex<Option<Instant>>,
 }
 
 impl InForce {
     pub fn new(config: &Config) -> InForce {
         let (users, seed) = (Arc::<Users>::default(), config.seed());
         users.replace(&seed.users, config.exposed_address().is_none());
-        let (lease, live, raised_timeout) = Default::default();
-        InForce { users, lease, config: Mutex::new(Arc::new(seed)), live, raised_timeout }
+        let (lease, live, raised_timeout, last_removal) = Default::default();
+        InForce {
+            users,
+            lease,
+            config: Mutex::new(Arc::new(seed)),
+            live,
+            raised_timeout,
+            last_removal,
+        }
     }
 }
 
@@ -42,6 +52,10 @@ impl Server {
     }
 
     pub(super) fn take_cluster_config(&self, map: &ClusterMap) {
+        let removed = |map: &ClusterMap| map.nodes.len() - map.present().count();
+        if removed(map) > self.client().map_or(0, |client| removed(&client.map())) {
+            *self.in_force.last_removal.lock() = Some(Instant::now());
+        }
         if let Some(config) = ClusterConfig::decode(&map.config) {
             self.in_force.users.replace(&config.users, self.config.exposed_address().is_none());
             // Nothing can have arrived under the values of the node's own config.

@@ -11,6 +11,7 @@
 //! - [`report`], [`recent`] and [`usage`]: what a node says about itself.
 
 mod ask;
+mod cluster_note;
 mod event;
 mod full_disks;
 mod gates;

@@ -20,6 +20,7 @@ use onetrip_storage::Disk;
 use onetrip_transport::{Batch, Endpoint, NODE_CHANNEL};
 use tokio::sync::{mpsc, watch};
 
+use super::cluster_note::ClusterNote;
 use super::event::Event;
 use super::full_disks::FullDisks;
 use super::in_force::InForce;
@@ -33,6 +34,7 @@ use crate::shards::Shards;
 pub struct Server {
     pub config: Config,
     pub in_force: InForce,
+    pub cluster_note: ClusterNote,
     pub version: ActiveVersion,
     pub resources: Resources,
     pub id: NodeId,
@@ -75,6 +77,7 @@ impl Server {
         let (polls, recent) = Default::default();
         Server {
             in_force: InForce::new(&config),
+            cluster_note: ClusterNote::open(&config),
             version: disk.version().clone(),
             config,
             resources,
@@ -92,6 +95,11 @@ impl Server {
             node_state,
             events,
         }
+    }
+
+    /// Only at its very first start. Later, an empty folder is more likely a disk that is missing.
+    pub fn creates_its_cluster_unasked(&self) -> bool {
+        self.config.is_standalone && !self.cluster_note.was_found
     }
 
     pub fn node_state(&self) -> Arc<NodeState> {
@@ -183,6 +191,7 @@ impl Server {
     pub fn take_map(&self, map: &Arc<ClusterMap>) {
         self.endpoint.set_map(map);
         self.take_cluster_config(map);
+        self.cluster_note.update(map.cluster, &self.cluster_config());
         let settings = self.config.client_settings(&self.resources);
         self.shards.start_client(map, ClientSettings { version: self.version.clone(), ..settings });
         self.follow_settings();

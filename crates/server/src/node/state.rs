@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use onetrip_driver::Uptime;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Regions};
@@ -26,7 +27,7 @@ pub struct NodeState {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Start {
     pub boot: BootId,
-    pub first_heard: Instant,
+    pub first_heard: Uptime,
 }
 
 impl NodeState {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use onetrip_driver::Sent;
+use onetrip_driver::{Sent, Uptime};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
@@ -61,7 +61,7 @@ impl Handler for Dispatcher {
         }
     }
 
-    fn call(&self, request: Bytes, asked_after: Instant) -> BoxFuture<Bytes> {
+    fn call(&self, request: Bytes, asked_after: Uptime) -> BoxFuture<Bytes> {
         let (server, feed) = (self.server.clone(), self.feed.clone());
         Box::pin(async move {
             match codec::decode(&request) {

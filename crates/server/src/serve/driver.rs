@@ -9,6 +9,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use onetrip_commands::restore::GateState;
+use onetrip_driver::Uptime;
 use onetrip_protocol::ids::Now;
 use onetrip_protocol::node::{
     Action, BootstrapRequest, Holding, Member, Node, Phase, Sample, Told,
@@ -60,7 +61,7 @@ impl Driver {
                 let now_us = self.now_us();
                 self.read_clocks();
                 self.node.handle_vitals(now_us, self.server.vitals());
-                if self.server.config.is_standalone {
+                if self.server.creates_its_cluster_unasked() {
                     let confirmed = Some(self.node.boot().id);
                     let request = BootstrapRequest { confirmed, ..Default::default() };
                     self.node.request_bootstrap(now_us, request);
@@ -267,7 +268,7 @@ impl Driver {
         server.cluster_config().cordoned.iter().for_each(|&node| health.cordon(node));
         let start = |(peer, boot)| {
             let known = old.starts.get(&peer).filter(|it| it.boot == boot).copied();
-            (peer, known.unwrap_or(Start { boot, first_heard: Instant::now() }))
+            (peer, known.unwrap_or(Start { boot, first_heard: Uptime::now() }))
         };
         let new = NodeState {
             starts: node.boots_of_peers().map(start).collect(),

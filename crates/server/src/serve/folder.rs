@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! node               whose folder this is, the cluster map, and how far the peers' logs have got
+//! repair.password    that of the user `@node`, for as long as the process lives
 //! set-aside/<time>/  earlier contents that could not be trusted, and a file WHY
 //! set-aside/next/    exists while contents are being moved there
 //! ```
@@ -22,9 +23,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
 
-const NODE_FILE: &str = "node";
+pub(super) const NODE_FILE: &str = "node";
 const STOP_NOTE: &str = "stopped";
-const NODE_DRAFT: &str = "node.new";
+pub(super) const REPAIR_PASSWORD: &str = "repair.password";
 pub const NODE_FILE_VERSION: u8 = node_file_version(Version::NEWEST);
 const SET_ASIDE: &str = "set-aside";
 /// A disk that fails this often without once catching up needs an operator.
@@ -118,11 +119,9 @@ impl DataFolder {
 
     /// Fails if the folder holds something other than a node's data.
     pub fn check_contents(&self) -> anyhow::Result<()> {
-        let names = self.contents()?;
-        let ours = [NODE_FILE, NODE_DRAFT, "FORMAT", "log", "store"];
         ensure!(
-            names.is_empty()
-                || names.iter().any(|name| ours.iter().any(|ours| name == Path::new(ours))),
+            super::own_files::is_a_nodes(&self.path, &self.contents()?)
+                .with_context(|| format!("cannot examine {self}"))?,
             "{self} holds other files and no Onetrip data; nothing was changed. Point \
              `data_dir` at an empty folder"
         );
@@ -218,6 +217,15 @@ impl DataFolder {
         let mut bytes = vec![node_file_version(required)];
         codec::encode_into(&(&self.identity, id, record), &mut bytes);
         replace_file(&self.path.join(NODE_FILE), &seal(bytes))
+    }
+
+    /// A new password that only those who can read the data anyway can find.
+    pub fn new_repair_password(&self) -> String {
+        let password = format!("{:032x}", rand::random::<u128>());
+        if let Err(error) = fs::write(self.path.join(REPAIR_PASSWORD), &password) {
+            tracing::warn!(folder = %self, %error, "cannot write {REPAIR_PASSWORD}");
+        }
+        password
     }
 
     /// Deletes what 0.3.0 leaves at a clean stop. If that release is gone back to, the note must
@@ -343,6 +351,27 @@ mod tests {
             folder.drop_stop_note().is_ok() && !note.exists()
         });
         pins.check();
+    }
+
+    #[test]
+    fn a_folder_with_files_of_another_program_is_refused() {
+        let opens = |files: &[&str]| {
+            let dir = tempfile::tempdir().unwrap();
+            for file in files.iter().map(|file| dir.path().join(file)) {
+                fs::create_dir_all(file.parent().unwrap()).unwrap();
+                fs::write(file, "something").unwrap();
+            }
+            let text = format!("name = 'a'\ndata_dir = {:?}", dir.path());
+            DataFolder::open(&Config::parse(&text).unwrap()).is_ok()
+        };
+        let half_made =
+            ["log/LOCK", "log/0000000000000001.raftlog", "store/000001.dbtmp", "FORMAT.new"];
+        assert!(opens(&half_made));
+        for foreign in ["README", "store/receipts.db", "store/2024.log", "log/game.log"] {
+            assert!(!opens(&[&half_made[..], &[foreign]].concat()), "{foreign}");
+        }
+        assert!(!opens(&["store/CURRENT", "store/000008.sst"]));
+        assert!(!opens(&["node", "npm"]));
     }
 
     #[test]

@@ -16,6 +16,7 @@ mod folder;
 pub(crate) mod heap;
 pub mod joining;
 mod node_file;
+mod own_files;
 mod process;
 mod reload;
 mod reverts;
@@ -207,6 +208,7 @@ async fn start_node(
     let (events, waiting_events) = mpsc::sync_channel(MOST_WAITING_EVENTS);
     let server = Arc::new(Server::new(config, resources, disk, endpoint, shards, events));
 
+    server.in_force.users.allow_repairs(&folder.new_repair_password());
     let feed = Feed::start(server.clone())?;
     server
         .endpoint

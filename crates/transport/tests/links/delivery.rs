@@ -164,3 +164,16 @@ async fn a_link_that_goes_silent_is_dialed_again() {
     });
     assert_eq!(a.next().await, Heard::Peer(1, Lane::Control, 0, "after".into()));
 }
+
+#[tokio::test]
+async fn a_call_is_dated_by_the_answer_before_it() {
+    let [a, b] = [0, 1].map(|node| TestNode::start(node, Security::default()));
+    b.link_to(0, &a.address);
+    let mut calls = b.endpoint.open_calls(0).await.unwrap();
+    for _ in 0..2 {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        calls.send(b"age").await.unwrap();
+        let age_ms: u64 = str::from_utf8(&calls.recv().await.unwrap()).unwrap().parse().unwrap();
+        assert!(age_ms >= 100, "{age_ms}");
+    }
+}

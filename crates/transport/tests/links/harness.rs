@@ -46,8 +46,9 @@ impl Handler for Recorder {
         })
     }
 
-    fn call(&self, request: Bytes, _: std::time::Instant) -> BoxFuture<Bytes> {
-        Box::pin(async move { request })
+    fn call(&self, request: Bytes, asked_after: onetrip_pacing::Uptime) -> BoxFuture<Bytes> {
+        let age_ms = asked_after.elapsed().as_millis().to_string();
+        Box::pin(async move { if request == "age" { age_ms.into() } else { request } })
     }
 }
 

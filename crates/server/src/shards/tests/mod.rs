@@ -55,7 +55,7 @@ impl Handler for Peers {
         self.0.stream(from, stream)
     }
 
-    fn call(&self, _: Bytes, _: std::time::Instant) -> BoxFuture<Bytes> {
+    fn call(&self, _: Bytes, _: onetrip_pacing::Uptime) -> BoxFuture<Bytes> {
         Box::pin(async { Bytes::new() })
     }
 }

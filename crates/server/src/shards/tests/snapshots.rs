@@ -28,7 +28,7 @@ impl Handler for Intercepted {
         Box::pin(async {})
     }
 
-    fn call(&self, request: Bytes, asked_after: std::time::Instant) -> BoxFuture<Bytes> {
+    fn call(&self, request: Bytes, asked_after: onetrip_pacing::Uptime) -> BoxFuture<Bytes> {
         self.0.call(request, asked_after)
     }
 }

@@ -1,0 +1,65 @@
+//! What must outlive the data folder: that this config has had a cluster, and which passwords of
+//! the configs it revoked.
+//!
+//! The note lies beside the config, since it corrects what that says. An old copy of it only knows
+//! less, so it may be backed up and copied along with the config.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use onetrip_protocol::node::ClusterId;
+use onetrip_storage::durable::replace_file;
+use onetrip_transport::PasswordHash;
+use parking_lot::Mutex;
+
+use crate::config::{ClusterConfig, Config};
+
+/// The file holds this as JSON.
+type Revoked = BTreeMap<ClusterId, Vec<PasswordHash>>;
+
+pub struct ClusterNote {
+    /// The note is written to the first of these that takes it.
+    places: [PathBuf; 2],
+    /// There was one when the node started.
+    pub was_found: bool,
+    revoked: Mutex<Revoked>,
+}
+
+impl ClusterNote {
+    pub fn open(config: &Config) -> ClusterNote {
+        let places = config.places_beside("cluster");
+        let read = |place| serde_json::from_slice::<Revoked>(&fs::read(place).ok()?).ok();
+        ClusterNote {
+            revoked: Mutex::new(places.iter().filter_map(read).flatten().collect()),
+            was_found: places.iter().any(|place| place.exists()),
+            places,
+        }
+    }
+
+    /// Touches the disk only if there is news.
+    pub fn update(&self, cluster: ClusterId, config: &ClusterConfig) {
+        let hashes = config.from_files.iter().filter(|hash| config.has_revoked(hash));
+        let (hashes, mut revoked) = (Vec::from_iter(hashes.cloned()), self.revoked.lock());
+        if revoked.insert(cluster, hashes.clone()) == Some(hashes) {
+            return;
+        }
+        let text = serde_json::to_vec(&*revoked).expect("its keys are numbers");
+        drop(revoked);
+        if !self.places.iter().any(|place| replace_file(place, &text).is_ok()) {
+            tracing::warn!(
+                "cannot write {}; let the node write there, or once its data folder is lost it \
+                 will not know that it had a cluster, nor which passwords that revoked",
+                self.places[0].display()
+            );
+        }
+    }
+
+    /// What the config would begin a cluster with, but for the passwords that have been revoked.
+    pub fn correct(&self, mut seed: ClusterConfig) -> ClusterConfig {
+        let revoked = Vec::from_iter(self.revoked.lock().values().flatten().cloned());
+        seed.users.retain(|user| !revoked.contains(&user.password_hash));
+        seed.note_from_files(revoked);
+        seed
+    }
+}
