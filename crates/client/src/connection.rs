@@ -216,6 +216,8 @@ fn outcome_of(frame: &Frame<&[u8]>) -> Outcome {
             Reply::Error(why) => Err(Error::Failed(why)),
             reply => Ok(reply),
         },
+        // The gateway itself answers a PUBLISH.
+        _ if let Some(count) = frame.int() => Ok(Reply::Int(count)),
         Frame::Error(_) => {
             let text = frame.to_string();
             Err(match text.split_once(' ') {

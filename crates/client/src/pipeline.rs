@@ -107,7 +107,9 @@ impl Pipeline {
         let shard = least.as_ref().map_or(0, |(_, key)| key.shard(shards));
         let is_across = tags.len() > 1 && keys().any(|(_, key)| key.shard(shards) != shard);
 
-        let writes = least.is_some() && ops.iter().any(Op::writes);
+        let is_bare_publish = !is_block && token.is_none() && ops[0].publication().is_some();
+        // A script or a block with no key needs a token too, since it may publish.
+        let writes = !is_bare_publish && ops.iter().any(Op::writes);
         let (now, settings) = (Instant::now(), self.client.settings());
         let patience = Duration::from_micros(settings.give_up_after_us).min(LONGEST_WAIT);
         let given = token.map(|token| self.given(token, patience));
@@ -119,6 +121,7 @@ impl Pipeline {
         let request = Request {
             message: Message { bytes, replies, send_by: now + send_time },
             token: once.map(|once| (once.token, least.map(|it| it.0.clone()).unwrap_or_default())),
+            is_bare_publish,
             caller: None,
             give_up_at: now + patience,
             fate: Fate::Unapplied,

@@ -15,6 +15,8 @@ pub struct Request {
     pub message: Message,
     /// A write's ONCE token, and a key with the tag that the token is kept under.
     pub token: Option<(Bytes, Bytes)>,
+    /// A PUBLISH counts its subscribers only without a token, and so is never repeated in doubt.
+    pub is_bare_publish: bool,
     /// `None` once it has been told.
     pub caller: Option<oneshot::Sender<Result<Reply, Error>>>,
     pub give_up_at: Instant,
@@ -42,6 +44,10 @@ impl Fate {
 }
 
 impl Request {
+    pub fn has_effect(&self) -> bool {
+        self.token.is_some() || self.is_bare_publish
+    }
+
     /// Only the first call has an effect.
     pub fn tell(&mut self, result: Result<Reply, Error>) {
         if let Some(caller) = self.caller.take() {

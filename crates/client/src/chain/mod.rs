@@ -176,10 +176,10 @@ impl Chain {
 
     fn handle_send(&mut self, now: Instant, outcome: Outcome) -> bool {
         let request = &mut self.requests[self.passed];
-        let is_write = request.token.is_some();
+        let is_write = request.has_effect();
         match outcome {
             Err(Error::TryAgain(why)) => request.why = why,
-            Err(Error::Unknown(why)) => {
+            Err(Error::Unknown(why)) if !request.is_bare_publish => {
                 request.why = why;
                 if is_write && request.fate != Fate::Applied {
                     request.fate = Fate::InDoubt(now);
@@ -214,7 +214,7 @@ impl Chain {
         };
         let overdue = self.requests.iter_mut().take_while(|request| request.give_up_at <= now.at);
         for (position, request) in overdue.enumerate() {
-            if sent.contains(&position) && request.token.is_some() {
+            if sent.contains(&position) && request.has_effect() {
                 request.tell(Err(Error::Unknown("the write was not confirmed in time")));
             }
             request.fail();

@@ -25,6 +25,7 @@ fn request(number: u8, is_write: bool, until: Instant) -> (Request, oneshot::Rec
     let request = Request {
         token: is_write.then(|| (bytes.slice(..1), Bytes::new())),
         message: Message { bytes, replies: 1, send_by: until },
+        is_bare_publish: false,
         caller: Some(caller),
         give_up_at: until,
         fate: Fate::Unapplied,
