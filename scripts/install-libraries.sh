@@ -10,7 +10,7 @@ libraries=$built/libraries
 mkdir -p "$libraries"
 
 pip3 install --quiet --disable-pip-version-check --root-user-action ignore --upgrade \
-  --target "$libraries/python" redis==8.1.0 limits==5.8.0 ./clients/python
+  --target "$libraries/python" redis==8.2.1 limits==5.8.0 ./clients/python
 export PYTHONPATH=$libraries/python
 
 # npm takes a folder with the same version for installed.

@@ -9,45 +9,55 @@ import (
 
 const firstPause = 50 * time.Millisecond
 
+var okReply, queuedReply = frame("+OK\r\n"), frame("+QUEUED\r\n")
+
 // A conversation is what a connection remembers from one batch to the next.
 type conversation struct {
+	// The caller has been told that a WATCH succeeded, and has not ended it.
 	isWatching, hasLostWatch bool
 	// A block must be in one batch, so its commands wait here for their EXEC.
-	openBlock []frame
+	openBlock []request
 }
 
-// A batch is the commands that were written before a read, until each has a reply that is final.
+// divide returns the commands of each batch that can now be sent. A blocking pop is a batch by
+// itself, since the node takes the batch's age for the time that the pop has waited.
+func (c *conversation) divide(commands []request) [][]request {
+	parts := [][]request{nil}
+	for _, command := range commands {
+		switch last := &parts[len(parts)-1]; {
+		case len(c.openBlock) > 0 && command.endsBlock():
+			*last, c.openBlock = append(append(*last, c.openBlock...), command), nil
+		case len(c.openBlock) > 0 || command.is("MULTI"):
+			c.openBlock = append(c.openBlock, command)
+		case command.isPop():
+			parts = append(parts, []request{command}, nil)
+		default:
+			*last = append(*last, command)
+		}
+	}
+	return slices.DeleteFunc(parts, func(part []request) bool { return part == nil })
+}
+
+// A batch is commands that are sent together, until each has a reply that is final.
 // docs/clients.md describes BATCH.
 type batch struct {
 	*conversation
-	commands, replies []frame
-	// The caller has had a reply for this many commands, which were in the open block.
-	held                 int
-	token                string
-	began, lastReply     time.Time
-	wasWatching, wasSent bool
-	problem              error
-	pause                time.Duration
+	commands         []request
+	replies          []frame
+	token            string
+	began, lastReply time.Time
+	sends            int
+	// A WATCH that is sent again does not cover what was read before.
+	hasOlderReplies bool
+	problem         error
+	pause           time.Duration
 	// The age at which a blocking pop was last known to be waiting.
 	waited time.Duration
 }
 
-func newBatch(c *conversation, commands []frame) *batch {
-	b := &batch{conversation: c, held: len(c.openBlock), token: rand.Text()[:20], began: time.Now()}
-	b.wasWatching, b.lastReply, b.pause = c.isWatching, b.began, firstPause
-	for _, command := range commands {
-		switch name := command.name(); {
-		case len(c.openBlock) > 0 && (name == "EXEC" || name == "DISCARD"):
-			b.commands = append(append(b.commands, c.openBlock...), command)
-			c.openBlock, c.isWatching = nil, false
-		case len(c.openBlock) > 0 || name == "MULTI":
-			c.openBlock = append(c.openBlock, command)
-		default:
-			b.commands = append(b.commands, command)
-			c.isWatching = name == "WATCH" || c.isWatching && name != "UNWATCH"
-		}
-	}
-	b.replies = make([]frame, len(b.commands))
+func newBatch(c *conversation, commands []request) *batch {
+	b := &batch{conversation: c, commands: commands, token: rand.Text()[:20], began: time.Now()}
+	b.replies, b.lastReply, b.pause = make([]frame, len(commands)), b.began, firstPause
 	return b
 }
 
@@ -59,19 +69,24 @@ func (b *batch) answered() int {
 	return len(b.replies)
 }
 
+func (b *batch) isAnswered() bool {
+	return b.answered() == len(b.replies)
+}
+
 // header begins a send.
 func (b *batch) header() frame {
 	words := []any{"BATCH", b.token, len(b.commands)}
-	if b.wasSent {
+	if b.sends > 0 {
 		words = append(words, "AGAIN", time.Since(b.began).Milliseconds(), b.answered())
 	}
 	if b.waited > 0 {
 		words = append(words, "WAITED", b.waited.Milliseconds())
 	}
-	if b.wasWatching && (b.wasSent || b.hasLostWatch) {
+	if b.isWatching && (b.sends > 0 || b.hasLostWatch) {
 		words = append(words, "LOSTWATCH")
 	}
-	b.wasSent = true
+	b.sends++
+	b.hasOlderReplies = slices.ContainsFunc(b.replies, func(reply frame) bool { return reply != nil })
 	return command(words...)
 }
 
@@ -79,25 +94,25 @@ func (b *batch) noteReply(place int, reply frame) {
 	if reply.invitesRepeat() {
 		b.problem = reply
 		if reply.Error() == "UNKNOWN still waiting" {
-			b.lastReply, b.waited, b.pause = time.Now(), time.Since(b.began), firstPause
+			b.lastReply, b.waited, b.pause = time.Now(), time.Since(b.began), 0
 		}
 	} else if b.replies[place] == nil {
 		b.replies[place], b.lastReply = reply, time.Now()
 	}
 }
 
-// finish returns a reply for each of the caller's commands.
+// finish returns a reply for each command.
 func (b *batch) finish() []frame {
-	// A WATCH that this batch began is on the connection that answered it.
-	b.hasLostWatch = b.hasLostWatch && b.isWatching && (b.wasWatching || b.problem != nil)
-	for place, reply := range b.replies {
-		if reply == nil {
+	for place, command := range b.commands {
+		if b.replies[place] == nil {
 			why := strings.Join(strings.Fields(b.problem.Error()), " ")
 			b.replies[place] = frame("-UNKNOWN it may or may not have been applied: " + why + "\r\n")
 		}
+		if command.endsWatch() {
+			b.isWatching = false
+		} else if command.is("WATCH") && !b.replies[place].isError() {
+			b.isWatching, b.hasLostWatch = true, b.isWatching && b.hasLostWatch || b.hasOlderReplies
+		}
 	}
-	for place := range b.openBlock {
-		b.replies = append(b.replies, frame([]string{"+OK\r\n", "+QUEUED\r\n"}[min(place, 1)]))
-	}
-	return b.replies[b.held:]
+	return b.replies
 }

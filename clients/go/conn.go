@@ -1,216 +1,201 @@
 package onetrip
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"net"
 	"os"
-	"regexp"
 	"slices"
-	"sync/atomic"
+	"sync"
+	"syscall"
 	"time"
 )
 
-var greetings = []string{"HELLO", "AUTH", "SELECT", "CLIENT", "READONLY"}
-
-var subscribes = regexp.MustCompile(`(?i)^\*\d+\r\n\$\d+\r\n[ps]?(un)?subscribe\r\n`)
-
-// A conn is what go-redis takes for its socket. It outlives the real sockets, and sends what was
-// written to it as a batch when the library reads.
+// A conn is what go-redis takes for its socket. It outlives the real sockets, and runs what was
+// written to it when the library reads. As with any net.Conn, one goroutine may write while another
+// reads.
 type conn struct {
-	conversation
-	dial      func(context.Context) (net.Conn, error)
-	repeatFor time.Duration
-	// Ends with Close, which another goroutine may call.
-	life context.Context
-	end  context.CancelFunc
+	end context.CancelFunc
 
-	socket   net.Conn
-	reader   *bufio.Reader
-	detach   func() bool
-	deadline time.Time
-	// The commands that set the connection up, for its later sockets.
-	greeting []frame
-	isSetUp  bool
+	// Guards the repeater and the replies. It is taken before mutex.
+	turn sync.Mutex
+	repeater
+	replies bytes.Buffer
+	// Why some commands got no replies. It lasts, since the library reads on after a failed peek.
+	failure error
 
-	written, replies bytes.Buffer
-	// Once this is set, the library uses the one socket as it is, from two goroutines.
-	isSubscriber atomic.Bool
+	// Guards the rest, and is never held while waiting.
+	mutex                       sync.Mutex
+	splitter                    splitter
+	written                     []request
+	readDeadline, writeDeadline time.Time
+	// Once this is set, the library uses that one socket as it is.
+	subscriber *socket
+	// Wakes a Read that waits for one of these fields to change.
+	changed chan struct{}
 }
 
-func newConn(repeatFor time.Duration, dial func(context.Context) (net.Conn, error)) *conn {
-	c := &conn{dial: dial, repeatFor: repeatFor}
+func newConn(repeatFor time.Duration, login login, dial dialer) *conn {
+	c := &conn{repeater: repeater{dial: dial, login: login, repeatFor: repeatFor}, changed: make(chan struct{}, 1)}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }
 
-func (c *conn) Write(data []byte) (int, error) {
-	if !c.isSubscriber.Load() {
-		if c.written.Len() > 0 || !subscribes.Match(data) {
-			return c.written.Write(data)
-		}
-		if err := c.connect(c.life); err != nil {
-			return 0, err
-		}
-		c.socket.SetDeadline(time.Time{})
-		c.isSubscriber.Store(true)
+func (c *conn) change(apply func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	apply()
+	select {
+	case c.changed <- struct{}{}:
+	default:
 	}
-	return c.socket.Write(data)
+}
+
+func (c *conn) Write(data []byte) (int, error) {
+	if c.life.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	var subscriber *socket
+	var subscribing []request
+	var deadline time.Time
+	c.change(func() {
+		if subscriber, deadline = c.subscriber, c.writeDeadline; subscriber != nil {
+			return
+		}
+		commands := c.splitter.add(data)
+		if c.written = append(c.written, commands...); slices.ContainsFunc(commands, request.isSubscribers) {
+			subscribing, c.written = c.written, nil
+		}
+	})
+	if subscriber != nil {
+		return len(data), subscriber.send(data, deadline)
+	}
+	if subscribing != nil {
+		return len(data), c.becomeSubscriber(subscribing, deadline)
+	}
+	return len(data), nil
+}
+
+func (c *conn) becomeSubscriber(commands []request, deadline time.Time) error {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	c.deadline = deadline
+	if err := c.connect(c.life); err != nil {
+		return err
+	}
+	var data []byte
+	for _, command := range commands {
+		data = append(data, command.frame...)
+	}
+	c.change(func() {
+		c.subscriber, data = c.socket, append(data, c.splitter.data...)
+		c.socket.SetReadDeadline(c.readDeadline)
+	})
+	return c.socket.send(data, deadline)
 }
 
 func (c *conn) Read(into []byte) (int, error) {
-	if c.isSubscriber.Load() {
-		return c.reader.Read(into)
+	for {
+		if count, err := c.readReplies(into); count > 0 || err != nil {
+			return count, err
+		}
+		c.mutex.Lock()
+		subscriber, deadline := c.subscriber, c.readDeadline
+		c.mutex.Unlock()
+		if subscriber != nil {
+			return subscriber.Read(into)
+		}
+		var timeIsUp <-chan time.Time
+		if !deadline.IsZero() {
+			timeIsUp = time.After(time.Until(deadline))
+		}
+		select {
+		case <-c.changed:
+		case <-timeIsUp:
+			return 0, os.ErrDeadlineExceeded
+		case <-c.life.Done():
+			return 0, net.ErrClosed
+		}
+	}
+}
+
+// readReplies runs the commands that have been written, unless there are replies to read already.
+func (c *conn) readReplies(into []byte) (int, error) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	if c.failure != nil {
+		return 0, c.failure
 	}
 	if c.replies.Len() == 0 {
-		if c.written.Len() == 0 {
-			return 0, os.ErrDeadlineExceeded
+		commands, deadline := c.takeWritten()
+		if commands == nil {
+			return 0, nil
 		}
-		var commands []frame
-		for written := bufio.NewReaderSize(&c.written, 256); c.written.Len()+written.Buffered() > 0; {
-			command, err := appendFrame(nil, written)
-			if err != nil {
-				return 0, err
-			}
-			commands = append(commands, command)
-			name := command.name()
-			c.isSetUp = c.isSetUp || !slices.Contains(greetings, name)
-			// A later socket must not bring back an age that the caller has given up.
-			if name == "READONLY" || name == "READWRITE" || name == "RESET" {
-				c.greeting = slices.DeleteFunc(c.greeting, func(f frame) bool { return f.name() == "READONLY" })
-			}
-		}
-		if err := c.run(newBatch(&c.conversation, commands)); err != nil {
+		replies, err := c.run(commands, deadline)
+		if c.failure = err; err != nil {
 			return 0, err
 		}
+		c.replies = *bytes.NewBuffer(replies)
 	}
 	return c.replies.Read(into)
 }
 
-// run fails only if nothing was sent. Otherwise each command gets a reply.
-func (c *conn) run(b *batch) error {
-	for ; b.answered() < len(b.commands); b.pause = min(2*b.pause, time.Second) {
-		err := c.exchange(b)
-		if err != nil {
-			b.problem = err
-			c.hangUp()
-		}
-		refusal, isReply := err.(frame)
-		isHopeless := isReply && !refusal.invitesRepeat() || c.life.Err() != nil
-		end := earlier(b.lastReply.Add(c.repeatFor), c.deadline)
-		if b.answered() == len(b.commands) || isHopeless || time.Until(end) < b.pause {
-			break
-		}
-		time.Sleep(b.pause/2 + rand.N(b.pause/2))
+// takeWritten also returns the caller's own deadline, which go-redis sets for both directions. For
+// a blocking command it sets an earlier one for reading, which would leave no time for repeats.
+func (c *conn) takeWritten() (commands []request, deadline time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	commands, c.written = c.written, nil
+	if c.readDeadline.IsZero() || c.writeDeadline.IsZero() {
+		return commands, time.Time{}
 	}
-	if !b.wasSent && b.answered() < len(b.commands) {
-		return b.problem
-	}
-	for place, reply := range b.finish() {
-		c.replies.Write(reply)
-		if !c.isSetUp && !reply.isError() {
-			c.greeting = append(c.greeting, b.commands[place])
-		}
-	}
-	return nil
+	return commands, slices.MaxFunc([]time.Time{c.readDeadline, c.writeDeadline}, time.Time.Compare)
 }
 
-func (c *conn) exchange(b *batch) error {
-	if err := c.connect(c.life); err != nil {
-		return err
-	}
-	// BATCH needs a login, so the greeting goes without it.
-	var header frame
-	if c.isSetUp {
-		header = b.header()
-	}
-	if err := c.send(append([]frame{header}, b.commands...)); err != nil {
-		return err
-	}
-	if header != nil {
-		if err := c.receiveSuccess(); err != nil {
-			return err
+// SyscallConn is how the pool asks whether an idle connection is still open. If not, it makes
+// another, and so runs OnConnect. One with a WATCH or a block must stay, or its EXEC would be lost.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	if c.turn.TryLock() {
+		defer c.turn.Unlock()
+		if c.socket != nil && !c.isConnected() && !c.isWatching && len(c.openBlock) == 0 {
+			return nil, net.ErrClosed
 		}
 	}
-	for place := range b.commands {
-		reply, err := c.receive()
-		if err != nil {
-			return err
-		}
-		b.noteReply(place, reply)
-	}
-	return nil
+	return nothingToRead{}, nil
 }
 
-func (c *conn) connect(ctx context.Context) error {
-	if c.socket != nil {
-		return nil
-	}
-	socket, err := c.dial(ctx)
-	if err != nil {
-		return err
-	}
-	c.socket, c.reader = socket, bufio.NewReader(socket)
-	c.detach = context.AfterFunc(c.life, func() { socket.Close() })
-	err = c.send(c.greeting)
-	for place := 0; place < len(c.greeting) && err == nil; place++ {
-		err = c.receiveSuccess()
-	}
+type nothingToRead struct{}
+
+func (nothingToRead) Control(func(uintptr)) error    { return nil }
+func (nothingToRead) Read(func(uintptr) bool) error  { return nil }
+func (nothingToRead) Write(func(uintptr) bool) error { return nil }
+
+func (c *conn) SetReadDeadline(at time.Time) (err error) {
+	c.change(func() {
+		if c.readDeadline = at; c.subscriber != nil {
+			err = c.subscriber.SetReadDeadline(at)
+		}
+	})
 	return err
 }
 
-func (c *conn) hangUp() {
-	if c.socket != nil {
-		c.detach()
-		c.socket.Close()
-	}
-	c.socket, c.hasLostWatch = nil, true
-}
-
-// A node takes a long batch only as fast as it runs it, so each part gets its own time.
-func (c *conn) send(commands []frame) error {
-	for part := range slices.Chunk(slices.Concat(commands...), 64<<10) {
-		c.socket.SetDeadline(earlier(time.Now().Add(silence), c.deadline))
-		if _, err := c.socket.Write(part); err != nil {
-			return err
-		}
-	}
+func (c *conn) SetWriteDeadline(at time.Time) error {
+	c.change(func() { c.writeDeadline = at })
 	return nil
 }
 
-func (c *conn) receive() (frame, error) {
-	c.socket.SetDeadline(earlier(time.Now().Add(silence), c.deadline))
-	return appendFrame(nil, c.reader)
+func (c *conn) SetDeadline(at time.Time) error {
+	c.SetWriteDeadline(at)
+	return c.SetReadDeadline(at)
 }
 
-func (c *conn) receiveSuccess() error {
-	reply, err := c.receive()
-	if err == nil && reply.isError() {
-		return reply
-	}
-	return err
-}
-
-// earlier takes a zero deadline for none.
-func earlier(limit, deadline time.Time) time.Time {
-	if !deadline.IsZero() && deadline.Before(limit) {
-		return deadline
-	}
-	return limit
-}
-
-func (c *conn) SetReadDeadline(at time.Time) error {
-	if c.isSubscriber.Load() {
-		return c.socket.SetReadDeadline(at)
-	}
-	c.deadline = at
+// Close waits until a call that is under way has sent its QUIT, since the program may exit next.
+func (c *conn) Close() error {
+	c.end()
+	c.turn.Lock()
+	defer c.turn.Unlock()
 	return nil
 }
 
-func (c *conn) Close() error                     { c.end(); return nil }
-func (c *conn) SetDeadline(at time.Time) error   { return c.SetReadDeadline(at) }
-func (c *conn) SetWriteDeadline(time.Time) error { return nil }
-func (c *conn) LocalAddr() net.Addr              { return &net.TCPAddr{} }
-func (c *conn) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
+func (c *conn) LocalAddr() net.Addr  { return &net.TCPAddr{} }
+func (c *conn) RemoteAddr() net.Addr { return &net.TCPAddr{} }

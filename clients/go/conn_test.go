@@ -11,7 +11,7 @@ import (
 
 func TestALaterSocketIsNotStaleAfterReadWrite(t *testing.T) {
 	heard := make(chan string, 100)
-	c := newConn(time.Minute, func(context.Context) (net.Conn, error) {
+	c := newConn(time.Minute, nil, func(context.Context) (net.Conn, error) {
 		ours, theirs := net.Pipe()
 		go func() {
 			for reader := bufio.NewReader(theirs); ; {
@@ -19,7 +19,7 @@ func TestALaterSocketIsNotStaleAfterReadWrite(t *testing.T) {
 				if err != nil {
 					return
 				}
-				heard <- request.name()
+				heard <- new(splitter).add(request)[0].name
 				theirs.Write([]byte("+OK\r\n"))
 			}
 		}()

@@ -5,13 +5,10 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
-
-var onceExec = regexp.MustCompile(`(?is)^(\*3\r\n.*|\*5\r\n.*\nPX\r\n\$\d+\r\n\d+\r\n\$4\r)\nEXEC\r\n$`)
 
 // A frame is one command or reply, as it is on the wire. go-redis does not export its own reader.
 type frame []byte
@@ -51,25 +48,85 @@ func command(words ...any) frame {
 	return out
 }
 
-// name is that of the command itself, if it is under a ONCE of the application's own.
-func (f frame) name() string {
-	lines := bytes.SplitN(f, []byte("\r\n"), 4)
-	if !bytes.EqualFold(lines[2], []byte("ONCE")) {
-		return strings.ToUpper(string(lines[2]))
-	}
-	if onceExec.Match(f) {
-		return "EXEC"
-	}
-	return "ONCE"
+// A request is a command that the library has written.
+type request struct {
+	frame frame
+	words [][]byte
+	// That of the command itself, if it is under a ONCE of the application's own.
+	name string
 }
+
+// A splitter finds the commands in what is written to it, wherever the writes end.
+type splitter struct {
+	data []byte
+	// How far the first command has been read, and where each of its words begins and ends.
+	at    int
+	spans [][2]int
+	count int
+}
+
+// add returns the commands that are now whole.
+func (s *splitter) add(data []byte) (whole []request) {
+	s.data = append(s.data, data...)
+	for {
+		line, rest, isWhole := bytes.Cut(s.data[s.at:], []byte("\r\n"))
+		if !isWhole {
+			return whole
+		}
+		number, _ := strconv.Atoi(string(line[1:]))
+		start := len(s.data) - len(rest)
+		if s.at == 0 {
+			s.count, s.at = number, start
+		} else if len(rest) >= number+2 {
+			s.spans, s.at = append(s.spans, [2]int{start, start + number}), start+number+2
+		} else {
+			return whole
+		}
+		if len(s.spans) == s.count {
+			whole = append(whole, s.take())
+		}
+	}
+}
+
+func (s *splitter) take() request {
+	r := request{frame: s.data[:s.at:s.at]}
+	for _, span := range s.spans {
+		r.words = append(r.words, s.data[span[0]:span[1]])
+	}
+	for at := 0; at < len(r.words) && (at == 0 || r.name == "ONCE" || r.name == "PX"); at += 2 {
+		r.name = strings.ToUpper(string(r.words[at]))
+	}
+	if *s = (splitter{data: s.data[s.at:]}); len(s.data) == 0 {
+		s.data = nil
+	}
+	return r
+}
+
+func (r request) is(names ...string) bool {
+	return slices.Contains(names, r.name)
+}
+
+func (r request) endsBlock() bool { return r.is("EXEC", "DISCARD", "RESET") }
+func (r request) endsWatch() bool { return r.endsBlock() || r.is("UNWATCH") }
+
+func (r request) isPop() bool {
+	return r.is("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP")
+}
+
+func (r request) isSubscribers() bool { return strings.HasSuffix(r.name, "SUBSCRIBE") }
 
 func (f frame) isError() bool {
 	return f[0] == '-'
 }
 
 func (f frame) invitesRepeat() bool {
-	return slices.ContainsFunc([]string{"-TRYAGAIN ", "-UNKNOWN ", "-ERR max number of clients"},
-		func(code string) bool { return bytes.HasPrefix(f, []byte(code)) })
+	return bytes.HasPrefix(f, []byte("-TRYAGAIN ")) || bytes.HasPrefix(f, []byte("-UNKNOWN "))
+}
+
+// isOutage is whether a connection or a BATCH that failed in this way may succeed later.
+func isOutage(err error) bool {
+	refusal, isReply := err.(frame)
+	return !isReply || refusal.invitesRepeat() || bytes.HasPrefix(refusal, []byte("-ERR max number of clients"))
 }
 
 // Error is the text of a frame that is an error.

@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>onetrip</groupId>
   <artifactId>onetrip-jedis</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>Jedis for Onetrip, with every write safe to repeat</description>
   <properties>
     <maven.compiler.source>17</maven.compiler.source>
@@ -13,7 +13,8 @@
     <dependency>
       <groupId>redis.clients</groupId>
       <artifactId>jedis</artifactId>
-      <version>8.0.2</version>
+      <!-- Only the version that clients/tests/run covers, since the package relies on its insides. -->
+      <version>[8.0.2]</version>
     </dependency>
   </dependencies>
 </project>

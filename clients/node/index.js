@@ -1,51 +1,49 @@
 // ioredis for Onetrip. The commands of each turn of the event loop go out as one BATCH, which is
-// repeated until each has a reply that is final. docs/clients.md describes BATCH.
+// repeated until each has a reply that is final.
 "use strict";
 
-const { randomBytes } = require("node:crypto");
-const { setTimeout: sleep } = require("node:timers/promises");
 const { Command, Redis: PlainRedis, ReplyError } = require("ioredis");
-const { Lanes, unitOf, unwrapped } = require("./lanes");
+const { Batch, ENDS_BLOCK, Watch, isFinal } = require("./batch");
+const { Lanes, callOf, isPop, unitOf } = require("./lanes");
+const { Subscriptions } = require("./subscriptions");
 
-/** @typedef {import("./lanes").Unit} Unit */
+/** @typedef {import("./lanes").Call} Call */
 
 /** A node answers by itself after 10 s, unless its machine has gone. */
 const SILENCE_MS = 15_000;
-const INVITES_REPEAT = /^(TRYAGAIN |UNKNOWN |ERR max number of clients)/;
-const STILL_WAITING = "UNKNOWN still waiting";
 const REFUSES_LOGIN = /^(WRONGPASS|NOAUTH)/;
+const REFUSED_OPTIONS = ["sentinels", "monitor", "himportFieldsets"];
 
 class Redis extends PlainRedis {
   repeatForMs = 60_000;
   #lanes = new Lanes();
   #isFlushDue = false;
-  /** @type {Command[]} A block must be in one batch, so its commands wait here for their EXEC. */
+  /** @type {Set<Batch>} Those under way, in the order of their calls. */
+  #batches = new Set();
+  /** @type {Call[]} A block must be in one batch, so its commands wait here for their EXEC. */
   #openBlock = [];
-  /** @type {Command[]} */
-  #untilReady = [];
-  #isWatching = false;
-  #hasLostWatch = false;
-  /** @type {Error | undefined} */
-  #connectionError;
+  #watch = new Watch();
+  #subscriptions = new Subscriptions();
+  #autoResubscribe;
 
   /** @param {any[]} args */
   constructor(...args) {
+    const refused = REFUSED_OPTIONS.find((option) => args.some((argument) => argument?.[option]));
+    if (refused) throw new TypeError(`Onetrip has nothing for the option ${refused}; leave it out`);
     super(args[0], args[1], args[2]);
+    this.#autoResubscribe = this.options.autoResubscribe;
     // The library itself must neither keep a command for later nor send it again.
     Object.assign(this.options, {
       autoResendUnfulfilledCommands: false,
+      autoResubscribe: false,
       commandTimeout: undefined,
       enableOfflineQueue: false,
       maxRetriesPerRequest: 0,
       reconnectOnError: null,
       socketTimeout: Math.max(this.options.socketTimeout ?? 0, SILENCE_MS),
     });
-    this.on("error", (error) => (this.#connectionError = error));
-    this.on("ready", () => (this.#connectionError = undefined));
-    for (const event of ["ready", "end"]) {
-      this.on(event, () => this.#untilReady.splice(0).forEach((command) => this.#sendPlainly(command)));
-    }
-    this.on("close", () => (this.#hasLostWatch = true));
+    // An outage is no unhandled error, since the commands wait it out.
+    this.on("error", () => {});
   }
 
   /** @param {any[]} args */
@@ -58,59 +56,61 @@ class Redis extends PlainRedis {
    * @returns {any}
    */
   duplicate(override) {
-    const copy = new Redis({ ...this.options, ...override });
+    const copy = new Redis({ ...this.options, autoResubscribe: this.#autoResubscribe, ...override });
     return Object.assign(copy, { repeatForMs: this.repeatForMs });
   }
 
-  /** @param {Command} command */
-  sendCommand(command) {
-    const [name] = unwrapped(command);
-    if (this.status === "connect" && Command.checkFlag("HANDSHAKE_COMMANDS", name)) {
-      return super.sendCommand(command);
+  /**
+   * Listeners would not do, since the application may remove them all.
+   * @param {string | symbol} event
+   * @param {any[]} args
+   */
+  emit(event, ...args) {
+    if (event === "close") {
+      this.#watch.isLost = true;
+      if (!this.#autoResubscribe) this.#subscriptions.clear();
     }
-    if (name === "quit") {
-      this.#quit(command);
-    } else if (name.endsWith("subscribe") || (name === "ping" && this.condition?.subscriber)) {
-      this.#sendPlainly(command);
-    } else if (name === "multi" || this.#openBlock.length > 0) {
-      this.#openBlock.push(command);
-      if (name === "exec" || name === "discard") this.#enqueue(this.#openBlock.splice(0));
-      else process.nextTick(() => this.#answerIfHeld(command));
-    } else {
-      this.#enqueue([command]);
-    }
-    return command.promise;
+    if (event === "ready") this.#renewSubscriptions();
+    const isRefused = event === "error" && REFUSES_LOGIN.test(args[0]?.message);
+    if (isRefused) this.#batches.forEach((batch) => batch.noteFailedTry(args[0]));
+    if (isRefused || event === "ready" || event === "end") this.#batches.forEach((batch) => batch.wake());
+    return super.emit(event, ...args);
   }
 
-  /** @param {Command} command */
-  #answerIfHeld(command) {
-    if (this.#openBlock.includes(command)) {
-      command.resolve(Buffer.from(command === this.#openBlock[0] ? "OK" : "QUEUED"));
+  disconnect(reconnect = false) {
+    if (!reconnect && this.#isWritable()) {
+      // The plain library would have written these already.
+      this.#flush();
+      // The node then knows that no repeat will come, and puts back what the pop has taken.
+      const popping = [...this.#batches].find((batch) => isPop(batch.calls[0].name));
+      if (popping) this.#write(new Command("QUIT", [popping.token])).catch(() => {});
     }
-  }
-
-  /** @param {Command} command */
-  async #quit(command) {
-    while (!this.#lanes.isIdle()) await sleep(10);
-    if (this.status === "ready") return super.sendCommand(command);
-    this.disconnect();
-    command.resolve(Buffer.from("OK"));
+    if (!reconnect) this.#batches.forEach((batch) => (batch.isHopeless = true));
+    super.disconnect(reconnect);
   }
 
   /**
-   * No batch may have a subscriber's commands.
    * @param {Command} command
+   * @param {unknown} [pipeline]
    */
-  #sendPlainly(command) {
-    if (this.status === "wait") this.connect().catch(() => {});
-    if (this.status === "ready" || this.status === "end") super.sendCommand(command);
-    else this.#untilReady.push(command);
-  }
-
-  /** @param {Command[]} commands */
-  #enqueue(commands) {
-    this.#lanes.waiting.push(unitOf(commands));
-    this.#flushSoon();
+  sendCommand(command, pipeline) {
+    if (this.status === "connect" && !pipeline && Command.checkFlag("HANDSHAKE_COMMANDS", command.name)) {
+      return super.sendCommand(command);
+    }
+    // Each unit has the sources of its scripts. After a NOSCRIPT, the rest of a block would run
+    // without its script, and the library's repeat of a lone one would come behind later calls.
+    const block = this.#openBlock;
+    const call = callOf(command, block);
+    block.push(call);
+    if (block[0].name === "multi" && !ENDS_BLOCK.includes(call.name)) {
+      const reply = Buffer.from(block.length === 1 ? "OK" : "QUEUED");
+      process.nextTick(() => block === this.#openBlock && command.resolve(reply));
+    } else {
+      this.#openBlock = [];
+      this.#lanes.waiting.push(unitOf(block));
+      this.#flushSoon();
+    }
+    return command.promise;
   }
 
   #flushSoon() {
@@ -118,119 +118,129 @@ class Redis extends PlainRedis {
     this.#isFlushDue = true;
     setImmediate(() => {
       this.#isFlushDue = false;
-      const units = this.#lanes.take();
-      if (units.length > 0) this.#run(units);
+      this.#flush();
     });
   }
 
-  /** @param {Unit[]} units */
-  async #run(units) {
-    const commands = units.flatMap((unit) => unit.commands);
-    // A script's command chooses between EVAL and EVALSHA as it is encoded, so that is done once.
-    const encoded = commands.map((command) => command.toWritable(this));
-    const [token, began] = [randomBytes(12).toString("base64url"), performance.now()];
-    const wasWatching = this.#noteWatches(commands);
-    const open = new Set(commands);
-    /** @type {Error | undefined} */
-    let problem;
-    let [sends, lastReply, waitedMs] = [0, began, 0];
-
-    for (let pauseMs = 5; ; pauseMs = Math.min(2 * pauseMs, 1000)) {
-      if (this.status === "wait") this.connect().catch(() => {});
-      if (this.status === "ready") {
-        const header = [token, commands.length];
-        if (sends++ > 0) {
-          const answered = commands.findIndex((command) => open.has(command));
-          header.push("AGAIN", Math.round(performance.now() - began), answered);
-          if (waitedMs > 0) header.push("WAITED", waitedMs);
-          // Its EXEC ends any WATCH that has begun since its first send.
-          this.#hasLostWatch = true;
-        }
-        if (wasWatching && this.#hasLostWatch) header.push("LOSTWATCH");
-        const [accepted, ...outcomes] = await this.#send(header, encoded);
-        if (isFinal(accepted) && accepted.status === "rejected") {
-          problem = accepted.reason;
-          break;
-        }
-        const wereOpen = open.size;
-        outcomes.forEach((outcome, place) => {
-          if (outcome.status === "rejected" && !isFinal(outcome)) problem = outcome.reason;
-          else if (open.delete(commands[place])) this.#settle(commands[place], outcome);
-        });
-        units = this.#release(units, open);
-        if (open.size === 0) return;
-        if (open.size < wereOpen) lastReply = performance.now();
-        if (outcomes.some((outcome) => outcome.status === "rejected" && outcome.reason.message === STILL_WAITING)) {
-          [lastReply, waitedMs, pauseMs] = [performance.now(), Math.floor(performance.now() - began), 5];
-        }
-      } else {
-        problem = this.#connectionError ?? new Error("Connection is closed.");
-        if (this.status === "end" || REFUSES_LOGIN.test(problem.message)) break;
-      }
-      if (performance.now() + pauseMs > lastReply + this.repeatForMs) break;
-      await sleep(pauseMs * (0.5 + Math.random() / 2));
-    }
-
-    const unknown = `UNKNOWN it may or may not have been applied: ${problem?.message}`;
-    open.forEach((command) => command.reject(sends > 0 ? new ReplyError(unknown) : problem));
-    this.#release(units, new Set());
+  #flush() {
+    const units = this.#lanes.take();
+    if (units.length > 0) this.#run(new Batch(units, this.#watch));
   }
 
-  /**
-   * Returns whether the batch began under a WATCH.
-   * @param {Command[]} commands
-   */
-  #noteWatches(commands) {
-    const wasWatching = this.#isWatching;
-    for (const [name] of commands.map(unwrapped)) {
-      if (name === "watch" && !wasWatching) this.#hasLostWatch = false;
-      if (["watch", "unwatch", "exec", "discard"].includes(name)) this.#isWatching = name === "watch";
+  /** @param {Batch} batch */
+  async #run(batch) {
+    this.#batches.add(batch);
+    if (batch.calls[0].name === "quit") await this.#quit(batch);
+    else await this.#repeat(batch);
+    this.#batches.delete(batch);
+    // A caller whose WATCH has failed sends no UNWATCH. A block that did not wait to hear so is aborted.
+    if (batch.newWatches.length > 0) {
+      this.#watch.isLost = true;
+      this.#lanes.waiting.push(unitOf([callOf(new Command("unwatch", [], {}, () => {}), this)]));
     }
-    return wasWatching;
+    batch.unanswered.forEach((call) => call.command.reject(batch.failure()));
+    this.#release(batch.units);
   }
 
-  /**
-   * @param {(string | number)[]} header
-   * @param {(string | Buffer)[]} encoded
-   */
-  #send(header, encoded) {
-    const copies = encoded.map((bytes) => Object.assign(new Command("batched"), { toWritable: () => bytes }));
+  /** @param {Batch} batch */
+  async #repeat(batch) {
+    if (this.status === "wait") this.connect().catch(() => {});
+    while (this.status !== "end" && !batch.isHopeless) {
+      if (this.#isWritable()) await this.#exchange(batch);
+      if (!batch.mayGoOn(this.repeatForMs)) return;
+      const pauseMs = batch.nextPauseMs();
+      if (pauseMs === 0) continue;
+      await new Promise((resolve) => {
+        const timer = setTimeout(resolve, pauseMs);
+        batch.wake = () => resolve(clearTimeout(timer));
+      });
+    }
+  }
+
+  /** @param {Batch} batch */
+  async #quit(batch) {
+    const [call] = batch.calls;
+    if (this.#isWritable()) await this.#write(new Command("quit")).catch(() => {});
+    else if (this.status === "end") return;
+    else this.disconnect();
+    this.#settle(batch, call, { status: "fulfilled", value: Buffer.from("OK") });
+  }
+
+  /** @param {Batch} batch */
+  async #exchange(batch) {
+    const { calls } = batch;
+    const header = batch.beginSend();
+    const isSubscriber = this.condition?.protocol === 2 && !this.#subscriptions.isEmpty();
+    // No batch may have a subscriber's commands, and they are safe to repeat without one.
+    const isBare = isSubscriber || calls[0].name.endsWith("subscribe");
     this.stream.cork();
-    const replies = [new Command("batch", header), ...copies].map((copy) => super.sendCommand(copy));
+    const acceptance = isBare ? undefined : this.#write(new Command("batch", header));
+    const replies = calls.map(({ name, command, bytes }) => {
+      if (isBare && !Command.checkFlag("VALID_IN_SUBSCRIBER_MODE", name)) return Promise.reject(notForSubscribers());
+      const copy = isBare ? new Command(name, command.args) : new Command("batched");
+      return this.#write(Object.assign(copy, { toWritable: () => bytes }));
+    });
     this.stream.uncork();
-    return Promise.allSettled(replies);
+    const [accepted, ...outcomes] = await Promise.allSettled([acceptance, ...replies]);
+    if (accepted.status === "rejected") batch.noteFailedTry(accepted.reason);
+    else outcomes.forEach((outcome, place) => this.#settle(batch, calls[place], outcome));
+    this.#release(batch.takeAnswered());
   }
 
   /**
-   * @param {Command} command
-   * @param {PromiseSettledResult<unknown>} outcome
+   * @param {Batch} batch
+   * @param {Call} call
+   * @param {import("./batch").Outcome} outcome
    */
-  #settle(command, outcome) {
+  #settle(batch, call, outcome) {
+    if (!batch.noteOutcome(call, outcome)) return;
+    const { command } = call;
     command.setReplyContext(this.condition ?? this.options);
-    if (outcome.status === "fulfilled") command.resolve(outcome.value);
-    else command.reject(Object.assign(outcome.reason, { command: { name: command.name, args: command.args } }));
+    if (outcome.status === "fulfilled") {
+      this.#subscriptions.note(call);
+      command.resolve(outcome.value);
+    } else {
+      const args = Command.redactSensitiveArgs(command.name, command.args);
+      command.reject(Object.assign(outcome.reason, { command: { name: command.name, args } }));
+    }
   }
 
-  /**
-   * Lets the commands behind the finished units go, and returns the other units.
-   * @param {Unit[]} units
-   * @param {Set<Command>} open
-   */
-  #release(units, open) {
-    const isOpen = (/** @type {Unit} */ unit) => unit.commands.some((command) => open.has(command));
-    units.filter((unit) => !isOpen(unit)).forEach((unit) => this.#lanes.release(unit));
+  /** @param {import("./lanes").Unit[]} units */
+  #release(units) {
+    units.forEach((unit) => this.#lanes.release(unit));
     this.#flushSoon();
-    return units.filter(isOpen);
+  }
+
+  #renewSubscriptions() {
+    const { stream } = this;
+    for (const renewal of this.#subscriptions.renewals()) {
+      this.#write(renewal).catch((error) => (isFinal(error) ? this.emit("error", error) : stream.destroy()));
+    }
+  }
+
+  #isWritable() {
+    return this.status === "ready" && this.stream.writable;
+  }
+
+  /** @param {Command} command */
+  #write(command) {
+    return /** @type {Promise<unknown>} */ (super.sendCommand(command));
   }
 }
 
-/** @param {PromiseSettledResult<unknown>} outcome */
-function isFinal(outcome) {
-  if (outcome.status === "fulfilled") return true;
-  return outcome.reason instanceof ReplyError && !INVITES_REPEAT.test(outcome.reason.message);
+function notForSubscribers() {
+  return new ReplyError("Connection in subscriber mode, only subscriber commands may be used");
+}
+
+/** Stands in for the one that would be inherited, which repeats writes without a token. */
+class Cluster {
+  constructor() {
+    throw new TypeError("onetrip-ioredis has no cluster client; use `new Redis(...)`, since any node serves any key");
+  }
 }
 
 module.exports = Redis;
 // The class inherits getters of these names from the plain one.
 Object.defineProperty(module.exports, "Redis", { value: Redis });
 Object.defineProperty(module.exports, "default", { value: Redis });
+Object.defineProperty(module.exports, "Cluster", { value: Cluster });

@@ -1,24 +1,45 @@
-// Decides which commands may be sent now. The server keeps the order within a batch. Across batches
-// a repeat could overtake, so a command waits while another batch has one of its hash tags.
+// Decides which commands may be sent now. They are first sent in the order of their calls, and the
+// server keeps the order within a batch. Across batches a repeat could overtake, so a command waits
+// while another batch has one of its hash tags.
 "use strict";
 
 const { exists, getKeyIndexes, hasFlag } = require("@ioredis/commands");
+const { Command } = require("ioredis");
 
-/** These concern every tag, or the whole connection. */
-const BARRIERS = new Set(["dbsize", "flushall", "flushdb", "keys", "randomkey", "scan", "unwatch", "watch"]);
+/**
+ * A command, with its bytes as they were when it was called.
+ * @typedef {object} Call
+ * @property {Command} command
+ * @property {string} name Of the command itself, if it is under a ONCE of the application's own.
+ * @property {string | Buffer} bytes
+ * @property {string[]} tags
+ */
 
 /**
  * A command, or a block from MULTI to EXEC.
  * @typedef {object} Unit
- * @property {import("ioredis").Command[]} commands
+ * @property {Call[]} calls
  * @property {Set<string>} tags
  * @property {boolean} writes
- * @property {boolean} isBarrier
+ * @property {boolean} isBarrier No other batch may be under way beside its own.
+ * @property {boolean} isAlone It shares its batch with no other unit.
  */
 
 /**
- * The name and arguments of the command itself, if it is under a ONCE of the application's own.
- * @param {import("ioredis").Command} command
+ * @param {Command} command
+ * @param {object} scope A script has its source at its first use in a scope, and then its hash.
+ * @returns {Call}
+ */
+function callOf(command, scope) {
+  const bytes = command.toWritable(scope);
+  const [name, args] = unwrapped(command);
+  const hasKeys = exists(name) && !hasFlag(name, "pubsub");
+  const tags = hasKeys ? getKeyIndexes(name, args).map((index) => tagOf(args[index])) : [];
+  return { command, name, bytes, tags };
+}
+
+/**
+ * @param {Command} command
  * @returns {[string, (string | Buffer)[]]}
  */
 function unwrapped(command) {
@@ -37,19 +58,26 @@ function tagOf(key) {
   return close > open + 1 ? name.slice(open + 1, close) : name;
 }
 
+/** @param {string} name */
+const isPop = (name) => Command.checkFlag("BLOCKING_COMMANDS", name);
+
 /**
- * @param {import("ioredis").Command[]} commands
+ * @param {Call[]} calls
  * @returns {Unit}
  */
-function unitOf(commands) {
-  const unit = { commands, tags: new Set(), writes: false, isBarrier: false };
-  for (const [name, args] of commands.map(unwrapped)) {
-    const keys = exists(name) ? getKeyIndexes(name, args).map((index) => args[index]) : [];
-    keys.forEach((key) => unit.tags.add(tagOf(key)));
-    unit.writes ||= keys.length > 0 && !hasFlag(name, "readonly");
-    unit.isBarrier ||= BARRIERS.has(name);
-  }
-  return unit;
+function unitOf(calls) {
+  const [{ name }] = calls;
+  const inner = name === "multi" ? calls.slice(1, -1) : calls;
+  // The node takes a batch's age for the time that its pop has waited.
+  const isAlone = isPop(name) || name === "quit" || name.endsWith("subscribe");
+  return {
+    calls,
+    tags: new Set(inner.flatMap((call) => call.tags)),
+    writes: inner.some((call) => call.tags.length > 0 && !hasFlag(call.name, "readonly")),
+    // A command without keys may concern every tag, or the whole connection.
+    isBarrier: isAlone || name === "watch" || inner.some((call) => call.tags.length === 0),
+    isAlone,
+  };
 }
 
 /** A set of units, which can tell whether another must stay behind them. */
@@ -92,14 +120,12 @@ class Lanes {
 
   /** The next batch. Each of its units must be released. */
   take() {
-    const [batch, stay, ahead] = [/** @type {Unit[]} */ ([]), /** @type {Unit[]} */ ([]), new Claims()];
-    for (const unit of this.waiting) {
-      const mustWait = this.underWay.block(unit) || ahead.block(unit);
-      (mustWait ? stay : batch).push(unit);
-      if (mustWait) ahead.count(unit, 1);
-    }
+    const [first] = this.waiting;
+    const stop = this.waiting.findIndex(
+      (unit) => this.underWay.block(unit) || (unit !== first && (unit.isAlone || first.isAlone)),
+    );
+    const batch = this.waiting.splice(0, stop < 0 ? this.waiting.length : stop);
     batch.forEach((unit) => this.underWay.count(unit, 1));
-    this.waiting = stay;
     return batch;
   }
 
@@ -107,10 +133,6 @@ class Lanes {
   release(unit) {
     this.underWay.count(unit, -1);
   }
-
-  isIdle() {
-    return this.waiting.length === 0 && this.underWay.units === 0;
-  }
 }
 
-module.exports = { Lanes, unitOf, unwrapped };
+module.exports = { Lanes, callOf, isPop, unitOf };

@@ -4,33 +4,32 @@ import random
 import secrets
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Any
 
-from redis.exceptions import AuthenticationError, RedisError, ResponseError, TryAgainError
+from redis.exceptions import RedisError, ResponseError
 
-Command = Sequence[Any]
+from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, split
+from ._errors import UnknownOutcome, invites_repeat, is_outage, text_of
 
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0
 REPEAT_FOR_S = 60.0
+# A node takes a long batch only as fast as it runs it, so each part gets its own time.
+_PART_BYTES = 64 << 10
 
-_UNANSWERED = object()
 # An address that has never answered is more likely a mistake than an outage.
 _reached: set[str] = set()
-
-
-class UnknownOutcome(ResponseError):
-    """The command may or may not have been applied. It is no ConnectionError, since libraries
-    answer those by sending the command again."""
+_UNANSWERED = object()
 
 
 class Conversation:
-    """What a connection remembers from one batch to the next."""
+    """What a connection remembers from one call to the next."""
 
     def __init__(self, address: str, repeat_for_s: float) -> None:
         self.address, self.repeat_for_s = address, repeat_for_s
         self.replies: deque[Any] = deque()
+        # The caller has been told that a WATCH succeeded, and has not ended it.
         self.is_watching = False
         self.has_lost_watch = False
         # A block must be in one batch, so its commands wait here for their EXEC.
@@ -40,95 +39,88 @@ class Conversation:
         _reached.add(self.address)
         self.has_lost_watch = True
 
-    def may_wait_out(self, error: RedisError) -> bool:
-        return self.address in _reached and not isinstance(error, AuthenticationError)
+    def may_wait_out(self, error: Exception) -> bool:
+        if text_of(error):
+            _reached.add(self.address)
+        return self.address in _reached and is_outage(error)
 
 
 class Batch:
-    """The commands of one write to the socket, until each has a reply that is final."""
+    """Commands that are sent together, until each has a reply that is final."""
 
     def __init__(self, conversation: Conversation, commands: list[Command]) -> None:
-        self.conversation = conversation
+        self.conversation, self.commands = conversation, commands
+        self.replies: list[Any] = [_UNANSWERED] * len(commands)
         self.token, self.began_s = secrets.token_urlsafe(12), time.monotonic()
         self.last_reply_s = self.began_s
-        self.was_watching = conversation.is_watching
-        self.was_sent = False
+        self.sends = 0
         # The age at which a blocking pop was last known to be waiting.
         self.waited_ms = 0
         self.pause_s = 0.0
-        self.problem: RedisError | None = None
+        self.problem: Exception | None = None
         self.is_hopeless = False
+        # A WATCH that is sent again does not cover what was read before.
+        self.has_older_replies = False
 
-        # The caller has had a reply for the commands that were held.
-        self.held = len(conversation.open_block)
-        self.commands: list[Command] = []
-        for command in commands:
-            self._add(command)
-        self.replies: list[Any] = [_UNANSWERED] * len(self.commands)
+    def may_go_on(self) -> bool:
+        """Whether another try is needed and allowed. Once it is False, it stays so."""
+        end_s = self.last_reply_s + self.conversation.repeat_for_s
+        is_late = self.pause_s and time.monotonic() + self.pause_s > end_s
+        return not (self.is_hopeless or is_late or self.is_answered())
 
-    def _add(self, command: Command) -> None:
-        conversation, name = self.conversation, _name(command)
-        if name == "MULTI" or conversation.open_block:
-            conversation.open_block.append(command)
-            if name in ("EXEC", "DISCARD"):
-                self.commands += conversation.open_block
-                conversation.open_block, conversation.is_watching = [], False
-            return
-        self.commands.append(command)
-        if name in ("WATCH", "UNWATCH"):
-            conversation.is_watching = name == "WATCH"
+    def next_pause_s(self) -> float:
+        pause_s, self.pause_s = self.pause_s, min(max(2 * self.pause_s, 0.05), 1.0)
+        return pause_s * random.uniform(0.5, 1)
 
-    def pauses_s(self) -> Iterator[float]:
-        """How long to wait before each try. It ends when no more are needed or allowed."""
-        while self._answered() < len(self.replies) and not self.is_hopeless:
-            end_s = self.last_reply_s + self.conversation.repeat_for_s
-            if self.pause_s and time.monotonic() + self.pause_s > end_s:
-                return
-            yield self.pause_s * random.uniform(0.5, 1)
-            self.pause_s = min(max(2 * self.pause_s, 0.05), 1.0)
-
-    def header(self) -> Command:
-        """Begins a send."""
-        words: list[Any] = ["BATCH", self.token, len(self.commands)]
-        if self.was_sent:
+    def begin_send(self) -> list[bytes]:
+        words: list[str | int] = ["BATCH", self.token, len(self.commands)]
+        if self.sends:
             words += ["AGAIN", self._age_ms(), self._answered()]
         if self.waited_ms:
             words += ["WAITED", self.waited_ms]
-        if self.was_watching and (self.was_sent or self.conversation.has_lost_watch):
+        if self.conversation.is_watching and (self.sends or self.conversation.has_lost_watch):
             words.append("LOSTWATCH")
-        self.was_sent = True
-        return words
+        self.sends += 1
+        self.has_older_replies = any(reply is not _UNANSWERED for reply in self.replies)
+        data = b"".join([pack(*words), *(command.packed for command in self.commands)])
+        return [data[at : at + _PART_BYTES] for at in range(0, len(data), _PART_BYTES)]
+
+    def last_words(self) -> bytes:
+        """Tells the node that no repeat will come, so that it puts back what a pop has taken."""
+        return pack("QUIT", self.token)
+
+    def note_header(self, reply: Any) -> None:
+        """Raises the reply if no more of this send's replies count."""
+        if isinstance(reply, RedisError):
+            raise reply
 
     def note_reply(self, place: int, reply: Any) -> None:
-        """The header has place 0."""
-        if _invites_repeat(reply):
-            self.problem = self.problem if self.is_hopeless else reply
-            if str(reply) == "UNKNOWN still waiting":
+        if invites_repeat(reply):
+            self.problem = reply
+            if text_of(reply) == "UNKNOWN still waiting":
                 self.last_reply_s, self.pause_s = time.monotonic(), 0.0
                 self.waited_ms = self._age_ms()
-        elif place == 0:
-            if isinstance(reply, ResponseError):
-                self.problem, self.is_hopeless = reply, True
-        elif self.replies[place - 1] is _UNANSWERED and not self.is_hopeless:
-            self.replies[place - 1], self.last_reply_s = reply, time.monotonic()
+        elif self.replies[place] is _UNANSWERED:
+            if self.commands[place].name in (b"AUTH", b"HELLO"):
+                reply = getattr(reply, "as_plain", reply)
+            self.replies[place], self.last_reply_s = reply, time.monotonic()
 
-    def note_lost_connection(self, error: RedisError) -> None:
+    def note_failed_try(self, error: Exception) -> None:
         self.problem = error
         self.is_hopeless |= not self.conversation.may_wait_out(error)
 
-    def finish(self) -> None:
-        """Leaves a reply for each of the caller's commands in the conversation."""
+    def is_answered(self) -> bool:
+        return self._answered() == len(self.replies)
+
+    def note_watches(self) -> None:
         conversation = self.conversation
-        if self.problem and not self.was_sent:
-            raise self.problem
-        # A WATCH that this batch began is on the connection that answered it.
-        conversation.has_lost_watch &= conversation.is_watching and (
-            self.was_watching or self.problem is not None
-        )
-        unknown = UnknownOutcome(f"UNKNOWN it may or may not have been applied: {self.problem}")
-        replies = [unknown if reply is _UNANSWERED else reply for reply in self.replies]
-        replies += [b"QUEUED" if at else b"OK" for at in range(len(conversation.open_block))]
-        conversation.replies.extend(replies[self.held :])
+        for command, reply in zip(self.commands, self.replies, strict=True):
+            if command.name in ENDS_WATCH:
+                conversation.is_watching = False
+            elif command.name == b"WATCH" and reply == b"OK":
+                has_lost_earlier = conversation.is_watching and conversation.has_lost_watch
+                conversation.has_lost_watch = has_lost_earlier or self.has_older_replies
+                conversation.is_watching = True
 
     def _age_ms(self) -> int:
         return int((time.monotonic() - self.began_s) * 1000)
@@ -138,22 +130,76 @@ class Batch:
         return next(unanswered, len(self.replies))
 
 
-def _invites_repeat(reply: Any) -> bool:
-    """redis-py moves a first word that it knows, such as ERR, from the text to `status_code`."""
-    if isinstance(reply, ResponseError) and reply.status_code is None:
-        return str(reply).startswith("UNKNOWN ")
-    return isinstance(reply, TryAgainError) and bool(str(reply))
+class Call:
+    """What the library has written at once. A blocking pop is a batch by itself, since the node
+    takes the batch's age for the time that the pop has waited."""
+
+    def __init__(self, conversation: Conversation, packed: bytes) -> None:
+        self.conversation = conversation
+        # The caller has had a reply for the commands that were held.
+        self.held = len(conversation.open_block)
+        self.parts: list[list[Command]] = [[]]
+        for command in split(packed):
+            self._add(command)
+        self.batch = Batch(conversation, [])
+        self.replies: list[Any] = []
+        self.is_abandoned = False
+
+    def _add(self, command: Command) -> None:
+        block = self.conversation.open_block
+        if command.name == b"MULTI" or block:
+            block.append(command)
+            if command.name in ENDS_BLOCK:
+                self.parts[-1] += block
+                block.clear()
+        elif command.name in BLOCKING_POPS:
+            self.parts += [[command], []]
+        else:
+            self.parts[-1].append(command)
+
+    def tries(self, has_socket: bool) -> Iterator[float]:
+        """How long to wait before each send of `self.batch`."""
+        for commands in filter(None, self.parts):
+            self.batch = batch = Batch(self.conversation, commands)
+            if not has_socket and [command.name for command in commands] == [b"UNWATCH"]:
+                # Tidying up after an outage need not wait for its end.
+                batch.note_reply(0, b"OK")
+            while batch.may_go_on() and not self.is_abandoned:
+                yield batch.next_pause_s()
+            self.replies += batch.replies
+            batch.note_watches()
+            if not batch.is_answered():
+                return
+
+    def finish(self) -> None:
+        """Leaves a reply for each of the caller's commands, or raises an error if none was sent."""
+        batch = self.batch
+        if batch.problem and not batch.sends and len(self.replies) == len(batch.replies):
+            raise batch.problem
+        unknown = UnknownOutcome(f"UNKNOWN it may or may not have been applied: {batch.problem}")
+        replies = [unknown if reply is _UNANSWERED else reply for reply in self.replies]
+        replies += [unknown] * self.skip_rest()
+        replies += [b"QUEUED" if at else b"OK" for at in range(len(self.conversation.open_block))]
+        self.conversation.replies.extend(replies[self.held :])
+
+    def skip_rest(self) -> int:
+        """Returns the number of commands in the batches that have not ended."""
+        rest = [command for part in self.parts for command in part][len(self.replies) :]
+        self.conversation.is_watching &= not any(command.name in ENDS_WATCH for command in rest)
+        return len(rest)
 
 
 def next_reply(conversation: Conversation, encoder: Any, disable_decoding: bool) -> Any:
+    if not conversation.replies:
+        raise UnknownOutcome("UNKNOWN it may or may not have been applied: the connection was closed")
     reply = conversation.replies.popleft()
     if isinstance(reply, ResponseError):
         raise reply
-    if disable_decoding or not encoder.decode_responses:
-        return reply
     try:
-        return _decoded(reply, encoder)
-    except UnicodeDecodeError:
+        if isinstance(reply, RedisError):
+            raise reply
+        return reply if disable_decoding or not encoder.decode_responses else _decoded(reply, encoder)
+    except BaseException:
         # The library reads no more of a pipeline, and the next command must not get the rest.
         conversation.replies.clear()
         raise
@@ -165,10 +211,3 @@ def _decoded(reply: Any, encoder: Any) -> Any:
     if isinstance(reply, dict):
         return {encoder.decode(key): _decoded(item, encoder) for key, item in reply.items()}
     return encoder.decode(reply)
-
-
-def _name(command: Command) -> str:
-    """Of the command itself, if it is under a ONCE of the application's own."""
-    word = command[0]
-    name = (word.decode(errors="replace") if isinstance(word, bytes) else str(word)).upper()
-    return _name(command[2:]) if name in ("ONCE", "PX") and len(command) > 2 else name

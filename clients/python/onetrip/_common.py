@@ -1,64 +1,77 @@
 """What the blocking and the asyncio connections share."""
 
-import contextlib
 import functools
-from collections.abc import Iterable, Iterator
 from typing import Any
 
 from redis.backoff import NoBackoff
 
-from ._batches import REPEAT_FOR_S, SILENCE_S, Batch, Command, Conversation
-
-# It is mixed into whichever class of connection the pool had.
-Base: Any = object
+from ._batches import REPEAT_FOR_S, SILENCE_S, Call, Conversation
+from ._errors import Base, FallibleCredentials, KeepingText
 
 
 class Repeating(Base):  # type: ignore[misc]
-    """Sends each write to the socket as a batch, and keeps the replies until they are read."""
+    """Sends each write to the socket in batches, and keeps the replies until they are read.
+
+    Invariant: while `_call` is None, the socket is closed or owes no reply."""
 
     def __init__(self, *args: Any, repeat_for_s: float = REPEAT_FOR_S, **options: Any) -> None:
         options["socket_timeout"] = max(options.get("socket_timeout") or 0, SILENCE_S)
-        # While this is set, commands go straight to the socket. A subscriber's always do.
-        self._is_direct = False
+        if provider := options.get("credential_provider"):
+            options["credential_provider"] = FallibleCredentials(provider)
+        self._is_greeting = self._is_subscriber = False
+        self._call: Call | None = None
+        # Empty unless a whole batch is unanswered. Behind half of one, it could become part of a value.
+        self._last_words = b""
         super().__init__(*args, **options)
         self._conversation = Conversation(self._host_error(), repeat_for_s)
-        # Each of the library's own repeats would be a new batch, with a time limit of its own.
-        self._retries = self.retry, type(self.retry)(NoBackoff(), 0)
-        self.retry: Any = self._retries[1]
+
+    @property
+    def _is_direct(self) -> bool:
+        """Whether the library uses the socket as it is."""
+        return self._is_greeting or self._is_subscriber
+
+    @property
+    def _has_socket(self) -> bool:
+        return bool(super().is_connected)
+
+    @property
+    def is_connected(self) -> bool:
+        """A lost WATCH is remembered until the library ends it, which it does only if connected."""
+        return self._has_socket or not self._is_direct and self._conversation.is_watching
+
+    @property
+    def retry(self) -> Any:
+        """Each of the library's own repeats would be a new batch, with a token of its own."""
+        return self._subscribers_retry if self._is_subscriber else self._no_retry
+
+    @retry.setter
+    def retry(self, retry: Any) -> None:
+        self._subscribers_retry, self._no_retry = retry, self._retry_class(NoBackoff(), 0)
+
+    def set_parser(self, parser_class: type) -> None:
+        super().set_parser(_mixed(KeepingText, parser_class))
 
     def register_connect_callback(self, callback: Any) -> None:
         """A subscriber does this as it takes the connection."""
         super().register_connect_callback(callback)
-        self._is_direct, self.retry = True, self._retries[0]
+        self._is_subscriber, self._parser.is_in_batch = True, False
 
     def deregister_connect_callback(self, callback: Any) -> None:
         super().deregister_connect_callback(callback)
-        self._is_direct, self.retry = False, self._retries[1]
+        self._is_subscriber = False
 
-    def pack_commands(self, commands: Iterable[Command]) -> Any:
-        """Leaves them as they are, since a batch needs their names. It encodes them itself."""
-        return list(commands)
+    def _begin_call(self, packed: Any) -> Call:
+        """It copies the bytes, since the caller may change a buffer of its own before a repeat."""
+        self._call = Call(self._conversation, packed if isinstance(packed, bytes) else b"".join(packed))
+        return self._call
 
-    def _encode(self, commands: list[Command]) -> Any:
-        return super().pack_commands(commands)
-
-    def _with_header(self, batch: Batch, encoded: list[bytes]) -> list[bytes]:
-        """One packet carries both the header and a short command."""
-        return [b"".join([*self._encode([batch.header()]), encoded[0]]), *encoded[1:]]
-
-    @contextlib.contextmanager
-    def _direct(self) -> Iterator[None]:
-        self._is_direct = True
-        try:
-            yield
-        finally:
-            self._is_direct = False
-
-    def _forget(self) -> None:
-        """The library has closed the connection, and with it what was begun on it."""
-        if not self._is_direct:
-            old = self._conversation
-            self._conversation = Conversation(old.address, old.repeat_for_s)
+    def _abandon_call(self) -> None:
+        """Forgets all that was begun, but for a WATCH, whose EXEC must not run unguarded."""
+        if self._call:
+            self._call.is_abandoned = True
+            self._call.skip_rest()
+        self._conversation.replies.clear()
+        self._conversation.open_block.clear()
 
 
 @functools.cache
@@ -66,11 +79,16 @@ def _mixed(mixin: type, plain: type) -> type:
     return type(plain.__name__, (mixin, plain), {})
 
 
-def protect(pool: Any, mixin: type, repeat_for_s: float) -> bool:
-    """Has the pool make repeating connections. False if it already did."""
-    if issubclass(pool.connection_class, mixin):
-        return False
-    pool.connection_class = _mixed(mixin, pool.connection_class)
-    pool.connection_kwargs.setdefault("repeat_for_s", repeat_for_s)
-    pool.reset()
-    return True
+def protect(pool: Any, mixin: type, repeat_for_s: float | None) -> None:
+    """Has the pool make repeating connections, unless it already does."""
+    if getattr(pool, "cache", None) is not None:
+        raise ValueError("onetrip has no client-side cache; give `cache` to a plain client that only reads")
+    options = pool.connection_kwargs
+    limit_s = float(options.get("repeat_for_s", REPEAT_FOR_S if repeat_for_s is None else repeat_for_s))
+    if repeat_for_s not in (None, limit_s):
+        raise ValueError(f"this pool already repeats for {limit_s} s; use another pool for another `repeat_for_s`")
+    if not issubclass(pool.connection_class, mixin):
+        if any(pool._get_in_use_connections()):
+            raise ValueError("a plain client is using this pool's connections; give onetrip a pool of its own")
+        pool.connection_class, options["repeat_for_s"] = _mixed(mixin, pool.connection_class), limit_s
+        pool.reset()

@@ -4,78 +4,141 @@ import asyncio
 from typing import Any
 
 import redis.asyncio
+from redis.asyncio.retry import Retry
 
-from ._batches import REPEAT_FOR_S, Batch, UnknownOutcome, next_reply
+from ._batches import Batch, Call, next_reply
 from ._common import Repeating, protect
+from ._errors import UnknownOutcome
 
 __all__ = ["Redis", "UnknownOutcome", "from_url"]
 
 
 class _Repeating(Repeating):
+    _retry_class = Retry
+
     async def connect(self) -> None:
-        """An outage is left for the next batch to wait out."""
+        """The pool calls this for each new user. An outage is left for the next batch to wait out."""
         if self._is_direct:
             await super().connect()
             return
+        if self._call or self._conversation.replies:
+            await self.disconnect(nowait=True)
         try:
             await self._connect_once()
-        except (redis.ConnectionError, redis.TimeoutError) as error:
+        except redis.RedisError as error:
             if not self._conversation.may_wait_out(error):
                 raise
 
     async def disconnect(self, *args: Any, **options: Any) -> None:
-        self._forget()
-        await super().disconnect(*args, **options)
+        if not self._is_direct:
+            self._abandon_call()
+            self._quit()
+            self._call = None
+        if self._has_socket:
+            await super().disconnect(*args, **options)
 
     async def can_read(self) -> bool:
-        return bool(self._conversation.replies)
+        return bool(await super().can_read() if self._is_direct else self._conversation.replies)
 
-    async def send_command(self, *args: Any, **options: Any) -> None:
-        await self.send_packed_command([args])
-
-    async def send_packed_command(self, commands: Any, check_health: bool = True) -> None:
+    async def send_packed_command(self, command: Any, check_health: bool = True) -> None:
         if self._is_direct:
-            await super().send_packed_command(self._encode(commands), check_health=False)
+            await super().send_packed_command(command, check_health)
             return
-        encoded = None
-        batch = Batch(self._conversation, commands)
-        for pause_s in batch.pauses_s():
-            if pause_s:
-                await asyncio.sleep(pause_s)
-            encoded = encoded or self._encode(batch.commands)
-            try:
-                await self._connect_once()
-                await self._exchange(batch, encoded)
-            except (redis.ConnectionError, redis.TimeoutError) as error:
-                batch.note_lost_connection(error)
-        batch.finish()
+        if self._call:
+            await self.disconnect(nowait=True)
+        try:
+            await self._run(self._begin_call(command))
+        except BaseException:
+            await self.disconnect(nowait=True)
+            raise
+        self._call = None
 
     async def read_response(self, disable_decoding: bool = False, *args: Any, **options: Any) -> Any:
         if self._is_direct:
             return await super().read_response(disable_decoding, *args, **options)
         return next_reply(self._conversation, self.encoder, disable_decoding)
 
-    async def _connect_once(self) -> None:
-        if not self.is_connected:
-            with self._direct():
-                await self.connect_check_health(check_health=False, retry_socket_connect=False)
-            self._conversation.note_connected()
+    async def _run(self, call: Call) -> None:
+        if await self._was_closed_by_node():
+            await self._hang_up()
+        for pause_s in call.tries(self._has_socket):
+            if pause_s:
+                await asyncio.sleep(pause_s)
+            try:
+                await self._connect_once()
+                if not call.is_abandoned:
+                    await self._exchange(call.batch)
+            except Exception as error:
+                # Another task's `disconnect` can make a read fail in any way.
+                if not isinstance(error, redis.RedisError) and not call.is_abandoned:
+                    raise
+                call.batch.note_failed_try(error)
+                if call.batch.may_go_on() or call.batch.is_answered():
+                    await self._hang_up()
+        if not call.batch.is_answered():
+            self._quit()
+            await self._hang_up()
+        self._last_words = b""
+        call.finish()
 
-    async def _exchange(self, batch: Batch, encoded: list[bytes]) -> None:
-        with self._direct():
-            await super().send_packed_command(self._with_header(batch, encoded), check_health=False)
-            for place in range(1 + len(batch.commands)):
-                try:
-                    batch.note_reply(place, await super().read_response(disable_decoding=True))
-                except redis.ResponseError as error:
-                    batch.note_reply(place, error)
+    async def _was_closed_by_node(self) -> bool:
+        # The event loop looks at its sockets in one turn, and this task comes behind them in the next.
+        await asyncio.sleep(0)
+        await asyncio.sleep(0)
+        return self._has_socket and bool(self._reader.at_eof() or self._writer.is_closing())
+
+    async def _connect_once(self) -> None:
+        if self._has_socket:
+            return
+        try:
+            self._is_greeting = True
+            await self.connect_check_health(check_health=False, retry_socket_connect=False)
+            self._conversation.note_connected()
+        except BaseException:
+            await self._hang_up()
+            raise
+        finally:
+            self._is_greeting = False
+
+    async def _exchange(self, batch: Batch) -> None:
+        self._parser.is_in_batch, self._last_words = True, b""
+        try:
+            for part in batch.begin_send():
+                self._writer.write(part)
+                if self._writer.transport.get_write_buffer_size() or self._writer.is_closing():
+                    await asyncio.wait_for(self._writer.drain(), self.socket_timeout)
+        except (OSError, asyncio.TimeoutError) as error:
+            raise redis.ConnectionError(f"Error while writing to socket: {error!r}") from error
+        self._last_words = batch.last_words()
+        batch.note_header(await self._receive())
+        for place in range(len(batch.commands)):
+            batch.note_reply(place, await self._receive())
+
+    async def _receive(self) -> Any:
+        try:
+            return await super().read_response(disable_decoding=True, disconnect_on_error=False)
+        except redis.ResponseError as error:
+            return error
+
+    def _quit(self) -> None:
+        last_words, self._last_words = self._last_words, b""
+        if last_words and self._has_socket and not self._writer.is_closing():
+            self._writer.write(last_words)
+
+    async def _hang_up(self) -> None:
+        self._last_words = b""
+        if self._has_socket:
+            # A plain close would wait for a silent node to take what is unsent.
+            self._writer.transport.abort()
+            await super().disconnect(nowait=True)
 
 
 class Redis(redis.asyncio.Redis):
-    """redis.asyncio.Redis, with the same arguments. It repeats a command for `repeat_for_s`, and then
-    raises UnknownOutcome. A `connection_pool` that is given to it is changed to do the same."""
+    """redis.asyncio.Redis, with the same arguments. It repeats a command for `repeat_for_s`, which is
+    a minute by default, and then raises UnknownOutcome. A `connection_pool` that is given to it is
+    changed to do the same."""
 
-    def __init__(self, *args: Any, repeat_for_s: float = REPEAT_FOR_S, **options: Any) -> None:
+    def __init__(self, *args: Any, repeat_for_s: float | None = None, **options: Any) -> None:
         super().__init__(*args, **options)
         protect(self.connection_pool, _Repeating, repeat_for_s)
 

@@ -2,55 +2,63 @@ package onetrip;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.exceptions.JedisDataException;
 
-/** The commands of one flush, until each has a reply that is final. docs/clients.md describes BATCH. */
+/** Commands that are sent together, until each has a reply that is final. docs/clients.md describes BATCH. */
 final class Batch {
     private static final Object UNANSWERED = new Object();
     private static final long FIRST_PAUSE_MS = 50;
 
     final List<CommandArguments> commands;
+    private final Conversation conversation;
     private final Object[] replies;
-    private final String token = UUID.randomUUID().toString();
+    final String token = UUID.randomUUID().toString();
     private final long beganNs = System.nanoTime();
     private long lastReplyNs = beganNs;
     /** The age at which a blocking pop was last known to be waiting. */
     private long waitedMs;
-    long pauseMs = FIRST_PAUSE_MS;
+    private long pauseMs = FIRST_PAUSE_MS;
+    private boolean hasOlderReplies;
+    private boolean isHopeless;
     boolean wasSent;
     RuntimeException problem;
 
-    Batch(List<CommandArguments> commands) {
+    Batch(Conversation conversation, List<CommandArguments> commands) {
+        this.conversation = conversation;
         this.commands = commands;
         replies = new Object[commands.size()];
         Arrays.fill(replies, UNANSWERED);
     }
 
-    static boolean invitesRepeat(Object reply) {
-        return reply instanceof JedisDataException error
-            && String.valueOf(error.getMessage()).matches("(TRYAGAIN |UNKNOWN |ERR max number of clients).*");
-    }
-
-    long sinceLastReplyMs() {
-        return (System.nanoTime() - lastReplyNs) / 1_000_000;
-    }
-
-    boolean isDone() {
+    boolean isAnswered() {
         return answered() == replies.length;
     }
 
+    boolean mayGoOn(Duration repeatFor) {
+        var silence = Duration.ofNanos(System.nanoTime() - lastReplyNs).plusMillis(pauseMs);
+        return !isHopeless && (pauseMs == 0 || silence.compareTo(repeatFor) <= 0);
+    }
+
+    long nextPauseMs() {
+        long drawnMs = ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1);
+        pauseMs = Math.min(Math.max(2 * pauseMs, FIRST_PAUSE_MS), 1000);
+        return drawnMs;
+    }
+
     /** Begins a send. */
-    CommandArguments header(boolean wasWatching, boolean hasLostWatch) {
+    CommandArguments header() {
         var words = new CommandArguments(() -> "BATCH".getBytes(UTF_8)).addObjects(token, commands.size());
         if (wasSent) words.addObjects("AGAIN", (System.nanoTime() - beganNs) / 1_000_000, answered());
         if (waitedMs > 0) words.addObjects("WAITED", waitedMs);
-        if (wasWatching && (wasSent || hasLostWatch)) words.add("LOSTWATCH");
+        if (conversation.isWatching && (wasSent || conversation.hasLostWatch)) words.add("LOSTWATCH");
         wasSent = true;
+        hasOlderReplies = Arrays.stream(replies).anyMatch(reply -> reply != UNANSWERED);
         return words;
     }
 
@@ -60,7 +68,7 @@ final class Batch {
             if (problem.getMessage().equals("UNKNOWN still waiting")) {
                 lastReplyNs = System.nanoTime();
                 waitedMs = (lastReplyNs - beganNs) / 1_000_000;
-                pauseMs = FIRST_PAUSE_MS;
+                pauseMs = 0;
             }
         } else if (replies[place] == UNANSWERED) {
             replies[place] = reply;
@@ -68,13 +76,31 @@ final class Batch {
         }
     }
 
+    /** Takes note of a failed connection or credential provider, or of the refusal of a login or a BATCH. */
+    void noteFailedTry(RuntimeException error) {
+        problem = error;
+        isHopeless = error instanceof JedisDataException && !invitesRepeat(error)
+            && !begins(error, "ERR max number of clients");
+    }
+
     /** UNKNOWN is no JedisConnectionException, since libraries answer those by sending the command again. */
     List<Object> finish() {
-        if (!wasSent && problem != null) throw problem;
-        var all = new ArrayList<Object>(Arrays.asList(replies));
-        all.replaceAll(reply -> reply != UNANSWERED ? reply
-            : new JedisDataException("UNKNOWN it may or may not have been applied: " + problem.getMessage()));
-        return all;
+        for (int place = 0; place < replies.length; place++) {
+            if (replies[place] == UNANSWERED) {
+                replies[place] =
+                    new JedisDataException("UNKNOWN it may or may not have been applied: " + problem.getMessage());
+            }
+            conversation.noteEnded(commands.get(place), !(replies[place] instanceof Exception), hasOlderReplies);
+        }
+        return Arrays.asList(replies);
+    }
+
+    private static boolean invitesRepeat(Object reply) {
+        return begins(reply, "TRYAGAIN ") || begins(reply, "UNKNOWN ");
+    }
+
+    private static boolean begins(Object reply, String words) {
+        return reply instanceof JedisDataException error && String.valueOf(error.getMessage()).startsWith(words);
     }
 
     private int answered() {

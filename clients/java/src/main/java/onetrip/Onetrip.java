@@ -39,8 +39,13 @@ public final class Onetrip {
     /**
      * A command is repeated for {@code repeatFor}, and then fails with UNKNOWN. This connects once
      * at the start, so that a wrong address or password fails here.
+     *
+     * @throws IllegalArgumentException if the config has an {@code AuthXManager}
      */
     public static RedisClient create(HostAndPort node, JedisClientConfig config, Duration repeatFor) {
+        if (config.getAuthXManager() != null) {
+            throw new IllegalArgumentException("Onetrip has no tokens for an AuthXManager; use a credentialsProvider");
+        }
         int timeoutMs = Math.max(config.getSocketTimeoutMillis(), SILENCE_MS);
         var patient = DefaultJedisClientConfig.builder().from(config).socketTimeoutMillis(timeoutMs).build();
         RedisProtocol protocol;

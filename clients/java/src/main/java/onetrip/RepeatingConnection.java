@@ -6,9 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Connection;
@@ -17,27 +15,25 @@ import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
-import redis.clients.jedis.util.IOUtils;
 
-/** What Jedis takes for its connection. It outlives the real ones, and sends each flush as a batch. */
+/**
+ * What Jedis takes for its connection. It outlives the real ones, and sends each flush in batches.
+ *
+ * <p>Invariant: after a flush, each command has a reply and the link owes none, or else this is broken.
+ */
 final class RepeatingConnection extends Connection {
     private final HostAndPort node;
     private final JedisClientConfig config;
     private final Duration repeatFor;
-    private Connection real;
-    /** While this is set, the library uses the real connection as it is, from any thread. */
-    private volatile boolean isSubscriber;
+    private volatile Link link;
+    /** While this is set, the library uses its connection as it is, from any thread. */
+    private volatile Link subscriber;
+    private volatile boolean isDisconnected;
 
+    private final Conversation conversation = new Conversation();
     private List<CommandArguments> unsent = new ArrayList<>();
-    /** A block must be in one batch, so its commands wait here for their EXEC. */
-    private final List<CommandArguments> openBlock = new ArrayList<>();
-    /** So many of the next batch's commands have had their reply while they were in the open block. */
-    private int held;
     /** A reply may be null. */
     private final Queue<Object> replies = new LinkedList<>();
-    private boolean isWatching;
-    private boolean wasWatching;
-    private boolean hasLostWatch;
 
     RepeatingConnection(HostAndPort node, JedisClientConfig config, RedisProtocol protocol, Duration repeatFor) {
         super(node);
@@ -49,105 +45,142 @@ final class RepeatingConnection extends Connection {
 
     @Override
     public void sendCommand(CommandArguments command) {
-        String name = nameOf(command);
-        if (!isSubscriber && name.endsWith("SUBSCRIBE")) {
-            disconnect();
-            real = new Connection(node, config);
-            real.setTimeoutInfinite();
-            isSubscriber = true;
+        if (subscriber == null && Conversation.nameOf(command).endsWith("SUBSCRIBE")) {
+            flush();
+            hangUp();
+            subscriber = new Link(node, config);
+            subscriber.connection.setTimeoutInfinite();
         }
-        if (isSubscriber) {
-            real.sendCommand(command);
-        } else if (!openBlock.isEmpty() || name.equals("MULTI")) {
-            openBlock.add(command);
-            if (name.equals("EXEC") || name.equals("DISCARD")) {
-                unsent.addAll(openBlock);
-                openBlock.clear();
-                isWatching = false;
-            }
-        } else {
-            unsent.add(command);
-            isWatching = name.equals("WATCH") || isWatching && !name.equals("UNWATCH");
-        }
+        var listening = subscriber;
+        if (listening != null) listening.connection.sendCommand(command);
+        else unsent.add(command);
     }
 
     @Override
     protected void flush() {
-        if (isSubscriber) {
-            // No other public method only flushes.
-            real.getMany(0);
+        if (isDisconnected) throw new JedisConnectionException("Attempting to write to a broken connection.");
+        var listening = subscriber;
+        if (listening != null) {
+            listening.flush();
             return;
         }
-        var batch = new Batch(unsent);
+        var commands = unsent;
         unsent = new ArrayList<>();
         try {
-            repeat(batch);
-            var all = batch.finish();
-            for (int place = 0; place < openBlock.size(); place++) {
-                all.add((place == 0 ? "OK" : "QUEUED").getBytes(UTF_8));
-            }
-            replies.addAll(all.subList(held, all.size()));
-        } finally {
-            held = openBlock.size();
-            // A WATCH that this batch began is on the connection that answered it.
-            hasLostWatch &= isWatching && (wasWatching || batch.problem != null);
-            if (!batch.commands.isEmpty()) wasWatching = isWatching;
+            replies.addAll(run(commands));
+        } catch (RuntimeException | Error error) {
+            disconnect();
+            throw error;
         }
     }
 
     @Override
     protected Object readProtocolWithCheckingBroken() {
-        if (isSubscriber) return real.getUnflushedObject();
+        if (replies.isEmpty()) {
+            var listening = subscriber;
+            if (listening == null) throw new JedisConnectionException("Attempting to read from a broken connection.");
+            return listening.connection.getUnflushedObject();
+        }
         Object reply = replies.remove();
         if (reply instanceof JedisDataException error) throw error;
         return reply;
     }
 
+    /** Throws only if nothing was sent. Otherwise it returns a reply for each command. */
+    private List<Object> run(List<CommandArguments> commands) {
+        // The caller has had a reply for the commands of the open block.
+        int held = conversation.openBlock.size();
+        var all = new ArrayList<Object>();
+        RuntimeException failure = null;
+        for (var part : conversation.divide(commands)) {
+            var batch = new Batch(conversation, part);
+            if (failure == null) repeat(batch);
+            else batch.problem = failure;
+            if (!batch.isAnswered()) failure = batch.problem;
+            if (failure != null && !batch.wasSent && all.isEmpty()) throw failure;
+            all.addAll(batch.finish());
+        }
+        for (int place = 0; place < conversation.openBlock.size(); place++) {
+            all.add((place == 0 ? "OK" : "QUEUED").getBytes(UTF_8));
+        }
+        return all.subList(held, all.size());
+    }
+
     private void repeat(Batch batch) {
-        for (; !batch.isDone(); batch.pauseMs = Math.min(2 * batch.pauseMs, 1000)) {
-            try {
-                exchange(batch);
-            } catch (JedisConnectionException | JedisDataException error) {
-                batch.problem = error;
-                disconnect();
-                if (error instanceof JedisDataException && !Batch.invitesRepeat(error)) return;
+        if (link != null && link.wasClosedByNode()) hangUp();
+        if (link == null && batch.commands.size() == 1 && Conversation.nameOf(batch.commands.get(0)).equals("UNWATCH")) {
+            // Tidying up after an outage need not wait for its end.
+            batch.noteReply(0, "OK".getBytes(UTF_8));
+            return;
+        }
+        while (true) {
+            boolean isLinkSound = exchange(batch);
+            boolean isGivenUp = isDisconnected || Thread.currentThread().isInterrupted();
+            if (!batch.isAnswered() && (isGivenUp || !batch.mayGoOn(repeatFor))) {
+                if (link != null) link.quit();
+                hangUp();
+                return;
             }
-            long pauseMs = batch.pauseMs;
-            boolean isOver = batch.sinceLastReplyMs() + pauseMs > repeatFor.toMillis();
-            if (batch.isDone() || isOver || Thread.currentThread().isInterrupted()) return;
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs) * 1_000_000);
+            if (!isLinkSound) hangUp();
+            if (batch.isAnswered()) {
+                if (link != null) link.noteIdle();
+                return;
+            }
+            LockSupport.parkNanos(batch.nextPauseMs() * 1_000_000);
         }
     }
 
-    private void exchange(Batch batch) {
-        if (real == null) real = new Connection(node, config);
-        real.sendCommand(batch.header(wasWatching, hasLostWatch));
-        batch.commands.forEach(real::sendCommand);
-        real.getOne();
-        for (int place = 0; place < batch.commands.size(); place++) {
-            batch.noteReply(place, real.getMany(1).get(0));
+    /** Returns whether it has read a reply to every command. */
+    private boolean exchange(Batch batch) {
+        try {
+            if (link == null) link = new Link(node, config);
+            if (isDisconnected) throw new JedisConnectionException("The connection was closed.");
+            link.send(batch);
+            if (link.receive() instanceof JedisDataException refusal) throw refusal;
+            for (int place = 0; place < batch.commands.size(); place++) {
+                batch.noteReply(place, link.receive());
+            }
+            return true;
+        } catch (RuntimeException error) {
+            batch.noteFailedTry(error);
+            return false;
         }
     }
 
-    /** Of the command itself, if it is under a ONCE of the application's own. */
-    private static String nameOf(CommandArguments command) {
-        for (int at = 0; ; at += 2) {
-            String name = new String(command.get(at).getRaw(), UTF_8).toUpperCase(Locale.ROOT);
-            if (!(name.equals("ONCE") || name.equals("PX")) || at + 2 >= command.size()) return name;
-        }
+    private void hangUp() {
+        if (link != null) link.close();
+        link = null;
+        conversation.hasLostWatch = true;
+    }
+
+    /** Returns it to the pool, which must not lend out what one user has left unfinished. */
+    @Override
+    public void close() {
+        if (subscriber != null || !unsent.isEmpty() || !replies.isEmpty()) disconnect();
+        super.close();
+    }
+
+    /** Another thread may call this, to end a call that is under way. */
+    @Override
+    public void disconnect() {
+        isDisconnected = true;
+        setBroken();
+        rollbackTimeout();
+        var current = link;
+        if (current != null) current.quit();
     }
 
     @Override
-    public void disconnect() {
-        isSubscriber = false;
-        IOUtils.closeQuietly(real);
-        real = null;
-        hasLostWatch = true;
+    public void forceDisconnect() {
+        disconnect();
     }
+
+    @Override
+    public void connect() {}
 
     @Override
     public boolean isConnected() {
-        return true;
+        return !isDisconnected;
     }
 
     @Override
@@ -156,6 +189,8 @@ final class RepeatingConnection extends Connection {
     /** The library calls this when it has stopped listening. */
     @Override
     public void rollbackTimeout() {
-        if (isSubscriber) disconnect();
+        var listening = subscriber;
+        subscriber = null;
+        if (listening != null) listening.close();
     }
 }

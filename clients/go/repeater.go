@@ -1,0 +1,183 @@
+package onetrip
+
+import (
+	"bufio"
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+)
+
+type dialer func(context.Context) (net.Conn, error)
+
+// A repeater sends batches until they are answered, through as many sockets as that takes.
+//
+// Invariant: between two calls of run, its socket is nil or owes no reply.
+type repeater struct {
+	conversation
+	dial      dialer
+	login     login
+	repeatFor time.Duration
+	// Ends when the connection is closed, which another goroutine may do.
+	life context.Context
+
+	socket   *socket
+	detach   func() bool
+	greeting greeting
+	// The caller's own, for the commands that are being run.
+	deadline time.Time
+}
+
+// run fails only if nothing was sent. Otherwise it returns a reply for each command.
+func (r *repeater) run(commands []request, deadline time.Time) (frame, error) {
+	r.deadline = deadline
+	// The caller has had a reply for the commands of the open block.
+	held := len(r.openBlock)
+	var replies []frame
+	var failure error
+	for _, part := range r.divide(commands) {
+		b := newBatch(&r.conversation, part)
+		if b.problem = failure; failure == nil {
+			failure = r.repeat(b)
+		}
+		if failure != nil && b.sends == 0 && replies == nil {
+			return nil, failure
+		}
+		replies = append(replies, b.finish()...)
+		for place, command := range part {
+			// A later socket must not bring back an age that the caller may have given up.
+			reply := b.replies[place]
+			if command.is("READWRITE") || !reply.isError() && !slices.Equal(reply, queuedReply) {
+				r.greeting.note(command)
+			}
+		}
+	}
+	for place := range r.openBlock {
+		replies = append(replies, []frame{okReply, queuedReply}[min(place, 1)])
+	}
+	return slices.Concat(replies[held:]...), nil
+}
+
+// repeat fails if it leaves a command unanswered.
+func (r *repeater) repeat(b *batch) error {
+	if r.socket == nil && len(b.commands) == 1 && b.commands[0].is("UNWATCH") {
+		// Tidying up after an outage need not wait for its end.
+		b.noteReply(0, okReply)
+		return nil
+	}
+	for {
+		err := r.exchange(b)
+		if err != nil {
+			b.problem = err
+		}
+		end := earlier(b.lastReply.Add(r.repeatFor), r.deadline)
+		isOver := b.pause > 0 && time.Until(end) < b.pause || err != nil && !isOutage(err) || r.life.Err() != nil
+		if isOver && !b.isAnswered() {
+			if r.socket != nil {
+				r.socket.quit()
+			}
+			r.hangUp()
+			return b.problem
+		}
+		if err != nil {
+			r.hangUp()
+		}
+		if b.isAnswered() {
+			if r.socket != nil {
+				r.socket.watchWhileIdle()
+			}
+			return nil
+		}
+		select {
+		case <-time.After(b.pause/2 + rand.N(b.pause/2+1)):
+		case <-r.life.Done():
+		}
+		b.pause = min(max(2*b.pause, firstPause), time.Second)
+	}
+}
+
+func (r *repeater) exchange(b *batch) error {
+	if err := r.connect(r.life); err != nil {
+		return err
+	}
+	// BATCH needs a login, so what sets the connection up goes without it.
+	isBare := !slices.ContainsFunc(b.commands, func(command request) bool { return command.setting() == "" })
+	var data []byte
+	if !isBare {
+		data = b.header()
+	}
+	for _, command := range b.commands {
+		data = append(data, command.frame...)
+	}
+	if err := r.socket.send(data, r.deadline); err != nil {
+		return err
+	}
+	if !isBare {
+		r.socket.unanswered.Store(&b.token)
+		if err := r.receiveSuccess(); err != nil {
+			return err
+		}
+	}
+	for place := range b.commands {
+		reply, err := r.socket.receive(r.deadline)
+		if err != nil {
+			return err
+		}
+		if isBare && isOutage(reply) {
+			return reply
+		}
+		b.noteReply(place, reply)
+	}
+	return nil
+}
+
+func (r *repeater) isConnected() bool {
+	return r.socket != nil && !r.socket.wasClosed.Load()
+}
+
+func (r *repeater) connect(ctx context.Context) error {
+	if r.isConnected() {
+		return nil
+	}
+	r.hangUp()
+	if !r.deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, r.deadline)
+		defer cancel()
+	}
+	greeting, err := r.greeting.frames(ctx, r.login)
+	if err != nil {
+		return err
+	}
+	dialed, err := r.dial(ctx)
+	if err != nil {
+		return err
+	}
+	r.socket = &socket{Conn: dialed, reader: bufio.NewReader(dialed)}
+	r.detach = context.AfterFunc(r.life, r.socket.quit)
+	err = r.socket.send(slices.Concat(greeting...), r.deadline)
+	for place := 0; place < len(greeting) && err == nil; place++ {
+		err = r.receiveSuccess()
+	}
+	if err != nil {
+		r.hangUp()
+	}
+	return err
+}
+
+func (r *repeater) hangUp() {
+	if r.socket != nil {
+		r.detach()
+		r.socket.Close()
+	}
+	r.socket, r.hasLostWatch = nil, true
+}
+
+func (r *repeater) receiveSuccess() error {
+	reply, err := r.socket.receive(r.deadline)
+	if err == nil && reply.isError() {
+		return reply
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package onetrip;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import redis.clients.jedis.CommandArguments;
+
+/** What a connection remembers from one batch to the next. */
+final class Conversation {
+    private static final Set<String> ENDS_BLOCK = Set.of("EXEC", "DISCARD", "RESET");
+    private static final Set<String> BLOCKING_POPS =
+        Set.of("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP");
+
+    /** A block must be in one batch, so its commands wait here for their EXEC. */
+    final List<CommandArguments> openBlock = new ArrayList<>();
+    /** The caller has been told that a WATCH succeeded, and has not ended it. */
+    boolean isWatching;
+    boolean hasLostWatch;
+
+    /**
+     * The commands of each batch that can now be sent. A blocking pop is a batch by itself, since the
+     * node takes the batch's age for the time that the pop has waited.
+     */
+    List<List<CommandArguments>> divide(List<CommandArguments> commands) {
+        var parts = new ArrayList<List<CommandArguments>>();
+        var part = new ArrayList<CommandArguments>();
+        for (var command : commands) {
+            String name = nameOf(command);
+            if (!openBlock.isEmpty() || name.equals("MULTI")) {
+                openBlock.add(command);
+                if (ENDS_BLOCK.contains(name)) {
+                    part.addAll(openBlock);
+                    openBlock.clear();
+                }
+            } else if (BLOCKING_POPS.contains(name)) {
+                parts.addAll(List.of(part, List.of(command)));
+                part = new ArrayList<>();
+            } else {
+                part.add(command);
+            }
+        }
+        parts.add(part);
+        parts.removeIf(List::isEmpty);
+        return parts;
+    }
+
+    /** A WATCH that was sent again does not cover what was read before, and so {@code isLate}. */
+    void noteEnded(CommandArguments command, boolean hasSucceeded, boolean isLate) {
+        String name = nameOf(command);
+        if (ENDS_BLOCK.contains(name) || name.equals("UNWATCH")) {
+            isWatching = false;
+        } else if (name.equals("WATCH") && hasSucceeded) {
+            hasLostWatch = isWatching && hasLostWatch || isLate;
+            isWatching = true;
+        }
+    }
+
+    /** Of the command itself, if it is under a ONCE of the application's own. */
+    static String nameOf(CommandArguments command) {
+        for (int at = 0; ; at += 2) {
+            String name = new String(command.get(at).getRaw(), UTF_8).toUpperCase(Locale.ROOT);
+            if (!(name.equals("ONCE") || name.equals("PX")) || at + 2 >= command.size()) return name;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+// What to send and when to give up, without any IO. docs/clients.md describes BATCH.
+"use strict";
+
+const { randomBytes } = require("node:crypto");
+const { ReplyError } = require("ioredis");
+
+/** @typedef {import("./lanes").Call} Call */
+/** @typedef {PromiseSettledResult<unknown>} Outcome */
+
+const FIRST_PAUSE_MS = 5;
+const ENDS_BLOCK = ["exec", "discard", "reset"];
+
+/** The WATCH of a client's connection. */
+class Watch {
+  isInForce = false;
+  isLost = false;
+}
+
+/** Commands that are sent together, until each has a reply that is final. */
+class Batch {
+  token = randomBytes(12).toString("base64url");
+  began = performance.now();
+  lastReply = this.began;
+  /** The age at which a blocking pop was last known to be waiting. */
+  waitedMs = 0;
+  pauseMs = FIRST_PAUSE_MS;
+  sends = 0;
+  /** @type {Error} */
+  problem = new Error("Connection is closed.");
+  isHopeless = false;
+  /** Ends its pause early. */
+  wake = () => {};
+
+  /**
+   * @param {import("./lanes").Unit[]} units
+   * @param {Watch} watch
+   */
+  constructor(units, watch) {
+    /** Those with a command that is unanswered. */
+    this.units = units;
+    this.calls = units.flatMap((unit) => unit.calls);
+    this.unanswered = new Set(this.calls);
+    this.watch = watch;
+    this.wasWatching = watch.isInForce;
+    /** @type {Call[]} Those that began the watch which it leaves in force. */
+    this.newWatches = [];
+    let isEarlierWatch = watch.isInForce;
+    for (const call of this.calls) {
+      if (call.name === "watch") {
+        watch.isInForce = true;
+        if (!isEarlierWatch) this.newWatches.push(call);
+      } else if (call.name === "unwatch" || ENDS_BLOCK.includes(call.name)) {
+        [watch.isInForce, isEarlierWatch, this.newWatches] = [false, false, []];
+      }
+    }
+  }
+
+  /** Returns the arguments of BATCH. */
+  beginSend() {
+    const header = [this.token, this.calls.length];
+    if (this.sends > 0) header.push("AGAIN", this.#ageMs(), this.calls.findIndex((call) => this.unanswered.has(call)));
+    if (this.waitedMs > 0) header.push("WAITED", this.waitedMs);
+    if (this.wasWatching && (this.sends > 0 || this.watch.isLost)) header.push("LOSTWATCH");
+    if (this.newWatches.length > 0) this.watch.isLost = false;
+    // A WATCH that is sent again does not cover what was read before.
+    this.watch.isLost ||= this.unanswered.size < this.calls.length && this.calls.some((call) => call.name === "watch");
+    this.sends++;
+    return header;
+  }
+
+  /**
+   * Takes note of a failed connection, or of the refusal of a BATCH.
+   * @param {Error} error
+   */
+  noteFailedTry(error) {
+    if (this.isHopeless) return;
+    this.problem = error;
+    this.isHopeless = isFinal(error) && !error.message.startsWith("ERR max number of clients");
+  }
+
+  /**
+   * Returns whether this is the outcome that the caller is to get.
+   * @param {Call} call
+   * @param {Outcome} outcome
+   */
+  noteOutcome(call, outcome) {
+    if (outcome.status === "rejected" && !isFinal(outcome.reason)) {
+      this.problem = outcome.reason;
+      if (outcome.reason.message === "UNKNOWN still waiting") {
+        [this.lastReply, this.waitedMs, this.pauseMs] = [performance.now(), this.#ageMs(), 0];
+      }
+      return false;
+    }
+    if (!this.unanswered.delete(call)) return false;
+    this.lastReply = performance.now();
+    if (outcome.status === "fulfilled" && this.newWatches.includes(call)) this.newWatches = [];
+    return true;
+  }
+
+  /** Removes and returns the units whose commands have all been answered. */
+  takeAnswered() {
+    const isOpen = (/** @type {import("./lanes").Unit} */ unit) => unit.calls.some((it) => this.unanswered.has(it));
+    const answered = this.units.filter((unit) => !isOpen(unit));
+    this.units = this.units.filter(isOpen);
+    return answered;
+  }
+
+  /** @param {number} repeatForMs */
+  mayGoOn(repeatForMs) {
+    const isLate = this.pauseMs > 0 && performance.now() + this.pauseMs > this.lastReply + repeatForMs;
+    return this.unanswered.size > 0 && !this.isHopeless && !isLate;
+  }
+
+  nextPauseMs() {
+    const pauseMs = this.pauseMs * (0.5 + Math.random() / 2);
+    this.pauseMs = Math.min(Math.max(2 * this.pauseMs, FIRST_PAUSE_MS), 1000);
+    return pauseMs;
+  }
+
+  /** What the unanswered commands fail with. */
+  failure() {
+    if (this.sends === 0) return this.problem;
+    return new ReplyError(`UNKNOWN it may or may not have been applied: ${this.problem.message}`);
+  }
+
+  #ageMs() {
+    return Math.floor(performance.now() - this.began);
+  }
+}
+
+/** @param {Error} error */
+function isFinal(error) {
+  return error instanceof ReplyError && !/^(TRYAGAIN|UNKNOWN) /.test(error.message);
+}
+
+module.exports = { Batch, ENDS_BLOCK, Watch, isFinal };

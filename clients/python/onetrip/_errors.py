@@ -1,0 +1,64 @@
+"""Errors are judged by their text as it arrived, since redis-py's classes change with its versions."""
+
+from typing import Any
+
+from redis import exceptions
+
+# It is mixed into whichever class the library had.
+Base: Any = object
+
+
+class UnknownOutcome(exceptions.ResponseError):
+    """The command may or may not have been applied. It is no ConnectionError, since libraries
+    answer those by sending the command again."""
+
+
+class KeepingText(Base):  # type: ignore[misc]
+    """A parser whose errors keep their text."""
+
+    is_in_batch = False
+
+    def parse_error(self, text: str) -> Any:
+        error: Any = super().parse_error(text)
+        if self.is_in_batch and not isinstance(error, exceptions.ResponseError):
+            # The library takes LOADING and the like for a lost connection, but any script may say so.
+            plain, error = error, exceptions.ResponseError(text)
+            error.as_plain = plain
+        error.text_as_sent = text
+        return error
+
+
+class FallibleCredentials:
+    """A provider's failure is one failed try. Its own exception would hide that a write is in doubt."""
+
+    def __init__(self, provider: Any) -> None:
+        self._provider = provider
+
+    def get_credentials(self) -> Any:
+        try:
+            return self._provider.get_credentials()
+        except Exception as error:
+            raise exceptions.ConnectionError(f"the credential provider failed: {error!r}") from error
+
+    async def get_credentials_async(self) -> Any:
+        try:
+            return await self._provider.get_credentials_async()
+        except Exception as error:
+            raise exceptions.ConnectionError(f"the credential provider failed: {error!r}") from error
+
+
+def text_of(reply: Any) -> str:
+    """Empty unless it is an error that a node has sent."""
+    return getattr(reply, "text_as_sent", "")
+
+
+def invites_repeat(reply: Any) -> bool:
+    return text_of(reply).startswith(("TRYAGAIN ", "UNKNOWN "))
+
+
+def is_outage(error: Exception) -> bool:
+    """Whether a connection or a BATCH that failed in this way may succeed later."""
+    if text := text_of(error):
+        return invites_repeat(error) or text.startswith("ERR max number of clients")
+    is_lost = isinstance(error, exceptions.ConnectionError | exceptions.TimeoutError)
+    return is_lost and not isinstance(error, exceptions.AuthenticationError)
