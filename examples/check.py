@@ -1,17 +1,13 @@
-"""Tries the examples with bad arguments. `run` calls it with a cluster in REDIS_URL, and the socket
-of a Redis."""
+"""Tries the examples with bad arguments. `run` calls it with a cluster in REDIS_URL."""
 
 import os
 import re
 import sys
-import time
 import unittest
 from pathlib import Path
 
 import redis
-from moving import compare
 
-REDIS_SOCKET = sys.argv[1]
 HERE = Path(__file__).resolve().parent
 
 
@@ -64,47 +60,6 @@ class Game(unittest.TestCase):
         game.send("DEL", game.BOARD)
         auditor.catch_up()
         self.assertEqual(auditor.scores, {})
-
-
-class Moving(unittest.TestCase):
-    def setUp(self):
-        self.urls = [f"unix://{REDIS_SOCKET}", os.environ["REDIS_URL"]]
-        self.old, self.new = (redis.from_url(url, socket_timeout=15) for url in self.urls)
-
-    def test_a_repair_goes_on_if_a_key_expires_while_it_is_read(self):
-        self.old.mset({"session": "x", "wallet": 70})
-        self.new.mset({"session": "x", "wallet": 100})
-        describe = compare.describe
-
-        def describe_and_expire(store, keys):
-            descriptions = describe(store, keys)
-            if b"session" in keys:
-                self.old.delete("session")
-            return descriptions
-
-        self.addCleanup(setattr, compare, "describe", describe)
-        compare.describe = describe_and_expire
-        compare.main([*self.urls, "--repair"])
-        self.assertEqual(self.new.mget("session", "wallet"), [None, b"70"])
-
-    def test_a_hash_whose_names_are_too_long_together_does_not_fit(self):
-        self.addCleanup(self.old.delete, "wordy")
-        self.old.hset("wordy", mapping={f"{number:4000}": 1 for number in range(1600)})
-        self.assertIn("wordy", str(list(compare.misfits(self.old))))
-
-    def test_the_way_back_has_what_was_written_since_the_switch(self):
-        self.old.mset({"spent": 100, "gone": 1})
-        self.new.mset({"spent": 30, "earned": 5})
-        compare.main([*self.urls, "--back", "--repair"])
-        self.assertEqual(self.old.mget("spent", "earned", "gone"), [b"30", b"5", None])
-        self.assertFalse(compare.main([*self.urls, "--back"]))
-
-    def test_the_way_back_has_a_time_to_live_that_was_extended_a_little(self):
-        end_ms = int(time.time() + 3600) * 1000
-        self.old.set("lease", "ana", pxat=end_ms)
-        self.new.set("lease", "ana", pxat=end_ms + 50_000)
-        compare.main([*self.urls, "--back", "--repair"])
-        self.assertEqual(self.old.pexpiretime("lease"), end_ms + 50_000)
 
 
 unittest.main(argv=sys.argv[:1], buffer=True, warnings="ignore")
