@@ -27,6 +27,7 @@ from unittest import mock
 import onetrip
 import onetrip.asyncio
 import redis
+from relay import in_background
 
 BUILT, LIBRARIES = sys.argv[1:]
 HERE = Path(__file__).resolve().parent
@@ -37,14 +38,6 @@ SHOPS = {
     "go-redis": [f"{LIBRARIES}/shop"],
     "Jedis": ["java", "-cp", f"{LIBRARIES}/java/*", HERE / "Shop.java"],
 }
-
-
-def in_background(work, *arguments):
-    def quietly():
-        with contextlib.suppress(OSError):
-            work(*arguments)
-
-    threading.Thread(target=quietly, daemon=True).start()
 
 
 class Cutter:
@@ -267,9 +260,9 @@ class Packages(unittest.TestCase):
             store = onetrip.Redis(*listener.getsockname(), password=PASSWORD, repeat_for_s=1)
             store.ping()
         store.connection_pool.disconnect()
-        with mock.patch.object(onetrip, "Batch", wraps=onetrip.Batch) as batches:
+        with mock.patch.object(onetrip._common, "Call", wraps=onetrip.Call) as calls:
             self.assertRaises(redis.ConnectionError, store.get, "anything")
-        self.assertEqual(batches.call_count, 1)
+        self.assertEqual(calls.call_count, 1)
 
 
 unittest.main(argv=sys.argv[:1], warnings="ignore")

@@ -1,0 +1,417 @@
+"""The table of cases. Each gets a caller that has connected through a relay of its own, and a stage.
+
+A case with no fault also runs through the plain library on redis-server, and must print the same.
+"""
+
+import time
+from dataclasses import dataclass
+from functools import partial
+
+from relay import (
+    FULL,
+    STARTING,
+    answer,
+    cut_at_reply,
+    cut_before,
+    cut_during,
+    delay_until_hang_up,
+    mute,
+    then_turn_away,
+)
+from servers import until
+
+PACKAGES = "python asyncio node go java"
+ALL = PACKAGES + " rust"
+UNKNOWN = "-UNKNOWN it may or may not have been applied"
+CASES = []
+
+
+@dataclass
+class Case:
+    name: str
+    run: object
+    languages: str
+    has_fault: bool
+    repeat_for_s: int = 60
+    protocol: int = 3
+    has_own_user: bool = False
+
+
+def case(languages=PACKAGES, *, has_fault=True, **settings):
+    def add(run):
+        CASES.append(Case(run.__name__, run, languages, has_fault, **settings))
+        return run
+
+    return add
+
+
+like_plain = partial(case, has_fault=False)
+
+
+# The slowest come first, so that the others run meanwhile.
+
+
+@case(ALL)
+def write_gets_past_a_silent_node(do, stage):
+    stage.relay.at("INCR", mute)
+    assert do("call", "INCR @") == "1"
+
+
+@case(repeat_for_s=2)
+def long_pipeline_to_a_silent_node_ends(do, stage):
+    do("pipeline", "PING", "PING")
+    stage.relay.freeze()
+    stage.relay.turn_away(600)
+    replies = do("pipeline", *["SET @ " + "x" * 100_000] * 100).split("\t")
+    assert len(replies) == 100 and all(reply.startswith(UNKNOWN) for reply in replies)
+
+
+@case()
+def second_pop_of_a_pipeline_has_its_own_wait(do, stage):
+    began = time.monotonic()
+    assert do("pipeline", "BLPOP @a 11", "BLPOP @b 3", "INCR @") == "nil\tnil\t1"
+    assert time.monotonic() - began > 13.5
+
+
+@case()
+def pop_gets_its_element_after_an_outage_longer_than_its_timeout(do, stage):
+    do("call", "RPUSH @ first second")
+    stage.relay.at("BLPOP", then_turn_away(cut_at_reply(1), 12))
+    assert do("pop", "@ 1") == "[@ first]"
+    assert do("call", "LRANGE @ 0 -1") == "[second]"
+
+
+# Uses with no fault.
+
+
+@like_plain(ALL)
+@like_plain(protocol=2)
+def commands_pipelines_and_blocks(do, stage):
+    assert do("call", "GET @") == "nil"
+    assert do("pipeline", "SET @ a", "GET @", "APPEND @ b", "MGET @ @none") == "OK\ta\t2\t[ab nil]"
+    assert "not an integer" in do("call", "INCR @")
+    assert do("pipeline", "LPUSH @ a", "INCR @n").endswith("\t1")
+    assert do("block", "INCR @n", "GET @") == "[2 ab]"
+    assert do("call", "EVAL return~redis.call('INCR',KEYS[1]) 1 @n") == "3"
+    assert do("call", "EVAL return~{err='UNKNOWN_ITEM~sword'} 1 @").startswith("-UNKNOWN_ITEM sword")
+
+
+@like_plain()
+@like_plain(protocol=2)
+def watches(do, stage):
+    assert (do("watch", "@"), do("read", "@"), do("block", "INCR @")) == ("OK", "nil", "[1]")
+    do("watch", "@")
+    stage.ask("INCR @")
+    assert do("block", "INCR @") == "aborted"
+    do("watch", "@")
+    do("unwatch")
+    stage.ask("INCR @")
+    assert do("block", "INCR @") == "[4]"
+
+
+@like_plain()
+@like_plain(protocol=2)
+def pops_and_messages(do, stage):
+    assert do("pop", "@ 1") == "nil"
+    assert do("pipeline", "RPUSH @ a b", "BLPOP @ 1", "LLEN @") == "2\t[@ a]\t1"
+    assert do("pop", "@ 0") == "[@ b]"
+    do("subscribe", "@")
+    assert (do("call", "PUBLISH @ hello"), do("hear")) == ("1", "hello")
+
+
+@case(ALL)
+def scripts_own_error_is_no_lost_connection(do, stage):
+    for count, words in enumerate(["LOADING the level", "NOAUTH for you", "ERR max number of clients reached"]):
+        script = f"EVAL return~{{err='{words.replace(' ', '~')}'}} 1 @"
+        refusal, number = do("pipeline", script, "INCR @").split("\t")
+        assert refusal.startswith("-" + words) and number == str(2 * count + 1)
+        assert do("block", script, "INCR @").startswith("[-" + words)
+
+
+@case(ALL)
+def message_goes_out_once(do, stage):
+    with stage.listening("@") as heard:
+        assert do("call", "PUBLISH @ first") == "1"
+        stage.relay.at("PUBLISH", cut_at_reply(stage.first_place))
+        assert do("call", "EVAL redis.call('PUBLISH','@','second') 0") == "nil"
+        stage.relay.at("PUBLISH", cut_at_reply(stage.first_place))
+        assert not do("call", "PUBLISH @ third").startswith("-TRYAGAIN")
+        stage.ask("PUBLISH @ last")
+        assert sorted(heard() for _ in range(4)) == ["first", "last", "second", "third"]
+
+
+# Lost connections.
+
+
+def every_cut(stage, replies):
+    return [cut_before, cut_during, *map(cut_at_reply, range(stage.first_place + replies))]
+
+
+@case(ALL)
+def write_is_cut_at_every_point(do, stage):
+    for count, cut in enumerate(every_cut(stage, 1), 1):
+        stage.relay.at("INCR", cut)
+        assert do("call", "INCR @") == str(count)
+
+
+@case()
+def pipeline_is_cut_at_every_point(do, stage):
+    for count, cut in enumerate(every_cut(stage, 4), 1):
+        stage.relay.at("INCR", cut)
+        assert do("pipeline", "SET @ a", "INCR @n", "GET @", "APPEND @ b") == f"OK\t{count}\ta\t2"
+
+
+@case()
+def block_is_cut_at_every_point(do, stage):
+    for count, cut in enumerate(every_cut(stage, 4), 1):
+        stage.relay.at("INCR", cut)
+        assert do("block", "INCR @a", "INCR @b") == f"[{count} {count}]"
+
+
+@case()
+def pop_is_cut_at_every_point(do, stage):
+    do("call", "RPUSH @ 0 1 2 3 4")
+    for count, cut in enumerate(every_cut(stage, 1)):
+        stage.relay.at("BLPOP", cut)
+        assert do("pop", "@ 0") == f"[@ {count}]"
+    assert do("call", "LRANGE @ 0 -1") == "[4]"
+
+
+@case()
+def watched_block_is_aborted_unless_it_ran(do, stage):
+    for word, cut, reply in [
+        ("GET", cut_before, "aborted"),
+        ("EXEC", cut_during, "aborted"),
+        ("EXEC", cut_at_reply(3), "[1]"),
+        ("WATCH", cut_at_reply(1), "[2]"),
+    ]:
+        stage.relay.at(word, cut)
+        do("watch", "@")
+        do("read", "@")
+        assert do("block", "INCR @") == reply
+
+
+@case("python asyncio node java")
+def watch_that_is_sent_again_does_not_cover_an_earlier_read(do, stage):
+    def fail_the_last(link, request):
+        stage.ask("SET @ theirs")
+        answer(b"+OK\r\n+OK\r\n+OK\r\n$3\r\nold\r\n-TRYAGAIN busy\r\n")(link, request)
+
+    stage.relay.at("WATCH", fail_the_last)
+    assert do("pipeline", "UNWATCH", "watch @", "GET @", "GET @other") == "OK\tOK\told\tnil"
+    assert do("block", "SET @ mine") == "aborted"
+
+
+@case(ALL)
+def write_waits_for_a_node_that_is_starting_or_full(do, stage):
+    for count, refusal in enumerate([STARTING, FULL], 1):
+        stage.relay.at("INCR", then_turn_away(cut_at_reply(stage.first_place), 1, refusal))
+        assert do("call", "INCR @") == str(count)
+
+
+@case()
+def write_is_repeated_after_unknown_and_tryagain(do, stage):
+    for refusal in [b"UNKNOWN no quorum", b"TRYAGAIN busy"]:
+        stage.relay.at("INCR", answer(b"+OK\r\n-%s\r\n" % refusal))
+    assert do("call", "INCR @") == "1"
+
+
+@case()
+def write_in_doubt_is_unknown_if_the_login_is_refused(do, stage):
+    stage.relay.at("INCR", then_turn_away(cut_at_reply(1), 600, b"-WRONGPASS no\r\n" * 8))
+    assert do("call", "INCR @").startswith(UNKNOWN)
+
+
+@case()
+def first_message_on_a_connection_that_was_closed_while_idle(do, stage):
+    with stage.listening("@") as heard:
+        stage.relay.cut_all()
+        time.sleep(2)
+        assert do("call", "PUBLISH @ hello") == "1"
+        assert heard() == "hello"
+
+
+# Jedis leaves it to the application to subscribe again.
+@case("python asyncio node go")
+def subscriber_loses_its_connection_twice(do, stage):
+    do("subscribe", "@")
+    do.start("hear")
+    stage.relay.at("SUBSCRIBE", cut_before)
+    stage.relay.cut_all()
+    until(lambda: not stage.relay.faults)
+    until(lambda: stage.ask("PUBLISH @ hello") and not do.lines.empty())
+    assert do.result() == "hello"
+
+
+# Calls that are given up.
+
+
+@case()
+def call_that_is_given_up_leaves_no_reply_behind(do, stage):
+    stage.relay.at("EARLIER", delay_until_hang_up)
+    assert do("call", "ECHO earlier", limit_ms=2000).startswith("-")
+    assert do("call", "ECHO later") == "later"
+
+
+@case()
+def pop_that_is_given_up_leaves_its_element(do, stage):
+    do("call", "RPUSH @ job")
+    stage.relay.at("BLPOP", delay_until_hang_up)
+    assert do("pop", "@ 0", limit_ms=2000).startswith("-")
+    until(lambda: stage.relay.last_words is not None)
+    words = stage.relay.last_words.split()
+    assert words[-3::2] == [b"QUIT", words[4]]
+
+
+@case()
+def watch_that_is_given_up_aborts_no_later_block(do, stage):
+    stage.relay.at("WATCH", mute)
+    assert do("watch", "@", limit_ms=2000).startswith("-")
+    if stage.language != "java":
+        do("unwatch")
+    assert do("block", "INCR @other") == "[1]"
+
+
+@case(repeat_for_s=1)
+def watch_that_failed_aborts_no_later_block(do, stage):
+    stage.relay.at("WATCH", then_turn_away(cut_before, 600))
+    assert do("watch", "@").startswith(UNKNOWN)
+    stage.relay.turn_away(0)
+    do("unwatch")
+    until(lambda: do("call", "ECHO back") == "back")
+    assert do("block", "INCR @other") == "[1]"
+
+
+@case()
+def watch_outlives_a_read_that_failed_until_it_is_ended(do, stage):
+    for end, reply in [(lambda: None, "aborted"), (lambda: do("unwatch"), "[1]")]:
+        do("watch", "@")
+        stage.relay.at("GET", cut_before)
+        stage.relay.at("GET", answer(b"-ERR it is too late\r\n-TRYAGAIN no\r\n"))
+        assert do("read", "@").startswith(UNKNOWN)
+        stage.ask("SET @ theirs")
+        end()
+        assert do("block", "INCR @other") == reply
+
+
+# Passwords.
+
+
+@case(has_own_user=True)
+def password_is_changed(do, stage):
+    stage.administer("password", stage.user, "--keep-old", password="the-second-password")
+    do("password", "the-second-password")
+
+    def revoke(link, request):
+        stage.administer("password", stage.user, "--drop-old")
+        link.close()
+
+    stage.relay.at("INCR", revoke)
+    assert [do("call", "INCR @") for _ in range(3)] == ["1", "2", "3"]
+
+
+@case("python asyncio go java")
+def provider_fails_while_a_write_is_in_doubt(do, stage):
+    do("password", "fail-once")
+    stage.relay.at("INCR", cut_at_reply(1))
+    assert do("call", "INCR @") == "1"
+
+
+# What only some libraries have.
+
+
+@like_plain("node go")
+def automatic_pipeline(do, stage):
+    assert do("own", "automatic_pipeline @") == "OK"
+
+
+@case("python go")
+def cache_is_refused(do, stage):
+    assert "client-side cache" in do("own", "cache @")
+
+
+@case("python")
+def exception_at_any_point_leaves_no_reply_behind(do, stage):
+    assert do("own", "interrupted @") == "mine"
+
+
+@case("python asyncio")
+def options_of_redis_py(do, stage):
+    stage.relay.at("INCR", cut_at_reply(1))
+    assert do("own", "single @") == "1"
+    assert do("call", "AUTH default wrong").endswith("(AuthenticationError)")
+    assert "a pool of its own" in do("own", "busy_pool @")
+
+
+@case("python asyncio")
+def retry_of_redis_py_repeats_no_write(do, stage):
+    stage.relay.at("INCR", cut_at_reply(1))
+    stage.relay.at("INCR", answer(b"-ERR it is too late\r\n-TRYAGAIN no\r\n"))
+    assert do("own", "retrying @").startswith(UNKNOWN)
+    assert stage.ask("GET @") == "1"
+
+
+@like_plain("node")
+def later_block_does_not_use_up_a_watch(do, stage):
+    do("watch", "@")
+    stage.ask("SET @ theirs")
+    assert do("own", "overtaking_block @") == "[aborted [1]]"
+
+
+@like_plain("node")
+def message_stays_behind_the_write_before_it(do, stage):
+    with stage.listening("@") as heard:
+        do("own", "overtaking_message @")
+        assert [heard(), heard()] == ["first", "second"]
+
+
+@like_plain("node", protocol=2)
+def subscription_stays_behind_the_write_before_it(do, stage):
+    assert do("own", "overtaking_subscription @") == "[1 1 [pong ]]"
+
+
+@like_plain("node")
+def buffer_may_be_used_again_after_the_call(do, stage):
+    assert do("own", "reused_buffer @") == "[a b c]"
+
+
+@like_plain("node")
+def calls_of_one_turn(do, stage):
+    assert do("own", "read_before_pop @") == "job"
+    assert do("own", "last_write @") == "[1 OK]"
+
+
+@case("node")
+def block_has_its_script_although_the_first_use_was_lost(do, stage):
+    stage.relay.at("EVAL", answer(b"-ERR it is too late\r\n" + b"-TRYAGAIN no\r\n" * 5))
+    assert do("own", "defined_script @").startswith(UNKNOWN)
+    assert do("own", "defined_script @") == "[-1 -2 1]"
+
+
+@case("node")
+def cluster_and_sentinel_clients_are_refused(do, stage):
+    assert "no cluster client" in do("own", "cluster @")
+    assert "the option sentinels" in do("own", "sentinels @")
+
+
+@like_plain("go")
+def subscriber_may_begin_without_a_channel(do, stage):
+    assert do("own", "empty_subscription @") == "subscribe: @"
+    assert do("own", "subscription_behind_ping @") == "subscribe: @"
+
+
+@case("go")
+def tracking_is_refused_as_a_first_command_too(do, stage):
+    assert do("own", "tracking @").startswith("-ERR tracking")
+
+
+@case("go")
+def client_may_be_made_with_anothers_dialer(do, stage):
+    assert do("own", "copy @") == "1"
+
+
+@case("java")
+def pipeline_that_failed_runs_nothing_more(do, stage):
+    stage.relay.cut_all()
+    time.sleep(0.1)
+    assert do("own", "pipeline_used_again @") == "[true nil]"

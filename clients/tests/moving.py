@@ -1,0 +1,164 @@
+"""Runs examples/moving/compare.py between a Redis and a node."""
+
+import contextlib
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+import onetrip
+import redis
+from relay import Relay, answer, cut_at_reply, cut_before, forward
+from servers import PASSWORD, reserve_port, start_cluster, start_redis, until
+
+BUILT, *NAMES = sys.argv[1:]
+COMPARE = Path(__file__).resolve().parents[2] / "examples/moving/compare.py"
+
+
+def url(port):
+    return f"redis://default:{PASSWORD}@127.0.0.1:{port}"
+
+
+def library(name, price):
+    return f"#!lua name={name}\nredis.register_function('{name}', function() return {price} end)"
+
+
+class Moving(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        stack = contextlib.ExitStack()
+        cls.addClassCleanup(stack.close)
+        cls.node_port = start_cluster(stack, BUILT, "single-node", "--set", "memory_mb=1024")
+
+    def setUp(self):
+        self.stack = contextlib.ExitStack()
+        self.addCleanup(self.stack.close)
+        self.folder = self.stack.enter_context(tempfile.TemporaryDirectory())
+        self.use_redis()
+        self.new = onetrip.from_url(url(self.node_port))
+        self.new.flushall()
+        self.new.function_flush()
+
+    def use_redis(self, *options):
+        self.redis_port = start_redis(self.stack, *options)
+        self.old = redis.from_url(url(self.redis_port), socket_timeout=120)
+
+    def compare(self, *flags):
+        """Returns its findings."""
+        command = [sys.executable, "-B", COMPARE, *map(url, filter(None, [self.redis_port, self.node_port])), *flags]
+        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
+        self.assertEqual(done.stderr, "")
+        findings = done.stdout.splitlines()[:-1]
+        self.assertEqual(done.returncode, int(bool(findings)))
+        return findings
+
+    def test_a_repair_goes_past_what_does_not_fit_or_was_left_out(self):
+        self.old.mset({"replay": "x" * 2_000_000, "k" * 5000: 1, "cache:1": 1})
+        self.old.xadd("payments", {"ada": 1})
+        self.old.hset("wide", mapping={"a": 1, "f" * 5000: 1})
+        self.old.zadd("board", {"ada": 0.123456789, "bo": float("-inf")})
+        self.new.zadd("board", {"ada": 0.123457, "bo": float("-inf")})
+        self.new.set("stray", 1)
+        self.assertEqual(len(self.compare("--repair", "--leave-out", "cache:*")), 6)
+        self.assertEqual((self.new.keys(), self.new.zscore("board", "ada")), ([b"board"], 0.123456789))
+        self.assertEqual(self.compare("--leave-out", "[!b]*"), [])
+
+    def test_large_values_are_compared_and_copied(self):
+        for store in (self.old, self.new):
+            for number in range(100):
+                store.set(f"save:{number}", "x" * 1_000_000)
+                store.hset(f"bag:{number}", "all", "x" * 1_000_000)
+        self.old.hset("chest", mapping={number: "x" * 1_000_000 for number in range(10)})
+        self.old.rpush("replays", *["x" * 1_000_000] * 10, *range(3000))
+        self.old.zadd("board", {f"{number:4000}": number / 7 for number in range(1500)})
+        self.old.sadd("members", *range(3000))
+        self.assertEqual(len(self.compare("--repair")), 4)
+        self.assertEqual(self.compare("--back"), [])
+
+    def test_a_repair_gets_past_lost_connections_and_refusals(self):
+        self.old.rpush("jobs", *range(2500))
+        relay = self.stack.enter_context(contextlib.closing(Relay(self.node_port)))
+        self.node_port = relay.port
+        relay.at("TYPE", answer(b"-TRYAGAIN busy\r\n"))
+        relay.at("TYPE", cut_before)
+        relay.at("\r\n1500\r\n", forward)
+        relay.at("EXEC", cut_at_reply(0))
+        self.assertEqual(len(self.compare("--repair")), 1)
+        self.assertEqual((self.new.lrange("jobs", 0, -1), relay.faults), (self.old.lrange("jobs", 0, -1), []))
+
+    def test_going_back_deletes_only_what_it_is_told_to_and_keeps_a_copy(self):
+        self.old.mset({"gold": 1, "item:sold": "sword", "never-moved": 1, "item:replay": "x" * 2_000_000})
+        for name in ("item:payments", "taken"):
+            self.old.xadd(name, {"ada": 100})
+        self.new.mset({"gold": 2, "taken": "by the game"})
+        self.assertEqual(len(self.compare("--back", "--repair")), 6)
+        self.assertEqual((self.old.dbsize(), self.old.get("gold"), self.old.xlen("taken")), (6, b"2", 1))
+        self.compare("--back", "--repair", "--delete", "item:*")
+        self.assertEqual((self.old.dbsize(), self.old.get("item:sold")), (5, None))
+        with Path(self.folder, "deleted-from-redis.resp").open() as deleted:
+            command = ["redis-cli", "-u", url(self.redis_port), "--pipe"]
+            subprocess.run(command, stdin=deleted, check=True, capture_output=True)
+        self.assertEqual(self.old.get("item:sold"), b"sword")
+
+    def test_a_repair_goes_on_if_a_key_expires_while_it_is_read(self):
+        self.old.mset({"session": "x", "wallet": 70})
+        self.new.mset({"session": "x", "wallet": 100})
+        relay = self.stack.enter_context(contextlib.closing(Relay(self.redis_port)))
+        self.redis_port = relay.port
+        relay.at("MGET", lambda link, request: (self.old.delete("session"), forward(link, request)))
+        self.compare("--repair")
+        self.assertEqual(self.new.mget("session", "wallet"), [None, b"70"])
+
+    def test_long_names_and_large_libraries_do_not_fit(self):
+        self.old.hset("wordy", mapping={f"{number:4000}": 1 for number in range(1600)})
+        self.old.function_load(library("shop", 10) + " " * 600_000)
+        self.node_port = None
+        functions, names = self.compare()
+        self.assertEqual(("functions" in functions, "wordy" in names), (True, True))
+
+    def test_the_way_back_has_what_was_written_since_the_switch(self):
+        end_ms = int(time.time() + 3600) * 1000
+        self.old.mset({"spent": 100, "gone": 1})
+        self.new.mset({"spent": 30, "earned": 5})
+        self.old.set("lease", "ana", pxat=end_ms)
+        self.new.set("lease", "ana", pxat=end_ms + 50_000)
+        self.compare("--back", "--repair", "--delete", "*")
+        self.assertEqual(self.old.mget("spent", "earned", "gone"), [b"30", b"5", None])
+        self.assertEqual((self.old.pexpiretime("lease"), self.compare("--back")), (end_ms + 50_000, []))
+
+    def test_functions_are_compared_both_ways(self):
+        for name in ("shop", "guild"):
+            self.old.function_load(library(name, 10))
+        self.assertEqual(len(self.compare("--repair")), 2)
+        self.assertEqual((self.compare(), self.new.fcall("shop", 0)), ([], 10))
+        self.new.function_load(library("shop", 500), replace=True)
+        self.new.function_delete("guild")
+        self.assertEqual(len(self.compare("--back", "--repair")), 2)
+        self.assertEqual((self.old.fcall("shop", 0), self.old.fcall("guild", 0)), (500, 10))
+        self.compare("--back", "--repair", "--delete", "guild")
+        self.assertEqual(self.compare("--back"), [])
+
+    def test_a_redis_without_the_commands_of_7_is_compared(self):
+        self.use_redis("--rename-command", "FUNCTION", "", "--rename-command", "PEXPIRETIME", "")
+        self.old.set("session", 1, ex=9000)
+        self.assertEqual((len(self.compare("--repair")), self.compare("--back")), (1, []))
+        self.assertGreater(self.new.ttl("session"), 8000)
+
+    def test_each_shard_of_a_redis_cluster_is_compared_by_itself(self):
+        shards = []
+        for slots in [(0, 8191), (8192, 16383)]:
+            bus_port = reserve_port(self.stack)
+            self.use_redis("--cluster-enabled", "yes", "--cluster-port", str(bus_port))
+            self.old.execute_command("CLUSTER", "ADDSLOTSRANGE", *slots)
+            shards.append((self.old, self.redis_port))
+        shards[0][0].execute_command("CLUSTER", "MEET", "127.0.0.1", self.redis_port, bus_port)
+        until(lambda: all(shard.cluster("INFO")["cluster_state"] == "ok" for shard, _ in shards))
+        for (shard, self.redis_port), key in zip(shards, "ba", strict=True):
+            shard.set(key, 1)
+            self.assertEqual(len(self.compare("--repair")), 1)
+        self.assertEqual((self.new.mget("a", "b"), self.compare("--back")), ([b"1", b"1"], []))
+
+
+unittest.main(argv=[sys.argv[0], *NAMES], warnings="ignore")

@@ -1,0 +1,167 @@
+"""A load balancer in front of one node, which breaks connections at chosen points."""
+
+import contextlib
+import socket
+import threading
+import time
+
+STARTING = b"-TRYAGAIN this node is starting: it looks for its cluster\r\n"
+FULL = b"-ERR max number of clients reached\r\n"
+
+
+def in_background(work, *arguments):
+    def quietly():
+        with contextlib.suppress(OSError):
+            work(*arguments)
+
+    threading.Thread(target=quietly, daemon=True).start()
+
+
+def read_frame(stream):
+    line = stream.readline()
+    if not line.endswith(b"\r\n"):
+        raise ConnectionResetError
+    if line[0] in b"$=" and int(line[1:]) >= 0:
+        return line + stream.read(int(line[1:]) + 2)
+    if line[0] in b"*~>%":
+        return line + b"".join(read_frame(stream) for _ in range(int(line[1:]) * (2 if line[:1] == b"%" else 1)))
+    return line
+
+
+class Link:
+    """One client's connection. A fault is a function that gets it and a request, in place of `forward`."""
+
+    def __init__(self, relay, near):
+        self.relay, self.near, self.far = relay, near, socket.create_connection(("127.0.0.1", relay.node_port))
+        self.is_frozen = self.is_mute = False
+        self.replies_left = None
+        self.requests = near.makefile("rb")
+        for side in (self.near, self.far):
+            side.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+    def pass_requests(self):
+        with contextlib.suppress(OSError):
+            while request := read_frame(self.requests):
+                if self.is_frozen:
+                    return
+                words = request.split(b"\r\n")[2::2]
+                if words[0].upper() == b"BATCH":
+                    request += b"".join(read_frame(self.requests) for _ in range(int(words[2])))
+                self.relay.fault_for(request)(self, request)
+        self.close()
+
+    def pass_replies(self):
+        with contextlib.suppress(OSError), self.far.makefile("rb") as replies:
+            while (reply := read_frame(replies)) and self.replies_left != 0:
+                if self.replies_left:
+                    self.replies_left -= 1
+                if not self.is_mute:
+                    # The Rust client goes where CLUSTER SLOTS sends it.
+                    self.near.sendall(reply.replace(b"\n:%d\r" % self.relay.node_port, b"\n:%d\r" % self.relay.port))
+        self.close()
+
+    def close(self):
+        for side in (self.near, self.far):
+            with contextlib.suppress(OSError):
+                side.shutdown(socket.SHUT_RDWR)
+
+
+def forward(link, request):
+    link.far.sendall(request)
+
+
+def cut_before(link, request):
+    link.close()
+
+
+def cut_during(link, request):
+    forward(link, request[:-4])
+    link.close()
+
+
+def cut_at_reply(place):
+    """The node has given this reply, but it is lost. That of BATCH has place 0."""
+
+    def fault(link, request):
+        link.replies_left = place
+        forward(link, request)
+
+    return fault
+
+
+def mute(link, request):
+    link.is_mute = True
+    forward(link, request)
+
+
+def answer(replies):
+    return lambda link, request: link.near.sendall(replies)
+
+
+def delay_until_hang_up(link, request):
+    """The node gets the request together with the client's last words."""
+    link.relay.last_words = request + link.requests.read()
+    mute(link, link.relay.last_words)
+
+
+def then_turn_away(fault, seconds, reply=b""):
+    """After the fault, new connections get this reply for a while, and are closed."""
+
+    def both(link, request):
+        link.relay.turn_away(seconds, reply)
+        fault(link, request)
+
+    return both
+
+
+class Relay:
+    def __init__(self, node_port):
+        self.node_port, self.links, self.faults = node_port, [], []
+        self.closed_until, self.refusal, self.last_words = 0, b"", None
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        self.port = self.listener.getsockname()[1]
+        in_background(self.accept)
+
+    def accept(self):
+        while True:
+            near = self.listener.accept()[0]
+            if time.monotonic() < self.closed_until:
+                in_background(self.refuse, near)
+            else:
+                self.links.append(link := Link(self, near))
+                in_background(link.pass_requests)
+                in_background(link.pass_replies)
+
+    def refuse(self, near):
+        with near:
+            near.recv(1 << 16)
+            near.sendall(self.refusal)
+            near.shutdown(socket.SHUT_WR)
+            while near.recv(1 << 16):
+                pass
+
+    def at(self, word, fault):
+        """Faults wait in line, each for a request that has its word."""
+        self.faults.append((word.encode(), fault))
+
+    def fault_for(self, request):
+        return self.faults.pop(0)[1] if self.faults and self.faults[0][0] in request.upper() else forward
+
+    def turn_away(self, seconds, reply=b""):
+        self.closed_until, self.refusal = time.monotonic() + seconds, reply
+
+    def freeze(self):
+        """The connections that there are take nothing more, and say nothing."""
+        for link in self.links:
+            link.is_frozen = True
+
+    def cut_all(self):
+        for link in list(self.links):
+            link.close()
+
+    def close(self):
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+        self.cut_all()
+        self.links.clear()
