@@ -7,6 +7,8 @@ COPY . .
 RUN cargo build --release --locked --bin onetrip
 
 FROM debian:bookworm-slim
+# Backups to S3 need the root certificates.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
 # A new volume takes its owner from the folder on which it is mounted.
 RUN useradd --system --no-create-home onetrip && install -d -m 700 -o onetrip /etc/onetrip /var/lib/onetrip
 COPY --from=build /source/target/release/onetrip /usr/local/bin/

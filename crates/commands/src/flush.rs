@@ -28,6 +28,9 @@ use crate::{Cell, Cells, Command, Effects, Executor, Key, Outcome, Reply, Sweep}
 
 /// The cell that holds the shard's [`Flush`], for as long as one is under way.
 pub const FLUSH_CELL: &[u8] = &[layout::FLUSH];
+/// The names of that cell and of all marks are at least the first of these, and less than the
+/// second.
+pub const FLUSH_CELLS: (&[u8], &[u8]) = (FLUSH_CELL, &[layout::FLUSH_MARKS + 1]);
 
 /// A step deletes no further key once it has this many effects. A small hash can have over a
 /// hundred.

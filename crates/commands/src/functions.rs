@@ -123,9 +123,28 @@ impl Libraries {
     /// if it did.
     pub fn store(&self, fetched: &Reply) -> Result<Command, Reply> {
         let stored = postcard::to_stdvec(self).expect("writing to memory cannot fail");
-        limits::check("the size in bytes of all libraries", stored.len(), ALL_BYTES)?;
         let expected = if let Reply::Bulk(earlier) = fetched { Some(&earlier[..]) } else { None };
+        // A restore may have left too many, and it must be possible to delete them one by one.
+        if expected.is_none_or(|earlier| stored.len() > earlier.len()) {
+            limits::check("the size in bytes of all libraries", stored.len(), ALL_BYTES)?;
+        }
         Ok(Command::swap(script_key(KEY_NAME), expected, &stored))
+    }
+
+    pub(crate) fn are_in(key: &crate::Key) -> bool {
+        key.name() == KEY_NAME && *key == script_key(KEY_NAME)
+    }
+
+    /// A backup's libraries, and those of the cluster's that share no name of a library or a
+    /// function with them. All are as they are stored. `None` if they are malformed.
+    pub(crate) fn restore_over(restored: &[u8], kept: &[u8]) -> Option<Bytes> {
+        let mut all: Libraries = postcard::from_bytes(restored).ok()?;
+        for (name, library) in postcard::from_bytes::<Libraries>(kept).ok()?.0 {
+            if !all.0.contains_key(&name) {
+                _ = all.add(&name, library, false);
+            }
+        }
+        postcard::to_stdvec(&all).ok().map(Bytes::from)
     }
 
     pub fn add(&mut self, name: &str, library: Library, may_replace: bool) -> Result<(), Reply> {

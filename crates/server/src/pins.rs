@@ -50,10 +50,10 @@ fn pins_backup() {
     }
     pins.reads("file", |bytes| {
         let (mut reader, summary) = file::Reader::new(bytes).unwrap();
-        let chunk = reader.next_chunk().unwrap().unwrap();
+        let Ok(Some(file::Record::Chunk(chunk))) = reader.next_record() else { return false };
         summary.shards == 1
             && chunks::parse(&chunk).unwrap() == [(&b"name"[..], &b"value"[..])]
-            && reader.next_chunk().unwrap().is_none()
+            && reader.next_record().unwrap().is_none()
     });
     for (label, manifest) in pins.samples::<folder::Manifest>() {
         pins.bytes("manifest", &label, folder::encode(&manifest));

@@ -17,6 +17,16 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     sync_dir(folder_of(path))
 }
 
+/// As [`replace_file`], in a folder that may hold anybody's files. Its draft takes a name that is
+/// free, so each crash may leave another behind.
+pub fn replace_operators_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut draft = tempfile::NamedTempFile::with_prefix_in(".onetrip-draft-", folder_of(path))?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    sync_dir(folder_of(path))
+}
+
 /// Where [`replace_file`] writes first. A crash may leave that file behind.
 pub fn draft_of(path: &Path) -> PathBuf {
     path.with_added_extension("new")

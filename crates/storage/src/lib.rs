@@ -30,6 +30,7 @@ mod space;
 mod stats;
 mod stopped;
 mod store;
+mod temporary;
 mod watchdog;
 
 pub use alarm::OnFailure;
@@ -43,4 +44,5 @@ pub use space::Fullness;
 pub use stats::DiskStats;
 pub use stopped::StoppedDisk;
 pub use store::{CellsId, CellsView, Frozen, Progress, Staged, Watcher};
+pub use temporary::delete_temporary_dirs_and;
 pub use watchdog::Stopwatch;

@@ -1,31 +1,23 @@
 //! An ordered map in temporary files, for tools whose data may not fit in memory.
 
 use rust_rocksdb::{DB, DBCompressionType, IteratorMode, Options, ReadOptions, WriteBatch};
-use tempfile::TempDir;
 
 use crate::StorageError;
+use crate::temporary::TemporaryDir;
 
 /// It lives under `TMPDIR` until it is dropped. Many threads may use it at once.
 pub struct Scratch {
     rocks: DB,
-    _dir: TempDir,
+    _dir: TemporaryDir,
 }
 
 /// A key and its value.
 pub type Pair = (Box<[u8]>, Box<[u8]>);
 
-/// Only its owner may look inside.
-pub(crate) fn temporary_dir() -> Result<TempDir, StorageError> {
-    use std::os::unix::fs::PermissionsExt;
-    let private = std::fs::Permissions::from_mode(0o700);
-    let dir = tempfile::Builder::new().prefix("onetrip-").permissions(private).tempdir();
-    dir.map_err(|error| StorageError::io("making a folder under TMPDIR", &error))
-}
-
 impl Scratch {
     /// Makes an empty one.
     pub fn new() -> Result<Scratch, StorageError> {
-        let (dir, mut options) = (temporary_dir()?, Options::default());
+        let (dir, mut options) = (TemporaryDir::new()?, Options::default());
         options.create_if_missing(true);
         options.increase_parallelism(8);
         options.set_max_write_buffer_number(4);

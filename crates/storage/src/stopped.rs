@@ -13,25 +13,25 @@ use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::replica::Saved;
 use onetrip_protocol::replica::raft::Entry;
 use onetrip_protocol::state::STATE_CELL;
-use tempfile::TempDir;
 
 use crate::alarm::Alarm;
 use crate::log::Log;
 use crate::store::ReadOnlyStore;
-use crate::{CellsId, DiskSettings, LogPage, StorageError, folder, scratch};
+use crate::temporary::TemporaryDir;
+use crate::{CellsId, DiskSettings, LogPage, StorageError, folder};
 
 /// A data folder that is open for reading.
 pub struct StoppedDisk {
     log: Log,
     store: ReadOnlyStore,
-    _copy: TempDir,
+    _copy: TemporaryDir,
 }
 
 impl StoppedDisk {
     /// It needs room under `TMPDIR` for a copy of the log.
     pub fn open(dir: &Path) -> Result<StoppedDisk, StorageError> {
         folder::format(dir)?;
-        let copy = scratch::temporary_dir()?;
+        let copy = TemporaryDir::new()?;
         for part in ["log", "store"] {
             copy_or_link(&dir.join(part), &copy.path().join(part))
                 .map_err(|error| StorageError::io(&format!("copying {part}/ to TMPDIR"), &error))?;

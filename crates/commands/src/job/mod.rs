@@ -118,6 +118,11 @@ impl Job {
         self.built().is_some()
     }
 
+    /// Whether it may have logged a part of its result.
+    pub fn has_staged(&self) -> bool {
+        matches!(self.phase, Phase::Staging(_) | Phase::Done(_))
+    }
+
     pub(crate) fn built(&self) -> Option<&Built> {
         if let Phase::Done(built) = &self.phase { Some(built) } else { None }
     }

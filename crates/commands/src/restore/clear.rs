@@ -6,6 +6,7 @@
 //!
 //! - The cluster's own keys, which are in no backup.
 //! - Loaded scripts, which are named by their contents, and which gateways know to be there.
+//! - The libraries of functions, until the backup's take the places of those that they clash with.
 //! - The transactions' records, their ledger and the horizon. They refuse an old attempt's late
 //!   decision, and other shards may still need them to release its locks.
 //! - The times that TIME has told, so that it does not go back.

@@ -8,16 +8,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::clear::{self, Progress};
-use super::{PROGRESS_CELL, is_header, key_of};
+use super::{PROGRESS_CELL, write};
 use crate::changes::Note;
 use crate::flush::Flush;
 use crate::key::{Space, tag_in_shard};
-use crate::keyspace::{Header, Slot, Value, garbage, layout};
+use crate::keyspace::{Value, layout};
 use crate::lua::Allowance;
 use crate::pace::Stopwatch;
 use crate::program::kind;
 use crate::scan::Walk;
-use crate::token::{self, TokenId};
 use crate::transaction::Step;
 use crate::wire::{Put, Reader};
 use crate::{Cells, Command, Key, Outcome, Reply};
@@ -223,7 +222,7 @@ pub(crate) fn run(
         }
         WRITE => match (state, body.bytes()?) {
             (GateState::Loading { restore, .. }, id) if id == restore.to_be_bytes() => {
-                Some(write(body, cells)?)
+                Some(write::effects(body, cells)?)
             }
             _ => None,
         },
@@ -295,39 +294,6 @@ fn note(new: &[u8], cells: &dyn Cells) -> Outcome {
     let bits = Bytes::from(bits);
     let effects = vec![(PROGRESS_CELL.to_vec(), Some(bits.clone()))];
     Outcome::Done { reply: Reply::Bulk(bits).encode(), effects }
-}
-
-fn write(mut cells: Reader, shard: &dyn Cells) -> Option<crate::Effects> {
-    let mut effects = vec![Note::Restore.effect()];
-    while !cells.0.is_empty() {
-        let (cell, mut value) = (cells.bytes()?, Bytes::copy_from_slice(cells.bytes()?));
-        if TokenId::of_restored_cell(cell).is_some() {
-            token::life_ms(&value)?;
-        } else if let key = key_of(cell)?
-            && is_header(cell)
-        {
-            let mut header = Header::decode(&value)?;
-            // Gateways count on a script that is still here to last as long as they were told.
-            if key.space() == Some(Space::Script)
-                && Slot::load(&key, shard).expire_at_ms() > header.expire_at_ms
-            {
-                continue;
-            }
-            // The key may have changed since it was marked, so a WATCH from then must fail.
-            if header.mark.take().is_some() {
-                header.timer = None;
-                let Some(unmarked) = header.encode() else { continue };
-                value = unmarked;
-            }
-            // The old shard's age means nothing here, so its timers stay behind and start afresh.
-            effects.extend(header.timer.map(|timer| timer.effect(&key)));
-        } else if cell[0] == layout::GARBAGE_INDEX {
-            // A backup leaves out a flushed key's header, so its generations may start afresh.
-            value = garbage::rewind(&value);
-        }
-        effects.push((cell.to_vec(), Some(value)));
-    }
-    Some(effects)
 }
 
 fn encode(value: &impl Serialize) -> Bytes {

@@ -2,6 +2,7 @@
 
 mod clear;
 mod gate;
+mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +10,7 @@ use bytes::Bytes;
 
 pub(crate) use self::gate::run;
 pub use self::gate::{Contents, GATE_CELL, Gate, GateState, Inspection, RESTORING};
+use crate::functions::Libraries;
 use crate::keyspace::{Header, Slot, Value, layout};
 use crate::token::{self, TokenId};
 use crate::transaction::{AttemptId, Receipt, Step, StepReply, is_record};
@@ -50,6 +52,7 @@ pub fn shard_of(cell: &[u8], shards: u16) -> Option<u16> {
 pub struct Survey {
     /// Keys that a user would see, apart from the unsettled.
     settled_keys: u64,
+    has_libraries: bool,
     /// Keys that are locked or claimed, and the transactions' records.
     unsettled: BTreeSet<Key>,
     /// All the cells of those keys.
@@ -68,6 +71,7 @@ impl Survey {
         }
         let Some(key) = key_of(cell) else { return Some(()) };
         if is_header(cell) {
+            self.has_libraries |= Libraries::are_in(&key);
             let header = Header::decode(&Bytes::copy_from_slice(value))?;
             for attempt in header.holder.iter().chain(&header.claimant) {
                 self.attempts.entry(attempt.clone()).or_default().push(key.clone());
@@ -87,6 +91,7 @@ impl Survey {
     /// Adds the survey of other shards.
     pub fn merge(&mut self, other: Survey) {
         self.settled_keys += other.settled_keys;
+        self.has_libraries |= other.has_libraries;
         self.unsettled.extend(other.unsettled);
         self.cells.0.extend(other.cells.0);
         for (attempt, keys) in other.attempts {
@@ -131,7 +136,13 @@ impl Survey {
         let visible = |key: &&Key| is_visible(key, &Slot::load(key, &self.cells).header);
         let keys = self.settled_keys + self.unsettled.iter().filter(visible).count() as u64;
         self.cells.0.retain(|cell, _| key_of(cell).is_some_and(|key| !is_record(&key)));
-        Some(Plan { keys, transactions, settled_cells: self.cells.0, set_apart: self.unsettled })
+        Some(Plan {
+            keys,
+            transactions,
+            has_libraries: self.has_libraries,
+            settled_cells: self.cells.0,
+            set_apart: self.unsettled,
+        })
     }
 }
 
@@ -140,6 +151,7 @@ pub struct Plan {
     pub keys: u64,
     /// How many were caught halfway.
     pub transactions: u64,
+    pub has_libraries: bool,
     pub settled_cells: BTreeMap<Cell, Bytes>,
     set_apart: BTreeSet<Key>,
 }

@@ -67,7 +67,10 @@ pub struct Running {
 impl Running {
     /// It is given only the first node.
     pub fn start(cluster: &TestCluster, line: &str) -> Running {
-        let mut command = tool(cluster, line);
+        Running::of(tool(cluster, line))
+    }
+
+    pub fn of(mut command: Command) -> Running {
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         Running { child: spawn_tied(command).unwrap(), said: String::new() }
     }
@@ -77,6 +80,10 @@ impl Running {
         while !self.said.contains(words) {
             assert!(lines.read_line(&mut self.said).unwrap() > 0, "no {words:?} in {}", self.said);
         }
+    }
+
+    pub fn signal(&mut self, signal: i32) {
+        onetrip_lab::process::signal(&mut self.child, signal);
     }
 
     pub fn kill(mut self) {
@@ -162,10 +169,18 @@ fn a_backup_starts_again_if_every_replica_has_restarted() {
     add_bulk(&cluster);
     interrupt_a_backup(&cluster);
     let mut to_file = Running::start(&cluster, "backup --to file");
+    let mut to_stdout = tool(&cluster, "backup --to -");
+    to_stdout
+        .stdout(fs::File::create(cluster.dir().join("output")).unwrap())
+        .stderr(Stdio::piped());
+    let mut to_stdout = Running { child: spawn_tied(to_stdout).unwrap(), said: String::new() };
     to_file.wait_until_it_says("MiB of");
+    to_stdout.wait_until_it_says("MiB of");
+    let draft = cluster.dir().join("backup/parts/half-written.zst#1");
+    fs::write(&draft, "half").unwrap();
     assert!(cluster.insist(&names[0], &["ONCE", "later", "SET", "later", "1"]).is_ok());
     restart();
-    for backup in [to_file, Running::start(&cluster, "backup --to backup/")] {
+    for backup in [to_file, to_stdout, Running::start(&cluster, "backup --to backup/")] {
         assert!(backup.finish().unwrap().contains("starting again"));
     }
 
@@ -174,7 +189,8 @@ fn a_backup_starts_again_if_every_replica_has_restarted() {
         part_files(&folder).len(),
         listed_parts(&json_in(&folder.join("manifest")).unwrap())
     );
-    for path in [folder, cluster.dir().join("file")] {
+    assert!(!draft.exists());
+    for path in [folder, cluster.dir().join("file"), cluster.dir().join("output")] {
         let restored = TestCluster::on("single-node");
         run(&restored, &format!("restore --from {}", path.display())).unwrap();
         assert_eq!(restored.insist(&names[0], &["EXISTS", "later"]).int(), Some(1));
@@ -293,4 +309,19 @@ fn a_backup_and_a_restore_need_to_reach_only_one_node() {
     run(&old, "backup --to backup/").unwrap();
     run(&new, &format!("restore --from {}/backup/", old.dir().display())).unwrap();
     assert_has_bulk(&new);
+}
+
+#[test]
+fn a_backup_passes_over_a_follower_of_its_region_whose_disk_hangs() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        nodes_per_region: Some(2),
+        ..options.set("shards", 4).set("leader_regions", "us-east")
+    });
+    assert!(cluster.insist("eu-1", &["SET", "gold", "1"]).is_ok());
+    cluster.assert_settles();
+    cluster.apply(Fault::hang_disk(["eu-2"]));
+    outcome(&mut cluster.tool(&["eu-1"], &["backup", "--to", "backup/"])).unwrap();
+    assert!(run(&cluster, "restore --from backup --check").unwrap().contains(" 1 keys"));
+    cluster.apply(Fault::Heal);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -549,4 +550,51 @@ fn cursors_from_many_elections_ago_are_checked_before_anything_is_read() {
     let (refusal, page) = (first_after(&rolled_back), first_after(&sound));
     assert!(refusal.is_error("FEEDGAP"), "{refusal}");
     assert!(page.to_string().contains("kept0."), "{page}");
+}
+
+#[test]
+fn ctrl_c_lets_the_command_finish_its_batch() {
+    let cluster = TestCluster::on("single-node");
+    let names = cluster.names();
+    // It sends SIGINT to the feed's process group, as a terminal would.
+    let command = "kill -INT -$PPID && cat >>handled";
+    let feed = |more: &[&str]| {
+        let mut feed = cluster.tool(&names, &["feed", "--cursor", "cursor", "--exec", command]);
+        outcome(feed.args(more).process_group(0))
+    };
+    feed(&[]).unwrap();
+    assert!(cluster.insist(&names[0], &["SET", "gold", "1"]).is_ok());
+    feed(&["--follow"]).unwrap();
+    feed(&[]).unwrap();
+    assert_eq!(fs::read_to_string(cluster.dir().join("handled")).unwrap().lines().count(), 1);
+}
+
+#[test]
+fn no_cursor_begins_within_a_job() {
+    const MEMBERS: usize = 60_000;
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("shards", 1)
+    });
+    let node = &cluster.names()[0];
+    for first in (0..MEMBERS).step_by(2_000) {
+        let members: String = (first..first + 2_000).map(|member| format!(" {member}")).collect();
+        cluster.insist(node, &Vec::from_iter(format!("SADD {{a}}{members}").split(' ')));
+    }
+    let now = || text(&cluster.insist(node, &["FEED", "NOW"]));
+    let takes: [&dyn Fn() -> String; _] = [&now];
+    for (round, take) in takes.into_iter().enumerate() {
+        let (before, target) = (now(), format!("{{a}}{round}"));
+        let cursor = std::thread::scope(|scope| {
+            scope.spawn(|| cluster.insist(node, &["COPY", "{a}", &target]));
+            cluster.insist(node, &["FEED", "READ", &before, "BLOCK", "5000", "COUNT", "1"]);
+            take()
+        });
+        let copy = consumer(&cluster, "cursor");
+        fs::write(&copy.cursor, cursor).unwrap();
+        let changes = read(&cluster, node, &copy);
+        let since_unstage = changes.iter().rev().take_while(|it| it.change != "unstage");
+        let staged = since_unstage.filter(|it| it.change == "staged_sadd").count();
+        assert!(changes.is_empty() || staged == MEMBERS, "{staged} members in round {round}");
+    }
 }

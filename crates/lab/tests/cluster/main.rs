@@ -3,6 +3,7 @@
 
 mod backup;
 mod backup_folders;
+mod backup_histories;
 mod bad_input;
 mod collections;
 #[path = "../common/mod.rs"]

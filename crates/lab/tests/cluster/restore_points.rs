@@ -9,14 +9,15 @@ use onetrip_lab::Fault;
 use onetrip_lab::resp::Value;
 
 use crate::backup::{assert_whole, during_trades, pipeline, words};
+use crate::backup_folders::Running;
 use crate::harness::{TestCluster, eventually, outcome};
 
 /// It is killed if a test fails.
-struct Follower(Child);
+pub struct Follower(Child);
 
 impl Follower {
     /// Returns once it has added a point.
-    fn start(cluster: &TestCluster) -> Follower {
+    pub fn start(cluster: &TestCluster) -> Follower {
         let log = cluster.dir().join("follower.log");
         let before = files(cluster, "points").len();
         let mut command = cluster.tool(&cluster.names(), &["backup", "--to", "game/", "--follow"]);
@@ -29,7 +30,7 @@ impl Follower {
         follower
     }
 
-    fn stop(mut self) {
+    pub fn stop(mut self) {
         onetrip_lab::process::signal(&mut self.0, libc::SIGTERM);
         assert!(self.0.wait().unwrap().success());
     }
@@ -60,7 +61,7 @@ fn restore(source: &TestCluster, into: &TestCluster, more: &[&str]) -> Result<St
     outcome(into.tool(&into.names(), &["restore", "--from", from.to_str().unwrap()]).args(more))
 }
 
-fn run(cluster: &TestCluster, commands: &[&str]) -> Vec<String> {
+pub fn run(cluster: &TestCluster, commands: &[&str]) -> Vec<String> {
     let replies = pipeline(cluster, &cluster.names()[0], commands.iter().map(|it| words(it)));
     replies.iter().map(Value::to_string).collect()
 }
@@ -129,7 +130,8 @@ fn a_point_in_the_middle_of_a_flush_has_only_the_keys_written_since() {
 fn a_time_that_the_backup_lacks_and_damaged_changes_are_refused() {
     let cluster = TestCluster::on("single-node");
     Follower::start(&cluster).stop();
-    let (whole, follower) = (now(), Follower::start(&cluster));
+    let (after_first_run, earlier) = (now(), files(&cluster, "points").len());
+    let follower = Follower::start(&cluster);
     run(&cluster, &["SET gold 1"]);
     follower.stop();
     let refusal =
@@ -144,11 +146,14 @@ fn a_time_that_the_backup_lacks_and_damaged_changes_are_refused() {
     fs::write(&part, "torn").unwrap();
     assert!(refusal(&[]).contains(&format!("{} is damaged", part.display())));
     let points = files(&cluster, "points");
-    let point = &points[points.len() - 2];
+    let point = &points[earlier];
     fs::remove_file(point).unwrap();
     assert!(refusal(&[]).contains(&format!("{} is missing", point.display())));
+    // The missing point may be the last before that time.
+    let advice = refusal(&["--until", &after_first_run]);
+    let whole = advice.split("--until ").nth(1).unwrap().split(' ').next().unwrap();
     assert!(
-        restore(&cluster, &cluster, &["--check", "--until", &whole]).unwrap().contains(" 0 keys")
+        restore(&cluster, &cluster, &["--check", "--until", whole]).unwrap().contains(" 0 keys")
     );
     assert_eq!(run(&cluster, &["GET gold"]), [r#""1""#]);
 }
@@ -205,4 +210,31 @@ fn one_player_is_put_back_and_the_others_are_left_alone() {
     assert!(done.contains("put back 7 keys, and deleted 1"), "{done}");
     assert_eq!(run(&cluster, &state), before);
     assert_eq!(run(&cluster, &["MGET {b}:gold {c}:gold"]), [r#"["7", "8"]"#]);
+}
+
+#[test]
+fn an_interrupted_restore_leaves_no_data_behind_and_resumes_though_points_were_added() {
+    let [old, new] = [(); 2].map(|()| TestCluster::on("single-node"));
+    let follower = Follower::start(&old);
+    run(&old, &["SET gold 1"]);
+    follower.stop();
+    let (from, scratch) = (old.dir().join("game"), new.dir().join("scratch"));
+    fs::create_dir(&scratch).unwrap();
+    let command = |more: &[&str]| {
+        let mut command = new.tool(&new.names(), &["restore", "--from", from.to_str().unwrap()]);
+        command.args(more).env("TMPDIR", &scratch);
+        command
+    };
+    for (signal, left) in [(libc::SIGINT, 0), (libc::SIGKILL, 1)] {
+        let mut restore = Running::of(command(&["--replace"]));
+        restore.wait_until_it_says("yet to time out");
+        restore.signal(signal);
+        restore.finish().unwrap_err();
+        assert_eq!(scratch.read_dir().unwrap().count(), left);
+    }
+    run(&old, &["SET gold 2"]);
+    Follower::start(&old).stop();
+    outcome(&mut command(&[])).unwrap();
+    assert_eq!(run(&new, &["GET gold"]), [r#""1""#]);
+    assert_eq!(scratch.read_dir().unwrap().count(), 0);
 }

@@ -1,18 +1,24 @@
 //! Backups in S3, which SeaweedFS serves on loopback.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::thread;
 
 use onetrip_lab::local::Claim;
 use onetrip_lab::process::spawn_tied;
 
-use crate::backup_folders::{add_bulk, assert_has_bulk};
+use crate::backup_folders::{Running, add_bulk, assert_has_bulk};
 use crate::harness::{TestCluster, eventually, outcome};
 
 const SECRET: &str = "a-secret-for-tests";
+/// Ends the head of a request or a reply.
+const CLOSE: &str = "connection: close\r\n\r\n";
 const SERVICES: [&str; 4] = ["s3", "filer", "master", "volume"];
 
 struct Seaweed {
@@ -61,11 +67,68 @@ impl Seaweed {
         response.starts_with("HTTP/1.0 2").then_some(())
     }
 
-    /// The tool is given no other variables, so that it looks for credentials nowhere else.
     fn run(&self, cluster: &TestCluster, secret: &str, line: &str) -> Result<String, String> {
-        let mut tool = cluster.tool(&cluster.names(), &Vec::from_iter(line.split(' ')));
-        tool.env_clear().env("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", self.ports.base));
-        outcome(tool.env("AWS_ACCESS_KEY_ID", "studio").env("AWS_SECRET_ACCESS_KEY", secret))
+        outcome(&mut tool(cluster, self.ports.base, secret, line))
+    }
+}
+
+/// It is given no other variables, so that it looks for credentials nowhere else.
+fn tool(cluster: &TestCluster, port: u16, secret: &str, line: &str) -> Command {
+    let mut tool = cluster.tool(&cluster.names(), &Vec::from_iter(line.split(' ')));
+    tool.env_clear().env("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{port}"));
+    tool.env("AWS_ACCESS_KEY_ID", "studio").env("AWS_SECRET_ACCESS_KEY", secret);
+    tool
+}
+
+/// Stands before S3. The first upload of each file is stored, and its reply is then lost or turned
+/// into an error.
+#[derive(Default)]
+struct FailingProxy {
+    /// How many more requests get 503.
+    refusals: AtomicUsize,
+    uploaded: Mutex<BTreeSet<String>>,
+}
+
+impl FailingProxy {
+    /// Also returns its port.
+    fn start(s3_port: u16) -> (Arc<FailingProxy>, u16) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (proxy, port) = (Arc::<FailingProxy>::default(), listener.local_addr().unwrap().port());
+        let shared = proxy.clone();
+        thread::spawn(move || {
+            for (client, proxy) in listener.incoming().flatten().zip(std::iter::repeat(shared)) {
+                thread::spawn(move || proxy.serve(&client, s3_port));
+            }
+        });
+        (proxy, port)
+    }
+
+    /// Serves one request.
+    fn serve(&self, mut client: &TcpStream, s3_port: u16) -> io::Result<()> {
+        let (mut input, mut head, mut body) = (BufReader::new(client), String::new(), Vec::new());
+        while input.read_line(&mut head)? > 2 {}
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        input.take(length.map_or(0, |length| length.parse().unwrap())).read_to_end(&mut body)?;
+        let error = |code| format!("HTTP/1.1 {code} No\r\ncontent-length: 0\r\n{CLOSE}");
+        if self.refusals.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok() {
+            return client.write_all(error(503).as_bytes());
+        }
+        let (mut s3, mut reply) = (TcpStream::connect(("127.0.0.1", s3_port))?, Vec::new());
+        s3.write_all(&[format!("{}\r\n{CLOSE}", head.trim_end()).as_bytes(), &body].concat())?;
+        s3.read_to_end(&mut reply)?;
+        let mut uploaded = self.uploaded.lock().unwrap();
+        let name = head.strip_prefix("PUT ").and_then(|rest| rest.split(' ').next());
+        match name.is_some_and(|name| uploaded.insert(name.into())).then(|| uploaded.len() % 2) {
+            Some(0) => reply = error(500).into(),
+            Some(_) => reply.clear(),
+            None => {}
+        }
+        drop(uploaded);
+        client.write_all(&reply)
+    }
+
+    fn points(&self) -> usize {
+        self.uploaded.lock().unwrap().iter().filter(|name| name.contains("/points/")).count()
     }
 }
 
@@ -98,5 +161,33 @@ fn a_backup_goes_to_s3_and_comes_back_unless_it_is_damaged() {
     assert_eq!(new.insist(&new.names()[0], &["DBSIZE"]).int(), Some(0));
 
     restore("monday/").unwrap();
+    assert_has_bulk(&new);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; run ./test s3"]
+fn following_and_restoring_ride_out_errors_and_lost_replies() {
+    /// More than the S3 library's own repeats of one request.
+    const OUTAGE: usize = 12;
+    let [old, new] = [(); 2].map(|()| TestCluster::on("single-node"));
+    let (s3, node) = (Seaweed::start(&old.dir().join("seaweed")), &old.names()[0]);
+    let (proxy, port) = FailingProxy::start(s3.ports.base);
+    add_bulk(&old);
+    let mut follower =
+        Running::of(tool(&old, port, SECRET, "backup --to s3://games/now/ --follow"));
+    follower.wait_until_it_says("until SIGINT");
+    proxy.refusals.store(OUTAGE, SeqCst);
+    eventually("the outage is over", || (proxy.refusals.load(SeqCst) == 0).then_some(()));
+    let points = proxy.points();
+    eventually("more points come", || (proxy.points() > points).then_some(()));
+    assert!(old.insist(node, &["SET", "gold", "1"]).is_ok());
+    follower.signal(libc::SIGTERM);
+    follower.finish().unwrap();
+
+    let mut restore = Running::of(tool(&new, port, SECRET, "restore --from s3://games/now/"));
+    restore.wait_until_it_says("as it was at");
+    proxy.refusals.store(OUTAGE, SeqCst);
+    restore.finish().unwrap();
+    assert_eq!(new.insist(node, &["GET", "gold"]).int(), Some(1));
     assert_has_bulk(&new);
 }

@@ -12,7 +12,7 @@ use onetrip_lab::{Fault, UpOptions};
 use crate::backup::{pipeline, words};
 use crate::harness::{TestCluster, outcome};
 
-fn salvage(cluster: &TestCluster, to: &str, nodes: &[&str]) -> Result<String, String> {
+pub fn salvage(cluster: &TestCluster, to: &str, nodes: &[&str]) -> Result<String, String> {
     let mut command = Command::new(binary("onetrip").unwrap());
     outcome(command.args(["salvage", "--to", to]).args(nodes).current_dir(cluster.dir()))
 }
@@ -68,4 +68,23 @@ fn shards_that_no_folder_holds_are_named() {
     assert!(half.contains("MISSING: no folder holds the shards"), "{half}");
     let all = salvage(&cluster, "all", &["eu-1", "eu-2"]).unwrap();
     assert!(all.contains("wrote 100 keys") && !all.contains("MISSING"), "{all}");
+}
+
+#[test]
+fn keys_on_which_two_witnesses_hold_rival_writes_are_named() {
+    let cluster = TestCluster::with(|it| it.set("shards", 1).set("leader_regions", "us-east"));
+    for node in ["us-west-1", "asia-1"] {
+        assert!(cluster.insist(node, &["SET", node, "1"]).is_ok());
+    }
+    cluster.assert_settles();
+    cluster.apply(Fault::StallLog);
+    cluster.apply(Fault::cut(["asia"], false));
+    assert!(cluster.insist("us-west-1", &["SET", "sword", "ana", "NX"]).is_ok());
+    let mut bob = cluster.client("asia-1");
+    bob.send(&["SET", "sword", "bob", "NX"]);
+    bob.flush().unwrap();
+    cluster.assert_silent("asia-1", "other");
+    cluster.apply(Fault::kill(cluster.names()));
+    let report = salvage(&cluster, "left", &["us-west-1", "asia-1"]).unwrap();
+    assert!(report.lines().any(|line| line.trim() == "sword"), "{report}");
 }

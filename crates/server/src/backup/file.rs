@@ -9,6 +9,10 @@
 //! Chunks of different shards are interleaved; one shard's are in order. Each checksum covers the
 //! file from its start, so a record that is missing, moved or from another backup is noticed like a
 //! flipped bit.
+//!
+//! Standard output cannot be taken back if the backup has to start again from a new moment. Such a
+//! file goes on with [`AGAIN`] in place of a length, and then a new summary. The records before
+//! that do not count. Programs before 0.5.0 failed instead, and refuse such a file as damaged.
 
 use std::io::{self, Read, Write};
 
@@ -26,6 +30,7 @@ const MAGIC: &[u8] = b"onetrip backup\n";
 /// read as it is. Format 2 had no place in the feed, format 3 no history ids, and format 4 no
 /// lists, users or settings. Format 6 added [folders](super::folder).
 pub const VERSION: u32 = 6;
+const AGAIN: u32 = u32::MAX;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +71,12 @@ impl<W: Write> Writer<W> {
         Ok(writer)
     }
 
+    /// Withdraws all that was written, and begins a backup of another moment.
+    pub fn start_again(&mut self, summary: &Summary) -> io::Result<()> {
+        self.put(&AGAIN.to_le_bytes())?;
+        self.put_record(&codec::encode(summary))
+    }
+
     pub fn add(&mut self, chunk: &[u8]) -> io::Result<()> {
         if chunk.is_empty() { Ok(()) } else { self.put_record(chunk) }
     }
@@ -87,6 +98,12 @@ impl<W: Write> Writer<W> {
     }
 }
 
+pub enum Record {
+    Chunk(Vec<u8>),
+    /// The chunks so far are withdrawn, and those of this backup follow.
+    Again(Summary),
+}
+
 pub struct Reader<R> {
     input: R,
     hasher: Xxh3,
@@ -105,7 +122,7 @@ impl<R: Read> Reader<R> {
             (1..=VERSION).contains(&version),
             "it has format {version}, but this program understands only 1 to {VERSION}"
         );
-        let mut summary = reader.take_record()?;
+        let mut summary = reader.take_summary()?;
         // Formats 3, 4 and 5 each added a field.
         for _ in version.max(2)..5 {
             codec::encode_into::<[u64]>(&[], &mut summary);
@@ -114,10 +131,12 @@ impl<R: Read> Reader<R> {
     }
 
     /// Only `None` shows that the file is whole.
-    pub fn next_chunk(&mut self) -> Result<Option<Vec<u8>>> {
-        let chunk = self.take_record()?;
+    pub fn next_record(&mut self) -> Result<Option<Record>> {
+        let Some(chunk) = self.take_record()? else {
+            return Ok(Some(Record::Again(codec::decode(&self.take_summary()?)?)));
+        };
         if !chunk.is_empty() {
-            return Ok(Some(chunk));
+            return Ok(Some(Record::Chunk(chunk)));
         }
         ensure!(self.input.read(&mut [0])? == 0, "it is damaged: something follows its end");
         Ok(None)
@@ -136,9 +155,17 @@ impl<R: Read> Reader<R> {
         self.hasher.digest()
     }
 
-    fn take_record(&mut self) -> Result<Vec<u8>> {
+    fn take_summary(&mut self) -> Result<Vec<u8>> {
+        self.take_record()?.with_context(|| format!("it is damaged before byte {}", self.offset))
+    }
+
+    /// `None` for [`AGAIN`].
+    fn take_record(&mut self) -> Result<Option<Vec<u8>>> {
         let start = self.offset;
         let length = u32::from_le_bytes(self.take_array()?) as usize;
+        if length == AGAIN as usize {
+            return Ok(None);
+        }
         ensure!(length <= MOST_RECORD_BYTES, "it is damaged at byte {start}");
         let payload = self.take(length)?;
         let checksum = self.checksum().to_le_bytes();
@@ -147,7 +174,7 @@ impl<R: Read> Reader<R> {
             "it is damaged between bytes {start} and {}",
             self.offset
         );
-        Ok(payload)
+        Ok(Some(payload))
     }
 
     fn take_array<const N: usize>(&mut self) -> Result<[u8; N]> {
@@ -183,6 +210,7 @@ mod tests {
 
     fn written() -> Vec<u8> {
         let mut writer = Writer::new(Vec::new(), &SUMMARY).unwrap();
+        writer.add(b"withdrawn").and_then(|()| writer.start_again(&SUMMARY)).unwrap();
         [&b"first"[..], b"", b"other"].iter().for_each(|chunk| writer.add(chunk).unwrap());
         writer.finish().unwrap()
     }
@@ -190,7 +218,14 @@ mod tests {
     fn read(file: &[u8]) -> Result<Vec<Vec<u8>>> {
         let (mut reader, summary) = Reader::new(file)?;
         assert_eq!(summary, SUMMARY);
-        std::iter::from_fn(|| reader.next_chunk().transpose()).collect()
+        let mut chunks = Vec::new();
+        while let Some(record) = reader.next_record()? {
+            match record {
+                Record::Chunk(chunk) => chunks.push(chunk),
+                Record::Again(_) => chunks.clear(),
+            }
+        }
+        Ok(chunks)
     }
 
     #[test]

@@ -18,20 +18,16 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
-use object_store::limit::LimitStore;
-use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::PutMode;
 use onetrip_commands::restore::FIRST_CELL;
 use onetrip_protocol::ids::ShardId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{MOST_RECORD_BYTES, Summary, VERSION};
+use super::objects::Objects;
+pub use super::objects::{REQUESTS_AT_ONCE, as_url};
 use super::take::Plan;
 
 pub const MANIFEST: &str = "manifest";
@@ -39,8 +35,6 @@ pub const UNFINISHED: &str = "unfinished";
 const PARTS: &str = "parts";
 const MAGIC: &str = "onetrip backup folder";
 const FIRST_VERSION: u32 = 6;
-/// More would only share the same link, until each took longer than S3's client waits.
-pub const REQUESTS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -164,8 +158,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, u64)> {
 pub struct Folder {
     /// As the operator gave it, with a final slash.
     name: String,
-    store: Box<dyn ObjectStore>,
-    runtime: Runtime,
+    objects: Objects,
 }
 
 impl fmt::Display for Folder {
@@ -174,50 +167,19 @@ impl fmt::Display for Folder {
     }
 }
 
-/// The scheme and the rest, if the path is a URL.
-pub fn as_url(path: &Path) -> Option<(&str, &str)> {
-    path.to_str()?.split_once("://").filter(|(scheme, _)| !scheme.contains('/'))
-}
-
 impl Folder {
     pub fn is_named_by(path: &Path) -> bool {
         path.as_os_str().as_encoded_bytes().ends_with(b"/") || as_url(path).is_some()
     }
 
     pub fn open(path: &Path) -> Result<Folder> {
-        let store: Box<dyn ObjectStore> = match as_url(path) {
-            None => {
-                Box::new(LocalFileSystem::new_with_prefix(path.canonicalize()?)?.with_fsync(true))
-            }
-            Some(("s3", rest)) => {
-                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                let is_allowed =
-                    |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
-                ensure!(
-                    !bucket.is_empty() && bucket.chars().all(is_allowed),
-                    "that is no bucket's name; write s3://BUCKET/PREFIX/"
-                );
-                #[allow(deprecated, reason = "the links use ring too")]
-                let _ = rustls::crypto::ring::default_provider().install_default();
-                // Plain HTTP is used only if the operator's endpoint says so.
-                let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
-                Box::new(PrefixStore::new(s3.build()?, object_store::path::Path::parse(prefix)?))
-            }
-            Some((scheme, _)) => bail!("{scheme}:// is not supported; use a path or s3://"),
-        };
-        Ok(Folder {
-            name: format!("{}/", path.to_string_lossy().trim_end_matches('/')),
-            store: Box::new(LimitStore::new(store, REQUESTS_AT_ONCE)),
-            runtime: Runtime::new()?,
-        })
+        let name = format!("{}/", path.to_string_lossy().trim_end_matches('/'));
+        Ok(Folder { name, objects: Objects::open(path)? })
     }
 
     /// `None` if there is no such file.
     pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match self.runtime.block_on(async { self.store.get(&name.into()).await?.bytes().await }) {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            read => read.map(Some).with_context(|| format!("cannot read {self}{name}")),
-        }
+        self.objects.get(name).with_context(|| format!("cannot read {self}{name}"))
     }
 
     /// Reads and [decodes](decode) a file.
@@ -249,7 +211,7 @@ impl Folder {
         self.create(MANIFEST, encode(manifest))
     }
 
-    /// As [`Folder::put`], but it fails if the file exists.
+    /// As [`Folder::put`], but it fails if the file exists with other contents.
     pub fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         self.put_as(name, bytes, PutMode::Create)
     }
@@ -260,16 +222,12 @@ impl Folder {
     }
 
     fn put_as(&self, name: &str, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
-        let put =
-            self.runtime.block_on(self.store.put_opts(&name.into(), bytes.into(), mode.into()));
-        put.map(drop).with_context(|| format!("cannot write {self}{name}"))
+        let put = self.objects.put(name, bytes.into(), mode);
+        put.with_context(|| format!("cannot write {self}{name}"))
     }
 
     pub fn is_empty(&self) -> Result<bool> {
-        let listed = self.runtime.block_on(self.store.list_with_delimiter(None));
-        let listed = listed.with_context(|| format!("cannot list {self}"))?;
-        let mut folders = listed.common_prefixes.iter();
-        Ok(listed.objects.is_empty() && folders.all(|name| name.as_ref() == "lost+found"))
+        self.objects.is_empty().with_context(|| format!("cannot list {self}"))
     }
 
     /// Describes each part that is missing or has the wrong length, without reading any.
@@ -290,28 +248,36 @@ impl Folder {
     pub fn delete_other_parts(&self, manifest: &Manifest) -> Result<()> {
         let mut others = self.lengths(PARTS)?;
         manifest.named_parts().for_each(|(_, name, _)| _ = others.remove(&name));
-        self.delete(others.into_keys().collect())
+        self.delete(others.into_keys().collect())?;
+        self.delete_drafts("")
+    }
+
+    /// Deletes the half-written files that interrupted runs have left under `prefix`.
+    pub fn delete_drafts(&self, prefix: &str) -> Result<()> {
+        self.objects.delete_drafts(prefix).with_context(|| format!("cannot tidy {self}{prefix}"))
     }
 
     pub fn delete(&self, names: Vec<String>) -> Result<()> {
-        let names = stream::iter(names).map(|name| Ok(name.into())).boxed();
-        let delete = async { self.store.delete_stream(names).try_for_each(async |_| Ok(())).await };
-        self.runtime.block_on(delete).with_context(|| format!("cannot delete files in {self}"))
+        self.objects.delete(names).with_context(|| format!("cannot delete files in {self}"))
     }
 
     /// Of all the files under `prefix`, by name.
     pub fn lengths(&self, prefix: &str) -> Result<BTreeMap<String, u64>> {
-        let list = async {
-            let files = self.store.list(Some(&prefix.into()));
-            files.map_ok(|file| (file.location.to_string(), file.size)).try_collect().await
-        };
-        self.runtime.block_on(list).with_context(|| format!("cannot list {self}{prefix}"))
+        self.objects.lengths(prefix).with_context(|| format!("cannot list {self}{prefix}"))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_can_be_created_again_with_its_own_bytes_only() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        let create = |bytes: &str| folder.create("point", bytes.into()).is_ok();
+        assert_eq!(["ours", "ours", "theirs"].map(create), [true, true, false]);
+    }
 
     #[test]
     fn the_slower_of_two_runs_is_not_told_that_a_part_is_missing() {

@@ -5,7 +5,7 @@
 //! that a crash of the whole cluster could have left.
 //!
 //! 1. Every shard's leader logs a **marker**, and pauses its replies, both to clients and to other
-//!    shards. If there are read leases it commits nothing further, or their holders would show it.
+//!    shards. It commits nothing further either, or the feed and followers' reads would show it.
 //! 2. Once all have done so, each logs a **confirmation** and resumes its replies. The pause lasts
 //!    one round trip from the node that takes the backup.
 //! 3. Every replica keeps its cells as of the marker. They are read while the cluster carries on,
@@ -22,15 +22,19 @@
 //!
 //! - [`take`] and [`load`]: what the node at `--at` does for the operator's tool.
 //! - [`uploads`]: requests of a restore that arrive in parts.
+//! - [`contents`]: which cells a backup has.
 //! - [`mod@file`] and [`folder`]: the two forms in which a backup is stored.
+//! - [`objects`]: the requests to a folder's disk, or to S3.
 //! - [`points`], [`changes`] and [`overlay`]: the later moments that a folder can hold.
 //! - [`age`]: when the newest backup was taken.
 
 pub mod age;
 pub mod changes;
+pub mod contents;
 pub mod file;
 pub mod folder;
 mod load;
+mod objects;
 pub mod overlay;
 pub mod points;
 mod take;

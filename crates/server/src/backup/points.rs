@@ -73,11 +73,23 @@ impl Points<'_> {
         Ok((point, checksum))
     }
 
-    /// Of two runs that follow into one folder, only the first to get here goes on.
-    pub fn add(&self, point: &Point) -> Result<()> {
-        let name = self.name(point.number);
-        ensure!(self.folder.get(&name)?.is_none(), "another run is adding to {}", self.folder);
-        self.folder.create(&name, folder::encode(point))
+    /// False if another run has added a point of that number. It may be repeated.
+    pub fn add(&self, point: &Point) -> Result<bool> {
+        let (name, bytes) = (self.name(point.number), folder::encode(point));
+        match self.folder.get(&name)? {
+            Some(found) => Ok(found == bytes),
+            None => self.folder.create(&name, bytes).map(|()| true),
+        }
+    }
+
+    /// Deletes what interrupted runs had stored for a point that has now been added.
+    pub fn delete_other_parts(&self, point: &Point) -> Result<()> {
+        let parts = format!("{}/parts", self.prefix);
+        let mut others = self.folder.lengths(&parts)?;
+        others.retain(|name, _| name.starts_with(&format!("{parts}/{:09}-", point.number)));
+        point.parts.iter().for_each(|&part| _ = others.remove(&self.part_name(point.number, part)));
+        self.folder.delete(others.into_keys().collect())?;
+        self.folder.delete_drafts(CHANGES)
     }
 
     /// Deletes the points that follow any other moment.

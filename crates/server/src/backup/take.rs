@@ -1,13 +1,14 @@
 //! Coordinates a backup: has every shard's leader log a marker, and reads the shards as of those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use onetrip_protocol::codec;
+use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, ShardId};
-use onetrip_protocol::node::ConfigText;
+use onetrip_protocol::node::{ClusterMap, ConfigText};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -19,8 +20,9 @@ use crate::shards::{BackupAnswer, BackupQuestion, ConfirmedShard, Page, ReadPage
 /// Leaders move and logs stall, so a backup is begun again for this long.
 const KEEP_TRYING: Duration = Duration::from_secs(30);
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(5);
-/// A replica that is further behind its leader than this would be slow to reach the marker.
-const MOST_LAG_ENTRIES: u64 = 2_000;
+/// For this long it waits for the replicas in its own region, to spare the links between regions.
+const NEAR_WITHIN: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// A backup that is ready to be read.
 #[derive(Serialize, Deserialize)]
@@ -64,15 +66,17 @@ pub async fn sources(server: &Server, backup: u64) -> Result<Sources> {
     let source = |(node, shards): (NodeId, Vec<ConfirmedShard>)| Source {
         node,
         address: addresses.remove(&node),
-        is_near: map.node(node).is_some_and(|member| member.region == server.config.region()),
+        is_near: is_near(server, &map, node),
         shards: shards.iter().map(|one| one.shard).collect(),
     };
     Ok(Sources { cluster: map.cluster, nodes: kept.into_iter().map(source).collect(), is_complete })
 }
 
-/// What each node that answers keeps of the backup.
+/// What each node that answers keeps of the backup. One that is stalled could not read it.
 async fn confirmed(server: &Server, backup: u64) -> BTreeMap<NodeId, Vec<ConfirmedShard>> {
-    let answers = ask_all(server, Question::Backup(BackupQuestion::Confirmed { backup })).await;
+    let mut answers = ask_all(server, Question::Backup(BackupQuestion::Confirmed { backup })).await;
+    let node_state = server.node_state();
+    answers.retain(|&node, _| node_state.health.condition(node) <= Condition::Slow);
     let shards = |(node, answer)| match answer {
         Answer::Backup(BackupAnswer::Confirmed(shards)) => Some((node, shards)),
         _ => None,
@@ -109,7 +113,7 @@ pub async fn begin(server: &Server, feed: &Feed) -> Result<Plan> {
                 error.context("could not mark one moment in all shards; see `onetrip status`")
             );
         }
-        sleep(Duration::from_secs(1)).await;
+        sleep(RETRY_AFTER).await;
     }
 }
 
@@ -121,7 +125,8 @@ async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
             |answer| if let Answer::Report(report) = answer { report.replicas } else { Vec::new() },
         )
         .collect();
-    let (leaders, sources) = choose_nodes(server, &replicas)?;
+    let leaders = (0..server.config.shards()).map(|shard| leader_of(shard, &replicas));
+    let leaders = leaders.collect::<Result<Vec<_>>>()?;
     // The backup will hold a cursor, so the log must be kept from its markers on.
     ensure!(feed.retention.note_use(server).await, "too few nodes will keep the log for the feed");
 
@@ -129,7 +134,7 @@ async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
     let failed =
         ask(server, &holders, |shards| BackupQuestion::AwaitMarker { backup, shards }).await;
     ensure!(
-        !sources.iter().any(|node| failed.contains(node)),
+        !leaders.iter().any(|node| failed.contains(node)),
         "a node did not answer, or is busy with other backups"
     );
     let leaders = Vec::from_iter((0..).zip(leaders));
@@ -138,30 +143,43 @@ async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
     ask(server, &leaders, |_| BackupQuestion::ResumeReplies { backup, confirm }).await;
     ensure!(confirm, "a leader did not answer, has moved, or has no room in its log");
 
-    let deadline = Instant::now() + CONFIRMED_WITHIN;
+    let ready = wait_until_confirmed(server, backup).await?;
+    Ok(Plan {
+        cluster,
+        backup,
+        markers: ready.iter().map(|one| one.marker).collect(),
+        disk_bytes: ready.iter().map(|one| one.bytes).collect(),
+        config: server.cluster_config().encode(),
+        is_half_restored: ready.iter().any(|one| one.is_half_restored),
+    })
+}
+
+/// By shard. Every replica keeps the same cells, so any of them will do.
+async fn wait_until_confirmed(server: &Server, backup: u64) -> Result<Vec<ConfirmedShard>> {
+    let map = server.node_state().map.clone().context(NOT_JOINED)?;
+    let (began, shards) = (Instant::now(), usize::from(map.shards()));
     loop {
-        let mut ready = Vec::new();
+        let (mut ready, mut near) = (BTreeMap::new(), BTreeSet::new());
         for (node, kept) in confirmed(server, backup).await {
-            ready.extend(kept.into_iter().filter(|one| sources[usize::from(one.shard)] == node));
+            if is_near(server, &map, node) {
+                near.extend(kept.iter().map(|one| one.shard));
+            }
+            ready.extend(kept.into_iter().map(|one| (one.shard, one)));
         }
-        if ready.len() == sources.len() {
-            ready.sort_by_key(|one| one.shard);
-            return Ok(Plan {
-                cluster,
-                backup,
-                markers: ready.iter().map(|one| one.marker).collect(),
-                disk_bytes: ready.iter().map(|one| one.bytes).collect(),
-                config: server.cluster_config().encode(),
-                is_half_restored: ready.iter().any(|one| one.is_half_restored),
-            });
+        if near.len() == shards || ready.len() == shards && began.elapsed() > NEAR_WITHIN {
+            return Ok(ready.into_values().collect());
         }
         ensure!(
-            Instant::now() < deadline,
+            began.elapsed() < CONFIRMED_WITHIN,
             "{} shards did not commit the backup's marker",
-            sources.len() - ready.len()
+            shards - ready.len()
         );
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+fn is_near(server: &Server, map: &ClusterMap, node: NodeId) -> bool {
+    map.node(node).is_some_and(|member| member.region == server.config.region())
 }
 
 /// Asks each of the nodes once, about its shards, and returns those that did not do as asked.
@@ -180,22 +198,8 @@ async fn ask(
     shards_of.into_keys().filter(|node| !did(node)).collect()
 }
 
-/// By shard: its leader, and the node that must keep its cells before the reading begins. That is
-/// in this region if possible, to spare the links between regions.
-fn choose_nodes(server: &Server, replicas: &[ReplicaStatus]) -> Result<(Vec<NodeId>, Vec<NodeId>)> {
-    let choose = |shard| {
-        let of_shard = || replicas.iter().filter(move |replica| replica.shard == shard);
-        let leader = of_shard()
-            .filter(|replica| replica.status.serving)
-            .max_by_key(|replica| replica.status.term);
-        let leader = leader.with_context(|| format!("shard {shard} has no leader"))?;
-        let near = of_shard().find(|replica| {
-            replica.id.region() == server.config.region()
-                && replica.status.leader == Some(leader.id)
-                && leader.status.voters.contains(&replica.id)
-                && replica.status.committed + MOST_LAG_ENTRIES >= leader.status.committed
-        });
-        Ok((leader.id.node(), near.unwrap_or(leader).id.node()))
-    };
-    (0..server.config.shards()).map(choose).collect()
+fn leader_of(shard: ShardId, replicas: &[ReplicaStatus]) -> Result<NodeId> {
+    let serving = replicas.iter().filter(|it| it.shard == shard && it.status.serving);
+    let leader = serving.max_by_key(|replica| replica.status.term);
+    Ok(leader.with_context(|| format!("shard {shard} has no leader"))?.id.node())
 }

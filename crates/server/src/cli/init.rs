@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
-use onetrip_storage::durable::{folder_of, replace_file};
+use onetrip_storage::durable::{folder_of, replace_operators_file};
 use onetrip_transport::{Access, Authority, PasswordHash, Secret, User};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
@@ -338,7 +338,7 @@ impl Plan {
                 DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
                 // The folder may be new too. The one above it is not always ours to open.
                 File::open(folder.join("..")).map_or(Ok(()), |above| above.sync_all())?;
-                replace_file(&path, &bytes)
+                replace_operators_file(&path, &bytes)
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
         }

@@ -18,9 +18,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, Regions, ShardId, majority};
 use onetrip_protocol::node::Phase;
-use onetrip_storage::{Disk, Holds};
+use onetrip_storage::{Disk, Holds, StorageError};
 use parking_lot::Mutex;
 
 use crate::config::RetentionSettings;
@@ -28,6 +29,7 @@ use crate::node::{Answer, NodeMessage, Question, Server, ask_all};
 
 const SAVED_AS: &str = "feed-in-use-for-ms";
 const BYTES_SAVED_AS: &str = "feed-kept-bytes";
+const STEPS_SAVED_AS: &str = "feed-kept-steps";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 /// The feed counts as in use for one part in this many longer than it must, so that the nodes need
@@ -104,8 +106,15 @@ impl Retention {
         let saved = |name| Some(u64::from_le_bytes(server.disk.get(name)?.try_into().ok()?));
         // Nothing that can be trusted says how much of that time has passed, so none has.
         let left = Duration::from_millis(saved(SAVED_AS).unwrap_or(0));
-        let timeline =
-            (!left.is_zero()).then(|| Timeline::of_log(&server.disk, saved(BYTES_SAVED_AS)));
+        let timeline = (!left.is_zero()).then(|| {
+            let steps = server.disk.get(STEPS_SAVED_AS).and_then(|it| codec::decode(&it).ok());
+            let resumed =
+                steps.and_then(|it| Timeline::resume(it, server.disk.appended_log_bytes()));
+            // The sums differ if an earlier release, which saves only those, has run since.
+            resumed
+                .filter(|timeline| Some(timeline.bytes()) == saved(BYTES_SAVED_AS))
+                .unwrap_or_else(|| Timeline::of_log(&server.disk, saved(BYTES_SAVED_AS)))
+        });
         hold_log(&server, timeline.as_ref());
         let saved = Instant::now() + left;
         server.shards.feed_use().confirm(saved);
@@ -119,7 +128,7 @@ impl Retention {
         let feed_use = server.shards.feed_use();
         let (mut until, mut announced) = (saved, Instant::now());
         let mut is_saved_as_in_use = timeline.is_some();
-        let mut saved_bytes = 0;
+        let mut saved_through = timeline.as_ref().map(Timeline::newest_bytes);
         loop {
             until = feed_use.wait_for_extension(until, LOOK_EVERY);
             // A write to the log would make a disk that is empty or old look less so.
@@ -138,11 +147,14 @@ impl Retention {
             let reach = timeline.as_ref().map_or(Duration::ZERO, |it| it.samples[0].at.elapsed());
             self.reach_ms.store(reach.as_millis() as u64, Relaxed);
 
-            if let Some(bytes) = timeline.as_ref().map(Timeline::bytes)
-                && bytes.abs_diff(saved_bytes) > self.most_bytes / u64::from(STEPS)
-                && server.disk.put(BYTES_SAVED_AS, &bytes.to_le_bytes()).is_ok()
-            {
-                saved_bytes = bytes;
+            let through = timeline.as_ref().map(Timeline::newest_bytes);
+            let is_due =
+                through.zip(saved_through).map_or(through != saved_through, |(new, old)| {
+                    new.saturating_sub(old) > self.most_bytes / u64::from(STEPS)
+                });
+            if is_due && save(timeline.as_ref(), &server.disk).is_ok() {
+                // The save itself has added to the log, which must not call for another.
+                saved_through = timeline.as_ref().map(|timeline| timeline.sample(server).bytes);
             }
             // The log takes its changes in order, so the holds are in force once this is saved. A
             // failure has raised the disk's alarm.
@@ -185,6 +197,14 @@ impl Sample {
     }
 }
 
+/// A [`Timeline`] as it is saved: each sample's bytes since the oldest, and its indexes.
+type Steps = Vec<(u64, Vec<(ShardId, Index)>)>;
+
+fn save(timeline: Option<&Timeline>, disk: &Disk) -> Result<(), StorageError> {
+    disk.put(STEPS_SAVED_AS, &codec::encode(&timeline.map(Timeline::steps).unwrap_or_default()))?;
+    disk.put(BYTES_SAVED_AS, &timeline.map_or(0, Timeline::bytes).to_le_bytes())
+}
+
 /// The log after the oldest sample is kept.
 struct Timeline {
     /// Invariant: not empty.
@@ -221,9 +241,31 @@ impl Timeline {
         Timeline { samples: (0..STEPS).map(sample).collect(), initial_bytes }
     }
 
+    /// Goes on from before a restart. The ages are not known, so all entries are taken to be new.
+    fn resume(steps: Steps, appended_bytes: u64) -> Option<Timeline> {
+        let (initial_bytes, at) = (steps.last()?.0, Instant::now());
+        let sample = |(bytes, committed): (u64, Vec<_>)| Sample {
+            at,
+            bytes: appended_bytes + bytes,
+            committed: committed.into_iter().collect(),
+        };
+        Some(Timeline { samples: steps.into_iter().map(sample).collect(), initial_bytes })
+    }
+
+    fn steps(&self) -> Steps {
+        let step = |sample: &Sample| {
+            (sample.bytes - self.samples[0].bytes, sample.committed.clone().into_iter().collect())
+        };
+        self.samples.iter().map(step).collect()
+    }
+
+    fn newest_bytes(&self) -> u64 {
+        self.samples.back().expect("one always stays").bytes
+    }
+
     /// What the log grew by from the oldest sample to the newest.
     fn bytes(&self) -> u64 {
-        self.samples.back().expect("one always stays").bytes - self.samples[0].bytes
+        self.newest_bytes() - self.samples[0].bytes
     }
 
     fn sample(&self, server: &Server) -> Sample {
@@ -275,6 +317,22 @@ mod tests {
         (1..=86_400).for_each(|second| timeline.add(sample(second), settings));
         assert!(timeline.samples.len() <= 2 * STEPS as usize);
         86_400 - (timeline.samples[0].at - began).as_secs()
+    }
+
+    #[test]
+    fn large_old_entries_go_no_sooner_than_their_bytes_require_after_a_restart() {
+        let settings = RetentionSettings { time: Duration::from_secs(3600), bytes: 100 << 20 };
+        let sample = |mb: u64, index| Sample {
+            at: Instant::now(),
+            bytes: mb << 20,
+            committed: [(0, index)].into(),
+        };
+        let mut timeline = Timeline { samples: [sample(0, 0)].into(), initial_bytes: 0 };
+        (1..=80).for_each(|mb| timeline.add(sample(mb, mb), settings));
+        (1..=10).for_each(|mb| timeline.add(sample(80 + mb, 80 + 1_000 * mb), settings));
+        let mut timeline = Timeline::resume(timeline.steps(), 0).unwrap();
+        timeline.add(sample(110, 10_100), settings);
+        assert_eq!(timeline.samples[0].committed[&0], 10);
     }
 
     #[test]

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use onetrip_commands::flush::{FLUSH_CELL, Flush};
-use onetrip_commands::restore::{GATE_CELL, GateState};
+use onetrip_commands::restore::{FIRST_CELL, GATE_CELL, GateState};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::state::{STATE_CELL, State};
+use onetrip_storage::Frozen;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Shards;
 use super::chunks::Chunk;
 use super::event::Event;
+use crate::backup::contents::{PERIODS_CELL, without_flushed};
 use crate::feed::Place;
 
 const PAGE_BYTES: usize = 2 << 20;
@@ -136,7 +137,7 @@ impl Shards {
         confirmed
             .filter_map(|(shard, index, cells)| {
                 // A failure has raised the disk's alarm.
-                let state: State = codec::decode(&cells.get(STATE_CELL).ok()??).ok()?;
+                let state = state_of(&cells).ok()?;
                 let marker = Place { index, history: state.lineage.at(index)? };
                 let gate = cells.get(GATE_CELL).ok()?;
                 let is_half_restored = gate.is_some_and(|gate| {
@@ -156,17 +157,21 @@ impl Shards {
             found.with_context(|| format!("the node that kept shard {shard} no longer does"))?;
         let read = move || {
             let mut chunk = Chunk::default();
-            // Keys that a FLUSHDB has yet to delete are gone as far as any client knows.
-            let flush = cells.get(FLUSH_CELL)?.as_deref().map(Flush::decode);
-            let mut failure = None;
-            let next = cells.read(&from, PAGE_BYTES, |name, value| {
-                match flush.as_ref().map(|flush| flush.try_covers(name, |mark| cells.get(mark))) {
-                    Some(Err(error)) => failure = Some(error),
-                    Some(Ok(true)) => {}
-                    _ => chunk.push(name, value),
-                }
-            })?;
-            failure.map_or(Ok(()), Err)?;
+            if from == FIRST_CELL {
+                chunk.push(PERIODS_CELL, &codec::encode(&state_of(&cells)?.tokens));
+            }
+            let next = {
+                let push = |name: &[u8], value: &[u8]| {
+                    chunk.push(name, value);
+                    Ok(())
+                };
+                let mut write = without_flushed(|cell| Ok(cells.get(cell)?), push)?;
+                let mut failure = None;
+                let next = cells.read(&from, PAGE_BYTES, |name, value| {
+                    failure = failure.take().or_else(|| write(name, value).err());
+                })?;
+                failure.map_or(Ok(next), Err)?
+            };
             let frame = Bytes::from(zstd::bulk::compress(&chunk.bytes, ZSTD_LEVEL)?);
             let (checksum, cell_bytes) = (xxh3_64(&frame), chunk.bytes.len() as u64);
             let disk_bytes_left =
@@ -180,4 +185,8 @@ impl Shards {
         self.host.throttle.wait(page.cell_bytes as usize).await;
         Ok(page)
     }
+}
+
+fn state_of(cells: &Frozen) -> Result<State> {
+    Ok(codec::decode(&cells.get(STATE_CELL)?.context("a replica has no state")?)?)
 }

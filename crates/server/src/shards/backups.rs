@@ -15,10 +15,12 @@ use parking_lot::Mutex;
 /// A backup holds on to disk space, so one that nobody renews for this long is dropped. Until then,
 /// one that was interrupted can be resumed.
 const LEASE: Duration = Duration::from_secs(15 * 60);
-/// One that nobody has renewed for this long gives up its place to a new one.
+/// One that nobody has renewed for this long was interrupted.
 const IDLE_AFTER: Duration = Duration::from_secs(20);
 
-const MOST_BACKUPS: usize = 4;
+const MOST_ACTIVE: usize = 4;
+/// With the idle ones. A node cannot tell which of those will be resumed, so it has room for many.
+const MOST_BACKUPS: usize = 256;
 
 enum Kept {
     Awaited,
@@ -42,14 +44,8 @@ impl Backups {
     /// many backups.
     pub fn await_marker(&self, id: u64, shards: &[ShardId]) -> bool {
         let mut backups = self.0.lock();
-        let oldest = backups.iter().map(|(&id, backup)| (backup.renewed, id)).min();
-        if let Some((renewed, oldest)) = oldest
-            && backups.len() == MOST_BACKUPS
-            && renewed.elapsed() > IDLE_AFTER
-        {
-            backups.remove(&oldest);
-        }
-        let has_room = backups.len() < MOST_BACKUPS;
+        let active = backups.values().filter(|it| it.renewed.elapsed() <= IDLE_AFTER).count();
+        let has_room = active < MOST_ACTIVE && backups.len() < MOST_BACKUPS;
         if has_room {
             let shards = shards.iter().map(|&shard| (shard, Kept::Awaited)).collect();
             backups.insert(id, Backup { shards, renewed: Instant::now() });
@@ -93,5 +89,19 @@ impl Backups {
             _ => None,
         };
         backup.shards.iter().filter_map(confirmed).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interrupted_backups_keep_their_places_and_leave_room_for_new_ones() {
+        let backups = Backups::default();
+        assert!((0..4).all(|id| backups.await_marker(id, &[0])) && !backups.await_marker(4, &[0]));
+        backups.0.lock().values_mut().for_each(|backup| backup.renewed -= 2 * IDLE_AFTER);
+        assert!(backups.await_marker(4, &[0]));
+        assert_eq!(backups.0.lock().len(), 5);
     }
 }

@@ -368,10 +368,10 @@ impl Leader {
     }
 
     /// Returns the index of an entry that comes after every write so far, and has it proposed at
-    /// the next flush. Returns `None` if the log cannot take one now.
+    /// the next flush. Returns `None` if the log cannot take one now, or has half of a job.
     pub fn log_fence(&mut self, core: &mut Core, cx: &mut Context) -> Option<Index> {
-        let tail = &mut self.shard.tail;
-        (self.phase.is_serving(core) && !tail.is_full(core))
+        let (is_within_job, tail) = (self.shard.is_within_job(), &mut self.shard.tail);
+        (self.phase.is_serving(core) && !tail.is_full(core) && !is_within_job)
             .then(|| tail.close_even_if_empty(core, cx.now))
     }
 

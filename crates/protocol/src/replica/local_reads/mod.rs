@@ -255,8 +255,8 @@ impl Replica {
         self.holder.lease.own_client = Some(client);
     }
 
-    /// Keeps the holders from showing what this leader logs from now on, as a backup's pause needs,
-    /// or lets them again.
+    /// Keeps the holders, and every other reader of the committed log, from showing what this
+    /// leader logs from now on, as a backup's pause needs. Or it lets them again.
     pub fn hide_from_holders(&mut self, hides: bool) {
         let limit =
             (hides && !broken(Break::LocalReadPassesBackup)).then(|| self.core.raft.last_index());

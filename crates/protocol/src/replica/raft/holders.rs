@@ -17,10 +17,10 @@ impl Raft {
         }
     }
 
-    /// Commits nothing beyond `limit` while there are holders, who would show it to their readers.
+    /// Commits nothing beyond `limit`, since holders, stale reads and the feed would show it.
     pub fn limit_commits(&mut self, limit: Option<Index>) {
         self.commit_limit = limit;
-        if self.role() == Role::Leader && self.has_holders() {
+        if self.role() == Role::Leader {
             self.within_holders(|raft| raft.node.raft.maybe_commit());
         }
     }
@@ -51,10 +51,10 @@ impl Raft {
         let before = self.commit_index();
         let result = call(self);
         if self.role() == Role::Leader
-            && let Some(least) = self.holders.iter().map(|&id| self.matched(id)).min()
+            && let Some(least) =
+                self.holders.iter().map(|&id| self.matched(id)).chain(self.commit_limit).min()
             && !broken(Break::CommitIgnoresHolders)
         {
-            let least = self.commit_limit.map_or(least, |limit| limit.min(least));
             let (raft, limit) = (&mut self.node.raft, least.max(before));
             raft.raft_log.committed = raft.raft_log.committed.min(limit);
             for message in &mut raft.msgs {

@@ -42,14 +42,15 @@ pub fn follow(
     on_stored: impl Fn(&Summary),
 ) -> Result<Summary> {
     let points = Points::after(folder, base);
-    let mut last = match points.last_number()? {
-        0 => Point { version: VERSION, number: 0, summary: base.clone(), parts: Vec::new() },
-        number => points.load(number)?.0,
-    };
     let (has_failed, stopped_at) = (AtomicBool::new(false), std::sync::OnceLock::new());
     let may_go_on = || {
         let is_late = || stopped_at.get_or_init(Instant::now).elapsed() > LAST_POINT_WITHIN;
         !(has_failed.load(Relaxed) || is_to_stop() && is_late())
+    };
+    let found = keep_trying(may_go_on, || points.last_number())?;
+    let mut last = match found {
+        0 => Point { version: VERSION, number: 0, summary: base.clone(), parts: Vec::new() },
+        number => points.load(number)?.0,
     };
     let reader = Reader { target, direct: Direct::new(target), may_go_on: &may_go_on };
     let (marked, cuts) = mpsc::channel();
@@ -71,6 +72,10 @@ pub fn follow(
         let stored = cuts.into_iter().try_for_each(|cut| {
             last = reader.store(&points, &last, cut?)?;
             on_stored(&last.summary);
+            if last.number == found + 1 {
+                // If this fails, the folder has files that it does not need, and that is all.
+                _ = points.delete_other_parts(&last);
+            }
             anyhow::Ok(())
         });
         stored.inspect_err(|_| has_failed.store(true, Relaxed))
@@ -122,8 +127,9 @@ impl Reader<'_> {
             self.target.keep_asking(self.may_go_on, |node| node.backup(&Request::Owners))?;
         let (number, packing) = (last.number + 1, Mutex::new(Packing::default()));
         let put = |closed: Option<(Part, Vec<u8>)>| {
-            let put = |(part, stored)| points.folder.put(&points.part_name(number, part), stored);
-            closed.map_or(Ok(()), put)
+            let Some((part, stored)) = closed else { return Ok(()) };
+            let name = points.part_name(number, part);
+            keep_trying(self.may_go_on, || points.folder.put(&name, stored.clone()))
         };
         // Neighbouring shards share a node.
         let mut shards = Vec::from_iter(from.places().zip(to.places()));
@@ -149,7 +155,9 @@ impl Reader<'_> {
         let mut packing = packing.into_inner();
         put(packing.close(1))?;
         let point = Point { version: VERSION, number, summary, parts: packing.parts };
-        points.add(&point).map(|()| point)
+        let is_ours = keep_trying(self.may_go_on, || points.add(&point))?;
+        ensure!(is_ours, "another run is adding to {}", points.folder);
+        Ok(point)
     }
 
     fn read(

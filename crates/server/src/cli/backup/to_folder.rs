@@ -51,7 +51,10 @@ fn write_while_following(target: &Target, backup: &mut Unfinished, folder: &Fold
     std::thread::scope(|scope| {
         // Whatever makes this fail is met again when the following goes on.
         scope.spawn(|| {
-            _ = following::follow(target, (folder, &base), || is_written.load(Relaxed), |_| {})
+            let is_to_stop = || is_written.load(Relaxed);
+            if let Err(error) = following::follow(target, (folder, &base), is_to_stop, |_| {}) {
+                eprintln!("note: no more points are added until the backup is whole: {error:#}");
+            }
         });
         let written = write(target, backup, folder);
         is_written.store(true, Relaxed);

@@ -4,38 +4,29 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use onetrip_commands::changes::{Change, StoredKeys};
 use onetrip_commands::restore;
 use onetrip_protocol::ids::ShardId;
 
 use super::{Output, UNDELIVERED};
-use crate::backup::file::Summary;
 use crate::cli::feed_json::Changes;
-use crate::cli::stored::{self, CHANGED, Checked};
+use crate::cli::stored::{Checked, Wanted};
 use crate::feed::Cursor;
 use crate::feed::encode::{self, Position};
 
 const FLUSH_BYTES: usize = 1 << 20;
 
-/// Where the feed goes on after this backup.
-pub fn cursor_of(path: &Path) -> Result<Cursor> {
-    summary(path)?
-        .cursor()
-        .with_context(|| format!("{} was salvaged, or is older than the feed", path.display()))
-}
-
-pub fn summary(path: &Path) -> Result<Summary> {
-    stored::summary(path).with_context(|| format!("cannot read {}", path.display()))
+/// Checks a backup, and also gives where the feed goes on after it.
+pub fn open(path: &Path) -> Result<(Checked, Cursor)> {
+    let file = Checked::at(path, Wanted::First);
+    let file = file.with_context(|| format!("cannot read {}", path.display()))?;
+    let no_cursor = || format!("{} was salvaged, or is older than the feed", path.display());
+    file.summary.cursor().with_context(no_cursor).map(|cursor| (file, cursor))
 }
 
 /// Prints the keys that a restore would write, for the shards of `cursor`.
-pub fn print(path: &Path, cursor: &Cursor, out: &mut Output) -> Result<()> {
-    let file =
-        Checked::first_moment(path).with_context(|| format!("cannot read {}", path.display()))?;
-    // Another backup may have taken the name since the cursor was read.
-    let own = file.summary.cursor().and_then(|whole| whole.narrowed_to(cursor));
-    ensure!(own.as_ref() == Some(cursor), CHANGED);
+pub fn print(file: &Checked, cursor: &Cursor, out: &mut Output) -> Result<()> {
     let mut printer =
         Printer { cursor, shards: file.summary.shards, read: BTreeMap::new(), encoded: Vec::new() };
     file.reopen()?;
@@ -86,7 +77,8 @@ mod tests {
     use std::fs::File;
 
     use super::*;
-    use crate::backup::file::Writer;
+    use crate::backup::file::{Summary, Writer};
+    use crate::cli::stored::CHANGED;
 
     #[test]
     fn a_backup_is_printed_only_with_its_own_cursor() {
@@ -106,9 +98,10 @@ mod tests {
         };
         let mut out = Output::to_file(File::create(dir.path().join("out")).unwrap()).unwrap();
         take(9);
-        let share = cursor_of(&path).unwrap().split(2).unwrap().remove(1);
-        print(&path, &share, &mut out).unwrap();
+        let (file, cursor) = open(&path).unwrap();
+        let share = cursor.split(2).unwrap().remove(1);
+        print(&file, &share, &mut out).unwrap();
         take(5);
-        assert_eq!(print(&path, &share, &mut out).unwrap_err().to_string(), CHANGED);
+        assert_eq!(print(&file, &share, &mut out).unwrap_err().to_string(), CHANGED);
     }
 }

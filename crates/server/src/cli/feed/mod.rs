@@ -59,7 +59,8 @@ pub struct Args {
     /// taken
     #[arg(long, value_name = "FILE", group = "start")]
     backup: Option<PathBuf>,
-    /// With no cursor yet: takes only the Ith of N shares of the shards, such as 2/8
+    /// Takes only the Ith of N shares of the shards, such as 2/8. A cursor must be for all shards,
+    /// or for just that share
     #[arg(long, value_name = "I/N", value_parser = parse_part)]
     part: Option<(usize, usize)>,
 }
@@ -100,17 +101,21 @@ fn print(args: &Args) -> Result<()> {
     if !args.follow {
         args.target.ask(|_| Ok(()))?;
     }
-    let share = |cursor: Cursor| match args.part {
-        Some((part, parts)) => cursor.split(parts).map(|mut all| all.swap_remove(part - 1)),
-        None => Ok(cursor),
-    };
+    let share = |cursor: Cursor| share_of(&cursor, args.part.unwrap_or((1, 1)));
     let mut cursor = match (start, &args.backup) {
-        (Some(cursor), _) => cursor,
+        (Some(cursor), _) => match args.part {
+            Some(part) => {
+                let shards = args.ask(Connection::feed_now)?;
+                narrow(&cursor, &shards, part)?
+            }
+            None => cursor,
+        },
         (None, Some(backup)) => {
-            let cursor = share(contents::cursor_of(backup)?)?;
+            let (backup, cursor) = contents::open(backup)?;
+            let cursor = share(cursor)?;
             // A backup that cannot be gone on from is refused before any of it is printed.
             args.ask(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
-            contents::print(backup, &cursor, &mut out)?;
+            contents::print(&backup, &cursor, &mut out)?;
             ensure!(!cannot_save, "{NO_PIPE}. The backup's keys end at {cursor}");
             args.end_batch(&mut out, &cursor)?;
             cursor
@@ -136,6 +141,22 @@ fn print(args: &Args) -> Result<()> {
     stop_on_signals();
     let outcome = print_from(args, &mut cursor, end, &mut out);
     outcome.and(args.end_batch(&mut out, &cursor))
+}
+
+fn share_of(cursor: &Cursor, (part, parts): (usize, usize)) -> Result<Cursor> {
+    Ok(cursor.split(parts)?.swap_remove(part - 1))
+}
+
+/// The share of a cursor that was given. `whole` is any cursor that has all the cluster's shards.
+fn narrow(given: &Cursor, whole: &Cursor, (part, parts): (usize, usize)) -> Result<Cursor> {
+    // The first read says that it is foreign.
+    if given.cluster != whole.cluster {
+        return Ok(given.clone());
+    }
+    let share = given.narrowed_to(&share_of(whole, (part, parts))?);
+    share.filter(|share| share == given || given.narrowed_to(whole).is_some()).with_context(|| {
+        format!("the cursor is for another share than {part}/{parts}; to go on, leave out --part")
+    })
 }
 
 /// Invariant: `cursor` is just behind the last change that was written to `out`.
@@ -197,12 +218,6 @@ impl Args {
 
 fn load(path: &Path) -> Result<Option<Cursor>> {
     ensure!(path != Path::new("-"), "--cursor needs a file; to have cursors printed, use --from");
-    let draft = durable::draft_of(path);
-    ensure!(
-        contents::summary(&draft).is_err(),
-        "{} is a backup, and saving the cursor would replace it. Rename one of them",
-        draft.display()
-    );
     let cursor = match onetrip_transport::read_text_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         text => text.map_err(Into::into).and_then(|text| Cursor::parse(text.as_bytes())),
@@ -211,13 +226,35 @@ fn load(path: &Path) -> Result<Option<Cursor>> {
 }
 
 fn save(path: &Path, cursor: &Cursor) -> Result<()> {
-    durable::replace_file(path, format!("{cursor}\n").as_bytes())
+    durable::replace_operators_file(path, format!("{cursor}\n").as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_given_cursor_is_split_or_is_the_share_or_is_refused() {
+        let places = |index| vec![crate::feed::Place { index, history: 1 }; 8];
+        let (given, now) = (Cursor::new(1, places(5)), Cursor::new(1, places(9)));
+        let second = narrow(&given, &now, (2, 2)).unwrap();
+        assert!(second.shards().eq((4..8).map(|shard| (shard, 5))));
+        assert_eq!(narrow(&second, &now, (2, 2)).unwrap(), second);
+        for other in [(1, 2), (3, 4), (1, 1)] {
+            assert!(narrow(&second, &now, other).is_err(), "{other:?}");
+        }
+    }
+
+    #[test]
+    fn saving_a_cursor_touches_no_other_file() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("orders.new"), "mine").unwrap();
+        let cursor = Cursor::new(1, vec![crate::feed::Place { index: 1, history: 1 }]);
+        save(&dir.path().join("orders"), &cursor).unwrap();
+        assert_eq!(std::fs::read(dir.path().join("orders.new")).unwrap(), b"mine");
+        assert_eq!(dir.path().read_dir().unwrap().count(), 2);
+    }
 
     #[test]
     fn saving_a_cursor_syncs_its_name_though_the_file_was_there_before() {

@@ -8,7 +8,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+
+use crate::cli::signals::Cleanup;
 
 pub struct Output {
     kind: Kind,
@@ -24,7 +27,25 @@ enum Kind {
     /// A terminal, say.
     Device(File),
     /// A shell command, and its run that is taking the present batch.
-    Command(String, Option<Child>),
+    Command(String, Option<Run>),
+}
+
+struct Run {
+    child: Child,
+    _ends_with_us: Cleanup,
+}
+
+impl Run {
+    /// A terminal sends Ctrl-C to a whole process group. The command gets a group of its own, so
+    /// that it can finish its batch.
+    fn start(command: &str) -> io::Result<Run> {
+        let mut shell = Command::new("sh");
+        let child = shell.args(["-c", command]).stdin(Stdio::piped()).process_group(0).spawn()?;
+        let group = child.id() as libc::pid_t;
+        // SAFETY: it only sends a signal.
+        let end = move || _ = unsafe { libc::killpg(group, libc::SIGTERM) };
+        Ok(Run { child, _ends_with_us: Cleanup::on_signal(end) })
+    }
 }
 
 impl Output {
@@ -51,11 +72,9 @@ impl Output {
             _ if lines.is_empty() => Ok(()),
             Kind::File(file) | Kind::Pipe(file) | Kind::Device(file) => file.write_all(lines),
             Kind::Command(command, running) => {
-                let child = match running {
-                    Some(child) => child,
-                    None => running.insert(
-                        Command::new("sh").args(["-c", command]).stdin(Stdio::piped()).spawn()?,
-                    ),
+                let Run { child, .. } = match running {
+                    Some(run) => run,
+                    None => running.insert(Run::start(command)?),
                 };
                 let written = child.stdin.as_mut().expect("it is piped").write_all(lines);
                 written.or_else(|_| {
@@ -104,8 +123,8 @@ fn take_over(file: &mut File) -> io::Result<()> {
 }
 
 /// Closes the input of the command's run, if there is one, and waits for its word.
-fn end_batch(running: &mut Option<Child>) -> io::Result<()> {
-    match running.take().map(|mut child| child.wait()).transpose()? {
+fn end_batch(running: &mut Option<Run>) -> io::Result<()> {
+    match running.take().map(|mut run| run.child.wait()).transpose()? {
         Some(status) if !status.success() => {
             Err(io::Error::other(format!("the command ended with {status}")))
         }

@@ -14,14 +14,15 @@ use self::matching::Matches;
 use super::choosing::{KEEP_TRYING, for_up_to};
 use super::connection::{Rejection, Target};
 use super::progress::Notice;
-use super::stored::Checked;
-use super::{starting, times};
+use super::stored::{Checked, READ_TWICE, Wanted};
+use super::{signals, starting, times};
 use crate::backup::{Begun, Readiness, Request};
 
 /// A replica learns that its gate is open a moment after its leader.
 const READY_WITHIN: Duration = Duration::from_secs(5);
+/// By then no gateway uses a copy of the libraries that it fetched before the gates were shut.
+const LIBRARIES_RENEWED_AFTER: Duration = Duration::from_millis(2_100);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-const READ_TWICE: &str = "a backup is read twice, so save it in a file first";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,12 +53,19 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let Args { target, from, check, replace, until, patterns, confirmation } = args;
     ensure!(from != Path::new("-"), READ_TWICE);
-    let backup = Checked::at(&from, until).with_context(|| {
+    signals::tidy_on_signals();
+    let wanted = match until {
+        Some(until_ms) => Wanted::Until(until_ms),
+        None if check || replace || !patterns.is_empty() => Wanted::Last,
+        // The folder may have gained points since an earlier run broke off.
+        None => begun_restore(&target).map_or(Wanted::Last, Wanted::Begun),
+    };
+    let backup = Checked::at(&from, wanted).with_context(|| {
         format!("nothing was changed, because {} cannot be restored", from.display())
     })?;
     eprintln!("this is the cluster as it was at {}", times::show(backup.summary.taken_ms));
     if !patterns.is_empty() {
-        backup.reopen().context(READ_TWICE)?;
+        backup.reopen()?;
         let matches = Matches::find(&backup, &patterns).context("nothing was changed")?;
         if check {
             println!("{} is whole, and {} keys match", from.display(), HumanCount(matches.keys()));
@@ -76,7 +84,7 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     // A pipe must fail here, and not once the old data has been deleted.
-    backup.reopen().context(format!("nothing was changed; {READ_TWICE}"))?;
+    backup.reopen().context("nothing was changed")?;
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
     starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
@@ -84,7 +92,11 @@ pub fn run(args: Args) -> Result<()> {
         target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
     load(&target, &ready, replace, backup.checksum, |restore| {
         super::settings::follow_backup(&target, &backup.summary)?;
-        writing::write(&target, restore, &backup)
+        writing::write(&target, restore, &backup)?;
+        if backup.plan.has_libraries && ready.first_gate != GateState::Awaiting {
+            std::thread::sleep(LIBRARIES_RENEWED_AFTER);
+        }
+        Ok(())
     })?;
     let may_wait = for_up_to(READY_WITHIN);
     while may_wait() && target.status().is_ok_and(|status| status.restoring) {
@@ -92,6 +104,13 @@ pub fn run(args: Args) -> Result<()> {
     }
     println!("restored {contents}");
     Ok(())
+}
+
+/// The checksum of the backup of which the cluster has a part. Empty nodes have no answer to that.
+fn begun_restore(target: &Target) -> Option<u64> {
+    target.status().ok().filter(|status| status.restoring)?;
+    let ready: Readiness = target.ask(|node| node.backup(&Request::Prepare)).ok()?;
+    ready.first_gate.under_way().map(|(_, file)| file)
 }
 
 /// Shuts the gates, has the cells written, and opens the gates.
@@ -212,7 +231,7 @@ mod tests {
             writer.finish().unwrap();
         };
         take(1, Chunk::default());
-        let file = Checked::at(&path, None).unwrap();
+        let file = Checked::at(&path, Wanted::Last).unwrap();
         let mut chunk = Chunk::default();
         chunk.push(&header_cell(&Key::user(b"newer")), b"");
         take(2, chunk);

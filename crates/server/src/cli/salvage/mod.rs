@@ -1,6 +1,7 @@
 //! `onetrip salvage`: makes a backup from the folders of stopped nodes, when no majority is left.
 
 mod replaying;
+mod rivals;
 mod shard;
 
 use std::fs::File;
@@ -18,7 +19,7 @@ use parking_lot::Mutex;
 use self::shard::Findings;
 use super::backup::write_new_file;
 use super::progress::progress_bar;
-use super::stored::Checked;
+use super::stored::{Checked, Wanted};
 use super::threads::repeat_on;
 use super::times::show;
 use crate::backup::file::{Summary, Writer};
@@ -26,7 +27,6 @@ use crate::backup::folder::Folder;
 use crate::serve::StoppedNode;
 
 const SHARDS_AT_ONCE: usize = 8;
-const MOST_KEYS_NAMED: usize = 1_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,6 +68,7 @@ pub fn run(Args { to, folders }: Args) -> Result<()> {
         let unusable = || format!("no backup was made, since {} cannot be used", path.display());
         Survivor::open(path).with_context(unusable)
     };
+    super::signals::tidy_on_signals();
     let mut report = Vec::new();
     write_new_file(&to, |file| {
         let survivors = folders.iter().map(open).collect::<Result<Vec<_>>>()?;
@@ -81,7 +82,7 @@ pub fn run(Args { to, folders }: Args) -> Result<()> {
         report = describe(&survivors, map, &findings);
         Ok(())
     })?;
-    let plan = Checked::at(&to, None)?.plan;
+    let plan = Checked::at(&to, Wanted::Last)?.plan;
     println!("wrote {} keys to {}", HumanCount(plan.keys), to.display());
     println!("{} transactions were under way, and were finished or undone", plan.transactions);
     report.iter().for_each(|line| println!("{line}"));
@@ -142,15 +143,21 @@ fn describe(
          node was cut off or fell behind. A transaction across shards from that time may be torn",
         map.shards()
     ));
-    let left_out = Vec::from_iter(found().flat_map(|shard| &shard.unreplayed_keys));
-    if !left_out.is_empty() {
-        lines.push(format!(
-            "UNCERTAIN: witnesses held writes to {} keys that could not be run, and may be missing:",
-            left_out.len()
-        ));
-        let named = left_out.iter().take(MOST_KEYS_NAMED);
-        lines.extend(named.map(|key| format!("  {}", key.escape_ascii())));
-    }
+    let mut name = |keys: Vec<&Vec<u8>>, why: &str| {
+        if !keys.is_empty() {
+            lines.push(format!("UNCERTAIN: witnesses held writes to {} keys {why}:", keys.len()));
+            lines.extend(keys.iter().map(|key| format!("  {}", key.escape_ascii())));
+        }
+    };
+    name(
+        found().flat_map(|shard| &shard.unreplayed_keys).collect(),
+        "that could not be run, and may be missing",
+    );
+    name(
+        found().flat_map(|shard| &shard.contested_keys).collect(),
+        "whose order these folders do not tell, so one that was never acknowledged may have taken \
+         the place of one that was",
+    );
     let absent = shards_that(&Option::is_none);
     if !absent.is_empty() {
         lines.push(format!(

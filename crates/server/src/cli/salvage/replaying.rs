@@ -4,6 +4,7 @@
 //! ask, so each runs unless the log rules it out. None runs twice, also under a ONCE token, and
 //! none runs ahead of a write that it follows.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
@@ -18,6 +19,7 @@ use onetrip_protocol::message::{Request, RequestView};
 use onetrip_protocol::replica::{STAMP_TERM, Saved};
 use onetrip_protocol::state::State;
 
+use super::rivals::{Holders, Rivals};
 use super::shard::{Findings, Layers};
 use crate::backup::changes::EntryChanges;
 
@@ -25,21 +27,35 @@ pub fn replay<'a>(
     witnesses: impl Iterator<Item = &'a Saved>,
     mut state: State,
     cells: &Layers,
+    mut rivals: Rivals,
     findings: &mut Findings,
 ) -> Result<()> {
     let mut requests = BTreeMap::new();
-    for saved in witnesses {
+    for (witness, saved) in witnesses.enumerate() {
         for (term, body) in records(saved)? {
             let request = RequestView::parse(body).context("a witness record cannot be read")?;
             if term >= state.barrier_term
                 && state.is_new(request.id)
                 && !state.replayable.cuts_off(request.deadline)
             {
-                requests.insert(request.id, Request::from(&request));
+                let new = || (Request::from(&request), term, Holders::new());
+                let (_, latest, holders) = requests.entry(request.id).or_insert_with(new);
+                *latest = term.max(*latest);
+                holders.insert(witness);
             }
         }
     }
-    let mut waiting = Vec::from_iter(requests.into_values());
+    // Of two rivals, the one that more witnesses hold is the likelier to have been acknowledged.
+    let mut requests = Vec::from_iter(requests.into_values());
+    requests.sort_by_key(|(_, _, holders)| Reverse(holders.len()));
+    let mut waiting = Vec::new();
+    for (request, term, holders) in requests {
+        if !request.command.read_only {
+            rivals.note_recorded(&request.command.keys, term, holders);
+        }
+        waiting.push(request);
+    }
+    findings.contested_keys = rivals.contested_keys();
     if waiting.is_empty() {
         return Ok(());
     }
@@ -55,10 +71,7 @@ pub fn replay<'a>(
                     continue;
                 };
                 let effects = effects.into_iter().map(|(cell, value)| (cell.into(), value));
-                cells.apply(vec![EntryChanges {
-                    effects: effects.collect(),
-                    tokens: Bytes::new(),
-                }])?;
+                cells.apply(vec![EntryChanges::new([], effects)])?;
                 findings.replayed += u64::from(!request.command.read_only);
             }
             for id in origin.into_iter().chain([request.id]) {

@@ -8,18 +8,20 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use onetrip_commands::Cells;
-use onetrip_commands::flush::Flush;
+use onetrip_commands::flush::FLUSH_CELLS;
 use onetrip_commands::restore::{FIRST_CELL, GateState};
+use onetrip_commands::{Cells, key_of_cell};
 use onetrip_protocol::ids::{Index, ShardId, Term};
 use onetrip_protocol::replica::Saved;
 use onetrip_protocol::state::State;
 use onetrip_protocol::{codec, entry};
 use onetrip_storage::{CellsId, StoppedDisk};
 
+use super::rivals::Rivals;
 use super::{Survivor, replaying};
 use crate::backup::changes::EntryChanges;
-use crate::backup::overlay::{AFTER_CELLS, Overlay};
+use crate::backup::contents::{AFTER_CELLS, PERIODS_CELL, Write};
+use crate::backup::overlay::Overlay;
 use crate::shards::chunks::Chunk;
 
 const CHUNK_BYTES: usize = 2 << 20;
@@ -33,6 +35,8 @@ pub struct Findings {
     pub replayed: u64,
     /// The users' keys of the records that could not be.
     pub unreplayed_keys: BTreeSet<Vec<u8>>,
+    /// Those of the writes whose order the folders do not tell.
+    pub contested_keys: BTreeSet<Vec<u8>>,
 }
 
 struct Replica<'a> {
@@ -74,25 +78,34 @@ pub(super) fn salvage(
     let (disk, mut state, last) = (&best.survivor.disk, best.state.clone(), best.end.1);
     let (overlay, failure) = (Overlay::new()?, RefCell::default());
     let cells = Layers { disk, cells: best.cells, shard, overlay, failure };
+    cells.overlay.begin((shard, 0), |write| {
+        write(PERIODS_CELL, &codec::encode(&state.tokens))?;
+        cells.scan_store(FLUSH_CELLS, write)
+    })?;
+    let committed = replicas.iter().map(|it| it.saved.hard_state.commit.max(it.state.index)).max();
+    let (committed, mut rivals) = (committed.unwrap_or(0), Rivals::default());
     while state.index < last {
         let mut changes = Vec::new();
         for entry in disk.entries((shard, best.cells), state.index + 1, last)? {
             let data = entry.data.slice_ref(entry::data_of(&entry));
             entry::ops(&data).for_each(|op| state.apply(entry.term, entry.index, op));
             state.index = entry.index;
+            if entry.index > committed {
+                let keys = entry::effects(&data).filter_map(|(cell, _)| key_of_cell(cell));
+                rivals.note_uncommitted(entry.term, keys);
+            }
             changes.push(EntryChanges::of(&data));
         }
         cells.apply(changes)?;
     }
     anyhow::ensure!(!GateState::of(&cells).is_incomplete(), "a restore had broken off");
 
-    let committed = replicas.iter().map(|it| it.saved.hard_state.commit.max(it.state.index)).max();
     let mut findings = Findings {
         regions: BTreeSet::from_iter(replicas.iter().map(|it| it.survivor.node.region)).len(),
-        uncommitted_entries: last.saturating_sub(committed.unwrap_or(0)),
+        uncommitted_entries: last.saturating_sub(committed),
         ..Findings::default()
     };
-    replaying::replay(replicas.iter().map(|it| &it.saved), state, &cells, &mut findings)?;
+    replaying::replay(replicas.iter().map(|it| &it.saved), state, &cells, rivals, &mut findings)?;
     cells.write(store).with_context(|| format!("while reading {}", best.survivor.node.name))?;
     Ok(Some(findings))
 }
@@ -109,22 +122,32 @@ pub struct Layers<'a> {
 
 impl Layers<'_> {
     pub fn apply(&self, entries: Vec<EntryChanges>) -> Result<()> {
-        self.overlay.apply(self.shard, entries)
+        self.overlay.apply((self.shard, 0), entries)
     }
 
     fn note<T>(&self, outcome: Result<T>) -> Option<T> {
         outcome.map_err(|error| _ = self.failure.borrow_mut().get_or_insert(error)).ok()
     }
 
+    fn scan_store(&self, range: (&[u8], &[u8]), write: Write) -> Result<()> {
+        let mut written = Ok(());
+        self.disk.scan(self.cells, range, &mut |name, value| {
+            written = write(name, value);
+            written.is_ok()
+        })?;
+        written
+    }
+
     fn write(&self, store: &dyn Fn(&[u8]) -> Result<()>) -> Result<()> {
-        let (flush, mut chunk) = (Flush::under_way(self), Chunk::default());
-        self.scan(FIRST_CELL, AFTER_CELLS, &mut |name, value| {
-            if !flush.as_ref().is_some_and(|flush| flush.covers(name, |mark| self.get(mark))) {
-                chunk.push(name, value);
+        let (all, mut chunk) = ((FIRST_CELL, AFTER_CELLS), Chunk::default());
+        let stored = |write: Write| self.scan_store(all, write);
+        self.overlay.merge((self.shard, all), stored, &mut |name, value| {
+            chunk.push(name, value);
+            match chunk.bytes.len() < CHUNK_BYTES {
+                true => Ok(()),
+                false => store(&std::mem::take(&mut chunk).bytes),
             }
-            chunk.bytes.len() < CHUNK_BYTES
-                || self.note(store(&std::mem::take(&mut chunk).bytes)).is_some()
-        });
+        })?;
         self.failure.take().map_or_else(|| store(&chunk.bytes), Err)
     }
 }
@@ -145,12 +168,9 @@ impl Cells for Layers<'_> {
             anyhow::ensure!(!has_stopped);
             Ok(())
         };
-        let mut merged = Ok(());
-        let read = self.disk.scan(self.cells, (from, until), &mut |name, value| {
-            merged = merger.add(name, value, &mut write);
-            merged.is_ok()
-        });
-        let outcome = read.map_err(Into::into).and(merged).and_then(|()| merger.finish(&mut write));
+        let merged =
+            self.scan_store((from, until), &mut |name, value| merger.add(name, value, &mut write));
+        let outcome = merged.and_then(|()| merger.finish(&mut write));
         if !has_stopped {
             self.note(outcome);
         }

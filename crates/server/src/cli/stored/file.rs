@@ -9,14 +9,16 @@ use bytes::Bytes;
 use onetrip_commands::restore::{Survey, shard_of};
 use parking_lot::Mutex;
 
-use super::{CHANGED, Checked, NOT_VALID, Places};
-use crate::backup::file::{Reader, Summary};
+use super::{CHANGED, Checked, NOT_VALID, Places, READ_TWICE};
+use crate::backup::file::{Reader, Record, Summary};
 use crate::backup::folder::Part;
 use crate::cli::progress::bytes_bar;
 use crate::shards::chunks;
 
 pub struct Records {
     path: PathBuf,
+    /// The one that the file begins with.
+    first_summary: Summary,
     /// It is not a pipe.
     pub can_seek: bool,
     /// Of each record's payload.
@@ -25,23 +27,23 @@ pub struct Records {
     reopened: Mutex<Option<(File, u64)>>,
 }
 
-/// Reads as far as the first chunk of cells, whose offset comes last.
-pub fn open(path: &Path) -> Result<(File, Summary, u64)> {
-    let file = File::open(path)?;
-    let (reader, summary) = Reader::new(&file)?;
-    let offset = reader.offset();
-    Ok((file, summary, offset))
-}
-
 pub fn check(path: &Path) -> Result<Checked> {
     let file = File::open(path)?;
     let metadata = file.metadata()?;
-    let (mut reader, summary) = Reader::new(BufReader::new(file))?;
+    let (mut reader, first_summary) = Reader::new(BufReader::new(file))?;
+    let mut summary = first_summary.clone();
     let bar = bytes_bar(0, metadata.len(), "checking");
     let (mut survey, mut parts, mut offsets) = (Survey::default(), Vec::new(), Vec::new());
     loop {
         let offset = reader.next_payload_offset();
-        let Some(chunk) = reader.next_chunk()? else { break };
+        let chunk = match reader.next_record()? {
+            Some(Record::Chunk(chunk)) => chunk,
+            Some(Record::Again(later)) => {
+                (summary, (survey, parts, offsets)) = (later, Default::default());
+                continue;
+            }
+            None => break,
+        };
         let cells = chunks::parse(&chunk)?;
         cells.iter().try_for_each(|&(name, value)| survey.note(name, value)).context(NOT_VALID)?;
         let shard = cells.iter().find_map(|(name, _)| shard_of(name, summary.shards.max(1)));
@@ -52,15 +54,23 @@ pub fn check(path: &Path) -> Result<Checked> {
     bar.finish_and_clear();
     let plan = survey.settle().context(NOT_VALID)?;
     let (path, can_seek) = (path.into(), metadata.is_file());
-    let places = Places::File(Records { path, can_seek, offsets, reopened: Mutex::default() });
+    let places = Places::File(Records {
+        path,
+        first_summary,
+        can_seek,
+        offsets,
+        reopened: Mutex::default(),
+    });
     Ok(Checked { summary, checksum: reader.checksum(), plan, parts, places })
 }
 
 impl Records {
     /// A newer backup may have taken the name since the check.
-    pub fn reopen(&self, checked: &Summary) -> Result<()> {
-        let (file, summary, offset) = open(&self.path)?;
-        ensure!(summary == *checked, CHANGED);
+    pub fn reopen(&self) -> Result<()> {
+        let file = File::open(&self.path)?;
+        let (reader, summary) = Reader::new(&file).context(READ_TWICE)?;
+        ensure!(summary == self.first_summary, CHANGED);
+        let offset = reader.offset();
         *self.reopened.lock() = Some((file, offset));
         Ok(())
     }

@@ -8,13 +8,12 @@ use onetrip_commands::restore::Survey;
 use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 
-use super::later::Later;
+use super::later::{Later, Wanted};
 use super::{Checked, NOT_VALID, Places, cells_of};
-use crate::backup::file::Summary;
+use crate::backup::contents::{AFTER_CELLS, Write};
 use crate::backup::folder::{
     Folder, MANIFEST, Manifest, Part, REQUESTS_AT_ONCE, UNFINISHED, decompress,
 };
-use crate::backup::overlay::{AFTER_CELLS, Write};
 use crate::cli::progress::bytes_bar;
 use crate::cli::threads::repeat_on;
 use crate::shards::chunks;
@@ -22,7 +21,7 @@ use crate::shards::chunks;
 const MOST_FAULTS_NAMED: usize = 20;
 
 /// Also returns its checksum.
-pub fn manifest(folder: &Folder) -> Result<(Manifest, u64)> {
+fn manifest(folder: &Folder) -> Result<(Manifest, u64)> {
     match folder.load(MANIFEST)? {
         Some(found) => Ok(found),
         None if folder.get(UNFINISHED)?.is_some() => {
@@ -61,7 +60,9 @@ impl Span {
     fn cells(&self, chunks: &[Vec<u8>], later: Option<&Later>, write: Write) -> Result<()> {
         let stored = |write: Write| chunks.iter().try_for_each(|chunk| cells_of(chunk, write));
         match later {
-            Some(later) => later.merge((self.shard, (&self.from, &self.until)), stored, write),
+            Some(later) => {
+                later.overlay.merge((self.shard, (&self.from, &self.until)), stored, write)
+            }
             None => stored(write),
         }
     }
@@ -84,14 +85,10 @@ fn name_after(chunks: &[Vec<u8>]) -> Result<Option<Vec<u8>>> {
     Ok(chunks::parse(last)?.last().map(|(name, _)| [name, &[0][..]].concat()))
 }
 
-/// `choose` may give a later moment than the backup's own.
-pub fn check(
-    folder: Folder,
-    choose: impl FnOnce(&Folder, &Summary) -> Result<Option<Later>>,
-) -> Result<Checked> {
+pub fn check(folder: Folder, wanted: Wanted) -> Result<Checked> {
     let (manifest, checksum) = manifest(&folder)?;
     refuse(folder.faults(&manifest)?.into_iter().map(|(_, fault)| fault).collect())?;
-    let later = choose(&folder, &manifest.summary)?;
+    let later = Later::gather(&folder, (&manifest, checksum), wanted)?;
 
     let total = manifest.parts.iter().flatten().map(|part| part.cell_bytes).sum();
     let bar = bytes_bar(0, total, "checking");

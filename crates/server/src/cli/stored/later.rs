@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use onetrip_commands::token;
+use onetrip_commands::flush::FLUSH_CELLS;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 
 use crate::backup::changes::EntryChanges;
+use crate::backup::contents::Write;
 use crate::backup::file::Summary;
-use crate::backup::folder::{Folder, REQUESTS_AT_ONCE};
-use crate::backup::overlay::{Overlay, Write};
+use crate::backup::folder::{Folder, Manifest, REQUESTS_AT_ONCE, decompress};
+use crate::backup::overlay::Overlay;
 use crate::backup::points::{Frames, Point, Points};
 use crate::cli::progress::bytes_bar;
 use crate::cli::threads::{map_at_once, repeat_on};
@@ -25,44 +26,70 @@ const MOST_GAP_MS: u64 = 10_000;
 pub struct Later {
     pub summary: Summary,
     pub checksum: u64,
-    overlay: Overlay,
-    /// Since the backup's own moment.
-    elapsed_ms: u64,
+    pub overlay: Overlay,
 }
 
-/// Fails unless the moment `taken_ms` will do for `--until`.
-pub fn check_moment(taken_ms: u64, until_ms: u64) -> Result<()> {
-    let (taken, until) = (show(taken_ms), show(until_ms));
-    ensure!(taken_ms <= until_ms, "its first moment is {taken}, which is after {until}");
-    ensure!(
-        until_ms - taken_ms <= MOST_GAP_MS,
-        "it has no moment in the 10 s before {until}. For the nearest before, pass --until {taken}"
-    );
-    Ok(())
+/// One of a backup's moments.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wanted {
+    /// That of the backup itself.
+    First,
+    Last,
+    /// The last by this time, in milliseconds since 1970.
+    Until(u64),
+    /// The one with this checksum, whose restore has broken off. Failing that, the last.
+    Begun(u64),
 }
 
-/// The points up to the last that was taken by `until_ms`, each with its checksum.
-fn choose(points: &Points, base: &Summary, until_ms: Option<u64>) -> Result<Vec<(Point, u64)>> {
-    let numbers = Vec::from_iter(1..=points.last_number()?);
-    let loaded =
-        numbers.chunks(REQUESTS_AT_ONCE).flat_map(|some| map_at_once(some, |&it| points.load(it)));
-    let (mut chosen, mut taken_ms) = (Vec::new(), base.taken_ms);
-    for point in loaded {
-        match (point, until_ms) {
-            (Ok((point, _)), Some(until_ms)) if point.summary.taken_ms > until_ms => break,
-            (Ok(point), _) => taken_ms = chosen.push_mut(point).0.summary.taken_ms,
-            (Err(_), Some(until_ms)) if check_moment(taken_ms, until_ms).is_ok() => break,
-            (Err(error), _) => bail!("{error:#}. Up to --until {} it is whole", show(taken_ms)),
-        }
+impl Wanted {
+    /// Fails unless a moment at `taken_ms` will do.
+    pub fn check(self, taken_ms: u64) -> Result<()> {
+        let Wanted::Until(until_ms) = self else { return Ok(()) };
+        let (taken, until) = (show(taken_ms), show(until_ms));
+        ensure!(taken_ms <= until_ms, "its first moment is {taken}, which is after {until}");
+        ensure!(
+            until_ms - taken_ms <= MOST_GAP_MS,
+            "it has no moment in the 10 s before {until}. For the nearest before, pass --until \
+             {taken}"
+        );
+        Ok(())
     }
-    until_ms.map_or(Ok(()), |until_ms| check_moment(taken_ms, until_ms)).map(|()| chosen)
+}
+
+/// The points up to the one that is wanted, each with its checksum.
+fn choose(points: &Points, base: (&Summary, u64), wanted: Wanted) -> Result<Vec<(Point, u64)>> {
+    let numbers = Vec::from_iter(1..=points.last_number()?);
+    let mut loaded =
+        numbers.chunks(REQUESTS_AT_ONCE).flat_map(|some| map_at_once(some, |&it| points.load(it)));
+    let (mut chosen, mut taken_ms, mut checksum) = (Vec::new(), base.0.taken_ms, base.1);
+    // Short of such a match, a point that cannot be read may be the very one that is wanted.
+    while wanted != Wanted::Until(taken_ms)
+        && wanted != Wanted::Begun(checksum)
+        && let Some(point) = loaded.next()
+    {
+        let is_whole = |error| anyhow!("{error:#}. Up to --until {} it is whole", show(taken_ms));
+        let point = point.map_err(is_whole)?;
+        if matches!(wanted, Wanted::Until(until_ms) if point.0.summary.taken_ms > until_ms) {
+            break;
+        }
+        (taken_ms, checksum) = (point.0.summary.taken_ms, point.1);
+        chosen.push(point);
+    }
+    wanted.check(taken_ms).map(|()| chosen)
 }
 
 impl Later {
-    /// With no `until_ms`, the last point is chosen. `None` if that is the backup itself.
-    pub fn gather(folder: &Folder, base: &Summary, until_ms: Option<u64>) -> Result<Option<Later>> {
-        let points = Points::after(folder, base);
-        let chosen = choose(&points, base, until_ms)?;
+    /// `None` if the backup itself is what is wanted. Its manifest comes with its checksum.
+    pub fn gather(
+        folder: &Folder,
+        (manifest, checksum): (&Manifest, u64),
+        wanted: Wanted,
+    ) -> Result<Option<Later>> {
+        if wanted == Wanted::First {
+            return Ok(None);
+        }
+        let points = Points::after(folder, &manifest.summary);
+        let chosen = choose(&points, (&manifest.summary, checksum), wanted)?;
         let Some((Point { summary, .. }, checksum)) = chosen.last().cloned() else {
             return Ok(None);
         };
@@ -71,7 +98,7 @@ impl Later {
             chosen.iter().flat_map(|(point, _)| point.parts.iter().map(move |&part| (point, part))),
         );
         let bar = bytes_bar(0, parts.iter().map(|(_, part)| part.bytes).sum(), "reading changes");
-        let overlay = Overlay::new()?;
+        let overlay = overlay_of(folder, manifest, age_ms(&manifest.summary))?;
         for some in parts.chunks(REQUESTS_AT_ONCE) {
             let read = map_at_once(some, |&(point, part)| {
                 let name = points.part_name(point.number, part);
@@ -87,50 +114,52 @@ impl Later {
             repeat_on(REQUESTS_AT_ONCE, || {
                 let Some((shard, frames)) = by_shard.lock().pop_first() else { return Ok(false) };
                 for (frame, age_ms) in frames {
-                    overlay.apply(shard, entries(&frame, age_ms)?)?;
+                    overlay.apply((shard, age_ms), entries(&frame)?)?;
                 }
                 Ok(true)
             })?;
             bar.inc(some.iter().map(|(_, part)| part.bytes).sum());
         }
         bar.finish_and_clear();
-        Ok(Some(Later { elapsed_ms: age_ms(base), summary, checksum, overlay }))
-    }
-
-    /// Gives `write` a range of a shard's cells as of the point. `earlier` must give all that the
-    /// backup itself has in that range.
-    pub fn merge(
-        &self,
-        (shard, range): (ShardId, (&[u8], &[u8])),
-        earlier: impl FnOnce(Write) -> Result<()>,
-        write: Write,
-    ) -> Result<()> {
-        // A backup has left out the keys of a flush that began before it.
-        let flush = self.overlay.own_flush(shard)?;
-        let mut write = |name: &[u8], value: &[u8]| {
-            let mark = |mark: &[u8]| Ok(self.overlay.get(shard, mark)?.flatten());
-            let covers =
-                flush.as_ref().map(|flush| flush.try_covers::<_, anyhow::Error>(name, mark));
-            if covers.transpose()? == Some(true) { Ok(()) } else { write(name, value) }
-        };
-        let mut merger = self.overlay.merger(shard, range);
-        earlier(&mut |name, value| match token::pack_number(name) {
-            Some(_) => merger.add(name, &token::outliving(value, self.elapsed_ms), &mut write),
-            None => merger.add(name, value, &mut write),
-        })?;
-        merger.finish(&mut write)
+        Ok(Some(Later { summary, checksum, overlay }))
     }
 }
 
-/// The entries in a frame, less the tokens that have expired since.
-fn entries(frame: &[u8], age_ms: u64) -> Result<Vec<EntryChanges>> {
+/// Begins an overlay of the backup, which is `age_ms` older than the point.
+fn overlay_of(folder: &Folder, base: &Manifest, age_ms: u64) -> Result<Overlay> {
+    let (overlay, shards) = (Overlay::new()?, Mutex::new((0..).zip(&base.parts)));
+    repeat_on(REQUESTS_AT_ONCE, || {
+        let Some((shard, parts)) = shards.lock().next() else { return Ok(false) };
+        let read = |number: usize, write: Write| {
+            let part = parts[number];
+            let stored = super::folder::read(folder, &part.name(shard, number), part)??;
+            decompress(&stored).try_for_each(|chunk| super::cells_of(&chunk?, write))
+        };
+        // The periods are in the first part, and a flush's cells in the last few.
+        overlay.begin((shard, age_ms), |write| {
+            let mut has_whole_flush = false;
+            for number in (0..parts.len()).rev() {
+                if number == 0 || !has_whole_flush {
+                    read(number, &mut |name, value| {
+                        has_whole_flush |= name < FLUSH_CELLS.0;
+                        write(name, value)
+                    })?;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(true)
+    })?;
+    Ok(overlay)
+}
+
+fn entries(frame: &[u8]) -> Result<Vec<EntryChanges>> {
     let encoded = zstd::decode_all(frame).context("some changes cannot be decompressed")?;
     let (mut rest, mut entries) = (&encoded[..], Vec::new());
     while !rest.is_empty() {
-        let entry: EntryChanges;
+        let entry;
         (entry, rest) = codec::decode_prefix(rest)?;
-        entries
-            .push(EntryChanges { tokens: token::outliving(&entry.tokens, age_ms).into(), ..entry });
+        entries.push(entry);
     }
     Ok(entries)
 }

@@ -17,14 +17,15 @@ use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 
 use self::file::Records;
-use self::later::Later;
+pub use self::later::Wanted;
+use crate::backup::contents::Write;
 use crate::backup::file::Summary;
 use crate::backup::folder::{Folder, Part};
-use crate::backup::overlay::Write;
 use crate::cli::progress::bytes_bar;
 use crate::shards::chunks;
 
 pub const CHANGED: &str = "another backup has taken the file's place; put the first one back";
+pub const READ_TWICE: &str = "a backup is read twice, so save it in a file first";
 const NOT_VALID: &str = "it holds a cell that is not valid";
 
 /// A backup that has been read once, and is whole.
@@ -48,45 +49,23 @@ fn is_folder(path: &Path) -> bool {
     Folder::is_named_by(path) || path.is_dir()
 }
 
-/// Reads no cells.
-pub fn summary(path: &Path) -> Result<Summary> {
-    match is_folder(path) {
-        true => Ok(folder::manifest(&Folder::open(path)?)?.0.summary),
-        false => Ok(file::open(path)?.1),
-    }
-}
-
 fn cells_of(chunk: &[u8], write: Write) -> Result<()> {
     chunks::parse(chunk)?.into_iter().try_for_each(|(name, value)| write(name, value))
 }
 
 impl Checked {
-    /// As of its last moment, or of the last by `until_ms`.
-    pub fn at(path: &Path, until_ms: Option<u64>) -> Result<Checked> {
+    pub fn at(path: &Path, wanted: Wanted) -> Result<Checked> {
         if is_folder(path) {
-            return folder::check(Folder::open(path)?, |folder, base| {
-                Later::gather(folder, base, until_ms)
-            });
+            return folder::check(Folder::open(path)?, wanted);
         }
-        if let Some(until_ms) = until_ms {
-            later::check_moment(summary(path)?.taken_ms, until_ms)?;
-        }
-        file::check(path)
-    }
-
-    /// As of the moment of its [`summary`].
-    pub fn first_moment(path: &Path) -> Result<Checked> {
-        if is_folder(path) {
-            folder::check(Folder::open(path)?, |_, _| Ok(None))
-        } else {
-            file::check(path)
-        }
+        let file = file::check(path)?;
+        wanted.check(file.summary.taken_ms).map(|()| file)
     }
 
     /// Must come before the second reading.
     pub fn reopen(&self) -> Result<()> {
         match &self.places {
-            Places::File(records) => records.reopen(&self.summary),
+            Places::File(records) => records.reopen(),
             Places::Folder(..) => Ok(()),
         }
     }

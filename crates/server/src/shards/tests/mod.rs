@@ -236,6 +236,16 @@ async fn a_marker_is_confirmed_only_if_its_leader_withheld_replies_until_told() 
     shards.stop();
 }
 
+#[tokio::test]
+async fn a_leader_commits_nothing_behind_a_marker_during_its_pause() {
+    let dir = tempfile::tempdir().unwrap();
+    let ((shards, _), began) = (start(dir.path()), Instant::now());
+    assert!(shards.log_backup_marker(1, &[0]).await);
+    while shards.log_fences(vec![0]).await.is_empty() {}
+    assert!(began.elapsed() >= Duration::from_millis(900), "it committed during the pause");
+    shards.stop();
+}
+
 /// On a machine too slow for two handoffs within the longest pause, the backup fails for that
 /// reason.
 #[tokio::test]

@@ -64,6 +64,11 @@ impl Shard {
         }
     }
 
+    /// Whether a cursor of the feed that began here would miss a part of the job's result.
+    pub fn is_within_job(&self) -> bool {
+        self.job.as_ref().is_some_and(|it| it.job.has_staged())
+    }
+
     /// The keys whose staged cells the sweep must spare.
     pub fn keys_of_job(&self) -> &[Key] {
         let running = self.job.as_ref().filter(|_| !broken(Break::SweepTakesStaged));

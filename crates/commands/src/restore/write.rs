@@ -1,0 +1,68 @@
+//! What becomes of each cell of a backup in the shard that it is restored into.
+//!
+//! Most are written as they are. The others meet what [clearing](super::clear) has left in the
+//! shard, or mean something else there.
+
+use bytes::Bytes;
+
+use super::{is_header, key_of};
+use crate::changes::Note;
+use crate::functions::Libraries;
+use crate::key::Space;
+use crate::keyspace::{Header, Slot, Value, garbage, layout};
+use crate::token::{self, TokenId};
+use crate::wire::Reader;
+use crate::{Cells, Effects, Key};
+
+/// `None` if a cell is not valid.
+pub fn effects(mut cells: Reader, shard: &dyn Cells) -> Option<Effects> {
+    let mut effects = vec![Note::Restore.effect()];
+    while !cells.0.is_empty() {
+        let (cell, value) = (cells.bytes()?, Bytes::copy_from_slice(cells.bytes()?));
+        let value = if TokenId::of_restored_cell(cell).is_some() {
+            token::life_ms(&value)?;
+            Some(value)
+        } else if let key = key_of(cell)?
+            && is_header(cell)
+        {
+            header(&key, value, shard, &mut effects)?
+        } else if cell[0] == layout::GARBAGE_INDEX {
+            // A backup leaves out a flushed key's header, so its generations may start afresh.
+            Some(garbage::rewind(&value))
+        } else {
+            Some(value)
+        };
+        effects.extend(value.map(|value| (cell.to_vec(), Some(value))));
+    }
+    Some(effects)
+}
+
+/// The header to write, if any. `None` if it is not valid.
+fn header(
+    key: &Key,
+    value: Bytes,
+    shard: &dyn Cells,
+    effects: &mut Effects,
+) -> Option<Option<Bytes>> {
+    let header = Header::decode(&value)?;
+    if key.space() == Some(Space::Script)
+        && let Header { value: Value::String(kept), expire_at_ms, .. } =
+            Slot::load(key, shard).header
+    {
+        if let (true, Value::String(restored)) = (Libraries::are_in(key), &header.value) {
+            let value = Value::String(Libraries::restore_over(restored, &kept)?);
+            return Some(Header { value, ..header }.encode());
+        }
+        // Gateways count on a script that is still here to last as long as they were told.
+        if expire_at_ms.unwrap_or(u64::MAX) > header.expire_at_ms.unwrap_or(u64::MAX) {
+            return Some(None);
+        }
+    }
+    // The key may have changed since it was marked, so a WATCH from then must fail.
+    if header.mark.is_some() {
+        return Some(Header { mark: None, timer: None, ..header }.encode());
+    }
+    // The old shard's age means nothing here, so its timers stay behind and start afresh.
+    effects.extend(header.timer.map(|timer| timer.effect(key)));
+    Some(Some(value))
+}

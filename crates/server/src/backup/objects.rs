@@ -1,0 +1,207 @@
+//! The files of a backup's folder, on a disk or in S3. Every request to either is made here.
+//!
+//! S3 fails now and then, loses replies, and may be behind a slow link. So each request can be
+//! repeated, and none is given up merely for being slow.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use bytes::{Bytes, BytesMut};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    BackoffConfig, ClientConfigKey, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    RetryConfig,
+};
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+
+/// More would only share the same link.
+pub const REQUESTS_AT_ONCE: usize = 32;
+/// A request is repeated for this long after its first failure.
+const KEEP_TRYING: Duration = Duration::from_secs(60);
+/// And at least this often, however long each try takes.
+const LEAST_TRIES: u32 = 4;
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A first try is given up after this long without a sign of life. Each repeat waits twice as long.
+const SILENCE: Duration = Duration::from_secs(15);
+/// An upload gives no such sign, so it also gets the time that it would take at this rate.
+const UPLOAD_BYTES_PER_S: u64 = 64 << 10;
+
+/// Its methods block, and many threads may call them at once.
+pub struct Objects {
+    store: Box<dyn ObjectStore>,
+    /// `None` for S3.
+    on_disk: Option<PathBuf>,
+    /// Until S3 has served a request, a failure most likely means a wrong name or key.
+    has_served: AtomicBool,
+    turns: Semaphore,
+    runtime: Runtime,
+}
+
+/// How long one try of a request waits.
+#[derive(Clone, Copy)]
+struct Patience {
+    factor: u32,
+}
+
+impl Patience {
+    async fn wait<T>(self, step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        self.wait_for_upload(0, step).await
+    }
+
+    async fn wait_for_upload<T>(
+        self,
+        bytes: usize,
+        step: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let time = SILENCE + Duration::from_secs(bytes as u64 / UPLOAD_BYTES_PER_S);
+        let outcome = tokio::time::timeout(time.saturating_mul(self.factor), step).await;
+        outcome.map_err(|_| Error::Generic { store: "S3", source: "it does not answer".into() })?
+    }
+}
+
+/// The scheme and the rest, if the path is a URL.
+pub fn as_url(path: &Path) -> Option<(&str, &str)> {
+    path.to_str()?.split_once("://").filter(|(scheme, _)| !scheme.contains('/'))
+}
+
+fn open_s3(bucket_and_prefix: &str) -> Result<impl ObjectStore + use<>> {
+    let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
+    let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
+    ensure!(
+        !bucket.is_empty() && bucket.chars().all(is_allowed),
+        "that is no bucket's name; write s3://BUCKET/PREFIX/"
+    );
+    #[allow(deprecated, reason = "the links use ring too")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let s3 = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        // Plain HTTP is used only if the operator's endpoint says so.
+        .with_allow_http(true)
+        // `Patience` takes the place of this limit on a whole request.
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day")
+        // Its own pauses would grow to 15 s, which is long after an outage has ended.
+        .with_retry(RetryConfig {
+            backoff: BackoffConfig { max_backoff: RETRY_AFTER, ..BackoffConfig::default() },
+            ..RetryConfig::default()
+        });
+    Ok(PrefixStore::new(s3.build()?, object_store::path::Path::parse(prefix)?))
+}
+
+impl Objects {
+    pub fn open(path: &Path) -> Result<Objects> {
+        let (store, on_disk): (Box<dyn ObjectStore>, _) = match as_url(path) {
+            None => {
+                let path = path.canonicalize()?;
+                (Box::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true)), Some(path))
+            }
+            Some(("s3", rest)) => (Box::new(open_s3(rest)?), None),
+            Some((scheme, _)) => bail!("{scheme}:// is not supported; use a path or s3://"),
+        };
+        let (has_served, turns) = (false.into(), Semaphore::new(REQUESTS_AT_ONCE));
+        Ok(Objects { store, on_disk, has_served, turns, runtime: Runtime::new()? })
+    }
+
+    /// A disk's requests are made once, and take as long as they take.
+    fn ask<T>(&self, request: impl AsyncFn(Patience) -> Result<T, Error>) -> Result<T, Error> {
+        self.runtime.block_on(async {
+            let _turn = self.turns.acquire().await.expect("it is never closed");
+            if self.on_disk.is_some() {
+                return request(Patience { factor: u32::MAX }).await;
+            }
+            let (mut tries, mut failed_at) = (0, None);
+            loop {
+                let outcome = request(Patience { factor: 1 << tries.min(LEAST_TRIES) }).await;
+                tries += 1;
+                let is_early = failed_at.get_or_insert_with(Instant::now).elapsed() < KEEP_TRYING;
+                let has_served = self.has_served.fetch_or(outcome.is_ok(), Relaxed);
+                let may_pass = has_served && matches!(outcome, Err(Error::Generic { .. }));
+                if !may_pass || !is_early && tries >= LEAST_TRIES {
+                    return outcome;
+                }
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+        })
+    }
+
+    /// `None` if there is no such file.
+    pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        let read = self.ask(async |patience| {
+            let found = patience.wait(self.store.get(&name.into())).await?;
+            if self.on_disk.is_some() {
+                return found.bytes().await;
+            }
+            let (mut pieces, mut bytes) = (found.into_stream(), BytesMut::new());
+            while let Some(piece) = patience.wait(pieces.try_next()).await? {
+                bytes.extend_from_slice(&piece);
+            }
+            Ok(bytes.freeze())
+        });
+        match read {
+            Err(Error::NotFound { .. }) => Ok(None),
+            read => Ok(Some(read?)),
+        }
+    }
+
+    /// If the name is taken by these very bytes, that is the work of a try whose reply was lost.
+    pub fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<()> {
+        let path = name.into();
+        let put = self.ask(async |patience| {
+            let put = self.store.put_opts(&path, bytes.clone().into(), mode.clone().into());
+            patience.wait_for_upload(bytes.len(), put).await
+        });
+        match put {
+            Err(Error::AlreadyExists { .. }) if self.get(name)?.as_ref() == Some(&bytes) => Ok(()),
+            put => Ok(put.map(drop)?),
+        }
+    }
+
+    /// S3's console makes a folder by storing an empty object under the folder's own name.
+    pub fn is_empty(&self) -> Result<bool> {
+        let listed = self.ask(async |it| it.wait(self.store.list_with_delimiter(None)).await)?;
+        let is_the_folder = |file: &ObjectMeta| file.size == 0 && file.location.as_ref().is_empty();
+        Ok(listed.objects.iter().all(is_the_folder)
+            && listed.common_prefixes.iter().all(|name| name.as_ref() == "lost+found"))
+    }
+
+    /// Of all the files under `prefix`, by name.
+    pub fn lengths(&self, prefix: &str) -> Result<BTreeMap<String, u64>> {
+        Ok(self.ask(async |patience| {
+            let (mut files, mut lengths) = (self.store.list(Some(&prefix.into())), BTreeMap::new());
+            while let Some(file) = patience.wait(files.try_next()).await? {
+                lengths.insert(file.location.to_string(), file.size);
+            }
+            Ok(lengths)
+        })?)
+    }
+
+    pub fn delete(&self, names: Vec<String>) -> Result<()> {
+        Ok(self.ask(async |patience| {
+            let names = stream::iter(names.clone()).map(|name| Ok(name.into()));
+            let mut deleted = self.store.delete_stream(names.boxed());
+            while patience.wait(deleted.try_next()).await?.is_some() {}
+            Ok(())
+        })?)
+    }
+
+    /// On a disk, a file is written as `NAME#1` and then renamed, and no listing shows such drafts.
+    /// This deletes those under `prefix`, where nothing may be being written.
+    pub fn delete_drafts(&self, prefix: &str) -> Result<()> {
+        let mut paths = Vec::from_iter(self.on_disk.iter().map(|root| root.join(prefix)));
+        while let Some(path) = paths.pop() {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+                path.read_dir()?.try_for_each(|entry| entry.map(|it| paths.push(it.path())))?;
+            } else if name.rsplit_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok()) {
+                std::fs::remove_file(&path)?;
+            }
+        }
+        Ok(())
+    }
+}
