@@ -4,8 +4,8 @@ mod common;
 
 use common::Shard;
 use onetrip_commands::functions::{Function, Libraries, Library};
-use onetrip_commands::restore::{Gate, GateState, Survey};
-use onetrip_commands::{Command, GARBAGE_INDEX, Reply, limits};
+use onetrip_commands::restore::{ClosedTag, Gate, GateState, Survey};
+use onetrip_commands::{Command, GARBAGE_INDEX, Once, Reply, Scan, limits};
 
 /// A backup during a flush leaves out the key's header and fields, but not its place in the sweep.
 #[test]
@@ -44,6 +44,7 @@ fn roll_back(shard: &mut Shard, backup: &Shard) {
     for (cell, value) in backup.cells.iter() {
         plan.copy(cell, value, |cell, value| cells.push((cell.to_vec(), value.to_vec())));
     }
+    cells.extend(plan.told_times.into_iter().map(|(cell, time)| (cell, time.to_vec())));
     let (gate, clearing) = (Gate::new(0, 1), GateState::Clearing { restore: 1, file: 2 });
     let (loading, done) =
         (GateState::Loading { restore: 1, file: 2 }, GateState::Done { restore: 1 });
@@ -87,4 +88,37 @@ fn a_script_that_either_side_of_a_rollback_has_loaded_stays_for_good() {
         shard.sweep();
         assert_eq!(shard.submit(&Command::fetch_script(&sha)), Reply::bulk("return 1"));
     }
+}
+
+#[test]
+fn time_goes_back_neither_from_the_backups_nor_from_the_shards() {
+    for (in_shard_ms, in_backup_ms) in [(1_000, 61_000), (61_000, 1_000)] {
+        let [mut shard, backup] = [in_shard_ms, in_backup_ms].map(|now_ms| {
+            let mut shard = Shard { now_ms, ..Shard::default() };
+            shard.eval("return redis.call('TIME')");
+            shard
+        });
+        roll_back(&mut shard, &backup);
+        shard.now_ms = 2_000;
+        assert_eq!(shard.eval("return redis.call('TIME')[1]"), Reply::bulk("61"));
+    }
+}
+
+#[test]
+fn a_closed_tag_takes_only_blocks_with_its_pass_which_run_at_no_other_time() {
+    let [ours, earlier] = [1, 2].map(|pass| ClosedTag::new(b"ada", 0, pass));
+    let write = |key: &str, pass: Option<ClosedTag>| {
+        let once = pass.map(|tag| Once::with_life(tag.token(7).into(), 1_000));
+        Command::single(&common::op(&["DEL", key]), once.as_ref(), Default::default()).unwrap()
+    };
+    let commands = [
+        write("{ada}:gold", None),
+        write("{bob}:gold", None),
+        write("{ada}:gold", Some(ours)),
+        write("{ada}:gold", Some(earlier)),
+        Scan::default().command(),
+    ];
+    let refused = |gate: GateState| commands.each_ref().map(|command| gate.turns_away(command));
+    assert_eq!(refused(GateState::TagClosed(ours)), [true, false, false, true, true]);
+    assert_eq!(refused(GateState::TagOpened { pass: 1 }), [false, false, true, true, false]);
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::clear::{self, Progress};
+use super::closed_tag::{ClosedTag, pass_of};
 use super::{PROGRESS_CELL, write};
 use crate::changes::Note;
 use crate::flush::Flush;
@@ -16,7 +17,7 @@ use crate::keyspace::{Value, layout};
 use crate::lua::Allowance;
 use crate::pace::Stopwatch;
 use crate::program::kind;
-use crate::scan::Walk;
+use crate::scan::{Scan, Walk};
 use crate::transaction::Step;
 use crate::wire::{Put, Reader};
 use crate::{Cells, Command, Key, Outcome, Reply};
@@ -33,6 +34,7 @@ const CHANGE: u8 = 1;
 const WRITE: u8 = 2;
 const CLEAR: u8 = 3;
 const NOTE: u8 = 4;
+const SCAN: u8 = 5;
 
 const INSPECTED_KEYS: usize = 1_000;
 const BULK_BYTES: usize = 4 << 10;
@@ -55,6 +57,10 @@ pub enum GateState {
     Clearing { restore: u64, file: u64 },
     /// The cluster was created for a restore, and has never let users in.
     Awaiting,
+    /// Users are kept away from this tag alone.
+    TagClosed(ClosedTag),
+    /// The tag that was closed with this pass is whole, and users are let in.
+    TagOpened { pass: u64 },
 }
 
 impl GateState {
@@ -75,6 +81,15 @@ impl GateState {
 
     pub fn is_shut(self) -> bool {
         matches!(self, GateState::Reserved { .. }) || self.is_incomplete()
+    }
+
+    pub fn closed_tag(self) -> Option<ClosedTag> {
+        if let GateState::TagClosed(tag) = self { Some(tag) } else { None }
+    }
+
+    /// Whether users may have every key. If not, only the leader's log may answer them.
+    pub fn is_open_to_all(self) -> bool {
+        !self.is_shut() && self.closed_tag().is_none()
     }
 
     /// Whether only the end of a restore can open it, since the shard's data may be there in part.
@@ -100,7 +115,15 @@ impl GateState {
                 && command.keys.iter().all(Key::is_system)
                 && !Flush::is_command(command)
         };
-        self.is_shut() && !is_on_own_keys() && !Step::cleans_up(command)
+        let is_kept_out = match self {
+            GateState::Unused => false,
+            GateState::TagClosed(tag) => match pass_of(command) {
+                Some(pass) => pass != tag.pass,
+                None => tag.concerns(command) || Flush::is_command(command),
+            },
+            _ => self.is_shut() || pass_of(command).is_some(),
+        };
+        is_kept_out && !is_on_own_keys() && !Step::cleans_up(command)
     }
 }
 
@@ -172,7 +195,14 @@ impl Gate {
         self.command([&[kind::RESTORE, NOTE][..], &restore.to_be_bytes(), bits].concat())
     }
 
-    /// Whether it is one of those five.
+    /// Answers as [`Scan::command`] does, whatever the state of the gate, but with nil if the next
+    /// key is locked. It needs version 0.5.
+    pub fn scan(&self, scan: &Scan) -> Command {
+        let program = [&[kind::RESTORE, SCAN], &encode(scan)[..]].concat();
+        Command { read_only: true, ..self.command(program) }
+    }
+
+    /// Whether it is one of those six.
     pub fn is_command(command: &Command) -> bool {
         command.program.first() == Some(&kind::RESTORE)
             && matches!(&command.keys[..], [key] if key.is_system())
@@ -206,6 +236,15 @@ pub(crate) fn run(
         INSPECT => {
             let inspection = Inspection { state, contents: inspect(body.0, cells, stopwatch) };
             return Some(Outcome::answer(&Reply::Bulk(encode(&inspection))));
+        }
+        // Keys that are overdue by now can be deleted like any others.
+        SCAN => {
+            return Some(
+                match postcard::from_bytes::<Scan>(body.0).ok()?.step(0, cells, stopwatch) {
+                    Outcome::Locked(_) => Outcome::answer(&Reply::Nil),
+                    page => page,
+                },
+            );
         }
         CHANGE => {
             // It decides the fate of commands on all keys, so it must never be replayed among them.

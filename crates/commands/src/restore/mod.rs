@@ -1,6 +1,7 @@
 //! Carrying the cells of a backup into another cluster.
 
 mod clear;
+mod closed_tag;
 mod gate;
 mod write;
 
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+pub use self::closed_tag::ClosedTag;
 pub(crate) use self::gate::run;
 pub use self::gate::{Contents, GATE_CELL, Gate, GateState, Inspection, RESTORING};
 use crate::functions::Libraries;
@@ -53,6 +55,7 @@ pub struct Survey {
     /// Keys that a user would see, apart from the unsettled.
     settled_keys: u64,
     has_libraries: bool,
+    told_times: BTreeMap<Cell, u64>,
     /// Keys that are locked or claimed, and the transactions' records.
     unsettled: BTreeSet<Key>,
     /// All the cells of those keys.
@@ -68,6 +71,9 @@ impl Survey {
             let pack = Bytes::copy_from_slice(value);
             return token::records(&pack)
                 .try_for_each(|record| token::life_ms(&pack.slice_ref(record?.1)).map(drop));
+        }
+        if cell.first() == Some(&layout::TOLD_TIME) {
+            self.note_told_time(cell.into(), u64::from_be_bytes(value.try_into().ok()?));
         }
         let Some(key) = key_of(cell) else { return Some(()) };
         if is_header(cell) {
@@ -88,10 +94,15 @@ impl Survey {
         Some(())
     }
 
+    fn note_told_time(&mut self, cell: Cell, time_ms: u64) {
+        self.told_times.entry(cell).and_modify(|ms| *ms = time_ms.max(*ms)).or_insert(time_ms);
+    }
+
     /// Adds the survey of other shards.
     pub fn merge(&mut self, other: Survey) {
         self.settled_keys += other.settled_keys;
         self.has_libraries |= other.has_libraries;
+        other.told_times.into_iter().for_each(|(cell, ms)| self.note_told_time(cell, ms));
         self.unsettled.extend(other.unsettled);
         self.cells.0.extend(other.cells.0);
         for (attempt, keys) in other.attempts {
@@ -140,6 +151,11 @@ impl Survey {
             keys,
             transactions,
             has_libraries: self.has_libraries,
+            told_times: self
+                .told_times
+                .into_iter()
+                .map(|(cell, ms)| (cell, ms.to_be_bytes()))
+                .collect(),
             settled_cells: self.cells.0,
             set_apart: self.unsettled,
         })
@@ -152,6 +168,9 @@ pub struct Plan {
     /// How many were caught halfway.
     pub transactions: u64,
     pub has_libraries: bool,
+    /// The cells that keep TIME from going back. Keys share them, so every shard needs them all.
+    /// Only version 0.5 takes them.
+    pub told_times: Vec<(Cell, [u8; 8])>,
     pub settled_cells: BTreeMap<Cell, Bytes>,
     set_apart: BTreeSet<Key>,
 }

@@ -22,6 +22,9 @@ pub fn effects(mut cells: Reader, shard: &dyn Cells) -> Option<Effects> {
         let value = if TokenId::of_restored_cell(cell).is_some() {
             token::life_ms(&value)?;
             Some(value)
+        } else if cell.first() == Some(&layout::TOLD_TIME) && value.len() == size_of::<u64>() {
+            // Times sort as their bytes do.
+            Some(value).filter(|restored| shard.get(cell).as_ref() < Some(restored))
         } else if let key = key_of(cell)?
             && is_header(cell)
         {

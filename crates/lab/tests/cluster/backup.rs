@@ -363,9 +363,9 @@ fn a_backups_cursor_replaces_no_file() {
     let cursor = fs::read(cluster.dir().join("cursor")).unwrap();
     assert!(!backup("second", "cursor") && !backup("second", "cursor.new"));
     assert_eq!(fs::read(cluster.dir().join("cursor")).unwrap(), cursor);
-    // Nor does the feed, whose draft of that cursor has the backup's name.
-    let feed = onetrip(&cluster, node, ["feed", "--cursor"], &cluster.dir().join("cursor"));
-    assert!(feed.unwrap_err().contains("is a backup"));
+    // Nor does the feed, when it saves that cursor by way of a draft.
+    let mut feed = cluster.tool(&[node], &["feed", "--cursor", "cursor", "--exec", "cat"]);
+    assert!(feed.status().unwrap().success());
     onetrip(&cluster, node, ["restore", "--from"], &cluster.dir().join("cursor.new")).unwrap();
 }
 

@@ -582,7 +582,11 @@ fn no_cursor_begins_within_a_job() {
         cluster.insist(node, &Vec::from_iter(format!("SADD {{a}}{members}").split(' ')));
     }
     let now = || text(&cluster.insist(node, &["FEED", "NOW"]));
-    let takes: [&dyn Fn() -> String; _] = [&now];
+    let of_backup = || {
+        let said = outcome(&mut cluster.tool(&[node], &["backup", "--to", "backup/"])).unwrap();
+        said.split_whitespace().last().unwrap().into()
+    };
+    let takes: [&dyn Fn() -> String; _] = [&now, &of_backup];
     for (round, take) in takes.into_iter().enumerate() {
         let (before, target) = (now(), format!("{{a}}{round}"));
         let cursor = std::thread::scope(|scope| {

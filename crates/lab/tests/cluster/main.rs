@@ -34,6 +34,7 @@ mod pubsub;
 mod queues;
 mod rebuilds;
 mod restore;
+mod restore_matching;
 mod restore_points;
 mod s3;
 mod salvage;

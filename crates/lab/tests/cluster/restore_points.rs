@@ -1,12 +1,16 @@
 //! `backup --follow`, and restoring to a time or only some keys.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, mpsc};
+use std::time::Duration;
 
 use onetrip_lab::Fault;
-use onetrip_lab::resp::Value;
+use onetrip_lab::resp::{Client, Value};
 
 use crate::backup::{assert_whole, during_trades, pipeline, words};
 use crate::backup_folders::Running;
@@ -237,4 +241,47 @@ fn an_interrupted_restore_leaves_no_data_behind_and_resumes_though_points_were_a
     outcome(&mut command(&[])).unwrap();
     assert_eq!(run(&new, &["GET gold"]), [r#""1""#]);
     assert_eq!(scratch.read_dir().unwrap().count(), 0);
+}
+
+/// Passes connections on to the node. The answer to the first request of a backup waits for `delay`.
+fn relay_to(node: String, delay: impl FnOnce() + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, delay) = (listener.local_addr().unwrap().to_string(), Mutex::new(Some(delay)));
+    let serve = move |mut tool: TcpStream| {
+        let (mut node, mut request) = (Client::connect(&node).unwrap(), [0; 1 << 10]);
+        while let Ok(bytes @ 1..) = tool.read(&mut request) {
+            node.send_raw(&request[..bytes]);
+            let reply = node.flush().and_then(|()| node.receive()).unwrap();
+            let is_backup = request[..bytes].windows(6).any(|word| word == b"BACKUP");
+            delay.lock().unwrap().take_if(|_| is_backup).into_iter().for_each(|delay| delay());
+            let reply = reply.bytes().unwrap();
+            _ = tool
+                .write_all(&[format!("${}\r\n", reply.len()).as_bytes(), reply, b"\r\n"].concat());
+        }
+    };
+    std::thread::spawn(move || {
+        std::thread::scope(|scope| {
+            listener.incoming().flatten().for_each(|tool| _ = scope.spawn(|| serve(tool)));
+        })
+    });
+    address
+}
+
+#[test]
+fn a_backup_is_dated_by_its_moment_though_the_answer_is_late() {
+    let cluster = TestCluster::on("single-node");
+    let (node, (written, time)) = (cluster.node(&cluster.names()[0]).resp, mpsc::channel());
+    let mut client = cluster.client(&cluster.names()[0]);
+    let relay = relay_to(node, move || {
+        assert!(client.call(&["SET", "gold", "1"]).unwrap().is_ok());
+        // That is longer than a date may be late.
+        std::thread::sleep(Duration::from_millis(1_100));
+        written.send(now()).unwrap();
+    });
+    let mut backup = std::process::Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+    outcome(backup.args(["backup", "--to", "game", "--at", &relay]).current_dir(cluster.dir()))
+        .unwrap();
+    let checked = restore(&cluster, &cluster, &["--check"]).unwrap();
+    let is_earlier = restore(&cluster, &cluster, &["--check", "--until", &time.recv().unwrap()]);
+    assert_eq!(checked.contains(" 0 keys"), is_earlier.is_ok(), "{checked} {is_earlier:?}");
 }

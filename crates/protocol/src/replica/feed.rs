@@ -50,8 +50,13 @@ impl Replica {
         }
     }
 
+    /// If this replica leads, has a job that has logged a part of its result start again.
+    pub fn restart_staged_job(&mut self) {
+        self.leader.iter_mut().for_each(|leader| leader.restart_staged_job());
+    }
+
     /// Logs an entry that is behind every write acknowledged so far, and says where. `None` unless
-    /// this replica leads and has finished recovering.
+    /// this replica leads, has finished recovering, and has not logged half of a job.
     ///
     /// The entry counts only once [`Replica::committed`] has reached it in the same term. A leader
     /// that was deposed unawares lacks its successor's writes, and a successor logs the uncommitted

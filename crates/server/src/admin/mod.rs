@@ -53,7 +53,6 @@ pub use status::{ClusterStatus, NodeStatus, ShardStatus, floor_us};
 pub use top::Top;
 pub use users::{Listed as ListedUser, UserChange};
 
-use crate::backup::Uploads;
 use crate::config::{check_address, check_name};
 use crate::feed::Feed;
 use crate::node::{Answer, NodeMessage, Question, Server, Usage, ask_all, find_cursor};
@@ -63,7 +62,7 @@ use crate::node::{Answer, NodeMessage, Question, Server, Usage, ask_all, find_cu
 pub struct AdminCommands {
     pub server: Arc<Server>,
     pub feed: Arc<Feed>,
-    pub uploads: Arc<Uploads>,
+    pub backups: Arc<crate::backup::Memory>,
 }
 
 impl onetrip_gateway::Admin for AdminCommands {
@@ -123,11 +122,11 @@ impl onetrip_gateway::Admin for AdminCommands {
 }
 
 async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Result<Reply> {
-    let AdminCommands { server, feed, uploads } = commands;
+    let AdminCommands { server, feed, backups } = commands;
     if let [verb, request] = args
         && verb.eq_ignore_ascii_case(b"BACKUP")
     {
-        return Ok(Reply::Bulk(crate::backup::answer(server, feed, uploads, request, sent).await?));
+        return Ok(Reply::Bulk(crate::backup::answer(server, feed, backups, request, sent).await?));
     }
     let words: Vec<&str> =
         args.iter().map(|word| str::from_utf8(word)).collect::<Result<_, _>>()?;

@@ -26,6 +26,7 @@
 //! - [`mod@file`] and [`folder`]: the two forms in which a backup is stored.
 //! - [`objects`]: the requests to a folder's disk, or to S3.
 //! - [`points`], [`changes`] and [`overlay`]: the later moments that a folder can hold.
+//! - [`moments`]: how the tool dates a backup.
 //! - [`age`]: when the newest backup was taken.
 
 pub mod age;
@@ -34,6 +35,7 @@ pub mod contents;
 pub mod file;
 pub mod folder;
 mod load;
+mod moments;
 mod objects;
 pub mod overlay;
 pub mod points;
@@ -50,7 +52,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 pub use take::{Plan, Source, Sources};
-pub use uploads::{PART_BYTES, Uploads};
+pub use uploads::PART_BYTES;
 
 use crate::feed::{Feed, Place};
 use crate::node::Server;
@@ -92,12 +94,30 @@ pub enum Request {
     ReadChanges { shard: ShardId, after: Place, through: Place },
     /// A backup of that moment is whole.
     NoteTaken { taken_ms: u64 },
+    /// As `Begin`, for a backup from which the feed may go on. From here on, requests need version
+    /// 0.5.
+    BeginForCursor,
+    /// Answers how many milliseconds ago the backup's moment was, if this node has begun it.
+    Age { backup: u64 },
+    /// Answers each shard's [`GateState`].
+    Gates,
+    /// Closes or opens a tag. Answers false if the gate is in neither state.
+    ChangeTagGate { shard: ShardId, from: GateState, to: GateState },
+    /// Answers the names of the tag's keys, even if it is closed.
+    ListTag { tag: Bytes },
+}
+
+/// What a node remembers from one request to the next.
+#[derive(Default)]
+pub struct Memory {
+    uploads: uploads::Uploads,
+    moments: moments::Moments,
 }
 
 pub async fn answer(
     server: &Server,
     feed: &Arc<Feed>,
-    uploads: &Uploads,
+    Memory { uploads, moments }: &Memory,
     request: &[u8],
     sent: Sent,
 ) -> anyhow::Result<Bytes> {
@@ -110,7 +130,14 @@ pub async fn answer(
             codec::encode(&uploads.add(upload, offset, &bytes)?)
         }
         Request::Uploaded { .. } => anyhow::bail!("one upload cannot stand for another"),
-        Request::Begin => codec::encode(&take::begin(server, feed).await?),
+        Request::Begin => codec::encode(&take::begin(server, feed, moments, false).await?),
+        Request::BeginForCursor => codec::encode(&take::begin(server, feed, moments, true).await?),
+        Request::Age { backup } => codec::encode(&moments.age_ms(backup)),
+        Request::Gates => codec::encode(&load::tags::gates(server).await?),
+        Request::ChangeTagGate { shard, from, to } => {
+            codec::encode(&load::tags::change(server, sent, shard, (from, to)).await?)
+        }
+        Request::ListTag { tag } => codec::encode(&load::tags::list(server, &tag).await?),
         Request::Read { from, page } => take::read(server, from, page).await?,
         Request::Renew { backup } => codec::encode(&take::sources(server, backup).await?),
         Request::Drop { backup } => {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::NOT_JOINED;
+use super::moments::Moments;
 use crate::feed::{Feed, Place};
 use crate::node::{Answer, NodeCall, Question, Server, ask_all, ask_each, redis_addresses};
 use crate::shards::{BackupAnswer, BackupQuestion, ConfirmedShard, Page, ReadPage, ReplicaStatus};
@@ -99,12 +100,20 @@ pub async fn tell_all(server: &Server, question: BackupQuestion) {
 }
 
 /// Returns once every shard has a confirmed marker, and a node that keeps its cells as of that.
-pub async fn begin(server: &Server, feed: &Feed) -> Result<Plan> {
+pub async fn begin(
+    server: &Server,
+    feed: &Feed,
+    moments: &Moments,
+    begins_cursor: bool,
+) -> Result<Plan> {
     let deadline = Instant::now() + KEEP_TRYING;
     loop {
         let backup = rand::random();
-        let error = match try_begin(server, feed, backup).await {
-            Ok(plan) => return Ok(plan),
+        let error = match try_begin(server, feed, backup, begins_cursor).await {
+            Ok((plan, moment)) => {
+                moments.note(backup, moment);
+                return Ok(plan);
+            }
             Err(error) => error,
         };
         tell_all(server, BackupQuestion::Drop { backup }).await;
@@ -117,7 +126,13 @@ pub async fn begin(server: &Server, feed: &Feed) -> Result<Plan> {
     }
 }
 
-async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
+/// Also returns a moment at which all leaders were pausing their replies.
+async fn try_begin(
+    server: &Server,
+    feed: &Feed,
+    backup: u64,
+    begins_cursor: bool,
+) -> Result<(Plan, std::time::Instant)> {
     let cluster = server.node_state().map.as_ref().context(NOT_JOINED)?.cluster;
     let reports = ask_all(server, Question::Report).await.into_values();
     let replicas: Vec<ReplicaStatus> = reports
@@ -138,20 +153,25 @@ async fn try_begin(server: &Server, feed: &Feed, backup: u64) -> Result<Plan> {
         "a node did not answer, or is busy with other backups"
     );
     let leaders = Vec::from_iter((0..).zip(leaders));
-    let failed = ask(server, &leaders, |shards| BackupQuestion::LogMarker { backup, shards }).await;
-    let confirm = failed.is_empty();
+    let log_marker = |shards| match begins_cursor {
+        true => BackupQuestion::LogMarkerForCursor { backup, shards },
+        false => BackupQuestion::LogMarker { backup, shards },
+    };
+    let confirm = ask(server, &leaders, log_marker).await.is_empty();
+    let moment = std::time::Instant::now();
     ask(server, &leaders, |_| BackupQuestion::ResumeReplies { backup, confirm }).await;
     ensure!(confirm, "a leader did not answer, has moved, or has no room in its log");
 
     let ready = wait_until_confirmed(server, backup).await?;
-    Ok(Plan {
+    let plan = Plan {
         cluster,
         backup,
         markers: ready.iter().map(|one| one.marker).collect(),
         disk_bytes: ready.iter().map(|one| one.bytes).collect(),
         config: server.cluster_config().encode(),
         is_half_restored: ready.iter().any(|one| one.is_half_restored),
-    })
+    };
+    Ok((plan, moment))
 }
 
 /// By shard. Every replica keeps the same cells, so any of them will do.

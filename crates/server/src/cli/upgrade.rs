@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use onetrip_protocol::version::Version;
 
+use super::choosing::{KEEP_TRYING, for_up_to, keep_trying};
 use super::connection::Target;
 use super::status::table;
 use crate::admin::{ClusterStatus, NodeStatus};
@@ -26,6 +27,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     println!("{}", render(&status).trim_end());
     Ok(())
+}
+
+/// Waits for a node that can tell it.
+pub fn active_version(target: &Target) -> anyhow::Result<Version> {
+    keep_trying(for_up_to(KEEP_TRYING), || Ok(target.status()?.active_version))
 }
 
 /// Fails if a node that is up runs the previous release, since the cluster then cannot do `what`.

@@ -94,6 +94,7 @@ impl Question {
     pub fn since(&self) -> Version {
         match self {
             Question::TrustDiskOf { .. } => Version::V0_5,
+            Question::Backup(BackupQuestion::LogMarkerForCursor { .. }) => Version::V0_5,
             _ => Version::V0_4,
         }
     }

@@ -60,6 +60,9 @@ pub enum BackupQuestion {
     Confirmed { backup: u64 },
     /// Frees what was kept.
     Drop { backup: u64 },
+    /// As `LogMarker`, where a cursor of the feed is to begin. A job that has logged a part of its
+    /// result starts again, so that the feed has all of it.
+    LogMarkerForCursor { backup: u64, shards: Vec<ShardId> },
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +89,9 @@ impl Shards {
             }
             BackupQuestion::LogMarker { backup, shards } => {
                 done_if(self.log_backup_marker(backup, &shards).await)
+            }
+            BackupQuestion::LogMarkerForCursor { backup, shards } => {
+                done_if(self.log_marker(backup, &shards, true).await)
             }
             BackupQuestion::ResumeReplies { backup, confirm } => {
                 self.resume_replies(backup, confirm);
@@ -115,9 +121,13 @@ impl Shards {
     /// Has these shards' leaders log the marker and pause their replies. True if all of them are
     /// here and did.
     pub(super) async fn log_backup_marker(&self, id: u64, shards: &[ShardId]) -> bool {
+        self.log_marker(id, shards, false).await
+    }
+
+    async fn log_marker(&self, id: u64, shards: &[ShardId], begins_cursor: bool) -> bool {
         let ask = |&shard: &ShardId| {
             let (done, answer) = oneshot::channel();
-            self.host.inbox(shard).tell(Event::LogMarker { shard, id, done });
+            self.host.inbox(shard).tell(Event::LogMarker { shard, id, begins_cursor, done });
             answer
         };
         let mut all = true;
@@ -141,7 +151,8 @@ impl Shards {
                 let marker = Place { index, history: state.lineage.at(index)? };
                 let gate = cells.get(GATE_CELL).ok()?;
                 let is_half_restored = gate.is_some_and(|gate| {
-                    GateState::decode(&gate).is_none_or(GateState::is_incomplete)
+                    GateState::decode(&gate)
+                        .is_none_or(|gate| gate.is_incomplete() || gate.closed_tag().is_some())
                 });
                 let bytes = cells.approximate_bytes();
                 Some(ConfirmedShard { shard, marker, bytes, is_half_restored })

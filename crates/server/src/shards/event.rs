@@ -33,6 +33,7 @@ pub enum Event {
         id: u64,
     },
     LogMarker {
+        begins_cursor: bool,
         shard: ShardId,
         id: u64,
         done: oneshot::Sender<bool>,

@@ -306,7 +306,10 @@ fn handle_event(
         Event::Trust => machine.step_all(round, |replica, _| replica.stop_waiting()),
         Event::RequestDigest { shard, id } => machine.request_digest(round, shard, id),
         // If the coordinator has given up, the pause ends at its time limit.
-        Event::LogMarker { shard, id, done } => {
+        Event::LogMarker { shard, id, begins_cursor, done } => {
+            if begins_cursor {
+                machine.step(round, shard, |replica, _| replica.restart_staged_job());
+            }
             _ = done.send(machine.log_backup_marker(round, shard, id))
         }
         Event::ResumeReplies { id, confirm } => machine.resume_replies(round, id, confirm),

@@ -375,6 +375,13 @@ impl Leader {
             .then(|| tail.close_even_if_empty(core, cx.now))
     }
 
+    /// See [`super::Replica::restart_staged_job`].
+    pub fn restart_staged_job(&mut self) {
+        if self.shard.is_within_job() {
+            self.shard.drop_job();
+        }
+    }
+
     /// Runs every part's timers.
     pub fn tick(&mut self, core: &mut Core, cx: &mut Context) {
         self.followers.tick(core, cx.now);

@@ -167,7 +167,7 @@ impl LogEnd {
         let cells = Merged { newer: &self.cells, store };
         let look_up = || {
             store.allow_disk_reads(true);
-            Flush::under_way(&cells).is_none() && !GateState::of(&cells).is_shut()
+            Flush::under_way(&cells).is_none() && GateState::of(&cells).is_open_to_all()
         };
         self.all_keys_changed_at <= core.committed.index
             && *self.is_open.get_or_insert_with(look_up)

@@ -18,6 +18,7 @@
 //! attempt takes it before any other. Once that gate is clearing, none opens until a restore is
 //! whole.
 
+pub mod tags;
 #[cfg(test)]
 mod tests;
 

@@ -1,16 +1,23 @@
 //! Begins a backup, and begins it again if the nodes lose its moment, as when all of them restart.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
+use onetrip_protocol::version::Version;
 
 use super::reading::MomentLost;
 use crate::backup::folder::{Manifest, Unfinished};
 use crate::backup::{Plan, Request};
 use crate::cli::choosing::{KEEP_TRYING, as_passing, for_up_to, keep_trying};
-use crate::cli::connection::Target;
+use crate::cli::connection::{Connection, Target};
 
 const MOST_ATTEMPTS: usize = 4;
+/// A moment's date is late by at most the time that it took to ask for its age.
+const MOST_ASKING_MS: u64 = 1_000;
+/// Before version 0.5 nodes tell no age, so the date may be late by all the time of marking.
+const MOST_BEGINNING_MS: u64 = 5_000;
+/// For this long, a moment that cannot be dated is given up for another.
+const DATE_WITHIN: Duration = Duration::from_secs(60);
 
 /// Takes a new backup, or finishes an `earlier` one. Each attempt calls `write`, which must read
 /// what the backup lacks and store all of it.
@@ -19,14 +26,15 @@ pub fn take(
     earlier: Option<Unfinished>,
     mut write: impl FnMut(&mut Unfinished) -> Result<()>,
 ) -> Result<Manifest> {
-    let (mut backup, mut attempts) = (earlier.map_or_else(|| begin(target), Ok)?, 1);
+    let (mut backup, mut attempts) =
+        (earlier.map_or_else(|| begin(target, Purpose::Backup), Ok)?, 1);
     while let Err(error) = write(&mut backup) {
         if !error.is::<MomentLost>() || attempts == MOST_ATTEMPTS {
             return Err(error);
         }
         eprintln!("starting again from the present: {error:#}");
         release(target, backup.backup);
-        backup = keep_trying(for_up_to(KEEP_TRYING), || begin(target))?;
+        backup = keep_trying(for_up_to(KEEP_TRYING), || begin(target, Purpose::Backup))?;
         attempts += 1;
     }
     release(target, backup.backup);
@@ -34,14 +42,52 @@ pub fn take(
     Ok(backup.manifest)
 }
 
-pub fn begin(target: &Target) -> Result<Unfinished> {
-    // A node that is cut off meanwhile says that it cannot mark the shards, and another may.
-    let plan: Plan = target.ask(|node| node.backup(&Request::Begin).map_err(as_passing))?;
-    if plan.is_half_restored {
+/// What a moment is marked for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Backup,
+    RestorePoint,
+}
+
+pub fn begin(target: &Target, purpose: Purpose) -> Result<Unfinished> {
+    let may_go_on = for_up_to(DATE_WITHIN);
+    loop {
+        // This leaves a node that hangs within seconds, where the next request would wait a minute.
+        let is_finalized = target.status()?.active_version >= Version::V0_5;
+        // A node that is cut off meanwhile says that it cannot mark the shards, and another may.
+        let (plan, taken_ms) =
+            target.ask(|node| mark(node, purpose, is_finalized).map_err(as_passing))?;
+        if let Some(taken_ms) = taken_ms.filter(|_| !plan.is_half_restored) {
+            return Ok(Unfinished::new(plan, taken_ms));
+        }
         release(target, plan.backup);
-        bail!("this cluster holds only a part of a backup that is being restored");
+        ensure!(
+            !plan.is_half_restored,
+            "this cluster holds only a part of a backup that is being restored; if `onetrip \
+             restore` has broken off, run it again"
+        );
+        ensure!(may_go_on(), "the node answers too slowly to tell when the backup's moment is");
     }
-    Ok(Unfinished::new(plan, now_ms()))
+}
+
+/// Also gives the latest that the moment can have been, unless it may have been much earlier.
+fn mark(
+    node: &mut Connection,
+    purpose: Purpose,
+    is_finalized: bool,
+) -> Result<(Plan, Option<u64>)> {
+    if !is_finalized {
+        let (asked_ms, plan) = (now_ms(), node.backup(&Request::Begin)?);
+        return Ok((plan, Some(now_ms()).filter(|ms| ms.abs_diff(asked_ms) <= MOST_BEGINNING_MS)));
+    }
+    let plan: Plan = node.backup(match purpose {
+        Purpose::Backup => &Request::BeginForCursor,
+        Purpose::RestorePoint => &Request::Begin,
+    })?;
+    let asked_ms = now_ms();
+    let age_ms: Option<u64> = node.backup(&Request::Age { backup: plan.backup })?;
+    let answered_ms = Some(now_ms()).filter(|ms| ms.abs_diff(asked_ms) <= MOST_ASKING_MS);
+    Ok((plan, answered_ms.zip(age_ms).map(|(ms, age_ms)| ms.saturating_sub(age_ms))))
 }
 
 /// If this fails, the nodes free the backup's cells when its lease runs out.

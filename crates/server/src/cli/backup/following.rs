@@ -13,7 +13,7 @@ use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::attempts::{begin, release};
+use super::attempts::{Purpose, begin, release};
 use crate::backup::Request;
 use crate::backup::changes::ChangesPage;
 use crate::backup::file::Summary;
@@ -87,9 +87,7 @@ pub fn follow(
 }
 
 fn mark(target: &Target) -> Result<Summary> {
-    // This leaves a node that hangs within seconds, where the next request would wait a minute.
-    target.status().map_err(as_passing)?;
-    let cut = begin(target)?;
+    let cut = begin(target, Purpose::RestorePoint).map_err(as_passing)?;
     release(target, cut.backup);
     Ok(cut.manifest.summary)
 }

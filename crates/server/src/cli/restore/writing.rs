@@ -8,6 +8,7 @@ use bytes::Bytes;
 use indicatif::HumanBytes;
 use onetrip_commands::restore::shard_of;
 use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::version::Version;
 use parking_lot::{Condvar, Mutex};
 use serde::de::DeserializeOwned;
 
@@ -18,11 +19,14 @@ use crate::cli::direct::Direct;
 use crate::cli::progress::bytes_bar;
 use crate::cli::stored::Checked;
 use crate::cli::threads::{repeat_on, with_chore};
+use crate::cli::upgrade::active_version;
 use crate::shards::chunks::Chunk;
 
 /// A chunk or a request ends with the cell that takes it past this. A long request goes in parts.
 const CHUNK_BYTES: usize = 256 << 10;
 const REQUEST_BYTES: usize = 1 << 20;
+/// The leader looks each told time up, to keep the later one.
+const TIMES_A_CHUNK: usize = 2_048;
 /// Enough for 150 MB/s, if a request takes 200 ms to reach its leader and commit.
 const REQUESTS_A_NODE: usize = 32;
 /// More would crowd each other out, and a slow shard would come to hold all of them.
@@ -92,6 +96,19 @@ pub fn write(target: &Target, id: u64, backup: &Checked) -> Result<()> {
     let outcome = with_chore(note, || repeat_on(threads.min(MOST_REQUESTS), write_a_part));
     outcome.inspect_err(|_| note())?;
 
+    if active_version(target)? >= Version::V0_5 {
+        let chunks = Vec::from_iter(backup.plan.told_times.chunks(TIMES_A_CHUNK).map(|times| {
+            let mut chunk = Chunk::default();
+            times.iter().for_each(|(name, value)| chunk.push(name, value));
+            Bytes::from(chunk.bytes)
+        }));
+        let for_all_shards = |chunk| (0..owners.len() as ShardId).zip(std::iter::repeat(chunk));
+        let left = Mutex::new(chunks.into_iter().flat_map(for_all_shards));
+        repeat_on(threads.min(MOST_REQUESTS), || {
+            let Some(chunk) = left.lock().next() else { return Ok(false) };
+            send(vec![chunk]).map(|()| true)
+        })?;
+    }
     let mut requests = Requests::new(&nodes, &send);
     backup.plan.settled_cells.iter().try_for_each(|(name, value)| requests.add(name, value))?;
     bar.finish_and_clear();

@@ -158,6 +158,12 @@ fn describe(
         "whose order these folders do not tell, so one that was never acknowledged may have taken \
          the place of one that was",
     );
+    lines.extend(found().filter_map(|shard| shard.closed_tag).map(|tag| {
+        format!(
+            "UNCERTAIN: `restore --match` had put back only a part of the tag {{{}}}",
+            tag.name()
+        )
+    }));
     let absent = shards_that(&Option::is_none);
     if !absent.is_empty() {
         lines.push(format!(

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::restore::GateState;
 use onetrip_commands::token::{self, PACK_CELLS, TokenId};
 use onetrip_commands::{Cells, Effects, Executor, Key, Outcome};
 use onetrip_protocol::codec;
@@ -119,6 +120,7 @@ fn run(
     if is_ahead(request.id, &request.follows)
         || request.origin.as_ref().is_some_and(|origin| is_ahead(origin.id(), &origin.follows))
         || Flush::under_way(cells).is_some()
+        || GateState::of(cells).turns_away(&request.command)
     {
         return None;
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use onetrip_commands::flush::FLUSH_CELLS;
-use onetrip_commands::restore::{FIRST_CELL, GateState};
+use onetrip_commands::restore::{ClosedTag, FIRST_CELL, GateState};
 use onetrip_commands::{Cells, key_of_cell};
 use onetrip_protocol::ids::{Index, ShardId, Term};
 use onetrip_protocol::replica::Saved;
@@ -31,6 +31,8 @@ pub struct Findings {
     /// How many regions had a replica.
     pub regions: usize,
     pub uncommitted_entries: u64,
+    /// A restore had put back only a part of it.
+    pub closed_tag: Option<ClosedTag>,
     /// How many writes were run from witnesses' records.
     pub replayed: u64,
     /// The users' keys of the records that could not be.
@@ -103,6 +105,7 @@ pub(super) fn salvage(
     let mut findings = Findings {
         regions: BTreeSet::from_iter(replicas.iter().map(|it| it.survivor.node.region)).len(),
         uncommitted_entries: last.saturating_sub(committed),
+        closed_tag: GateState::of(&cells).closed_tag(),
         ..Findings::default()
     };
     replaying::replay(replicas.iter().map(|it| &it.saved), state, &cells, rivals, &mut findings)?;

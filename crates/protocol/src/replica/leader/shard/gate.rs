@@ -1,4 +1,5 @@
 //! The leader's part in a restore: while the shard's gate is shut, no user's command runs.
+//! A gate that is shut for one tag goes by the same rules, but refuses only commands on that tag.
 //!
 //! A change of the gate names none of the keys that it bears on, so no witness can order it among
 //! other requests. The log does:
@@ -44,7 +45,7 @@ impl Gatekeeper {
 
     /// Whether the gate is open, and will be for any later leader too.
     pub fn allows_fast_path(&self, core: &Core) -> bool {
-        !self.state.is_shut()
+        self.state.is_open_to_all()
             && (self.changed_at <= core.committed.index || broken(Break::FastBehindGate))
     }
 

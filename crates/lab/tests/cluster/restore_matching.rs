@@ -1,0 +1,76 @@
+//! Nobody sees half of a player that `restore --match` is putting back.
+
+use onetrip_lab::resp::Value;
+
+use crate::backup_folders::Running;
+use crate::harness::{TestCluster, eventually, outcome};
+use crate::restore_points::run;
+
+const MATCH: [&str; 4] = ["restore", "--from", "backup", "--match"];
+
+fn many(count: usize, words: impl Fn(usize) -> String) -> String {
+    (0..count).map(words).collect()
+}
+
+fn tool(cluster: &TestCluster, args: &[&str]) -> Result<String, String> {
+    outcome(&mut cluster.tool(&cluster.names(), args))
+}
+
+fn start_restore(cluster: &TestCluster, pattern: &str) -> Running {
+    Running::of(cluster.tool(&cluster.names(), &[&MATCH[..], &[pattern]].concat()))
+}
+
+#[test]
+fn a_large_player_stays_closed_until_a_restore_that_broke_off_is_run_again() {
+    let cluster = TestCluster::on("three-regions");
+    let names = cluster.names();
+    let mail = format!("RPUSH {{ada}}:mail{}", many(5_000, |at| format!(" {at}")));
+    (0..20).for_each(|_| _ = run(&cluster, &[&mail]));
+    run(&cluster, &["SET {ada}:gold 0", "SET {bob}:gold 5"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    run(&cluster, &["LTRIM {ada}:mail 0 0", "MSET {ada}:gold 900 {ada}:loot 1"]);
+
+    let (restore, mut reader) = (start_restore(&cluster, "{ada}*"), cluster.client(&names[0]));
+    let seen = eventually("the restore has begun", || {
+        Some(reader.call(&["LLEN", "{ada}:mail"]).unwrap()).filter(|it| it.int() != Some(1))
+    });
+    restore.kill();
+    assert!(seen.is_error("TRYAGAIN a backup is being restored"), "{seen}");
+
+    cluster.apply(onetrip_lab::Fault::kill(&names));
+    cluster.apply(onetrip_lab::Fault::start(&names));
+    cluster.wait_until("the nodes are back", |status| status.is_whole());
+    assert_eq!(cluster.insist(&names[0], &["GET", "{bob}:gold"]).int(), Some(5));
+    let mut stale = cluster.client(&names[1]);
+    assert!(stale.call(&["READONLY", "1000"]).unwrap().is_ok());
+    assert!(stale.call(&["GET", "{ada}:gold"]).unwrap().is_error("TRYAGAIN"));
+    assert!(tool(&cluster, &["backup", "--to", "half"]).unwrap_err().contains("only a part"));
+    let narrower = start_restore(&cluster, "{ada}:gold").finish().unwrap_err();
+    assert!(narrower.contains("closed the tag {ada}"), "{narrower}");
+
+    start_restore(&cluster, "{ada}*").finish().unwrap();
+    let player = run(&cluster, &["LLEN {ada}:mail", "MGET {ada}:gold {ada}:loot", "DBSIZE"]);
+    assert_eq!(player, ["100000", r#"["0", (nil)]"#, "3"]);
+    cluster.assert_settles();
+}
+
+#[test]
+fn a_key_that_a_purchase_creates_during_a_restore_does_not_outlive_its_payment() {
+    const BUY: &str =
+        "return redis.call('MSET', KEYS[1], redis.call('GET', KEYS[1]) + 1, KEYS[2], 1)";
+    let cluster = TestCluster::with(|it| it.set("shards", 1).set("leader_regions", "us-east"));
+    run(&cluster, &["SET {ada}:paid 0"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    std::thread::scope(|scope| {
+        let mut restore = cluster.tool(&["asia-1"], &MATCH);
+        let restore = scope.spawn(move || outcome(restore.arg("{ada}*")).unwrap());
+        let mut client = cluster.client("us-east-1");
+        for item in (0..).take_while(|_| !restore.is_finished()) {
+            client.call(&["EVAL", BUY, "2", "{ada}:paid", &format!("{{ada}}:item{item}")]).unwrap();
+        }
+    });
+    let Value::Array(items) = cluster.insist("us-east-1", &["KEYS", "{ada}:item*"]) else {
+        panic!()
+    };
+    assert_eq!(cluster.insist("us-east-1", &["GET", "{ada}:paid"]).int(), Some(items.len() as i64));
+}

@@ -1,0 +1,59 @@
+//! A node's part in `restore --match`, which [closes](onetrip_commands::restore::ClosedTag) a tag
+//! that it cannot put back in one block.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use onetrip_commands::restore::GateState;
+use onetrip_commands::{Key, Reply, Scan, ScanPage, shard_of_tag, tag_cell};
+use onetrip_driver::Sent;
+use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::version::Version;
+
+use super::{Gates, KEEP_TRYING, Runner};
+use crate::node::Server;
+
+/// Most tags are small, and a page reads on beyond its tag. Each further page is twice as long.
+const FIRST_PAGE_KEYS: u32 = 16;
+const LOCK_POLL: Duration = Duration::from_millis(20);
+const NOT_FINALIZED: &str = "this node has not heard that the upgrade is finalized";
+
+pub async fn gates(server: &Server) -> Result<Vec<GateState>> {
+    Gates::of(server)?.states().await
+}
+
+/// False if the gate is in neither state.
+pub async fn change(
+    server: &Server,
+    sent: Sent,
+    shard: ShardId,
+    (from, to): (GateState, GateState),
+) -> Result<bool> {
+    ensure!(server.version.has(Version::V0_5), NOT_FINALIZED);
+    let gates = Gates::of(server)?;
+    let is_about_a_tag = matches!(to, GateState::TagClosed(_) | GateState::TagOpened { .. });
+    ensure!(shard < gates.shards && is_about_a_tag && !from.is_shut(), "that is no tag's gate");
+    Ok(gates.runner.run_in_time(gates.gate(shard).change(from, to), sent).await? == Reply::OK)
+}
+
+pub async fn list(server: &Server, tag: &[u8]) -> Result<Vec<Bytes>> {
+    ensure!(server.version.has(Version::V0_5), NOT_FINALIZED);
+    let (gates, first_cell) = (Gates::of(server)?, Bytes::from(tag_cell(tag)));
+    let gate = gates.gate(shard_of_tag(tag, gates.shards));
+    let mut scan = Scan { from: first_cell.clone(), limit: FIRST_PAGE_KEYS, ..Scan::default() };
+    let (mut keys, mut moved_at) = (Vec::new(), Instant::now());
+    loop {
+        let reply = gates.runner.run_all(vec![gate.scan(&scan)]).await?.remove(0);
+        let Ok(page) = ScanPage::from_reply(reply) else {
+            ensure!(moved_at.elapsed() < KEEP_TRYING, "a transaction holds a key of the tag");
+            tokio::time::sleep(LOCK_POLL).await;
+            continue;
+        };
+        keys.extend(page.keys.into_iter().filter(|key| Key::user(key).tag() == tag));
+        let Some(next) = page.next.filter(|next| next.starts_with(&first_cell)) else {
+            return Ok(keys);
+        };
+        (scan.from, scan.limit, moved_at) = (next, scan.limit.saturating_mul(2), Instant::now());
+    }
+}

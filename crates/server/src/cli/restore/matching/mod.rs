@@ -1,0 +1,177 @@
+//! `restore --match`: puts some keys back as a backup has them, while the cluster serves.
+//!
+//! It sends ordinary commands, so the feed and every other reader see ordinary writes.
+
+mod commands;
+mod putting;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::HumanCount;
+use onetrip_commands::changes::StoredKeys;
+use onetrip_commands::restore::{ClosedTag, GateState};
+use onetrip_commands::{Key, glob, key_of_cell};
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::version::Version;
+use onetrip_resp::Value;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::commands::{TagKeys, words};
+use self::putting::Putter;
+use super::writing::keep_trying;
+use crate::backup::Request;
+use crate::cli::connection::Target;
+use crate::cli::progress::progress_bar;
+use crate::cli::signals::{is_told_to_stop, stop_on_signals};
+use crate::cli::stored::Checked;
+use crate::cli::threads::repeat_on;
+use crate::cli::upgrade::active_version;
+
+/// All that matches is held in memory.
+const MOST_BYTES: usize = 1 << 30;
+const BLOCKS_AT_ONCE: usize = 64;
+const STOPPED: &str = "stopped by a signal";
+
+#[derive(Clone, Copy)]
+struct Patterns<'a>(&'a [String]);
+
+impl Patterns<'_> {
+    fn match_key(self, key: &[u8]) -> bool {
+        self.0.iter().any(|pattern| glob::matches(pattern.as_bytes(), key))
+    }
+
+    fn hash(self) -> u64 {
+        xxh3_64(&codec::encode(&BTreeSet::from_iter(self.0)))
+    }
+
+    /// Fails unless putting `tag` back mends all that another run may have left half done.
+    fn check_may_finish(self, closed: ClosedTag, tag: &[u8]) -> Result<()> {
+        let whole_tag = [b"*{", tag, b"}*"].concat();
+        let covers =
+            closed.patterns == self.hash() || self.0.iter().any(|it| it.as_bytes() == whole_tag);
+        let name = closed.name();
+        ensure!(
+            closed.is(tag) && covers,
+            "another restore has closed the tag {{{name}}}. If it has broken off, run it again with \
+             the same patterns, or with --match '*{{{name}}}*'"
+        );
+        Ok(())
+    }
+}
+
+/// What a backup has of the keys that match, by tag.
+pub struct Matches<'a> {
+    patterns: Patterns<'a>,
+    tags: BTreeMap<Vec<u8>, TagKeys>,
+}
+
+impl<'a> Matches<'a> {
+    pub fn find(backup: &Checked, patterns: &'a [String]) -> Result<Matches<'a>> {
+        let (mut tags, mut bytes) = (BTreeMap::<Vec<u8>, TagKeys>::new(), 0);
+        let mut shards = BTreeMap::<ShardId, StoredKeys>::new();
+        let is_wanted = |name: &[u8]| Patterns(patterns).match_key(name);
+        backup.read_all("searching", &mut |cell, value| {
+            let key = key_of_cell(cell).filter(|key| key.user_name().is_some_and(is_wanted));
+            let Some(key) = key else { return Ok(()) };
+            let keys = shards.entry(key.shard(backup.summary.shards.max(1))).or_default();
+            keys.read(cell, value, &mut |name, change| {
+                bytes += tags.entry(key.tag().into()).or_default().add(name, change);
+            });
+            ensure!(bytes < MOST_BYTES, "over 1 GiB matches; put it back in several runs");
+            Ok(())
+        })?;
+        // A mistyped pattern, or the wrong backup, must not delete what the cluster has.
+        for pattern in patterns {
+            let mut keys = tags.values().flat_map(TagKeys::names);
+            let is_used = keys.any(|key| glob::matches(pattern.as_bytes(), key));
+            ensure!(is_used, "no key in the backup matches {pattern:?}");
+        }
+        tags.retain(|_, keys| keys.names().len() > 0);
+        Ok(Matches { patterns: Patterns(patterns), tags })
+    }
+
+    pub fn keys(&self) -> u64 {
+        self.tags.values().map(|keys| keys.names().len() as u64).sum()
+    }
+
+    /// Also deletes the keys that match and that the backup lacks.
+    pub fn put_back(mut self, target: &Target) -> Result<()> {
+        // A wrong address or password is told at once.
+        target.ask(|_| Ok(()))?;
+        let can_close = active_version(target)? >= Version::V0_5;
+        let (putter, restored) =
+            (Putter { target, patterns: self.patterns, can_close }, self.keys());
+        // No shard lists its keys while it has a closed tag.
+        let mut finished = self.finish_closed_tags(putter)?;
+        self.list_keys(target).context("the keys cannot be listed, so none was changed")?;
+        self.tags.retain(|tag, _| !finished.contains_key(tag));
+        stop_on_signals();
+        self.put_all(putter).context("only some of the keys are back; run the restore again")?;
+        self.tags.append(&mut finished);
+        let deleted = HumanCount(self.tags.values().map(|keys| keys.deleted() as u64).sum());
+        let restored = HumanCount(restored);
+        println!("put back {restored} keys, and deleted {deleted} that the backup lacks");
+        Ok(())
+    }
+
+    /// Puts back the tags that an earlier run has left closed, and takes them out.
+    fn finish_closed_tags(&mut self, putter: Putter) -> Result<BTreeMap<Vec<u8>, TagKeys>> {
+        let mut finished = BTreeMap::new();
+        if putter.can_close {
+            let gates: Vec<GateState> = keep_trying(putter.target, &Request::Gates)?;
+            for closed in gates.into_iter().filter_map(GateState::closed_tag) {
+                // The backup may lack the tag, if that run was deleting it.
+                let tag = self.tags.keys().find(|tag| closed.is(tag)).cloned();
+                let tag = tag.unwrap_or_else(|| closed.start().into());
+                self.patterns.check_may_finish(closed, &tag)?;
+                let mut keys = self.tags.remove(&tag).unwrap_or_default();
+                putter.put_closed(&tag, &mut keys)?;
+                finished.insert(tag, keys);
+            }
+        }
+        Ok(finished)
+    }
+
+    fn list_keys(&mut self, target: &Target) -> Result<()> {
+        for pattern in self.patterns.0 {
+            let listed = target.ask(|node| node.run(&[words(&[b"KEYS", pattern.as_bytes()])]))?;
+            let Value::Array(keys) = listed else { bail!("KEYS answered {listed}") };
+            for key in keys.iter().filter_map(Value::bytes) {
+                self.tags.entry(Key::user(key).tag().into()).or_default().note_present(key);
+            }
+        }
+        Ok(())
+    }
+
+    fn put_all(&mut self, putter: Putter) -> Result<()> {
+        let bar = progress_bar(self.tags.len(), "tags");
+        let (tags, to_close) = (Mutex::new(self.tags.iter_mut()), Mutex::new(Vec::new()));
+        repeat_on(BLOCKS_AT_ONCE, || {
+            let Some((tag, keys)) = tags.lock().next() else { return Ok(false) };
+            ensure!(!is_told_to_stop(), STOPPED);
+            match putter.try_in_one_block(tag, keys)? {
+                true => bar.inc(1),
+                false => to_close.lock().push((tag, keys)),
+            }
+            Ok(true)
+        })?;
+        for (tag, keys) in to_close.into_inner() {
+            ensure!(!is_told_to_stop(), STOPPED);
+            let name = tag.escape_ascii();
+            ensure!(
+                putter.can_close,
+                "the tag {{{name}}} is too large for one block, and was left as it is; first run \
+                 `onetrip upgrade --finalize`"
+            );
+            putter
+                .put_closed(tag, keys)
+                .with_context(|| format!("the tag {{{name}}} may be closed"))?;
+            bar.inc(1);
+        }
+        bar.finish_and_clear();
+        Ok(())
+    }
+}

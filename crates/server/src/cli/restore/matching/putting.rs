@@ -1,0 +1,141 @@
+//! Puts one tag back, so that nobody sees half of it.
+//!
+//! A small tag goes back in one block. One that is too large for that, or that gains keys meanwhile,
+//! is [closed](ClosedTag) until all its blocks have run.
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use onetrip_commands::restore::{ClosedTag, GateState, RESTORING};
+use onetrip_commands::shard_of_tag;
+use onetrip_resp::Value;
+
+use super::Patterns;
+use super::commands::{TagKeys, Words, size, words};
+use crate::backup::Request;
+use crate::cli::choosing::{self, KEEP_TRYING, as_passing, for_up_to};
+use crate::cli::connection::{Connection, Rejection, Target};
+use crate::cli::restore::writing::keep_trying;
+
+/// No larger block is sent. These are within the limits of a request.
+const BLOCK_BYTES: usize = 3 << 20;
+const BLOCK_COMMANDS: usize = 8_000;
+/// Each WATCH is a write, so a tag with more keys is closed instead.
+const MOST_WATCHED_KEYS: usize = 256;
+
+#[derive(Clone, Copy)]
+pub struct Putter<'a> {
+    pub target: &'a Target,
+    pub patterns: Patterns<'a>,
+    /// The cluster's version can close and list tags.
+    pub can_close: bool,
+}
+
+#[derive(PartialEq)]
+enum Block {
+    Ran,
+    TooLarge,
+    /// The tag has changed since its keys were listed.
+    Outdated,
+}
+
+impl Putter<'_> {
+    /// False if the tag needs [`Putter::put_closed`].
+    pub fn try_in_one_block(&self, tag: &[u8], keys: &TagKeys) -> Result<bool> {
+        // A purchase may debit one key and create another, which the block must not spare.
+        let is_watched = self.can_close && keys.names().any(|key| key != tag);
+        if is_watched && keys.names().len() > MOST_WATCHED_KEYS {
+            return Ok(false);
+        }
+        let watch = [words(&Vec::from_iter([&b"WATCH"[..]].into_iter().chain(keys.names())))];
+        let is_current = |node: &mut Connection| {
+            node.run(&watch)?;
+            let list = Request::ListTag { tag: tag.to_vec().into() };
+            let present: Vec<Bytes> = node.backup(&list).map_err(as_passing)?;
+            let mut matching = present.iter().filter(|key| self.patterns.match_key(key));
+            match matching.all(|key| keys.names().any(|known| known == key)) {
+                true => Ok(true),
+                false => node.run(&[words(&[b"UNWATCH"])]).map(|_| false),
+            }
+        };
+        let token = rand::random::<[u8; 16]>();
+        let block = self.run(&keys.commands(), &token, |node| Ok(!is_watched || is_current(node)?));
+        Ok(block? == Block::Ran)
+    }
+
+    /// If this fails, the tag stays closed.
+    pub fn put_closed(&self, tag: &[u8], keys: &mut TagKeys) -> Result<()> {
+        let closed = ClosedTag::new(tag, self.patterns.hash(), rand::random());
+        let shard = choosing::keep_trying(for_up_to(KEEP_TRYING), || self.close(tag, closed))?;
+        let present: Vec<Bytes> =
+            keep_trying(self.target, &Request::ListTag { tag: tag.to_vec().into() })?;
+        let matching = present.iter().filter(|key| self.patterns.match_key(key));
+        matching.for_each(|key| keys.note_present(key));
+        self.run_within_limits(&keys.commands(), closed)?;
+        let (from, to) = (GateState::TagClosed(closed), GateState::TagOpened { pass: closed.pass });
+        // If the gate has moved on, then either a lost try has opened it or another run has it.
+        keep_trying::<bool>(self.target, &Request::ChangeTagGate { shard, from, to }).map(drop)
+    }
+
+    /// Returns the tag's shard.
+    fn close(&self, tag: &[u8], closed: ClosedTag) -> Result<u16> {
+        let gates: Vec<GateState> = keep_trying(self.target, &Request::Gates)?;
+        let shard = shard_of_tag(tag, gates.len() as u16);
+        let (from, to) = (gates[usize::from(shard)], GateState::TagClosed(closed));
+        ensure!(!gates.iter().any(|gate| gate.is_shut()), RESTORING);
+        match from.closed_tag() {
+            Some(other) => self.patterns.check_may_finish(other, tag)?,
+            // A shard that is short of room refuses this, as it would the blocks.
+            None => {
+                let probe = [words(&[b"EVAL", b"return 0", b"1", tag])];
+                self.target.ask(|node| node.run(&probe))?;
+            }
+        }
+        let change = Request::ChangeTagGate { shard, from, to };
+        ensure!(
+            keep_trying::<bool>(self.target, &change)?,
+            "another restore is using shard {shard}"
+        );
+        Ok(shard)
+    }
+
+    /// Only the leader can tell how much work a block is, so one that is too large is halved.
+    fn run_within_limits(&self, commands: &[Words], closed: ClosedTag) -> Result<()> {
+        if self.run(commands, &closed.token(rand::random()), |_| Ok(true))? == Block::Ran {
+            return Ok(());
+        }
+        ensure!(commands.len() > 1, "one command is over the limits of a request");
+        let mut halves = commands.chunks(commands.len().div_ceil(2));
+        halves.try_for_each(|half| self.run_within_limits(half, closed))
+    }
+
+    /// Each try first asks `is_current`, on the connection that then gets the block.
+    fn run(
+        &self,
+        commands: &[Words],
+        token: &[u8],
+        is_current: impl Fn(&mut Connection) -> Result<bool>,
+    ) -> Result<Block> {
+        let bytes = || commands.iter().map(|command| size(command)).sum::<usize>();
+        if commands.len() > BLOCK_COMMANDS || bytes() > BLOCK_BYTES {
+            return Ok(Block::TooLarge);
+        }
+        let block =
+            [&[words(&[b"MULTI"])], commands, &[words(&[b"ONCE", token, b"EXEC"])]].concat();
+        let reply = self.target.keep_asking(for_up_to(KEEP_TRYING), |node| {
+            if is_current(node)? { node.run(&block) } else { Ok(Value::Nil) }
+        });
+        let is_too_large =
+            |refusal: &Rejection| refusal.to_string().contains("is over the limit of");
+        match reply {
+            Err(error) if error.downcast_ref().is_some_and(is_too_large) => Ok(Block::TooLarge),
+            reply => match reply? {
+                Value::Nil => Ok(Block::Outdated),
+                Value::Array(replies) => match replies.iter().find(|reply| reply.is_error("")) {
+                    Some(error) => bail!("{error}"),
+                    None => Ok(Block::Ran),
+                },
+                other => bail!("EXEC answered {other}"),
+            },
+        }
+    }
+}
