@@ -12,8 +12,8 @@ The feed writes its cursor to `F.partial`, and renames that. The fix of
 
 ## The fix
 
-The feed refuses to start if that file begins as a backup does. Any other file of that name is still
-taken for a draft that an earlier run left.
+The feed refuses to start if that file begins as a backup does. Any other file of that name was still
+taken for a draft, until [D1406](D1406-feed-replaces-a-file-named-like-its-draft.md).
 
 ## The test
 

@@ -7,8 +7,8 @@
 kept. The files also hold entries that have been given up and not yet purged.
 
 **Fix.** The node saves how many bytes it keeps, whenever that has changed by a 128th of the bound,
-and starts from that. No run of three lost any. Entries from before a restart are still taken to be
-alike in size, so large old ones can go sooner than their bytes require.
+and starts from that. No run of three lost any. Entries from before a restart were still taken to be
+alike in size, until [W1416](W1416-restart-gives-up-large-old-changes.md).
 
 **Test.** `a_restart_gives_up_nothing_that_was_kept_though_the_files_hold_more`. The saving itself
 has no test, since what a real node keeps varies by more than this with the speed of its writes.
