@@ -56,11 +56,15 @@ fn pins_backup() {
             && reader.next_record().unwrap().is_none()
     });
     for (label, manifest) in pins.samples::<folder::Manifest>() {
-        pins.bytes("manifest", &label, folder::encode(&manifest));
+        pins.bytes("manifest", &label, folder::encode(&manifest, manifest.summary.format()));
     }
     pins.reads("manifest", |bytes| folder::decode::<folder::Manifest>(bytes).is_ok());
     for (label, unfinished) in pins.samples::<folder::Unfinished>() {
-        pins.bytes("unfinished", &label, folder::encode(&unfinished));
+        pins.bytes(
+            "unfinished",
+            &label,
+            folder::encode(&unfinished, unfinished.manifest.summary.format()),
+        );
     }
     pins.reads("unfinished", |bytes| folder::decode::<folder::Unfinished>(bytes).is_ok());
     pins.constant("part-name", folder::Part::of(b"frames", 1).name(2, 3));
@@ -104,7 +108,7 @@ fn pins_restore_points() {
     pins.stored::<backup::changes::EntryChanges>("EntryChanges");
     pins.stored::<backup::points::Frames>("Frames");
     for (label, point) in pins.samples::<backup::points::Point>() {
-        pins.bytes("point", &label, folder::encode(&point));
+        pins.bytes("point", &label, folder::encode(&point, point.summary.format()));
     }
     pins.reads("point", |bytes| folder::decode::<backup::points::Point>(bytes).is_ok());
     pins.check();

@@ -1,4 +1,4 @@
-//! After a random history, a backup, a restore point and a salvage each give what the cluster served.
+//! After a random history, backups, restore points and salvages give what the cluster served.
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

@@ -62,8 +62,8 @@ fn a_key_that_a_purchase_creates_during_a_restore_does_not_outlive_its_payment()
     run(&cluster, &["SET {ada}:paid 0"]);
     tool(&cluster, &["backup", "--to", "backup"]).unwrap();
     std::thread::scope(|scope| {
-        let mut restore = cluster.tool(&["asia-1"], &MATCH);
-        let restore = scope.spawn(move || outcome(restore.arg("{ada}*")).unwrap());
+        let mut restore = cluster.tool(&["asia-1"], &[&MATCH[..], &["{ada}*"]].concat());
+        let restore = scope.spawn(move || outcome(&mut restore).unwrap());
         let mut client = cluster.client("us-east-1");
         for item in (0..).take_while(|_| !restore.is_finished()) {
             client.call(&["EVAL", BUY, "2", "{ada}:paid", &format!("{{ada}}:item{item}")]).unwrap();

@@ -243,7 +243,7 @@ fn an_interrupted_restore_leaves_no_data_behind_and_resumes_though_points_were_a
     assert_eq!(scratch.read_dir().unwrap().count(), 0);
 }
 
-/// Passes connections on to the node. The answer to the first request of a backup waits for `delay`.
+/// Passes connections on to the node. The answer to a backup's first request waits for `delay`.
 fn relay_to(node: String, delay: impl FnOnce() + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, delay) = (listener.local_addr().unwrap().to_string(), Mutex::new(Some(delay)));
@@ -277,6 +277,7 @@ fn a_backup_is_dated_by_its_moment_though_the_answer_is_late() {
         // That is longer than a date may be late.
         std::thread::sleep(Duration::from_millis(1_100));
         written.send(now()).unwrap();
+        std::thread::sleep(Duration::from_millis(10));
     });
     let mut backup = std::process::Command::new(onetrip_lab::process::binary("onetrip").unwrap());
     outcome(backup.args(["backup", "--to", "game", "--at", &relay]).current_dir(cluster.dir()))

@@ -20,16 +20,20 @@ use anyhow::{Context, Result, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::lineage::HistoryId;
 use onetrip_protocol::node::ConfigText;
+use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::config::ClusterConfig;
 use crate::feed::{Cursor, Place};
 
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
 /// read as it is. Format 2 had no place in the feed, format 3 no history ids, and format 4 no
-/// lists, users or settings. Format 6 added [folders](super::folder).
-pub const VERSION: u32 = 6;
+/// lists, users or settings. Format 6 added [folders](super::folder), and format 7 the cells of
+/// version 0.5.
+pub const VERSION: u32 = 7;
+const VERSION_OF_0_4: u32 = 6;
 const AGAIN: u32 = u32::MAX;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 
@@ -48,6 +52,13 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// The format to write. Until an upgrade is finalized, a backup is a way back to 0.4.0.
+    pub fn format(&self) -> u32 {
+        let config = serde_json::from_str::<ClusterConfig>(&self.config.0);
+        let is_finalized = config.is_ok_and(|config| config.versions.active >= Version::V0_5);
+        if is_finalized { VERSION } else { VERSION_OF_0_4 }
+    }
+
     /// Where the change feed goes on from this backup.
     pub fn cursor(&self) -> Option<Cursor> {
         let histories = self.histories.iter().copied().chain(std::iter::repeat(0));
@@ -66,7 +77,7 @@ impl<W: Write> Writer<W> {
     pub fn new(out: W, summary: &Summary) -> io::Result<Writer<W>> {
         let mut writer = Writer { out, hasher: Xxh3::new() };
         writer.put(MAGIC)?;
-        writer.put(&VERSION.to_le_bytes())?;
+        writer.put(&summary.format().to_le_bytes())?;
         writer.put_record(&codec::encode(summary))?;
         Ok(writer)
     }

@@ -23,7 +23,7 @@ use onetrip_commands::restore::FIRST_CELL;
 use onetrip_protocol::ids::ShardId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::file::{MOST_RECORD_BYTES, Summary, VERSION};
 use super::objects::Objects;
@@ -132,9 +132,14 @@ pub fn decompress(mut frames: &[u8]) -> impl Iterator<Item = Result<Vec<u8>>> {
 }
 
 /// The bytes of a [`Manifest`] or an [`Unfinished`].
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
+pub fn encode(value: &impl Serialize, format: u32) -> Vec<u8> {
     let json = serde_json::to_string(value).expect("it has no map") + "\n";
-    format!("{MAGIC} {VERSION} {:016x}\n{json}", xxh3_64(json.as_bytes())).into_bytes()
+    format!("{MAGIC} {format} {:016x}\n{json}", checksum_of(&json, format)).into_bytes()
+}
+
+/// It covers the format too.
+fn checksum_of(json: &str, format: u32) -> u64 {
+    xxh3_64_with_seed(json.as_bytes(), (format - FIRST_VERSION).into())
 }
 
 /// Also returns the checksum.
@@ -149,7 +154,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, u64)> {
         (FIRST_VERSION..=VERSION).contains(&version),
         "it has format {version}, but this program writes {VERSION}"
     );
-    let checksum = xxh3_64(json.as_bytes());
+    let checksum = checksum_of(json, version);
     ensure!(stated == format!("{checksum:016x}"), "it is damaged");
     Ok((serde_json::from_str(json)?, checksum))
 }
@@ -198,7 +203,7 @@ impl Folder {
     pub fn begin(&self, backup: &Unfinished) -> Result<()> {
         self.check_is_unfinished()?;
         let mode = self.get(UNFINISHED)?.map_or(PutMode::Create, |_| PutMode::Overwrite);
-        self.put_as(UNFINISHED, encode(backup), mode)
+        self.put_as(UNFINISHED, encode(backup, backup.manifest.summary.format()), mode)
     }
 
     /// Makes the backup whole. Of two runs that write to one folder, only the first succeeds.
@@ -208,7 +213,7 @@ impl Folder {
             self.check_is_unfinished()?;
             bail!("{fault}");
         }
-        self.create(MANIFEST, encode(manifest))
+        self.create(MANIFEST, encode(manifest, manifest.summary.format()))
     }
 
     /// As [`Folder::put`], but it fails if the file exists with other contents.
@@ -295,7 +300,7 @@ mod tests {
     #[test]
     fn every_flipped_bit_and_every_lost_end_of_a_manifest_is_refused() {
         let part = Part::of(b"cells", 9);
-        let bytes = encode(&part);
+        let bytes = encode(&part, VERSION);
         assert_eq!(decode::<Part>(&bytes).unwrap().0, part);
         for at in 0..bytes.len() {
             assert!(decode::<Part>(&bytes[..at]).is_err(), "the first {at} bytes");

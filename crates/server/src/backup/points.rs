@@ -75,7 +75,8 @@ impl Points<'_> {
 
     /// False if another run has added a point of that number. It may be repeated.
     pub fn add(&self, point: &Point) -> Result<bool> {
-        let (name, bytes) = (self.name(point.number), folder::encode(point));
+        let (name, bytes) =
+            (self.name(point.number), folder::encode(point, point.summary.format()));
         match self.folder.get(&name)? {
             Some(found) => Ok(found == bytes),
             None => self.folder.create(&name, bytes).map(|()| true),

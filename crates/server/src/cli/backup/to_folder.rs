@@ -136,6 +136,6 @@ impl Sink for Folder {
 
     /// If this fails, a run that resumes has more to do, and that is all.
     fn checkpoint(&self, backup: &Unfinished) {
-        _ = self.put(UNFINISHED, folder::encode(backup));
+        _ = self.put(UNFINISHED, folder::encode(backup, backup.manifest.summary.format()));
     }
 }

@@ -1,7 +1,7 @@
 //! Puts one tag back, so that nobody sees half of it.
 //!
-//! A small tag goes back in one block. One that is too large for that, or that gains keys meanwhile,
-//! is [closed](ClosedTag) until all its blocks have run.
+//! A small tag goes back in one block. One that is too large for that, or that gains keys
+//! meanwhile, is [closed](ClosedTag) until all its blocks have run.
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
