@@ -30,8 +30,17 @@ pub fn format(dir: &Path) -> Result<Option<u32>, StorageError> {
     let format = read(&dir.join(FORMAT_FILE))?.map(|text| parse_format(dir, &text)).transpose()?;
     match read(&dir.join(DAMAGED_FILE))? {
         Some(why) => Err(StorageError::Corrupt(why)),
+        None if format.is_none() && has_tables(&dir.join("store")) => {
+            Err(StorageError::Corrupt("the store has data, but the format file is missing".into()))
+        }
         None => Ok(format),
     }
+}
+
+/// A store gets none until its folder is completely made.
+fn has_tables(store: &Path) -> bool {
+    let mut files = fs::read_dir(store).into_iter().flatten().flatten();
+    files.any(|file| file.path().extension().is_some_and(|kind| kind == "sst"))
 }
 
 fn parse_format(dir: &Path, text: &str) -> Result<u32, StorageError> {

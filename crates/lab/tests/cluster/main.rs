@@ -33,6 +33,7 @@ mod pipelines;
 mod pubsub;
 mod queues;
 mod rebuilds;
+mod repeated_changes;
 mod restore;
 mod restore_matching;
 mod restore_points;

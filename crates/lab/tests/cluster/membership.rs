@@ -4,8 +4,9 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use onetrip_lab::Fault;
 use onetrip_lab::check::health::Status;
+use onetrip_lab::resp::Value;
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::failures::with_unordered_writes;
 use crate::harness::{TestCluster, eventually};
@@ -269,4 +270,19 @@ fn verify_says_that_it_waits_for_a_stalled_log() {
     for text in [output.stderr, output.stdout].map(|text| String::from_utf8(text).unwrap()) {
         assert!(text.contains("the log from us-east-1 is stalled"), "{text}");
     }
+}
+
+#[test]
+fn a_scan_outlives_the_removal_of_the_node_that_began_it() {
+    let topology = Some("three-regions".into());
+    let cluster =
+        TestCluster::with(|options| UpOptions { topology, nodes_per_region: Some(2), ..options });
+    (0..50).for_each(|key| _ = cluster.insist("us-east-1", &["SET", &format!("key{key}"), "1"]));
+    let Value::Array(page) = cluster.insist("us-east-2", &["SCAN", "0", "COUNT", "2"]) else {
+        panic!("a scan answers with an array")
+    };
+    change(&cluster, &["remove", "us-east-2"]);
+    let cursor = str::from_utf8(page[0].bytes().unwrap()).unwrap();
+    let next = cluster.insist("us-east-1", &["SCAN", cursor]);
+    assert!(next.to_string().contains("key"), "{next}");
 }

@@ -35,6 +35,9 @@ pub struct ChangeRequest<C = Change> {
     /// No map that is newer than this is changed. The request may lie in a paused node while the
     /// tool turns to another, and must not later bring back a password that has been revoked since.
     pub seen_version: u64,
+    /// An earlier send may have made the change.
+    #[serde(default)]
+    pub is_repeat: bool,
 }
 
 /// With `now`, a shorter `once_ttl_s` holds for new tokens at once.
@@ -60,10 +63,15 @@ pub enum Change {
 }
 
 impl Change {
-    fn apply(&self, config: &mut ClusterConfig, server: &Server) -> anyhow::Result<()> {
+    fn apply(
+        &self,
+        config: &mut ClusterConfig,
+        server: &Server,
+        is_repeat: bool,
+    ) -> anyhow::Result<()> {
         let map = server.client().expect("a node with a map has one").map();
         let (values, now) = match self {
-            Change::User(change) => return change.apply(&mut config.users),
+            Change::User(change) => return change.apply(&mut config.users, is_repeat),
             Change::Set { key, value, now } => {
                 ensure!(!now || key == "once_ttl_s", "--now is only for `once_ttl_s`");
                 (Values::from_iter([(key.clone(), config.settings.parse(key, value)?)]), *now)
@@ -148,7 +156,7 @@ async fn make(
     sent: Sent,
     request: ChangeRequest,
 ) -> anyhow::Result<Vec<String>> {
-    let ChangeRequest { change, seen_version } = request;
+    let ChangeRequest { change, seen_version, is_repeat } = request;
     let own = server.node_state().map.as_ref().map(|map| map.cluster);
     // A cluster that is only rolled back has newer users and settings than its backup.
     if matches!(change, Change::Restore { cluster, .. } if Some(cluster) == own) {
@@ -162,7 +170,7 @@ async fn make(
     let outcome = update(&server, sent, seen_version, |config| {
         let before = config.users.clone();
         seeds.values().try_for_each(|seed| revoke_as_before(config, seed))?;
-        change.apply(config, &server)?;
+        change.apply(config, &server, is_repeat)?;
         users::check_admin_is_left(&before, &config.users)?;
         match before == config.users {
             true => Ok(()),

@@ -49,7 +49,7 @@ pub fn list(users: &[User]) -> Vec<Listed> {
 }
 
 impl UserChange {
-    pub fn apply(&self, users: &mut Vec<User>) -> anyhow::Result<()> {
+    pub fn apply(&self, users: &mut Vec<User>, is_repeat: bool) -> anyhow::Result<()> {
         match self {
             UserChange::Add(user) if users.contains(user) => {}
             UserChange::Add(user) => {
@@ -67,7 +67,9 @@ impl UserChange {
                 users.push(user.clone());
             }
             UserChange::Remove { name } => {
-                newest(users, name)?;
+                if !is_repeat {
+                    newest(users, name)?;
+                }
                 users.retain(|user| user.name != *name);
             }
             UserChange::Password { name, hash, keep_old } => {

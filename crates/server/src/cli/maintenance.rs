@@ -4,7 +4,7 @@ use anyhow::ensure;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::MapError;
 
-use super::connection::Target;
+use super::connection::{Rejection, Target};
 use super::moving::watch;
 use crate::admin::ClusterStatus;
 
@@ -109,7 +109,20 @@ pub fn shard(ShardArgs { change, target }: ShardArgs) -> anyhow::Result<()> {
 
 pub fn region(RegionArgs { change, target }: RegionArgs) -> anyhow::Result<()> {
     let RegionChange::Rename { old, new } = change;
-    target.ask(|node| node.administer::<u64>(&["REGION", "RENAME", &old, &new]))?;
+    let mut sends = 0;
+    target.ask(|node| {
+        sends += 1;
+        let outcome = node.administer::<u64>(&["REGION", "RENAME", &old, &new]).map(drop);
+        // An earlier send may have made the change.
+        if sends > 1 && outcome.as_ref().is_err_and(|error| error.is::<Rejection>()) {
+            let regions = node.status()?.regions;
+            let has = |name: &str| regions.iter().any(|region| region.name == name);
+            if has(&new) && !has(&old) {
+                return Ok(());
+            }
+        }
+        outcome
+    })?;
     println!("region {old} is now named {new}");
     Ok(())
 }

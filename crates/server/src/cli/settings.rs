@@ -9,7 +9,7 @@ use onetrip_transport::{Access, Dialer, User};
 use serde_json::Value;
 
 use super::choosing::{KEEP_TRYING, for_up_to, keep_trying};
-use super::connection::Target;
+use super::connection::{Connection, Rejection, Target};
 use super::password::hash_of_input;
 use crate::admin::{Change, ChangeRequest, ListedUser, MAP_HAS_CHANGED, UserChange};
 use crate::backup::file::Summary;
@@ -159,11 +159,16 @@ pub(super) fn follow_backup(target: &Target, backup: &Summary) -> anyhow::Result
 }
 
 fn ask(target: &Target, verb: &str, change: &Change) -> anyhow::Result<Vec<String>> {
-    let may_go_on = for_up_to(KEEP_TRYING);
+    let (may_go_on, mut is_repeat) = (for_up_to(KEEP_TRYING), false);
     loop {
         let seen_version = target.status()?.map_version;
-        let request = serde_json::to_string(&ChangeRequest { change, seen_version })?;
-        match target.ask(|node| node.administer(&[verb, "CHANGE", &request])) {
+        let send = |node: &mut Connection| {
+            let request =
+                serde_json::to_string(&ChangeRequest { change, seen_version, is_repeat })?;
+            let outcome = node.administer(&[verb, "CHANGE", &request]);
+            outcome.inspect_err(|error| is_repeat |= !error.is::<Rejection>())
+        };
+        match target.ask(send) {
             Err(error) if error.to_string() == MAP_HAS_CHANGED && may_go_on() => {}
             outcome => return outcome,
         }
@@ -190,7 +195,11 @@ fn apply(file: &Path, now: bool) -> anyhow::Result<()> {
         _ => {}
     }
     // This goes to one node, and is never repeated at another.
-    let request = ChangeRequest { change: Change::Apply { stated, now }, seen_version: u64::MAX };
+    let request = ChangeRequest {
+        change: Change::Apply { stated, now },
+        seen_version: u64::MAX,
+        is_repeat: false,
+    };
     let change = serde_json::to_string(&request)?;
     let request = codec::encode(&NodeCall::ChangeConfig { node: config.name.clone(), change });
     let dialer = Dialer::member(None, None, config.region(), &config.security()?);

@@ -88,12 +88,13 @@ pub async fn redis_addresses(server: &Server) -> BTreeMap<NodeId, String> {
 
 /// Where in its shard the SCAN with another node's cursor goes on from.
 ///
-/// If that node may be down, the shard is begun again, since SCAN may give a key twice.
+/// If that node may be gone, the shard is begun again, since SCAN may give a key twice.
 pub async fn find_cursor(server: &Server, cursor: u64) -> Option<Bytes> {
     let node_state = server.node_state();
+    let map = node_state.map.as_ref()?;
     let (near, far): (Vec<_>, Vec<_>) =
-        node_state.map.as_ref()?.present().partition(|node| node.region == server.config.region());
-    let mut is_any_silent = false;
+        map.present().partition(|node| node.region == server.config.region());
+    let mut is_any_silent = map.present().count() < map.nodes.len();
     for nodes in [near, far] {
         let up = nodes.iter().map(|node| node.id).filter(|node| node_state.up.contains(node));
         let questions = up.map(|node| (node, Question::ScanCursor(cursor))).collect();

@@ -370,7 +370,6 @@ mod tests {
         for foreign in ["README", "store/receipts.db", "store/2024.log", "log/game.log"] {
             assert!(!opens(&[&half_made[..], &[foreign]].concat()), "{foreign}");
         }
-        assert!(!opens(&["store/CURRENT", "store/000008.sst"]));
         assert!(!opens(&["node", "npm"]));
     }
 

@@ -21,9 +21,7 @@ pub fn is_a_nodes(folder: &Path, names: &[PathBuf]) -> io::Result<bool> {
         let is_ours = match name.to_str().unwrap_or_default().trim_end_matches(".new") {
             NODE_FILE | REPAIR_PASSWORD | "FORMAT" | "DAMAGED" | "stopped" => true,
             "log" => file_names(&folder.join(name))?.iter().all(|name| is_of_the_log(name)),
-            // The log is made first, so a store without one is another program's RocksDB.
-            "store" => (file_names(&folder.join(name))?.iter())
-                .all(|name| is_of_the_store(name) && folder.join("log").exists()),
+            "store" => file_names(&folder.join(name))?.iter().all(|name| is_of_the_store(name)),
             _ => false,
         };
         if !is_ours {

@@ -412,6 +412,16 @@ fn a_missing_or_damaged_part_is_noticed() {
 }
 
 #[test]
+fn a_store_without_the_rest_of_its_folder_is_kept() {
+    let (home, empty) = (written_folder(), tempfile::tempdir().unwrap());
+    let [at_home, alone] = [&home, &empty].map(|dir| dir.path().join("store"));
+    fs::rename(&at_home, &alone).unwrap();
+    assert!(matches!(try_open(empty.path()), Err(StorageError::Corrupt(_))));
+    fs::rename(&alone, &at_home).unwrap();
+    read_back(home.path()).unwrap();
+}
+
+#[test]
 fn a_newer_format_and_a_folder_in_use_are_refused_but_not_condemned() {
     let dir = written_folder();
     let format = fs::read(dir.path().join("FORMAT")).unwrap();
