@@ -241,3 +241,53 @@ pub(crate) fn refuse(token: &mut Slot, mut body: Reader) -> Option<Bytes> {
         Some(Bytes::copy_from_slice(body.0))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::functions::failing_call;
+    use crate::{Command, Once, Op};
+
+    /// A repeat that had another would be refused, though its first send has run.
+    #[test]
+    fn requests_have_the_fingerprints_of_0_4_0() {
+        let words = |line: &str| Vec::from_iter(line.split(',').map(|it| it.to_owned().into()));
+        let parse = |line| {
+            let mut op = Op::parse(words(line)).unwrap();
+            op.apply_script_flags().unwrap();
+            op
+        };
+        let ops = [
+            parse("INCRBY,gold,5"),
+            parse("EVAL,return 1,1,gold"),
+            parse("EVALSHA,E0E1F9FABFC9D4800C877A703B823AC0578FF8DB,1,gold"),
+            parse("EVAL_RO,return 1,1,gold"),
+            parse("EVAL,#!lua flags=no-writes\nreturn 1,1,gold"),
+            parse("EVAL,return 1,x"),
+            Op::constant(&words("PING"), Reply::OK),
+            failing_call(&words("pay,1,gold,5"), true, "ERR no").unwrap(),
+        ];
+        let once = Once::with_life("token".into(), 1000);
+        let of = |command: Result<Command, Reply>| {
+            u64::from_le_bytes(fingerprint(&Program::decode(&command.unwrap().program).unwrap()))
+        };
+        let found = ops.map(|op| {
+            let alone = of(Command::single(&op, Some(&once), Default::default()));
+            let in_block = of(Command::block(&[op], &[], Some(&once), Default::default()));
+            format!("{alone:016x} {in_block:016x}")
+        });
+        assert_eq!(
+            found,
+            [
+                "d316c2a79bf79086 2c22adfd53bcf2e9",
+                "3066c59fff8b2394 a5894ea489bca67b",
+                "fa4c2b3054efa49e a5894ea489bca67b",
+                "0f5d576b8d84cc52 3f7225570584efbc",
+                "3b805ffc7e07362c 71303cfd09b13e15",
+                "aa2a500109dd63a1 e93b094c149a450f",
+                "79b477b93d6cae92 2bcfafc67f83d0e8",
+                "ef9a40354449130d 138279699ede4a82"
+            ]
+        );
+    }
+}

@@ -1,6 +1,7 @@
 //! What clients see of a running cluster.
 
 mod batch;
+mod batch_groups;
 mod budgets;
 mod buffers;
 mod caching;
