@@ -6,7 +6,7 @@
 //!
 //! Claims only delay commands, so losing one, or its end, costs no more than time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hasher};
 use std::time::{Duration, Instant};
 
@@ -18,8 +18,8 @@ use tokio::sync::Notify;
 /// A claim that is not renewed lapses after this, in case its client has given up.
 const CLAIM_LIFE: Duration = Duration::from_millis(1_500);
 const MOST_CLAIMS: usize = 256;
-/// Only this many of a WATCH's keys count.
-const MOST_KEYS: usize = 8;
+/// A claim has only this many of a loop's keys.
+pub(crate) const MOST_KEYS: usize = 1024;
 
 /// What one gateway tells the others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,17 +38,17 @@ pub struct WatchTurns {
 }
 
 struct Heard {
-    keys: Vec<u64>,
+    keys: HashSet<u64>,
     at: Instant,
 }
 
-pub(crate) fn hashes(keys: &[Bytes]) -> Vec<u64> {
+pub(crate) fn hashes(keys: &[Bytes]) -> HashSet<u64> {
     let hash = |key: &Bytes| {
         let mut hasher = DefaultHasher::new();
         hasher.write(key);
         hasher.finish()
     };
-    keys.iter().take(MOST_KEYS).map(hash).collect()
+    keys.iter().map(hash).collect()
 }
 
 impl WatchTurns {
@@ -60,23 +60,24 @@ impl WatchTurns {
         }
         claims.retain(|other, heard| *other != seniority && heard.at.elapsed() < CLAIM_LIFE);
         claims.len() < MOST_CLAIMS
-            && claims.insert(seniority, Heard { keys, at: Instant::now() }).is_none()
+            && claims
+                .insert(seniority, Heard { keys: HashSet::from_iter(keys), at: Instant::now() })
+                .is_none()
     }
 
-    pub(crate) fn must_wait(&self, claim: &WatchClaim) -> bool {
+    /// Whether an older claim has any of these keys.
+    pub(crate) fn must_wait(&self, seniority: (u64, u64), keys: &HashSet<u64>) -> bool {
         self.claims.lock().iter().any(|(&other, heard)| {
-            other < claim.seniority
-                && heard.keys.iter().any(|key| claim.keys.contains(key))
-                && heard.at.elapsed() < CLAIM_LIFE
+            other < seniority && !heard.keys.is_disjoint(keys) && heard.at.elapsed() < CLAIM_LIFE
         })
     }
 
     /// Returns once no older claim is left, or when the caller's own is due to be renewed.
-    pub(crate) async fn wait(&self, claim: &WatchClaim) {
+    pub(crate) async fn wait(&self, seniority: (u64, u64), keys: &HashSet<u64>) {
         let wait = async {
             loop {
                 let ended = self.ended.notified();
-                if !self.must_wait(claim) {
+                if !self.must_wait(seniority, keys) {
                     return;
                 }
                 ended.await;
