@@ -64,7 +64,7 @@ impl BlockingPop {
         let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms));
         // A copy, since the words may keep a connection's whole input alive.
         let argv = argv.iter().map(|word| Bytes::copy_from_slice(word)).collect();
-        Ok(BlockingPop { op: Op(Form::Call { spec, argv }), sources, undo, timeout })
+        Ok(BlockingPop { op: Form::Call { spec, argv }.into(), sources, undo, timeout })
     }
 
     pub fn sources(&self) -> impl Iterator<Item = Source> {

@@ -127,6 +127,13 @@ impl Command {
         Ok(Command { keys, read_only: true, program: Bytes::from_static(&[kind::TOKEN_USED]) })
     }
 
+    /// Keeps `reply` under a token on the tag of `key`, unless the token has one already. It
+    /// answers an array of the one that the token then has.
+    pub fn settle(key: &[u8], once: &Once, reply: Reply, moment: Moment) -> Result<Command, Reply> {
+        let block = Command::block(&[Op::constant(&[], reply)], &[], Some(once), moment)?;
+        Ok(Command { keys: vec![token_key(Key::user(key).tag(), &once.token)?], ..block })
+    }
+
     /// Answers the value of one of the cluster's own keys, or nil.
     pub fn system_get(name: &str) -> Command {
         Command::fetch(system_key(name))
@@ -190,6 +197,11 @@ impl Command {
         Program::decode(&self.program).is_some_and(|it| it.calls.iter().any(is_script))
     }
 
+    /// Whether it is a block that has watched keys.
+    pub fn has_watches(&self) -> bool {
+        Program::decode(&self.program).is_some_and(|it| !it.watches.is_empty())
+    }
+
     /// The time that its client put in it, or zero if it has none.
     pub fn clock_ms(&self) -> u64 {
         clock_ms(&self.program)
@@ -219,6 +231,15 @@ impl Command {
         if !self.read_only {
             program::allow_jobs(&mut self.program);
         }
+    }
+
+    /// The same command or block, with results that release 0.4.0 would not give: the token of a
+    /// lone FCALL ignores its library, each message says which command has published it, and
+    /// printing a score takes fewer steps.
+    pub fn under_0_5(mut self) -> Command {
+        assert!(program::is_users_program(&self.program));
+        program::set_flag(&mut self.program, program::IS_OF_0_5);
+        self
     }
 
     /// The same command with one more key, which it [turned out to need](crate::Outcome::Unnamed).

@@ -3,7 +3,8 @@
 //! All libraries are the value of one hidden key. Shards know nothing else of them: a gateway turns
 //! FCALL into the EVAL of a script that registers the library's functions and then calls one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -76,12 +77,20 @@ impl Library {
         if listed.is_empty() {
             return Err(Reply::error("ERR No functions registered"));
         }
-        let functions = listed.iter().map(Function::parse).collect::<Result<_, _>>()?;
+        let functions: Vec<_> = listed.iter().map(Function::parse).collect::<Result<_, _>>()?;
+        let mut names = BTreeSet::new();
+        if let Some(twin) = functions.iter().find(|it| !names.insert(it.name.to_lowercase())) {
+            return Err(twin.already_exists());
+        }
         Ok(Library { source: Bytes::copy_from_slice(source), functions })
     }
 }
 
 impl Function {
+    fn already_exists(&self) -> Reply {
+        Reply::error(format!("ERR Function {} already exists", self.name))
+    }
+
     fn parse(listed: &Reply) -> Result<Function, Reply> {
         let bad_flag = || Reply::error("ERR unknown flag given");
         let Reply::Array(parts) = listed else { return Err(bad_flag()) };
@@ -154,18 +163,20 @@ impl Libraries {
         if let Some(taken) =
             library.functions.iter().find(|it| self.find(it.name.as_bytes()).is_some())
         {
-            return Err(Reply::error(format!("ERR Function {} already exists", taken.name)));
+            return Err(taken.already_exists());
         }
         self.0.insert(name.into(), library);
         Ok(())
     }
 
+    /// A library that release 0.4.0 has stored may have names that differ only in case.
     fn find(&self, name: &[u8]) -> Option<(&Library, &Function)> {
-        let mut all = self
+        let all = self
             .0
             .values()
             .flat_map(|library| library.functions.iter().map(move |it| (library, it)));
-        all.find(|(_, function)| function.name.as_bytes().eq_ignore_ascii_case(name))
+        all.filter(|(_, function)| function.name.as_bytes().eq_ignore_ascii_case(name))
+            .min_by_key(|(_, function)| function.name.as_bytes() != name)
     }
 
     pub fn has_function(&self, name: &[u8]) -> bool {
@@ -173,14 +184,18 @@ impl Libraries {
     }
 
     /// What to run for FCALL, or FCALL_RO, with these [checked](check_key_count) arguments.
-    pub fn call(&self, args: &[Bytes], is_read_only: bool) -> Result<Op, Reply> {
+    /// The op keeps `in_use` alive.
+    pub fn call(&self, args: &[Bytes], is_read_only: bool, in_use: Arc<()>) -> Result<Op, Reply> {
         let (library, function) =
             self.find(&args[0]).ok_or_else(|| Reply::error("ERR Function not found"))?;
         let writes = !function.flags.iter().any(|flag| flag == shebang::FLAGS[0]);
         if writes && is_read_only {
             return Err(shebang::write_flag_in_read());
         }
-        eval(script(&library.source, THEN_CALL), writes, args, function.name.clone().into())
+        let mut op =
+            eval(script(&library.source, THEN_CALL), writes, args, function.name.clone().into())?;
+        op.1.libraries = Some(in_use);
+        Ok(op)
     }
 }
 
@@ -194,7 +209,7 @@ pub fn check_key_count(args: &[Bytes]) -> Result<(), Reply> {
 }
 
 /// Holds the place and the keys of a call that [`Libraries::call`] has refused, and answers with
-/// that `error`. A block's ONCE token does not tell it from the call.
+/// that `error`. A ONCE token does not tell it from the call.
 pub fn failing_call(args: &[Bytes], writes: bool, error: &str) -> Result<Op, Reply> {
     let then = format!("end return redis.error_reply({error:?})");
     eval(script(b"", &then), writes, args, args[0].clone())
@@ -202,5 +217,30 @@ pub fn failing_call(args: &[Bytes], writes: bool, error: &str) -> Result<Op, Rep
 
 fn eval(script: Bytes, writes: bool, args: &[Bytes], name: Bytes) -> Result<Op, Reply> {
     let start = [if writes { "EVAL" } else { "EVAL_RO" }.into(), script];
-    Op::parse([&start, &args[1..], &[name]].concat())
+    let mut op = Op::parse([&start, &args[1..], &[name]].concat())?;
+    if !op.is_script() {
+        // Its number of keys is malformed, and its hash would cover the library.
+        op.1.sent_as = Some(Box::new(Op::constant(args, Reply::Nil)));
+    }
+    Ok(op)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_differ_only_in_case_are_refused_or_else_told_apart() {
+        let names = ["grant", "GRANT"];
+        let listed = names
+            .map(|name| Reply::Array(vec![Reply::bulk(name), Reply::Nil, Reply::Array(vec![])]));
+        assert!(Library::new(b"", Reply::Array(listed.to_vec())).is_err());
+
+        let functions = listed.iter().map(|it| Function::parse(it).unwrap()).collect();
+        let stored =
+            Libraries([("old".into(), Library { source: Bytes::new(), functions })].into());
+        for name in names {
+            assert_eq!(stored.find(name.as_bytes()).unwrap().1.name, name);
+        }
+    }
 }

@@ -48,6 +48,9 @@ pub mod cost {
         10 + 2 * bytes
     }
 
+    /// Printing a double [without the C library](crate::text::everyday_double).
+    pub const EVERYDAY_DOUBLE: usize = 16;
+
     /// Printing a double. The C library works with all its digits, which are more the further it is
     /// from one.
     pub fn printing(number: f64) -> usize {
@@ -77,6 +80,8 @@ pub struct Meter {
     ration_ends_at: Cell<Option<usize>>,
     /// See [`crate::program::Program::knows_jobs`].
     knows_jobs: Cell<bool>,
+    /// See [`crate::program::Program::is_of_0_5`].
+    pub is_under_0_5: Cell<bool>,
     written_bytes: Cell<usize>,
     written_fields: Cell<usize>,
     /// Once set, the whole request fails with this and changes nothing. Neither `pcall` nor the

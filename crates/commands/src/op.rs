@@ -1,5 +1,7 @@
 //! One Redis command, checked as far as Redis checks it before queueing it in a MULTI.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -10,7 +12,16 @@ use crate::{Reply, limits, sha1_hex, shebang};
 
 /// A known command with a right number of arguments. Any other mistake in it shows when it runs.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Op(pub(crate) Form);
+pub struct Op(pub(crate) Form, pub(crate) Origin);
+
+/// What a gateway has made an op from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Origin {
+    /// What the application sent, if the op no longer shows that.
+    pub sent_as: Option<Box<Op>>,
+    /// See [`Op::libraries_in_use`].
+    pub libraries: Option<Arc<()>>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Form {
@@ -18,6 +29,12 @@ pub(crate) enum Form {
     Call { spec: &'static Spec, argv: Vec<Bytes> },
     /// With a hash of the words that it answers.
     Constant(Reply, u64),
+}
+
+impl From<Form> for Op {
+    fn from(form: Form) -> Op {
+        Op(form, Origin::default())
+    }
 }
 
 impl Op {
@@ -30,7 +47,7 @@ impl Op {
             return Err(spec.wrong_arity());
         }
         Ok(match spec.key_indexes(&argv[1..]) {
-            Ok(_) => Op(Form::Call { spec, argv }),
+            Ok(_) => Form::Call { spec, argv }.into(),
             Err(error) => Op::constant(&argv, error),
         })
     }
@@ -39,18 +56,21 @@ impl Op {
     /// itself, which was `argv`.
     pub fn constant(argv: &[Bytes], reply: Reply) -> Op {
         let name = argv.first().map(|name| name.to_ascii_lowercase()).unwrap_or_default();
-        Op(Form::Constant(reply, hash_words(xxh3_64(&name), argv.iter().skip(1))))
+        Form::Constant(reply, hash_words(xxh3_64(&name), argv.iter().skip(1))).into()
     }
 
     /// Adds it to `hash` as the application sent it. What a gateway made of it can differ between
     /// two sends: its own answer, whether it knew a script, and a function's library.
     pub(crate) fn hash_as_sent(&self, hash: u64) -> u64 {
+        if let Some(sent) = &self.1.sent_as {
+            return sent.hash_as_sent(hash);
+        }
         let (spec, args) = match &self.0 {
             Form::Call { spec, argv } => (spec, &argv[1..]),
             Form::Constant(_, words) => return xxh3_64_with_seed(&words.to_le_bytes(), hash),
         };
-        if let (true, [_, args @ .., name]) = (self.is_function_call(), args) {
-            return hash_words(xxh3_64_with_seed(&name.to_ascii_lowercase(), hash), args.iter());
+        if let Some(hash) = hash_of_call(spec, args, hash) {
+            return hash;
         }
         let source = self.script_source().map(|source| sha1_hex(source).into_bytes());
         let (verb, sha) = match source.or(self.script_sha().map(|sha| sha.to_ascii_lowercase())) {
@@ -60,6 +80,21 @@ impl Op {
         };
         let args = args.iter().skip(sha.iter().len()).map(|arg| &arg[..]);
         hash_words(xxh3_64_with_seed(&[verb as u8], hash), sha.as_deref().into_iter().chain(args))
+    }
+
+    /// Whether release 0.4.0 gives a block that has it another fingerprint.
+    pub fn is_rewritten(&self) -> bool {
+        self.1.sent_as.is_some()
+    }
+
+    /// The same op, with the fingerprint that release 0.4.0 gives it.
+    pub fn as_rewritten(&self) -> Op {
+        self.0.clone().into()
+    }
+
+    /// If it calls a function: what marks the copy of the libraries that it came from as in use.
+    pub fn libraries_in_use(&self) -> Option<Arc<()>> {
+        self.1.libraries.clone()
     }
 
     /// Gives back the list that it was parsed from, so that its memory can be used again.
@@ -85,13 +120,18 @@ impl Op {
         self.script_source().is_some_and(|source| crate::setresp::is_named_in(source))
     }
 
-    fn is_function_call(&self) -> bool {
+    pub fn is_function_call(&self) -> bool {
         self.script_source().is_some_and(|it| it.starts_with(crate::functions::BEFORE.as_bytes()))
     }
 
     /// Whether it is to [wait](crate::blocking) for an element, if it is sent by itself.
     pub fn blocks(&self) -> bool {
         matches!(self.0, Form::Call { spec, .. } if spec.blocks())
+    }
+
+    /// Whether it is a PUBLISH or an SPUBLISH.
+    pub fn publishes(&self) -> bool {
+        matches!(self.0, Form::Call { spec, .. } if spec.publishes())
     }
 
     /// Its message, if it is a PUBLISH or an SPUBLISH.
@@ -135,15 +175,25 @@ impl Op {
     pub fn apply_script_flags(&mut self) -> Result<(), Reply> {
         let may_write =
             self.script_source().map_or(Ok(None), |source| shebang::may_write(source))?;
-        let (Some(may_write), Form::Call { spec, argv }) = (may_write, &mut self.0) else {
+        let (Some(may_write), Some(source)) = (may_write, self.script_source()) else {
             return Ok(());
         };
-        if may_write && !spec.writes {
+        if may_write && !self.writes() {
             return Err(shebang::write_flag_in_read());
         }
-        *spec = if may_write { Verb::Eval } else { Verb::EvalRo }.spec();
-        argv[1] = shebang::as_lua(&argv[1]).into_owned().into();
+        self.rewrite_script(may_write, shebang::as_lua(source).into_owned().into());
         Ok(())
+    }
+
+    /// Has a script keep its place and its keys, but do nothing except answer `error`.
+    pub fn fail_script(&mut self, error: &str) {
+        self.rewrite_script(self.writes(), format!("return redis.error_reply({error:?})").into());
+    }
+
+    fn rewrite_script(&mut self, writes: bool, source: Bytes) {
+        self.1.sent_as = Some(Box::new(self.by_hash()));
+        let Form::Call { spec, argv } = &mut self.0 else { unreachable!("it is a script") };
+        (*spec, argv[1]) = (if writes { Verb::Eval } else { Verb::EvalRo }.spec(), source);
     }
 
     /// The same op with the hash of its script, if it has one, in place of the source, or else
@@ -183,6 +233,16 @@ impl Op {
             _ => None,
         }
     }
+}
+
+/// If it is the script of a function's call, adds the function's name and arguments to `hash`.
+pub(crate) fn hash_of_call(spec: &Spec, args: &[impl AsRef<[u8]>], hash: u64) -> Option<u64> {
+    let (Verb::Eval | Verb::EvalRo, [source, args @ .., name]) = (spec.verb, args) else {
+        return None;
+    };
+    source.as_ref().starts_with(crate::functions::BEFORE.as_bytes()).then(|| {
+        hash_words(xxh3_64_with_seed(&name.as_ref().to_ascii_lowercase(), hash), args.iter())
+    })
 }
 
 fn hash_words(seed: u64, words: impl Iterator<Item = impl AsRef<[u8]>>) -> u64 {

@@ -21,7 +21,7 @@ pub const BRIEF_MS: usize = 10;
 pub const WALK_MS: usize = 1;
 /// A thread that gets a tenth of a core would spend an election timeout on one long script, and
 /// send no heartbeat meanwhile. So a run is also stopped after this long by the clock, once it has
-/// had a fifth of its processor time.
+/// had a fifth of its processor time. That is no fault of the script, which is run again later.
 const HELD_MS: usize = 200;
 /// A run that holds the thread for this long has made heartbeats overdue.
 const OVERDUE: Duration = Duration::from_millis(100);
@@ -145,11 +145,19 @@ pub struct Stopwatch {
     began: Instant,
     first_reading: Option<Duration>,
     next_check: Duration,
+    /// It has stopped a run by [`HELD_MS`].
+    pub was_held_up: bool,
 }
 
 impl Stopwatch {
     pub fn start(limit_ms: usize) -> Stopwatch {
-        Stopwatch { limit_ms, began: Instant::now(), first_reading: None, next_check: TIMED_FROM }
+        Stopwatch {
+            limit_ms,
+            began: Instant::now(),
+            first_reading: None,
+            next_check: TIMED_FROM,
+            was_held_up: false,
+        }
     }
 
     /// Counts from now, and not from its first check, since much may be read before a script
@@ -169,6 +177,7 @@ impl Stopwatch {
         limits::check("the script's processor time in milliseconds", used_ms, self.limit_ms)?;
         let held_ms = if used_ms >= self.limit_ms / 5 { elapsed.as_millis() as usize } else { 0 };
         limits::check("the script's time on a busy machine in milliseconds", held_ms, HELD_MS)
+            .inspect_err(|_| self.was_held_up = true)
     }
 }
 

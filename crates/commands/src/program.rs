@@ -54,6 +54,7 @@ const MAY_BUILD_KEYS: u8 = 2;
 const MAY_PUBLISH: u8 = 4;
 const MAY_SET_RESP: u8 = 64;
 const KNOWS_JOBS: u8 = 8;
+pub const IS_OF_0_5: u8 = 128;
 
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
@@ -85,6 +86,8 @@ pub struct Program<'a> {
     /// It was sent under version 0.4 or later, so what is too large for one turn is left to a
     /// [job](crate::job), or else refused sooner and in other words.
     pub knows_jobs: bool,
+    /// It was sent under version 0.5 or later. See [`crate::Command::under_0_5`].
+    pub is_of_0_5: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
     pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
@@ -150,6 +153,15 @@ pub fn encode(
 }
 
 impl<'a> Program<'a> {
+    /// The keys that it watches, and those that its commands name.
+    pub fn declared_keys(&self) -> impl Iterator<Item = &'a [u8]> {
+        let named = self.calls.iter().filter_map(|call| match call {
+            Call::Run(spec, args) => Some(spec.key_indexes(args).ok()?.map(|index| args[index])),
+            Call::Constant(_) => None,
+        });
+        self.watches.iter().map(|&(name, _)| name).chain(named.flatten())
+    }
+
     pub fn decode(bytes: &'a [u8]) -> Option<Program<'a>> {
         let reader = &mut Reader(Some(bytes).filter(|bytes| bytes.len() <= limits::REQUEST_BYTES)?);
         let is_block = reader.byte().filter(|&kind| kind <= kind::BLOCK)? == kind::BLOCK;
@@ -196,6 +208,7 @@ impl<'a> Program<'a> {
             may_publish: flags & MAY_PUBLISH != 0,
             may_set_resp: flags & MAY_SET_RESP != 0,
             knows_jobs: flags & KNOWS_JOBS != 0,
+            is_of_0_5: flags & IS_OF_0_5 != 0,
             sent_hash,
             watches,
             text,
@@ -227,13 +240,18 @@ pub fn allow_jobs(program: &mut Bytes) {
         Some((spec, _)) => spec.may_need_job() || spec.is_script(),
         None => program.first() == Some(&kind::BLOCK),
     };
-    if matters
-        && let mut reader = Reader(&program[1..])
-        && let (Some(_now_ms), Some(_seed), [_, ..]) = (reader.number(), reader.number(), reader.0)
-    {
+    if matters {
+        set_flag(program, KNOWS_JOBS);
+    }
+}
+
+/// Sets one of the flags of a user's program.
+pub fn set_flag(program: &mut Bytes, flag: u8) {
+    let mut reader = Reader(&program[1..]);
+    if let (Some(_now_ms), Some(_seed), [_, ..]) = (reader.number(), reader.number(), reader.0) {
         let flags_at = program.len() - reader.0.len();
         let mut bytes = Vec::from(std::mem::take(program));
-        bytes[flags_at] |= KNOWS_JOBS;
+        bytes[flags_at] |= flag;
         *program = bytes.into();
     }
 }

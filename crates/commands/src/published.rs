@@ -41,14 +41,22 @@ pub struct Published {
     pub publication: Publication,
     /// The item of a block's reply that should be replaced by the number of receivers.
     pub counted_at: Option<usize>,
+    /// The command of a block that has published it, or zero under version 0.4.
+    #[serde(skip)]
+    pub position: usize,
 }
 
-pub(crate) fn attach(published: &[Published], reply: Bytes) -> Bytes {
+/// The positions follow the list of messages, which so keeps the form of release 0.4.0.
+pub(crate) fn attach(published: &[Published], with_positions: bool, reply: Bytes) -> Bytes {
     if published.is_empty() {
         return reply;
     }
+    let mut messages = postcard::to_stdvec(published).expect("writing to memory cannot fail");
+    if with_positions {
+        published.iter().for_each(|it| messages.put_number(it.position as u64));
+    }
     let mut out = vec![MARK];
-    out.put_bytes(&postcard::to_stdvec(published).expect("writing to memory cannot fail"));
+    out.put_bytes(&messages);
     out.extend_from_slice(&reply);
     out.into()
 }
@@ -62,7 +70,10 @@ pub(crate) fn split(encoded: &[u8]) -> Option<(&[u8], &[u8])> {
 /// Takes the messages off an encoded reply.
 pub fn detach(reply: &mut Bytes) -> Vec<Published> {
     let Some((messages, rest)) = split(reply) else { return Vec::new() };
-    let published = postcard::from_bytes(messages).expect("a leader has encoded them");
+    let (mut published, positions): (Vec<Published>, _) =
+        postcard::take_from_bytes(messages).expect("a leader has encoded them");
+    let mut positions = Reader(positions);
+    published.iter_mut().for_each(|it| it.position = positions.number().unwrap_or(0) as usize);
     *reply = reply.slice_ref(rest);
     published
 }

@@ -43,6 +43,7 @@ pub fn run<'a>(
     }
 
     scope.meter.set_knows_jobs(program.knows_jobs);
+    scope.meter.is_under_0_5.set(program.is_of_0_5);
     // Caught here, a panic fails this request alone, and not the rest of a transaction's batch.
     let reply =
         panics::contain(|| run_calls(program, scope, lua)).flatten().unwrap_or_else(|error| {
@@ -58,7 +59,7 @@ pub fn run<'a>(
     if !waits && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
         token::keep_reply(slot, &fingerprint, &reply, timer);
     }
-    published::attach(&scope.published, reply)
+    published::attach(&scope.published, program.is_of_0_5, reply)
 }
 
 /// An error here undoes the whole request.
@@ -72,6 +73,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
     scope.is_one_command = matches!(&program.calls[..], [Call::Run(spec, _)] if !spec.is_script());
     let mut reply_bytes = 0;
     let mut run_call = |(position, call): (usize, &Call)| {
+        let published = scope.published.len();
         let answer = match call {
             Call::Constant(reply) => Ok(Reply::decode(&Bytes::copy_from_slice(reply))),
             Call::Run(spec, args) if !spec.is_script() => {
@@ -96,6 +98,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
             }
         };
         scope.meter.running()?;
+        scope.published[published..].iter_mut().for_each(|it| it.position = position);
         let reply = answer.unwrap_or_else(|error| error);
         reply_bytes += reply.size();
         scope.meter.check("the reply's size in bytes", reply_bytes, limits::REPLY_BYTES)?;

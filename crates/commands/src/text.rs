@@ -55,6 +55,39 @@ pub fn is_plain_integer(number: f64) -> bool {
     number.fract() == 0.0 && number != 0.0 && number.abs() < 1e14
 }
 
+/// C's `%.17g` of a number of an everyday size, without the C library's cost. The digits of
+/// such a number fit in 128 bits, so they are exact.
+pub fn everyday_double(number: f64) -> Option<String> {
+    let (size, mut digits) = (number.abs(), itoa::Buffer::new());
+    let mut text = String::with_capacity(24);
+    text.extend(number.is_sign_negative().then_some('-'));
+    if size == 0.0 || size.is_infinite() {
+        return Some(text + if size == 0.0 { "0" } else { "inf" });
+    }
+    if !(1e-4..1e17).contains(&size) {
+        return None;
+    }
+    if size.fract() == 0.0 {
+        return Some(text + digits.format(size as u64));
+    }
+    let bits = size.to_bits();
+    let (mantissa, shift) = (u128::from(bits & ((1 << 52) - 1) | 1 << 52), 1075 - (bits >> 52));
+    let decimals = 20 - ((mantissa * 10_000) >> shift).ilog10();
+    let scaled = mantissa * 10u128.pow(decimals);
+    // Halves go to the even neighbour.
+    let rounded = (scaled + (1 << (shift - 1)) - 1 + (scaled >> shift & 1)) >> shift;
+    let (digits, decimals) = (digits.format(rounded as u64), decimals as usize);
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(decimals));
+    let zeros = &"000"[..decimals - fraction.len()];
+    text.extend([
+        if whole.is_empty() { "0" } else { whole },
+        ".",
+        zeros,
+        fraction.trim_end_matches('0'),
+    ]);
+    Some(text)
+}
+
 /// C's `%.{digits}g`.
 pub fn general(number: f64, digits: u8) -> String {
     if is_plain_integer(number) {
@@ -77,4 +110,24 @@ pub fn general(number: f64, digits: u8) -> String {
 /// The name by which EVALSHA knows a script.
 pub fn sha1_hex(source: &[u8]) -> String {
     sha1_smol::Sha1::from(source).digest().to_string()
+}
+
+#[test]
+fn everyday_doubles_are_printed_as_by_the_c_library() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let powers = (-5..=17).map(|power| 10f64.powi(power));
+    let edges = powers.flat_map(|it| [it.next_down(), it, it.next_up()]);
+    let random = std::iter::repeat_with(|| {
+        // Short mantissas give exact halves.
+        let mantissa = rng.u64(..1 << 52) & u64::MAX << rng.u32(..52);
+        f64::from_bits(rng.u64(1010..1079) << 52 | mantissa)
+    });
+    for size in edges.chain([0.0, f64::INFINITY]).chain(random.take(1_000_000)) {
+        for number in [size, -size] {
+            match everyday_double(number) {
+                Some(text) => assert_eq!(text, general(number, 17)),
+                None => assert!(size.is_normal() && !(1e-4..1e17).contains(&size)),
+            }
+        }
+    }
 }

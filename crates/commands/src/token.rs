@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::key::{SLOTS, Space, shard_of_slot, slot_of_tag};
 use crate::keyspace::timer::Timer;
 use crate::keyspace::{Header, Slot, Value, layout};
-use crate::program::Program;
+use crate::op::hash_of_call;
+use crate::program::{Call, Program};
 use crate::wire::{Put, Reader};
 use crate::{Cell, Key, Reply, scratch};
 
@@ -185,7 +186,18 @@ pub fn outliving(pack: &[u8], age_ms: u64) -> Vec<u8> {
 
 /// Tells a repeat from another command that was sent under the same token by mistake.
 pub(crate) fn fingerprint(program: &Program) -> [u8; 8] {
-    program.sent_hash.map_or_else(|| text_fingerprint(program), u64::to_le_bytes)
+    (program.sent_hash.map(u64::to_le_bytes))
+        .or_else(|| call_fingerprint(program).filter(|_| program.is_of_0_5))
+        .unwrap_or_else(|| text_fingerprint(program))
+}
+
+/// That of a lone FCALL. It leaves out the library, which a repeat may find changed.
+fn call_fingerprint(program: &Program) -> Option<[u8; 8]> {
+    let (false, [Call::Run(spec, args)]) = (program.is_block, &program.calls[..]) else {
+        return None;
+    };
+    // A block's hash begins with zero.
+    hash_of_call(spec, args, 1).map(u64::to_le_bytes)
 }
 
 fn text_fingerprint(program: &Program) -> [u8; 8] {
@@ -193,14 +205,11 @@ fn text_fingerprint(program: &Program) -> [u8; 8] {
 }
 
 /// The fingerprint to look for in `token`. A block's token from a backup of commit b542b10 has that
-/// of the block's text.
+/// of the block's text. A lone FCALL's may have been made under another version than its repeat.
 pub(crate) fn fingerprint_for(token: &Slot, program: &Program) -> [u8; 8] {
-    match &token.header.value {
-        Value::String(kept) if kept.starts_with(&text_fingerprint(program)) => {
-            text_fingerprint(program)
-        }
-        _ => fingerprint(program),
-    }
+    let Value::String(kept) = &token.header.value else { return fingerprint(program) };
+    let mut others = [text_fingerprint(program)].into_iter().chain(call_fingerprint(program));
+    others.find(|other| kept.starts_with(other)).unwrap_or_else(|| fingerprint(program))
 }
 
 /// The same for a token from a backup of format 1.
@@ -273,7 +282,8 @@ mod tests {
         };
         let found = ops.map(|op| {
             let alone = of(Command::single(&op, Some(&once), Default::default()));
-            let in_block = of(Command::block(&[op], &[], Some(&once), Default::default()));
+            let in_block =
+                of(Command::block(&[op.as_rewritten()], &[], Some(&once), Default::default()));
             format!("{alone:016x} {in_block:016x}")
         });
         assert_eq!(

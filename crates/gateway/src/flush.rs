@@ -14,15 +14,18 @@ use crate::shared::Shared;
 
 const POLL: Duration = Duration::from_millis(20);
 
-/// The keys are gone once the shards have answered. Unless told ASYNC, it also waits for their
-/// cells to be deleted.
-pub async fn flush(shared: Arc<Shared>, args: Vec<Bytes>, sent: Sent) -> Result<Reply, Reply> {
-    let waits = match &args[..] {
-        [] => true,
-        [mode] if is_option(mode, "SYNC") => true,
-        [mode] if is_option(mode, "ASYNC") => false,
-        _ => return Err(Reply::error("ERR syntax error")),
-    };
+/// Whether these arguments ask to wait for [the deletions](wait_for_deletions).
+pub fn is_sync(args: &[Bytes]) -> Result<bool, Reply> {
+    match args {
+        [] => Ok(true),
+        [mode] if is_option(mode, "SYNC") => Ok(true),
+        [mode] if is_option(mode, "ASYNC") => Ok(false),
+        _ => Err(Reply::error("ERR syntax error")),
+    }
+}
+
+/// The keys are gone once the shards have answered, though their cells are deleted later.
+pub async fn flush(shared: Arc<Shared>, sent: Sent) -> Result<Reply, Reply> {
     let shards = shared.client.map().shards();
     check_all_serve(&shared, shards).await?;
     let asked: Vec<_> = (0..shards)
@@ -44,9 +47,6 @@ pub async fn flush(shared: Arc<Shared>, args: Vec<Bytes>, sent: Sent) -> Result<
             false => format!("UNKNOWN {count} of {shards} shards may not have been flushed: {why}"),
         }));
     }
-    if waits {
-        wait_for_deletions(&shared, (0..shards).collect()).await;
-    }
     Ok(Reply::OK)
 }
 
@@ -64,7 +64,8 @@ async fn check_all_serve(shared: &Shared, shards: u16) -> Result<(), Reply> {
 /// A shard that fails to answer is not waited for. Its flush has taken effect, and its next leader
 /// will finish it. Nor is any waited for once this node is stopping, which would leave the caller
 /// in doubt.
-async fn wait_for_deletions(shared: &Shared, mut shards: Vec<u16>) {
+pub async fn wait_for_deletions(shared: Arc<Shared>) {
+    let mut shards = Vec::from_iter(0..shared.client.map().shards());
     while !shards.is_empty() && !shared.draining.load(Relaxed) {
         let ask = |shard| (shard, shared.client.submit_to_shard(shard, Flush::progress_command()));
         for (shard, answer) in shards.drain(..).map(ask).collect::<Vec<_>>() {

@@ -20,6 +20,7 @@ use crate::budget::{Account, Budget};
 use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
+use crate::finalizing::Finalizing;
 use crate::lease::Lease;
 use crate::limiters::Limiters;
 use crate::scripts::Scripts;
@@ -55,6 +56,8 @@ impl Gateway {
     ) -> Gateway {
         Gateway(Arc::new(Shared {
             client: services.client.clone(),
+            finalizing: Finalizing::new(&services.client),
+            libraries: admin.libraries(),
             services,
             budget: Budget::new(limits.buffer_bytes),
             unauthenticated: Account::new(false),
@@ -69,7 +72,6 @@ impl Gateway {
             admin,
             directory,
             scripts: Scripts::default(),
-            libraries: Arc::default(),
             roster: Default::default(),
             command_counts: Default::default(),
             key_count: Arc::default(),
@@ -88,6 +90,8 @@ impl Gateway {
     /// Starts accepting connections, and spreads them over the pool's threads.
     pub fn serve(&self, listener: std::net::TcpListener, pool: &IoPool) -> io::Result<()> {
         onetrip_transport::prepare_listener(&listener)?;
+        let shared = self.0.clone();
+        pool.spawn(async move { shared.finalizing.watch(&shared.client).await });
         pool.spawn(accept_all(self.0.clone(), listener, pool.clone()));
         Ok(())
     }

@@ -17,6 +17,7 @@
 //! - `roster` and `command_counts`: who is connected, and what they send.
 //! - `tracking`, `libraries` and `watch_turns`: clients' caches, functions, and fair WATCH loops.
 //! - `flush`: FLUSHDB.
+//! - `settling` and `finalizing`: how the gateway's own commands run once in a repeated batch.
 //! - `arrival`: how long a command may have waited in its socket.
 //! - `starting`: what the port answers before the node has a cluster.
 
@@ -29,6 +30,7 @@ mod connection;
 mod cursors;
 mod directory;
 mod error_counts;
+mod finalizing;
 mod flush;
 mod gateway;
 mod input;
@@ -43,6 +45,7 @@ mod roster;
 mod scan;
 mod scripts;
 mod session;
+mod settling;
 mod shared;
 mod shedding;
 mod starting;
@@ -54,6 +57,7 @@ pub use cursors::Cursors;
 pub use directory::{Directory, RedisAddress};
 pub use gateway::Gateway;
 pub use lease::Lease;
+pub use libraries::LibrariesCopies;
 pub use shared::{Admin, Limits, Memory};
 pub use starting::{Starting, serve_while_starting};
 pub use tracking::Tracking;

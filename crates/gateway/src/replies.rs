@@ -10,7 +10,7 @@ use bytes::Bytes;
 use onetrip_commands::published::{self, Publication, Published};
 use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_driver::Pending;
-use onetrip_driver::{Error, Outcome, Recipient};
+use onetrip_driver::{Completion, Error, Outcome, Path, Recipient};
 use onetrip_pacing::Wait;
 use onetrip_protocol::prefetch::{prefetch, prefetch_at, prefetch_value};
 use onetrip_services::TopicKind;
@@ -41,15 +41,25 @@ pub enum Purpose {
         round: u64,
         last: bool,
     },
-    /// A script has been stored, for a SCRIPT LOAD that `answers`, or for an EVAL's later EVALSHAs.
-    Stored {
-        sha: Sha,
-        answers: bool,
-    },
+    /// It answers the SCRIPT LOAD of this script.
+    Loaded(Sha),
+    /// A [`Signal`] says that this answer may be given, or else only that later ones may.
+    Withheld(Option<Box<Reply>>),
+    /// It answers a command of a batch's group, which has published these messages.
+    Member(Vec<Published>),
     /// Its command has changed subscriptions.
     Confirm(Box<Confirmation>),
     /// The message is to be published, and the number of its receivers answered.
     Publish(Box<Publication>),
+}
+
+/// Ends the wait of [`Replies::expect_signal`].
+pub struct Signal(Arc<dyn Recipient>, u64);
+
+impl Signal {
+    pub fn give(self) {
+        self.0.complete(self.1, Ok(Completion { reply: Reply::OK.encode(), path: Path::Fast }));
+    }
 }
 
 pub struct Confirmation {
@@ -69,6 +79,7 @@ impl Purpose {
                 size_of_val(&confirmation.changes[..]) + names.map(Bytes::len).sum::<usize>()
             }
             Purpose::Publish(publication) => publication.bytes(),
+            Purpose::Member(published) => published.iter().map(|it| it.publication.bytes()).sum(),
             _ => 0,
         }
     }
@@ -206,11 +217,6 @@ impl Replies {
         self.push_slot(State::Made(refusal), Purpose::Refusals(count), version, bytes);
     }
 
-    pub fn push_encoded(&mut self, part: Bytes, version: Version) {
-        let bytes = part.len();
-        self.push_slot(State::Made(Reply::Bulk(part)), Purpose::Encoded, version, bytes);
-    }
-
     /// Holds a place for the outcome that will be given to this recipient with this ticket.
     pub fn expect(
         &mut self,
@@ -235,14 +241,10 @@ impl Replies {
     }
 
     /// As [`Replies::expect`], for an outcome that only says that the reply may be given.
-    pub fn expect_signal(
-        &mut self,
-        purpose: Purpose,
-        version: Version,
-    ) -> (Arc<dyn Recipient>, u64) {
+    pub fn expect_signal(&mut self, purpose: Purpose, version: Version) -> Signal {
         let state = State::UnderWay { expected_bytes: 0, read_only: true };
         self.push_slot(state, purpose, version, 0);
-        (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
+        Signal(self.inbox.clone(), self.next_ticket() - 1)
     }
 
     /// The commands of all earlier tickets have been answered.
@@ -356,13 +358,20 @@ pub fn reply_of(outcome: Outcome) -> Reply {
     }
 }
 
+pub fn is_try_again(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with("TRYAGAIN "))
+}
+
+pub fn invites_repeat(reply: &Reply) -> bool {
+    is_try_again(reply) || matches!(reply, Reply::Error(text) if text.starts_with("UNKNOWN "))
+}
+
 pub async fn page(asked: Pending) -> Result<ScanPage, Reply> {
     ScanPage::from_reply(reply_of(asked.await))
 }
 
 #[cfg(test)]
 mod tests {
-    use onetrip_driver::{Completion, Path};
     use onetrip_transport::IoPool;
 
     use super::*;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::activity::Report;
@@ -16,9 +17,10 @@ use crate::command_counts::CommandCounts;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
 use crate::error_counts::ErrorCounts;
+use crate::finalizing::Finalizing;
 use crate::key_count::KeyCounter;
 use crate::lease::Lease;
-use crate::libraries::LibrariesCopy;
+use crate::libraries::LibrariesCopies;
 use crate::roster::Roster;
 use crate::scripts::Scripts;
 use crate::tracking::Tracking;
@@ -77,6 +79,12 @@ pub trait Admin: Send + Sync + 'static {
     /// The table to which the node passes the names of changed keys.
     fn tracking(&self) -> Arc<Tracking>;
 
+    /// This node's copies of the libraries of functions.
+    fn libraries(&self) -> Arc<LibrariesCopies>;
+
+    /// Whether any node [uses such a copy](LibrariesCopies::uses_one_older_than), or does not say.
+    fn may_use_libraries_older_than(&self, age: Duration) -> BoxFuture<bool>;
+
     /// The claims that this node has heard of.
     fn watch_turns(&self) -> &WatchTurns;
 
@@ -111,7 +119,8 @@ pub(crate) struct Shared {
     pub admin: Arc<dyn Admin>,
     pub directory: Arc<Directory>,
     pub scripts: Scripts,
-    pub libraries: Arc<LibrariesCopy>,
+    pub libraries: Arc<LibrariesCopies>,
+    pub finalizing: Finalizing,
     pub roster: Roster,
     pub command_counts: CommandCounts,
     pub key_count: Arc<KeyCounter>,

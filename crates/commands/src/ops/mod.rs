@@ -20,13 +20,14 @@ mod strings;
 
 pub use self::collections::algebra::destinations;
 pub use self::popping::{Pop, timeout_ms};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::collections::{algebra, sets, sorted};
 use self::large::{Deferral, Recipe};
 use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
+use crate::program::Program;
 use crate::published::{Publication, Published};
 use crate::table::{Spec, Verb};
 use crate::{Key, Moment, Reply, limits, scratch, text};
@@ -45,12 +46,16 @@ pub struct Scope<'s, 'a> {
     pub is_one_command: bool,
     /// A time for TIME to go by in place of the date. The keys' own times still count.
     pub fixed_time_ms: Option<u64>,
+    /// The same, but for TIME alone.
+    pub steady_time_ms: Option<u64>,
     /// What TIME has answered. It stands still from then on.
     pub told_ms: Option<u64>,
     /// TTL or PTTL has gone by the date, or under a fixed time by when a key got its deadline.
     pub has_caught_up: bool,
     /// A key that a script has built, and for lack of which the request was halted.
     pub unnamed: Option<Key>,
+    /// The slots of the keys that its scripts have built so far.
+    built: BTreeSet<usize>,
     pub deferral: Deferral<'s>,
     /// What the request has published so far.
     pub published: Vec<Published>,
@@ -95,7 +100,9 @@ impl<'s, 'a> Scope<'s, 'a> {
             fixed_time_ms,
             told_ms,
             has_caught_up,
+            steady_time_ms: None,
             unnamed: None,
+            built: BTreeSet::new(),
             deferral: Deferral::default(),
             published: Vec::new(),
             published_bytes: 0,
@@ -133,7 +140,11 @@ impl<'s, 'a> Scope<'s, 'a> {
     fn tell_time_ms(&mut self) -> u64 {
         *self.told_ms.get_or_insert_with(|| {
             let floor_ms = self.date.floor_ms(self.slots.iter().map(Slot::told_elsewhere));
-            let time_ms = self.fixed_time_ms.unwrap_or(self.date.now_ms).max(floor_ms);
+            let time_ms = self
+                .fixed_time_ms
+                .or(self.steady_time_ms)
+                .unwrap_or(self.date.now_ms)
+                .max(floor_ms);
             // A script may work out deadlines from the answer, so spans count from it too.
             self.moment.now_ms = time_ms.min(self.date.now_ms);
             time_ms
@@ -157,12 +168,23 @@ impl<'s, 'a> Scope<'s, 'a> {
             return Err(self.meter.halt(undeclared(name)));
         }
         if let Some(index) = self.find(name) {
+            self.built.insert(index);
             return Ok(index);
         }
         let what = "the number of keys of a request whose script builds some";
         self.meter.check(what, self.slots.len() + 1, limits::KEYS_WITH_BUILT)?;
         self.unnamed = Some(key);
         Err(self.meter.halt(undeclared(name)))
+    }
+
+    /// The users' keys that the request does not declare, and has not built in this run.
+    pub fn unused_keys(&self, program: &Program) -> Vec<Key> {
+        let declared = BTreeSet::from_iter(program.declared_keys());
+        let is_unused = |(index, slot): &(usize, &Slot)| {
+            !self.built.contains(index)
+                && slot.key.user_name().is_some_and(|it| !declared.contains(it))
+        };
+        self.slots.iter().enumerate().filter(is_unused).map(|(_, slot)| slot.key.clone()).collect()
     }
 
     fn find(&self, name: &[u8]) -> Option<usize> {
@@ -184,7 +206,7 @@ impl<'s, 'a> Scope<'s, 'a> {
         self.published_bytes += publication.bytes();
         let what = "the size in bytes of all that the request publishes";
         self.meter.check(what, self.published_bytes, limits::REQUEST_BYTES)?;
-        self.published.push(Published { publication, counted_at: None });
+        self.published.push(Published { publication, counted_at: None, position: 0 });
         count(0)
     }
 

@@ -5,9 +5,9 @@ use std::task::Context;
 
 use onetrip_commands::Reply;
 
-use super::batch::{invites_repeat, not_begun};
+use super::batch::not_begun;
 use super::state::{SHUTTING_DOWN, Session};
-use crate::replies::Purpose;
+use crate::replies::{Purpose, invites_repeat};
 use crate::resp;
 
 /// Replies grow as they are written out, so the budget must be asked again after this much.
@@ -31,15 +31,20 @@ impl Session {
         self.write_messages(cx, output, end_bytes);
         loop {
             self.write_invalidations(output);
-            let (published, ticket) = (self.replies.take_published(), self.replies.first_ticket());
+            let (mut published, ticket) =
+                (self.replies.take_published(), self.replies.first_ticket());
             let Some((mut reply, purpose, version)) = self.replies.pop() else { return };
-            self.publish_all(published, &mut reply);
+            if !matches!(purpose, Purpose::Group(_)) {
+                self.publish_all(std::mem::take(&mut published), &mut reply);
+            }
             let answer = match purpose {
                 Purpose::Answer => Some(reply),
-                Purpose::Group(members) => match self.handle_group(members, reply, version) {
-                    None => continue,
-                    answer => answer,
-                },
+                Purpose::Group(members) => {
+                    match self.handle_group(members, reply, published, version) {
+                        None => continue,
+                        answer => answer,
+                    }
+                }
                 Purpose::OrderedRead(has_failed) => {
                     let is_behind_failure = has_failed.fetch_or(invites_repeat(&reply), Relaxed);
                     Some(if is_behind_failure { not_begun() } else { reply })
@@ -62,9 +67,18 @@ impl Session {
                 Purpose::Mark { key, round, last } => {
                     self.watches.handle_mark(key, round, last, reply)
                 }
-                Purpose::Stored { sha, answers } => {
-                    answers.then_some(self.handle_stored(sha, reply))
+                Purpose::Member(published) => {
+                    self.publish_all(published, &mut reply);
+                    Some(reply)
                 }
+                Purpose::Loaded(sha) => {
+                    self.shared.scripts.note_loaded(sha, !reply.is_error());
+                    Some(reply)
+                }
+                Purpose::Withheld(Some(_)) if reply.is_error() => {
+                    Some(Reply::error(format!("UNKNOWN {SHUTTING_DOWN}")))
+                }
+                Purpose::Withheld(answer) => answer.map(|answer| *answer),
                 Purpose::Confirm(_) if reply.is_error() => Some(reply),
                 Purpose::Confirm(confirmation) => {
                     self.confirm(*confirmation, version, output);

@@ -7,13 +7,14 @@
 //! How a half is divided depends on no other half. So a repeat can pass over those that the client
 //! has replies to, and gets further than the send whose deadline it follows.
 
-use onetrip_commands::{Command, Once, Op, Reply, token};
-use onetrip_driver::moment;
+use onetrip_commands::published::Published;
+use onetrip_commands::{Reply, token};
 
-use super::batch::{SKIPPED, invites_repeat};
+use super::batch::SKIPPED;
+use super::requests::as_final;
 use super::state::Session;
 use crate::members::Members;
-use crate::replies::Purpose;
+use crate::replies::{Purpose, invites_repeat};
 use crate::resp::Version;
 
 impl Session {
@@ -22,6 +23,7 @@ impl Session {
         &mut self,
         mut members: Box<Members>,
         reply: Reply,
+        published: Vec<Published>,
         version: Version,
     ) -> Option<Reply> {
         let count = members.waiting.len();
@@ -45,10 +47,16 @@ impl Session {
             }
         };
         let popped = members.waiting[0].0;
-        let mut answered = members.waiting.drain(..answers.len()).zip(answers);
-        let first = answered.next().map(|(_, answer)| answer);
-        for ((place, _), answer) in answered {
-            self.replies.put_at(place - popped - 1, Purpose::Answer, answer);
+        let (mut first, mut published) = (None, published.into_iter().peekable());
+        let answered = members.waiting.drain(..answers.len()).zip(answers);
+        for (position, ((place, _), mut answer)) in answered.enumerate() {
+            let own = std::iter::from_fn(|| published.next_if(|it| it.position == position));
+            if position == 0 {
+                self.publish_all(own.collect(), &mut answer);
+                first = Some(answer);
+            } else {
+                self.replies.put_at(place - popped - 1, Purpose::Member(own.collect()), answer);
+            }
         }
         if let Some(&(place, _)) = members.waiting.front() {
             self.run_first(members, place - popped - 1);
@@ -62,35 +70,16 @@ impl Session {
         let ops = Vec::from_iter(members.waiting.range(..running).map(|it| it.1.clone()));
         let once =
             self.once_at(&members.token, format_args!("{}:{}", members.waiting[0].0, ops.len()));
-        let command = block_of(&ops, &once);
+        let request = self.block_of(&ops, &[], Some(&once));
         let arrived_after = std::mem::replace(&mut self.arrived_after, members.arrived_after);
-        match command {
-            Ok(command) => {
+        match request {
+            Ok(request) => {
                 let (recipient, ticket) =
-                    self.replies.expect_at(index, Purpose::Group(members), &command);
-                self.send(command, recipient, ticket);
+                    self.replies.expect_at(index, Purpose::Group(members), &request.command);
+                self.send_request(request, recipient, ticket);
             }
             Err(error) => self.replies.put_at(index, Purpose::Group(members), error),
         }
         self.arrived_after = arrived_after;
-    }
-}
-
-/// Whether a block is too large can depend on whether its scripts are known, and so differ between
-/// two sends. The token must then say whether it has run.
-pub(super) fn block_of(ops: &[Op], once: &Once) -> Result<Command, Reply> {
-    let block = |ops: &[Op]| Command::block(ops, &[], Some(once), moment());
-    block(ops).or_else(|error| {
-        block(&Vec::from_iter(ops.iter().map(Op::by_hash)))?.refused_with(&error).ok_or(error)
-    })
-}
-
-/// A script that has run may have returned any error, and no repeat would get another.
-fn as_final(answer: Reply) -> Reply {
-    match &answer {
-        Reply::Error(text) if invites_repeat(&answer) => {
-            Reply::error(format!("ERR the script returned: {text}"))
-        }
-        _ => answer,
     }
 }

@@ -10,15 +10,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Once, Op, Reply, Watch, is_option, limits, parse_integer};
-use onetrip_driver::{Uptime, moment};
+use onetrip_commands::{Once, Op, Reply, Watch, is_option, limits, parse_integer};
+use onetrip_driver::{Sent, Uptime};
 
-use super::apart::block_of;
 use super::block::Watches;
 use super::groups::{Group, Groups};
 use super::state::{Handled, Session};
+use super::verbs::Role;
 use crate::members::Members;
-use crate::replies::Purpose;
+use crate::replies::{Purpose, invites_repeat};
+use crate::settling::Place;
 
 /// Leaves room in a group's token for its place.
 const TOKEN_BYTES: usize = limits::TOKEN_BYTES / 2;
@@ -30,7 +31,7 @@ pub(super) struct Batch {
     token: Bytes,
     count: usize,
     /// Of the command that is being handled. The BATCH itself has place 0.
-    place: usize,
+    pub place: usize,
     /// How long after its first send this repeat was made.
     pub age: Option<Duration>,
     /// The client has the replies up to this place.
@@ -43,6 +44,12 @@ pub(super) struct Batch {
     /// So many of the waiting replies are those of commands before this batch.
     earlier_replies: usize,
     pub groups: Groups,
+    /// That of the verb that was handled last.
+    pub role: Role,
+    /// A command so far was on data, as far as its words tell.
+    pub has_used_data: bool,
+    /// The place of the last PUBLISH, and whether this send may publish it.
+    pub last_message: Option<(usize, bool)>,
     /// When the first command of the round arrived, which is when its groups count as sent.
     arrived_after: Option<Uptime>,
 }
@@ -93,14 +100,9 @@ impl Batch {
     }
 
     /// Whether more commands follow the one that is being handled.
-    fn goes_on(&self) -> bool {
+    pub fn goes_on(&self) -> bool {
         self.place < self.count
     }
-}
-
-pub(super) fn invites_repeat(reply: &Reply) -> bool {
-    let Reply::Error(text) = reply else { return false };
-    text.starts_with("TRYAGAIN ") || text.starts_with("UNKNOWN ")
 }
 
 pub(super) fn not_begun() -> Reply {
@@ -147,7 +149,7 @@ impl Session {
         }
         if once.is_some() {
             batch.groups.note_sent(std::slice::from_ref(&op));
-            self.submit(Command::single(&op, once.as_ref(), moment())?, Purpose::Answer);
+            self.submit_request(self.single_of(&op, once.as_ref())?, Purpose::Answer);
             return Ok(());
         }
         if batch.groups.is_empty() {
@@ -157,38 +159,40 @@ impl Session {
         Ok(())
     }
 
-    /// Runs the application's own MULTI block, which is a group by itself.
-    pub(super) fn exec_in_batch(
-        &mut self,
-        ops: Vec<Op>,
-        Watches { marked: mut watches, round, .. }: Watches,
-        once: Option<Once>,
-    ) -> Handled {
-        let batch = self.batch.as_mut().expect("only called in a batch");
-        let Some(place) = batch.unanswered_place() else { return self.answer(SKIPPED) };
-        if batch.lost_watch == Some(round) {
+    /// Makes the application's own MULTI block a group by itself, and gives its token.
+    pub(super) fn enter_block(&mut self, ops: &[Op], watches: &mut Watches) -> Option<Once> {
+        let batch = self.batch.as_mut()?;
+        if batch.lost_watch == Some(watches.round) {
             // No key has an empty mark. So the block gets its token's reply, or else is aborted.
             let key = ops.iter().flat_map(Op::keys).next().cloned().unwrap_or_default();
-            watches = vec![Watch { key, mark: Bytes::new() }];
+            watches.marked = vec![Watch { key, mark: Bytes::new() }];
         }
-        batch.groups.note_sent(&ops);
-        let once = once.or_else(|| self.token_for(&ops, place));
-        self.submit(Command::block(&ops, &watches, once.as_ref(), moment())?, Purpose::Answer);
-        Ok(())
+        batch.groups.note_sent(ops);
+        let place = batch.place;
+        self.token_for(ops, place)
     }
 
-    /// What to answer in place of running a FLUSHDB. It has no token, so its repeat would delete
-    /// what the first send's later commands have written.
-    pub(super) fn instead_of_flush(&self) -> Option<Reply> {
-        let batch = self.batch.as_ref()?;
-        if batch.unanswered_place().is_none() {
-            return Some(SKIPPED);
+    /// Whether the command that is being handled is of a batch, whose client has its reply already.
+    pub(super) fn is_answered(&self) -> bool {
+        self.batch.as_ref().is_some_and(|batch| batch.unanswered_place().is_none())
+    }
+
+    /// Whether this is a repeat, of which an earlier send may have been handled as release 0.4.0
+    /// handles it.
+    pub(super) fn may_have_met_0_4(&self) -> bool {
+        let age = self.batch.as_ref().and_then(|batch| batch.age);
+        age.is_some_and(|age| !self.shared.finalizing.was_over_before(age, &self.shared.client))
+    }
+
+    /// The tokens of the command that is being handled, which is none on data.
+    pub(super) fn place(&self, sent: Sent) -> Place {
+        let batch = self.batch.as_ref().expect("only called in a batch");
+        Place {
+            client: self.client_of_user(),
+            batch: batch.token.clone(),
+            number: batch.place,
+            sent,
         }
-        (batch.age.is_some() && batch.goes_on()).then(|| {
-            Reply::error(
-                "ERR this FLUSHDB may or may not have run, and is not repeated ahead of other commands; send it by itself",
-            )
-        })
     }
 
     /// Called before `error` is answered, since the gathered commands' replies come first.
@@ -232,7 +236,7 @@ impl Session {
             let once = self.token_for(&ops, places[0]);
             // Only a block's token is blind to whether the script of an EVALSHA is known.
             if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || ops[0].is_script()) {
-                let (at, block) = (places[0] - first, block_of(&ops, once));
+                let (at, block) = (places[0] - first, self.block_of(&ops, &[], Some(once)));
                 let members = Members {
                     blocks: vec![ops.len()],
                     answered,
@@ -245,14 +249,14 @@ impl Session {
             }
             let has_failed = (ops.len() > 1).then(Arc::default);
             for (op, place) in ops.iter().zip(places) {
-                let single = Command::single(op, once.as_ref(), moment());
+                let single = self.single_of(op, once.as_ref());
                 let purpose = has_failed.clone().map_or(Purpose::Answer, Purpose::OrderedRead);
                 by_place[place - first] = Some((single, purpose));
             }
         }
         for request in by_place {
             match request {
-                Some((Ok(command), purpose)) => self.submit(command, purpose),
+                Some((Ok(request), purpose)) => self.submit_request(request, purpose),
                 Some((Err(error), purpose)) => self.replies.push_for(purpose, error, self.version),
                 // A group's reply replaces this for its other commands.
                 None => self.replies.push(SKIPPED, self.version),
@@ -262,11 +266,13 @@ impl Session {
     }
 
     /// Reads need a token only if more of the batch follows, since their repeat could then see its
-    /// later writes.
+    /// later writes. A function that only reads now may have written in an earlier send.
     pub(super) fn token_for(&self, ops: &[Op], place: usize) -> Option<Once> {
         let batch = self.batch.as_ref().expect("only called in a batch");
         let is_last = batch.place > batch.count || batch.place == place && !batch.goes_on();
-        let needs_one = ops.iter().any(Op::writes) || !is_last && self.may_write();
+        let may_have_written = batch.age.is_some() && ops.iter().any(Op::is_function_call);
+        let needs_one =
+            ops.iter().any(Op::writes) || (!is_last || may_have_written) && self.may_write();
         needs_one.then(|| self.once_at(&batch.token, place))
     }
 

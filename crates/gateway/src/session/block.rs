@@ -3,7 +3,10 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use onetrip_commands::{Op, Reply, Watch};
+use onetrip_commands::{Op, Reply, Watch, words_memory_bytes};
+
+use super::functions::Call;
+use crate::replies::invites_repeat;
 
 /// What a watched key takes in memory beyond its name: its places in two lists, and its mark.
 const WATCH_OVERHEAD_BYTES: usize = 192;
@@ -11,15 +14,47 @@ const WATCH_OVERHEAD_BYTES: usize = 192;
 #[derive(Default)]
 pub struct Block {
     pub ops: Vec<Op>,
-    /// What the ops add to a request.
+    /// What some of the ops still lack, by their positions. EXEC supplies it, so that whether a
+    /// command is queued depends on its words alone, and a call goes by the libraries of that time.
+    pub missing: Vec<(usize, Missing)>,
+    /// What the ops add to a request without that.
     pub bytes: usize,
     memory_bytes: usize,
     pub doomed: bool,
+    /// It was doomed by a failure that an earlier send of it need not have met.
+    pub has_met_passing_failure: bool,
+}
+
+pub enum Missing {
+    /// The source of an EVALSHA.
+    Source(Bytes),
+    /// The library of this call.
+    Library(Call),
 }
 
 impl Block {
-    pub fn doom(&mut self) {
-        *self = Block { doomed: true, ..Block::default() };
+    pub fn doom(&mut self, error: &Reply) {
+        let has_met_passing_failure = self.has_met_passing_failure || invites_repeat(error);
+        *self = Block { doomed: true, has_met_passing_failure, ..Block::default() };
+    }
+
+    /// Says what the next op lacks.
+    pub fn note_missing(&mut self, missing: Missing) {
+        if !self.doomed {
+            self.memory_bytes += 2 * size_of::<(usize, Missing)>()
+                + match &missing {
+                    Missing::Source(source) => source.len(),
+                    Missing::Library(call) => words_memory_bytes(&call.args),
+                };
+            self.missing.push((self.ops.len(), missing));
+        }
+    }
+
+    pub fn calls(&self) -> impl Iterator<Item = &Call> {
+        self.missing.iter().filter_map(|(_, missing)| match missing {
+            Missing::Library(call) => Some(call),
+            Missing::Source(_) => None,
+        })
     }
 
     pub fn push(&mut self, op: Op) {

@@ -2,13 +2,22 @@
 
 use bytes::Bytes;
 use onetrip_commands::functions::{Function, Libraries, Library, check_key_count, failing_call};
-use onetrip_commands::{Once, Reply, glob, is_option, limits};
+use onetrip_commands::{Once, Op, Reply, glob, is_option, limits};
+use onetrip_driver::Sent;
 use onetrip_transport::Access;
 
+use super::block::Missing;
 use super::state::{Handled, Session};
 use super::verbs::{unknown_subcommand, wrong_arity};
-use crate::libraries::change;
-use crate::replies::reply_of;
+use crate::libraries::{LibrariesCopy, change, outlast_earlier_calls};
+use crate::replies::{Purpose, reply_of};
+
+/// An FCALL or an FCALL_RO.
+pub struct Call {
+    /// The first is the function's name.
+    pub args: Vec<Bytes>,
+    is_read_only: bool,
+}
 
 impl Session {
     pub(super) fn fcall(
@@ -21,24 +30,95 @@ impl Session {
             return Err(wrong_arity("fcall"));
         }
         check_key_count(&args)?;
-        let copy = self.shared.libraries.current(&self.shared.client);
-        let copy = copy.filter(|libraries| libraries.has_function(&args[0]));
-        let start = move |session: &mut Session, libraries: &Libraries| {
-            let is_grouped = session.block.is_some() || session.batch.is_some() && once.is_none();
-            let op = match libraries.call(&args, is_read_only) {
-                // A repeat may find other libraries, and must form the same blocks all the same.
-                Err(Reply::Error(error)) if is_grouped => {
-                    failing_call(&args, !is_read_only && session.may_write(), &error)
-                }
-                op => op,
-            };
-            session.start(op?, once)
-        };
-        if let Some(libraries) = copy {
-            return start(self, &libraries);
+        let call = Call { args, is_read_only };
+        if self.block.is_some() {
+            let stand_in = self.failing(&call, "")?;
+            self.block.as_mut().expect("it is in a block").note_missing(Missing::Library(call));
+            return self.start(stand_in, None);
         }
-        let fetch = self.shared.libraries.clone().fetch(self.client_of_user());
-        self.after(fetch, move |session, fetched| start(session, &*fetched?))
+        self.with_libraries(self.current_libraries([&call]), move |session, copy| {
+            // Under version 0.4, a lone call's token tells a failing call from the real one.
+            let has_token =
+                if once.is_some() { session.is_under_0_5() } else { session.batch.is_some() };
+            let op = match has_token {
+                true => session.script_in_place_of(&call, &copy)?,
+                false => copy.libraries.call(&call.args, is_read_only, copy.in_use)?,
+            };
+            session.start(op, once)
+        })
+    }
+
+    /// A call that cannot run becomes a script too. An earlier send may have found other libraries,
+    /// so only the token can say what the answer is.
+    pub(super) fn script_in_place_of(
+        &self,
+        call: &Call,
+        copy: &LibrariesCopy,
+    ) -> Result<Op, Reply> {
+        match copy.libraries.call(&call.args, call.is_read_only, copy.in_use.clone()) {
+            Err(Reply::Error(error)) => self.failing(call, &error),
+            op => op,
+        }
+    }
+
+    fn failing(&self, call: &Call, error: &str) -> Result<Op, Reply> {
+        failing_call(&call.args, !call.is_read_only && self.may_write(), error)
+    }
+
+    /// The node's copy, if that is current and has these calls' functions.
+    pub(super) fn current_libraries<'a>(
+        &self,
+        calls: impl IntoIterator<Item = &'a Call>,
+    ) -> Option<LibrariesCopy> {
+        let copy = self.shared.libraries.current(&self.shared.client)?;
+        calls.into_iter().all(|call| copy.libraries.has_function(&call.args[0])).then_some(copy)
+    }
+
+    /// Goes on with the `current` copy, or else with a new one.
+    pub(super) fn with_libraries(
+        &mut self,
+        current: Option<LibrariesCopy>,
+        then: impl FnOnce(&mut Session, LibrariesCopy) -> Handled + Send + 'static,
+    ) -> Handled {
+        if self.replies.first_ticket() < self.changes_libraries_until {
+            return self.after_earlier(async {}, |session, ()| session.fetch_libraries(then));
+        }
+        match current {
+            Some(copy) => then(self, copy),
+            None => self.fetch_libraries(then),
+        }
+    }
+
+    fn fetch_libraries(
+        &mut self,
+        then: impl FnOnce(&mut Session, LibrariesCopy) -> Handled + Send + 'static,
+    ) -> Handled {
+        let (copies, client) = (self.shared.libraries.clone(), self.client_of_user());
+        self.look_up(|sent| copies.fetch(client, sent), then)
+    }
+
+    /// Only the answer to a change waits for other nodes' calls, so that the commands behind it
+    /// keep their deadlines. It waits even if nothing has changed, since it may be a repeat.
+    fn change_libraries(
+        &mut self,
+        change: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
+    ) -> Handled {
+        self.in_turn(change, |session, reply| {
+            let purpose = Purpose::Withheld(Some(Box::new(reply)));
+            let signal = session.replies.expect_signal(purpose, session.version);
+            session.changes_libraries_until = session.replies.next_ticket();
+            let shared = session.shared.clone();
+            tokio::spawn(async move {
+                outlast_earlier_calls(&shared).await;
+                signal.give();
+            });
+            Ok(())
+        })?;
+        // Right behind another change, all earlier commands have taken effect already.
+        if self.changes_libraries_until == self.replies.next_ticket() {
+            self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = false);
+        }
+        Ok(())
     }
 
     pub(super) fn function(&mut self, args: Vec<Bytes>) -> Handled {
@@ -54,7 +134,7 @@ impl Session {
             {
                 let ((name, listing), source) = (Library::inspect(source)?, source.clone());
                 let may_replace = !options.is_empty();
-                self.answer_in_turn(async move {
+                self.change_libraries(async move {
                     let library = Library::new(
                         &source,
                         reply_of(client.submit_sent_at(listing, sent).await),
@@ -72,7 +152,7 @@ impl Session {
                         .map(drop)
                         .ok_or_else(|| Reply::error("ERR Library not found"))
                 };
-                self.answer_in_turn(async move {
+                self.change_libraries(async move {
                     change(&client, sent, delete).await.map(|()| Reply::OK)
                 })
             }
@@ -84,7 +164,7 @@ impl Session {
                     all.0.clear();
                     Ok(())
                 };
-                self.answer_in_turn(async move {
+                self.change_libraries(async move {
                     change(&client, sent, clear).await.map(|()| Reply::OK)
                 })
             }
@@ -104,9 +184,9 @@ impl Session {
             }
         }
         limits::check("the pattern's size in bytes", pattern.len(), limits::KEY_BYTES)?;
-        let fetch = self.shared.libraries.clone().fetch(self.client_of_user());
+        let fetch = self.shared.libraries.clone().fetch(self.client_of_user(), Sent::own_work());
         self.answer_in_turn(async move {
-            let all = fetch.await?;
+            let all = fetch.await?.libraries;
             let wanted = all.0.iter().filter(|(name, _)| glob::matches(&pattern, name.as_bytes()));
             Ok(Reply::Array(
                 wanted.map(|(name, library)| describe(name, library, with_code)).collect(),

@@ -37,6 +37,8 @@ pub struct Groups {
     owners: HashMap<u64, usize>,
     /// The tags of earlier rounds, which may still be under way.
     sent: HashSet<u64>,
+    /// No op may be sent until all earlier commands have been answered.
+    holds_back_all: bool,
     commands: usize,
     bytes: usize,
     memory_bytes: usize,
@@ -57,7 +59,17 @@ impl Groups {
 
     /// Whether the op must wait until all that was sent has been answered.
     pub fn is_under_way(&self, op: &Op) -> bool {
-        self.sent.len() > TAGS_UNDER_WAY || tags(op).any(|tag| self.sent.contains(&tag))
+        self.holds_back_all
+            || self.sent.len() > TAGS_UNDER_WAY
+            || tags(op).any(|tag| self.sent.contains(&tag))
+    }
+
+    pub fn has_any_under_way(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    pub fn hold_back_all(&mut self) {
+        self.holds_back_all = true;
     }
 
     pub fn add(&mut self, op: Op, sent_bytes: usize, place: usize) {
@@ -87,6 +99,7 @@ impl Groups {
 
     pub fn note_all_answered(&mut self) {
         self.sent.clear();
+        self.holds_back_all = false;
     }
 
     pub fn is_empty(&self) -> bool {

@@ -7,7 +7,6 @@ use onetrip_transport::Access;
 
 use super::state::{Handled, Session};
 use super::verbs::unknown_subcommand;
-use crate::replies::Purpose;
 
 const MOST_PATTERN_BYTES: usize = 4 << 10;
 
@@ -49,8 +48,7 @@ impl Session {
         };
         match args {
             [usage, key, options @ ..] if is_option(usage, "usage") && is_samples(options) => {
-                self.submit(Command::usage(key)?, Purpose::Answer);
-                Ok(())
+                self.answer_read(Command::usage(key)?)
             }
             _ => Err(unknown_subcommand("MEMORY", &args[0], "USAGE key [SAMPLES count]")),
         }

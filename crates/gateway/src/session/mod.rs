@@ -20,8 +20,11 @@ mod groups;
 mod handshake;
 mod info;
 mod inspecting;
+mod publishing;
 mod pubsub;
 mod refusing;
+mod requests;
+mod roles;
 mod scripting;
 mod stale_reads;
 mod state;
@@ -42,12 +45,12 @@ use onetrip_services::TopicKind;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::time::timeout;
 
-use self::batch::not_begun;
+use self::batch::{SKIPPED, not_begun};
 use self::block::Block;
 pub use self::state::Session;
 use self::state::{Handled, SHUTTING_DOWN, login_required, too_large};
 pub use self::verbs::VERBS;
-use self::verbs::{InBlock, Verb, wrong_arity};
+use self::verbs::{InBlock, Role, Verb, wrong_arity};
 use crate::command_counts::CommandNumber;
 use crate::replies::Purpose;
 use crate::resp::{Parsed, ProtocolError};
@@ -56,6 +59,9 @@ use crate::{flush, scan};
 /// How many `ONETRIP STATUS` commands one user has under way at most.
 const WRITERS_POLLS: usize = 256;
 const READERS_POLLS: usize = 16;
+/// The packages take 15 s of silence for a dead node, so in a batch these waits are cut short.
+const BATCHED_FEED_BLOCK_MS: i64 = 10_000;
+const BATCHED_FLUSH_WAIT: Duration = Duration::from_secs(5);
 const LOOK_FOR_A_DRAIN_EVERY: Duration = Duration::from_millis(200);
 
 impl Session {
@@ -109,7 +115,7 @@ impl Session {
     /// A command that is refused inside a MULTI dooms the whole block.
     fn finish(&mut self, handled: Handled) {
         if let Err(error) = handled {
-            self.block.iter_mut().for_each(Block::doom);
+            self.block.iter_mut().for_each(|block| block.doom(&error));
             self.caching.iter_mut().for_each(|caching| caching.note_refusal());
             self.end_round_at(&error);
             self.replies.push(error, self.version);
@@ -129,7 +135,9 @@ impl Session {
         self.check_subscriber_may_run(verb, &words[0])?;
         let Some(verb) = verb else {
             self.require(Access::ReadOnly, "")?;
-            return self.start(Op::parse(words)?, None);
+            let op = Op::parse(words)?;
+            self.batch.iter_mut().for_each(|batch| batch.has_used_data |= !op.publishes());
+            return self.start(op, None);
         };
         let about = verb.about();
         self.count(CommandNumber(COMMANDS.len() + verb as usize));
@@ -154,14 +162,17 @@ impl Session {
         let queued_words = is_queued.then(|| words.clone());
         words.remove(0);
         let args = words;
+        let role = about.role(&args);
+        if (self.block.is_none() || role == Role::Data)
+            && let Some(answer) = self.take_role(role)?
+        {
+            return self.answer(answer);
+        }
         let reply = match verb {
             Verb::Auth => return self.auth(args),
             Verb::Hello => return self.hello(args),
             Verb::Once => return self.once(args),
-            Verb::OnceUsed => {
-                self.submit(Command::is_token_used(&args[0], &args[1])?, Purpose::Answer);
-                return Ok(());
-            }
+            Verb::OnceUsed => return self.answer_read(Command::is_token_used(&args[0], &args[1])?),
             Verb::Batch => return self.begin_batch(&args),
             Verb::Exec => return self.exec(None),
             Verb::Watch => return self.watch_in_turn(args),
@@ -169,6 +180,9 @@ impl Session {
             Verb::FCall | Verb::FCallRo => return self.fcall(args, verb == Verb::FCallRo, None),
             Verb::Client if is_option(&args[0], "tracking") => {
                 return self.set_tracking(&args[1..]);
+            }
+            Verb::Client if role == Role::Effect && self.block.is_none() => {
+                return self.answer_effect(move |session| session.client(&args));
             }
             Verb::Script => return self.script(args),
             Verb::Onetrip => return self.admin(args),
@@ -193,11 +207,7 @@ impl Session {
             Verb::Keys => {
                 return self.answer_in_turn(scan::keys(self.client_of_user(), args[0].clone()));
             }
-            Verb::FlushDb | Verb::FlushAll if let Some(reply) = self.instead_of_flush() => reply,
-            Verb::FlushDb | Verb::FlushAll => {
-                let sent = self.arrival_of_write()?;
-                return self.answer_in_turn(flush::flush(self.shared.clone(), args, sent));
-            }
+            Verb::FlushDb | Verb::FlushAll => return self.flush(&args),
             Verb::Info if self.block.is_none() => return self.info(args),
             Verb::Subscribe => return self.subscribe(TopicKind::Channel, &args),
             Verb::PSubscribe => return self.subscribe(TopicKind::Pattern, &args),
@@ -257,6 +267,8 @@ impl Session {
             _ if self.block.is_some() => Err(Reply::error(
                 "ERR ONCE inside MULTI is not allowed; end the block with ONCE <token> EXEC",
             )),
+            // Its token may have gone while a pop behind it waited.
+            _ if self.is_answered() => self.answer(SKIPPED),
             Some(verb @ (Verb::FCall | Verb::FCallRo)) => {
                 self.fcall(args.split_off(1), verb == Verb::FCallRo, Some(once))
             }
@@ -294,14 +306,37 @@ impl Session {
         }
     }
 
-    fn feed(&mut self, args: Vec<Bytes>) -> Handled {
+    fn flush(&mut self, args: &[Bytes]) -> Handled {
+        let (is_sync, sent) = (flush::is_sync(args)?, self.arrival_of_write()?);
+        self.in_turn(flush::flush(self.shared.clone(), sent), move |session, reply| {
+            if !is_sync {
+                return session.answer(reply);
+            }
+            let longest = if session.batch.is_some() { BATCHED_FLUSH_WAIT } else { Duration::MAX };
+            let deleted = timeout(longest, flush::wait_for_deletions(session.shared.clone()));
+            session.after(deleted, |session, _| session.answer(reply))
+        })
+    }
+
+    fn feed(&mut self, mut args: Vec<Bytes>) -> Handled {
+        for [option, ms] in args.as_chunks_mut().0 {
+            let is_long = |ms| ms == 0 || ms > BATCHED_FEED_BLOCK_MS;
+            if self.batch.is_some()
+                && is_option(option, "block")
+                && parse_integer(ms).is_some_and(is_long)
+            {
+                *ms = BATCHED_FEED_BLOCK_MS.to_string().into();
+            }
+        }
         let shared = self.shared.clone();
         // It may block for a minute, and a node that is stopping would wait for it.
         let read = async move {
             let mut read = shared.admin.feed(args);
             loop {
                 match timeout(LOOK_FOR_A_DRAIN_EVERY, &mut read).await {
-                    Ok(parts) => return parts,
+                    Ok(parts) => {
+                        return Ok(Reply::Array(parts?.into_iter().map(Reply::Bulk).collect()));
+                    }
                     Err(_) if shared.draining.load(Relaxed) => {
                         return Err(Reply::error(format!("TRYAGAIN {SHUTTING_DOWN}")));
                     }
@@ -309,8 +344,11 @@ impl Session {
                 }
             }
         };
-        self.after_earlier(read, |session, parts| {
-            parts?.into_iter().for_each(|part| session.replies.push_encoded(part, session.version));
+        self.in_turn(read, |session, parts| {
+            let Reply::Array(parts) = parts else { return session.answer(parts) };
+            for part in parts {
+                session.replies.push_for(Purpose::Encoded, part, session.version);
+            }
             Ok(())
         })
     }
@@ -322,16 +360,16 @@ impl Session {
             self.require(Access::ReadWrite, "write")?;
         }
         // A MULTI is never cut short: it would be refused with EXECABORT, which does not invite a
-        // repeat.
-        if self.is_shedding && self.block.is_none() {
+        // repeat. Nor is a batch's message refused, which its repeat might not publish.
+        if self.is_shedding && self.block.is_none() && !(self.batch.is_some() && op.publishes()) {
             self.shared.client.note_refused(1);
             return Err(refusing::GATEWAY_OVERLOADED.into());
         }
         if op.script_sha().is_some() {
             return self.find_script(op, once);
         }
-        if let Some(source) = op.script_source() {
-            self.keep_script(source);
+        if let Some(source) = op.script_source().filter(|_| !op.is_function_call()) {
+            self.keep_script(source)?;
         }
         self.run(op, once)
     }

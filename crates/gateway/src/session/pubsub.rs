@@ -10,10 +10,8 @@ use std::task::Context;
 use bytes::Bytes;
 use onetrip_commands::published::{Publication, Published};
 use onetrip_commands::{Reply, glob, limits};
-use onetrip_driver::{Completion, Path};
 use onetrip_services::{Delivery, Mailbox, PubSub, Topic, TopicKind};
 
-use super::batch::SKIPPED;
 use super::state::{Handled, Session};
 use super::verbs::{Verb, unknown_subcommand};
 use crate::replies::{Confirmation, Purpose};
@@ -160,11 +158,8 @@ impl Session {
         let changes = topics.iter().map(change).collect();
         let mailbox = subscriber.mailbox.clone();
         let purpose = Purpose::Confirm(Box::new(Confirmation { kind, is_on: true, changes }));
-        let (recipient, ticket) = self.replies.expect_signal(purpose, self.version);
-        self.shared.services.pubsub.subscribe(&mailbox, &topics, move || {
-            let done = Completion { reply: Reply::OK.encode(), path: Path::Fast };
-            recipient.complete(ticket, Ok(done))
-        });
+        let signal = self.replies.expect_signal(purpose, self.version);
+        self.shared.services.pubsub.subscribe(&mailbox, &topics, move || signal.give());
         Ok(())
     }
 
@@ -225,26 +220,7 @@ impl Session {
         }
     }
 
-    /// PUBLISH or SPUBLISH by itself, which needs no shard.
-    pub(super) fn publish_in_turn(&mut self, publication: Publication) -> Handled {
-        self.send_round();
-        if let Some(batch) = &self.batch {
-            match batch.unanswered_place() {
-                None => return self.answer(SKIPPED),
-                // The first send may have published it.
-                Some(_) if batch.age.is_some() => return self.answer(Reply::Int(0)),
-                Some(_) => {}
-            }
-        }
-        if self.shared.services.pubsub.is_congested() {
-            return self.after_room(|session| session.publish_in_turn(publication));
-        }
-        self.time_of_sending(true)?;
-        self.replies.push_for(Purpose::Publish(Box::new(publication)), Reply::OK, self.version);
-        Ok(())
-    }
-
-    fn after_room(
+    pub(super) fn after_room(
         &mut self,
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
@@ -258,7 +234,7 @@ impl Session {
 
     /// Sends on what a script or a block has published, whose `reply` this is.
     pub(super) fn publish_all(&self, published: Vec<Published>, reply: &mut Reply) {
-        for Published { publication, counted_at } in published {
+        for Published { publication, counted_at, .. } in published {
             let receivers = self.publish(publication);
             if let (Some(position), Reply::Array(items)) = (counted_at, &mut *reply) {
                 items[position] = receivers;

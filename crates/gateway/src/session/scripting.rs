@@ -10,10 +10,12 @@ use onetrip_driver::{Client, Outcome, Recipient, Sent, UserId};
 use onetrip_transport::Access;
 use tokio::sync::mpsc;
 
+use super::block::Missing;
 use super::state::{Handled, Session};
 use super::verbs::unknown_subcommand;
 use crate::replies::{Purpose, reply_of};
-use crate::scripts::Sha;
+use crate::scripts::{self, Sha};
+use crate::settling::in_doubt;
 
 const MAX_EXISTS_SCRIPTS: usize = 1024;
 
@@ -24,8 +26,8 @@ impl Session {
                 self.require(Access::ReadWrite, "script load")?;
                 let (command, sha) = (Command::store_script(source)?, Sha::of(source));
                 // At once, so that an EVALSHA right behind it need not wait.
-                self.shared.scripts.insert(sha, source, u64::MAX);
-                self.submit(command, Purpose::Stored { sha, answers: true });
+                self.shared.scripts.insert(sha, source, None);
+                self.submit(command, Purpose::Loaded(sha));
                 Ok(())
             }
             (b"EXISTS", shas) if (1..=MAX_EXISTS_SCRIPTS).contains(&shas.len()) => {
@@ -38,52 +40,89 @@ impl Session {
     }
 
     /// As in Redis, a script that has been run by EVAL can be run by EVALSHA for a good while.
-    pub(super) fn keep_script(&mut self, source: &[u8]) {
+    pub(super) fn keep_script(&mut self, source: &[u8]) -> Handled {
         if !self.may_write() || source.len() > limits::SCRIPT_BYTES {
-            return;
+            return Ok(());
         }
-        let (sha, now_ms) = (Sha::of(source), self.shared.client.date_ms());
-        if !self.shared.scripts.is_fresh(sha, now_ms)
-            && let Ok(command) = Command::keep_script(source, now_ms)
-        {
-            self.shared.scripts.insert(sha, source, now_ms + limits::EVAL_SCRIPT_MS / 2);
-            self.submit(command, Purpose::Stored { sha, answers: false });
+        let sha = Sha::of(source);
+        if !self.shared.scripts.is_fresh(sha, self.shared.client.date_ms()) {
+            self.time_of_sending(true)?;
+            let tried = self.replies.expect_signal(Purpose::Withheld(None), self.version);
+            scripts::keep(&self.shared, self.client_of_user(), sha, source, tried);
         }
-    }
-
-    pub(super) fn handle_stored(&mut self, sha: Sha, reply: Reply) -> Reply {
-        if reply.is_error() {
-            self.shared.scripts.remove(sha);
-        }
-        reply
+        Ok(())
     }
 
     pub(super) fn find_script(&mut self, op: Op, once: Option<Once>) -> Handled {
         let Some(sha) = op.script_sha().and_then(|sha| Sha::parse(sha)) else {
             return self.run_script(op, once, None);
         };
-        if let Some(source) = self.shared.scripts.get(sha) {
-            return self.run_script(op, once, Some(source));
+        match self.shared.scripts.get(sha) {
+            // If it ran before the script is stored, its repeat could get NOSCRIPT at another node.
+            Some((source, false)) if once.is_some() => {
+                self.keep_script(&source)?;
+                self.after_earlier(async {}, move |session, ()| {
+                    match session.shared.scripts.get(sha) {
+                        Some((_, false)) => {
+                            Err(Reply::error("TRYAGAIN the script is not stored yet"))
+                        }
+                        _ => session.find_script(op, once),
+                    }
+                })
+            }
+            Some((source, _)) => self.run_script(op, once, Some(source)),
+            None => {
+                let (client, fetch) =
+                    (self.client_of_user(), Command::fetch_script(sha.as_bytes()));
+                let fetch = |sent| async move {
+                    source_of(reply_of(client.submit_sent_at(fetch, sent).await))
+                };
+                self.look_up(fetch, move |session, source| {
+                    source.iter().for_each(|it| session.shared.scripts.insert(sha, it, Some(0)));
+                    session.run_script(op, once, source)
+                })
+            }
         }
-        let fetch = self.client_of_user().submit(Command::fetch_script(sha.as_bytes()));
-        self.after(fetch, move |session, outcome| {
+    }
+
+    /// Fetches the code that a command needs. After a failure, a command has only the timeout that
+    /// counts from its arrival, or a pipeline would take the sum of its commands' timeouts.
+    pub(super) fn look_up<
+        T: Send + 'static,
+        F: Future<Output = Result<T, Reply>> + Send + 'static,
+    >(
+        &mut self,
+        fetch: impl FnOnce(Sent) -> F,
+        then: impl FnOnce(&mut Session, T) -> Handled + Send + 'static,
+    ) -> Handled {
+        let sent = self.time_of_sending(!self.has_look_up_failed)?;
+        self.shared.client.check_deadline(sent)?;
+        self.after(fetch(sent), |session, fetched| {
+            session.has_look_up_failed = fetched.is_err();
             // Whatever became of the read, the script has not been sent.
             let unread = |_| Reply::error("TRYAGAIN the script could not be read from the cluster");
-            let source = source_of(reply_of(outcome)).map_err(unread)?;
-            source.iter().for_each(|source| session.shared.scripts.insert(sha, source, 0));
-            session.run_script(op, once, source)
+            then(session, fetched.map_err(unread)?)
         })
     }
 
     fn run_script(&mut self, mut op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
-        match source {
-            Some(source) => op.supply_script(source),
+        let is_grouped = self.batch.is_some() && once.is_none();
+        match (source, &mut self.block) {
+            (Some(source), Some(block)) => block.note_missing(Missing::Source(source)),
+            (Some(source), None) => op.supply_script(source),
             // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL
             // refused. In a batch it is sent, or a repeat could run it after the caller's EVAL.
-            None if self.block.is_none() && (self.batch.is_none() || once.is_some()) => {
+            (None, None) if !is_grouped => {
                 return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
             }
-            None => {}
+            (None, _) => {}
+        }
+        match op.apply_script_flags() {
+            // Under version 0.4 this error ends the round, but only if the script is known. So
+            // nobody can tell which groups an earlier send has formed.
+            Err(_) if is_grouped && self.may_have_met_0_4() => return Err(in_doubt()),
+            Err(Reply::Error(error)) if is_grouped && self.is_under_0_5() => op.fail_script(&error),
+            applied => applied?,
         }
         self.run(op, once)
     }

@@ -95,7 +95,8 @@ impl Session {
         mode.prune(first_unanswered);
         let is_free = |tag| mode.tags.get(tag).is_none_or(|it| it.stream_end <= first_unanswered);
         // An EXEC would not notice that what was read after its WATCH was older than that.
-        let may_be_stale = !mode.max_age.is_zero() && self.watches.keys.is_empty();
+        let may_be_stale =
+            !mode.max_age.is_zero() && self.watches.keys.is_empty() && !command.has_watches();
         let is_plain_read = command.read_only && transaction::can_run(&command) && !tags.is_empty();
         if may_be_stale && is_plain_read && tags.iter().all(is_free) {
             let unanswered = Arc::new(Mutex::new(Some((command.clone(), recipient, ticket))));

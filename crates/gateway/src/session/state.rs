@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
-use onetrip_driver::{Client, Error, Intake, Recipient, Sent, StreamId, Uptime, UserId, moment};
+use onetrip_driver::{Client, Error, Intake, Recipient, Sent, StreamId, Uptime, UserId};
 use onetrip_protocol::deadline;
 use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{Access, BoxFuture};
@@ -76,6 +76,10 @@ pub struct Session {
     pub(super) watch_loop: Option<Box<WatchLoop>>,
     /// The ticket of that loop's EXEC, while it is under way.
     pub(super) watched_exec: Option<u64>,
+    /// Its last change of the libraries is answered before this ticket.
+    pub(super) changes_libraries_until: u64,
+    /// Its last try to fetch a script or the libraries has failed.
+    pub(super) has_look_up_failed: bool,
     /// Set while CLIENT TRACKING is on.
     pub(super) caching: Option<Box<Caching>>,
     /// Set from BATCH to its last command.
@@ -120,6 +124,8 @@ impl Session {
             watches: Watches::default(),
             watch_loop: None,
             watched_exec: None,
+            changes_libraries_until: 0,
+            has_look_up_failed: false,
             caching: None,
             batch: None,
             suspended: None,
@@ -221,7 +227,7 @@ impl Session {
         if self.batch.is_some() {
             return self.gather(op, once);
         }
-        self.submit(Command::single(&op, once.as_ref(), moment())?, Purpose::Answer);
+        self.submit_request(self.single_of(&op, once.as_ref())?, Purpose::Answer);
         reuse_words(op.into_words());
         Ok(())
     }
@@ -337,13 +343,6 @@ impl Session {
         self.after(work, then)?;
         self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = true);
         Ok(())
-    }
-
-    pub(super) fn answer_in_turn(
-        &mut self,
-        work: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
-    ) -> Handled {
-        self.after_earlier(work, |session, reply| session.answer(reply?))
     }
 
     pub(super) fn queue(&mut self, op: Op) -> Handled {

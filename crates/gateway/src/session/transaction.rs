@@ -1,12 +1,14 @@
 //! MULTI, EXEC and WATCH. A block is gathered here, and goes to the client as one command.
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Once, Reply, limits};
+use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_driver::moment;
+use onetrip_transport::Access;
 
-use super::batch::not_begun;
-use super::block::Block;
-use super::state::{Handled, Session};
+use super::batch::{SKIPPED, not_begun};
+use super::block::{Block, Missing, Watches};
+use super::state::{Handled, Session, too_large};
+use crate::libraries::LibrariesCopy;
 use crate::replies::Purpose;
 
 impl Session {
@@ -48,8 +50,14 @@ impl Session {
 
     fn run_block(&mut self, block: Block, once: Option<Once>) -> Handled {
         let watches = self.watches.take();
+        if self.is_answered() {
+            return self.answer(SKIPPED);
+        }
         if self.batch.as_ref().is_some_and(|batch| batch.has_failed) {
             return Err(not_begun());
+        }
+        if block.has_met_passing_failure && once.is_some() {
+            return Err(Reply::error("TRYAGAIN a command of the transaction could not be queued"));
         }
         if block.doomed {
             return Err(Reply::error(
@@ -59,14 +67,63 @@ impl Session {
         if watches.broken {
             return Err(Reply::error("TRYAGAIN a WATCH failed, so the transaction was discarded"));
         }
-        self.watched_exec = self.watch_loop.is_some().then(|| self.replies.next_ticket());
-        if self.batch.is_some() {
-            return self.exec_in_batch(block.ops, watches, once);
+        if block.calls().next().is_none() {
+            return self.send_block(block, watches, once, None);
         }
-        self.submit(
-            Command::block(&block.ops, &watches.marked, once.as_ref(), moment())?,
-            Purpose::Answer,
-        );
+        let current = self.current_libraries(block.calls());
+        self.with_libraries(current, move |session, copy| {
+            session.send_block(block, watches, once, Some(&copy))
+        })
+    }
+
+    fn send_block(
+        &mut self,
+        Block { mut ops, missing, .. }: Block,
+        mut watches: Watches,
+        once: Option<Once>,
+        copy: Option<&LibrariesCopy>,
+    ) -> Handled {
+        let supplied = self.supply(&mut ops, missing, copy);
+        let once = once.or(self.enter_block(&ops, &mut watches));
+        let request = match supplied {
+            Ok(()) => self.block_of(&ops, &watches.marked, once.as_ref())?,
+            Err(error) => self.refusal_of(&ops, once.as_ref(), error)?,
+        };
+        self.watched_exec = self.watch_loop.is_some().then(|| self.replies.next_ticket());
+        self.submit_request(request, Purpose::Answer);
+        Ok(())
+    }
+
+    /// Gives the ops what they lack, and stops as soon as they are too large for a request.
+    fn supply(
+        &self,
+        ops: &mut [Op],
+        missing: Vec<(usize, Missing)>,
+        copy: Option<&LibrariesCopy>,
+    ) -> Handled {
+        let mut bytes = 0;
+        for (position, missing) in missing {
+            let op = &mut ops[position];
+            match missing {
+                Missing::Source(source) => {
+                    op.supply_script(source);
+                    if let Err(Reply::Error(error)) = op.apply_script_flags() {
+                        op.fail_script(&error);
+                    }
+                }
+                Missing::Library(call) => {
+                    let script = self.script_in_place_of(&call, copy.expect("it has calls"))?;
+                    if script.writes() {
+                        self.require(Access::ReadWrite, "write")?;
+                    }
+                    *op = script;
+                }
+            }
+            bytes += op.size();
+            if bytes > limits::REQUEST_BYTES {
+                return Err(too_large());
+            }
+        }
         Ok(())
     }
 

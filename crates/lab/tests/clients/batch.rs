@@ -6,6 +6,11 @@ use onetrip_lab::Fault;
 use crate::Cluster;
 use crate::wire::Wire;
 
+/// A script that is taken for its leader's refusal, since it answers in the very same words.
+fn refused() -> String {
+    format!("\"return redis.error_reply('TRYAGAIN {}')\"", onetrip_protocol::deadline::REFUSAL)
+}
+
 fn open(cluster: &Cluster, node: usize) -> Wire {
     Wire::open(&cluster.node(node).resp)
 }
@@ -44,7 +49,7 @@ fn nothing_runs_behind_a_failed_command_of_its_tags_until_the_repeat() {
     wire.expect(&[
         ("BATCH t 4", "+OK"),
         ("SET other 1", "+OK"),
-        ("ONCE refused EVAL \"return redis.error_reply('TRYAGAIN no')\" 1 {a}save", "-TRYAGAIN"),
+        (&format!("ONCE refused EVAL {} 1 {{a}}save", refused()), "-TRYAGAIN"),
         ("SET {a}unlocked 1", "-TRYAGAIN"),
         ("DBSIZE", "-TRYAGAIN"),
         ("GET {a}unlocked", "$-1"),
@@ -62,7 +67,7 @@ fn a_read_is_not_answered_ahead_of_a_failed_read_of_its_tag() {
     open(&cluster, 0).expect(&[
         ("BATCH t 4", "+OK"),
         ("GET {a}gold", "$-1"),
-        ("EVAL_RO \"return redis.error_reply('TRYAGAIN no')\" 1 {a}version", "-TRYAGAIN"),
+        (&format!("EVAL_RO {} 1 {{a}}version", refused()), "-TRYAGAIN"),
         ("GET {a}save", "-TRYAGAIN"),
         ("GET other", "$-1"),
     ]);
@@ -107,7 +112,10 @@ fn a_repeat_has_the_same_groups_whether_or_not_a_script_is_known() {
 fn a_scripts_own_error_invites_no_repeat() {
     let cluster = Cluster::start("single-node", |options| options);
     open(&cluster, 0).expect(&[
-        ("BATCH t 3", "+OK"),
+        ("BATCH read 1", "+OK"),
+        ("EVAL_RO \"return {err='TRYAGAIN at nine'}\" 1 a", "-ERR the script returned: TRYAGAIN"),
+        ("BATCH t 4", "+OK"),
+        ("ONCE own EVAL \"return {err='TRYAGAIN at nine'}\" 1 a", "-ERR the script returned: TRY"),
         ("EVAL \"return {err='UNKNOWN_ITEM'}\" 1 a", "-UNKNOWN_ITEM"),
         ("EVAL \"return redis.error_reply('UNKNOWN item')\" 1 a", "-ERR the script returned: UNK"),
         ("DBSIZE", ":0"),
@@ -124,7 +132,7 @@ fn a_repeat_runs_neither_a_script_that_was_unknown_nor_a_flush() {
         ("FLUSHDB", "+OK"),
         ("SET kept 1", "+OK"),
         ("BATCH flush 2 AGAIN 50 0", "+OK"),
-        ("FLUSHDB", "-ERR this FLUSHDB may or may not"),
+        ("FLUSHDB", "+OK"),
         ("SET kept 1", "+OK"),
         ("GET kept", "$1"),
         ("BATCH hash 1", "+OK"),

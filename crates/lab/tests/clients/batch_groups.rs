@@ -1,7 +1,7 @@
 //! The groups and tokens that release 0.4.0 forms for a batch.
 //!
-//! A repeat may reach a later release than its first send did, and a write that it put under another
-//! token would run twice. So no expectation here may change, whatever the active version.
+//! A repeat may reach a later release than its first send did, and a write that it put under
+//! another token would run twice. So no expectation here may change, whatever the active version.
 
 use onetrip_commands::sha1_hex;
 

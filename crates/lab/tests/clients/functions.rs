@@ -1,5 +1,8 @@
 //! FUNCTION, FCALL and the flags of scripts.
 
+use onetrip_commands::sha1_hex;
+use onetrip_lab::Fault;
+
 use crate::Cluster;
 use crate::wire::Wire;
 
@@ -88,4 +91,75 @@ fn a_script_that_is_flagged_not_to_write_cannot() {
         let reply = wire.call(&["EVALSHA", &sha[1..], "1", "n"]).text;
         assert!(reply.starts_with(start), "{line}: {reply}");
     }
+}
+
+fn load_version(wire: &mut Wire, version: &str) {
+    let library = format!(
+        "#!lua name=notes\nredis.register_function('note', function(keys) \
+         return redis.call('APPEND', keys[1], '{version} ') end)"
+    );
+    assert_eq!(wire.insist(&["FUNCTION", "LOAD", "REPLACE", &library]), "$notes");
+}
+
+fn cut_off(cluster: &Cluster, node: usize) {
+    cluster.fault(Fault::Cut { regions: vec![cluster.node(node).region], one_way: false }).unwrap();
+}
+
+#[test]
+fn a_queued_call_runs_the_code_that_its_exec_finds() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let [mut admin, mut game] = [0, 0].map(|at| Wire::open(&cluster.node(at).resp));
+    load_version(&mut admin, "old");
+    game.expect(&[("MULTI", "+OK"), ("FCALL note 1 log", "+QUEUED")]);
+    load_version(&mut admin, "new");
+    game.expect(&[("EXEC", "*1"), ("GET log", "$new")]);
+}
+
+#[test]
+fn a_call_that_is_held_up_does_not_run_old_code_after_the_new() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
+    let [mut admin, mut game] = [0, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    load_version(&mut admin, "old");
+    game.insist(&["FCALL", "note", "1", "other"]);
+    cut_off(&cluster, 2);
+    game.write(b"FCALL note 1 log\r\n").unwrap();
+    load_version(&mut admin, "new");
+    admin.insist(&["ONCE", "t", "FCALL", "note", "1", "log"]);
+    cluster.fault(Fault::Heal).unwrap();
+    game.read().unwrap();
+    let log = admin.insist(&["GET", "log"]);
+    assert!(log.ends_with("new "), "{log}");
+}
+
+#[test]
+fn writes_behind_many_loads_keep_their_deadlines() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let load = |n| {
+        format!(
+            r##"FUNCTION LOAD "#!lua name=l{n}\nredis.register_function('f{n}', function() return {n} end)""##
+        )
+    };
+    let mut lines = Vec::from_iter((0..6).map(load));
+    lines.extend(["INCR n".into(), "FCALL f5 1 n".into()]);
+    let replies = Wire::open(&cluster.node(0).resp).pipeline(&lines);
+    let replies = Vec::from_iter(replies.iter().map(|reply| &reply.text[..]));
+    assert_eq!(replies, ["$l0", "$l1", "$l2", "$l3", "$l4", "$l5", ":1", ":5"]);
+}
+
+#[test]
+fn a_script_becomes_known_though_its_first_storing_has_failed() {
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("leader_regions", "us-east").set("request_timeout_ms", 3000)
+    });
+    let [mut other, mut game] = [0, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    let (script, sha) = ("return 7", sha1_hex(b"return 7"));
+    // On a crowded machine, the node may have lost its lease before it reads the EVAL.
+    let mut is_taken = false;
+    while !is_taken {
+        game.insist(&["SET", "ready", "1"]);
+        cut_off(&cluster, 2);
+        is_taken = !game.call(&["EVAL", script, "0"]).text.contains("majority of regions lately");
+        cluster.fault(Fault::Heal).unwrap();
+    }
+    other.until(&["EVALSHA", &sha, "0"], |reply| reply == ":7");
 }

@@ -8,11 +8,14 @@ mod caching;
 #[path = "../common/mod.rs"]
 mod common;
 mod differential;
+mod every_verb;
 mod functions;
 mod gateway;
 mod library;
+mod long_requests;
 mod monitoring;
 mod overload;
+mod repeats;
 mod security;
 mod slots;
 mod starvation;

@@ -8,8 +8,8 @@ use onetrip_lab::check::health::PATIENCE;
 use crate::Cluster;
 use crate::wire::Wire;
 
-fn try_deposit(wire: &mut Wire) -> bool {
-    wire.call(&["WATCH", "bank"]);
+fn try_deposit(wire: &mut Wire, watches: &[String]) -> bool {
+    wire.pipeline(watches);
     let gold: u64 = wire.call(&["GET", "bank"]).text[1..].parse().unwrap();
     wire.expect(&[("MULTI", "+OK"), (&format!("SET bank {}", gold + 1), "+QUEUED")]);
     wire.call(&["EXEC"]).text == "*1"
@@ -17,6 +17,36 @@ fn try_deposit(wire: &mut Wire) -> bool {
 
 #[test]
 fn a_far_loop_gets_its_turn_beside_one_that_never_rests() {
+    take_turns(|_| vec!["WATCH bank".into()]);
+}
+
+#[test]
+fn a_far_loop_gets_its_turn_at_a_late_key_of_its_second_watch() {
+    take_turns(|own| {
+        let others = String::from_iter((0..10).map(|number| format!(" {own}{number}")));
+        vec![format!("WATCH {own}"), format!("WATCH{others} bank")]
+    });
+}
+
+#[test]
+fn a_block_of_reads_goes_by_its_watch_though_reads_may_be_stale() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
+    let [mut writer, mut reader] = [0, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    reader.expect(&[("READONLY 60000", "+OK")]);
+    for round in 0..10 {
+        reader.expect(&[("WATCH bank", "+OK")]);
+        let is_changed = round % 2 == 0;
+        if is_changed {
+            writer.expect(&[("INCR bank", ":")]);
+        }
+        let reply = if is_changed { "*-1" } else { "*1" };
+        reader.expect(&[("MULTI", "+OK"), ("GET bank", "+QUEUED"), ("EXEC", reply)]);
+    }
+}
+
+/// `watches` gives the commands with which a loop begins, given a key of its own.
+fn take_turns(watches: impl Fn(&str) -> Vec<String>) {
+    let [near_watches, far_watches] = ["{bank}near", "{bank}far"].map(watches);
     let cluster =
         Cluster::start("five-regions", |options| options.set("leader_regions", "us-east"));
     let [mut near, mut far] = [0, 3].map(|at| Wire::open(&cluster.node(at).resp));
@@ -24,8 +54,9 @@ fn a_far_loop_gets_its_turn_beside_one_that_never_rests() {
     let (is_done, began) = (AtomicBool::new(false), Instant::now());
     let tries = || (0..).take_while(|_| !is_done.load(SeqCst) && began.elapsed() < PATIENCE);
     let (near_count, far_count) = std::thread::scope(|scope| {
-        let near_count = scope.spawn(|| tries().filter(|_| try_deposit(&mut near)).count());
-        let far_count = tries().filter(|_| try_deposit(&mut far)).take(3).count();
+        let near_count =
+            scope.spawn(|| tries().filter(|_| try_deposit(&mut near, &near_watches)).count());
+        let far_count = tries().filter(|_| try_deposit(&mut far, &far_watches)).take(3).count();
         is_done.store(true, SeqCst);
         (near_count.join().unwrap(), far_count)
     });

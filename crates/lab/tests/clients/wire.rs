@@ -3,8 +3,9 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use onetrip_lab::check::health::PATIENCE;
 use onetrip_transport::{ClientTls, MaybeTls};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +63,30 @@ impl Wire {
         onetrip_lab::resp::encode(&mut request, words);
         self.write(&request).unwrap();
         self.read().expect("the connection ended")
+    }
+
+    /// The first reply that invites no repeat.
+    pub fn insist(&mut self, words: &[&str]) -> String {
+        self.until(words, |reply| !reply.starts_with("-TRYAGAIN") && !reply.starts_with("-UNKNOWN"))
+    }
+
+    pub fn until(&mut self, words: &[&str], is_wanted: impl Fn(&str) -> bool) -> String {
+        let began = Instant::now();
+        loop {
+            let reply = self.call(words).text;
+            if is_wanted(&reply) {
+                return reply;
+            }
+            assert!(began.elapsed() < PATIENCE, "{words:?}: {reply}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Sends all the inline commands at once, and returns their replies.
+    pub fn pipeline(&mut self, lines: &[impl AsRef<str>]) -> Vec<Raw> {
+        let commands: String = lines.iter().map(|line| format!("{}\r\n", line.as_ref())).collect();
+        self.write(commands.as_bytes()).unwrap();
+        lines.iter().map(|_| self.read().expect("the connection ended")).collect()
     }
 
     /// Sends all the inline commands at once. Each reply must start as given.

@@ -105,6 +105,15 @@ impl onetrip_gateway::Admin for AdminCommands {
         self.server.tracking.clone()
     }
 
+    fn libraries(&self) -> Arc<onetrip_gateway::LibrariesCopies> {
+        self.server.libraries.clone()
+    }
+
+    fn may_use_libraries_older_than(&self, age: std::time::Duration) -> BoxFuture<bool> {
+        let server = self.server.clone();
+        Box::pin(async move { crate::node::may_use_libraries_older_than(&server, age).await })
+    }
+
     fn watch_turns(&self) -> &WatchTurns {
         &self.server.watch_turns
     }

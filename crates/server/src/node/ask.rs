@@ -52,6 +52,9 @@ impl Question {
             Question::Seed => {
                 Answer::Seed(server.cluster_note.correct(server.config.seed()).encode())
             }
+            Question::UsesLibrariesOlderThan(age) => {
+                Answer::UsesOlderLibraries(server.libraries.uses_one_older_than(age))
+            }
             Question::HasMap(version) => {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
                 Answer::HasMap(has_map.await.is_ok())
@@ -107,6 +110,14 @@ pub async fn find_cursor(server: &Server, cursor: u64) -> Option<Bytes> {
         }
     }
     is_any_silent.then(Bytes::new)
+}
+
+/// False only if every node says that it does not.
+pub async fn may_use_libraries_older_than(server: &Server, age: Duration) -> bool {
+    let Some(map) = server.node_state().map.clone() else { return true };
+    let answers = ask_all(server, Question::UsesLibrariesOlderThan(age)).await;
+    map.present()
+        .any(|node| !matches!(answers.get(&node.id), Some(Answer::UsesOlderLibraries(false))))
 }
 
 /// The answers that came in time.

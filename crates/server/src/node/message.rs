@@ -87,6 +87,8 @@ pub enum Question {
         boot: BootId,
         date_ms: Option<u64>,
     },
+    /// Whether a call may still run by a copy of the libraries of functions that is so old.
+    UsesLibrariesOlderThan(Duration),
 }
 
 impl Question {
@@ -95,6 +97,7 @@ impl Question {
         match self {
             Question::TrustDiskOf { .. } => Version::V0_5,
             Question::Backup(BackupQuestion::LogMarkerForCursor { .. }) => Version::V0_5,
+            Question::UsesLibrariesOlderThan(_) => Version::V0_5,
             _ => Version::V0_4,
         }
     }
@@ -118,6 +121,7 @@ pub enum Answer {
     Activity(Report, Latencies),
     Done,
     ScanCursor(Option<Bytes>),
+    UsesOlderLibraries(bool),
 }
 
 /// Asks one node for the changes in some of its shards.

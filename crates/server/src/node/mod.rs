@@ -24,7 +24,7 @@ mod server;
 mod state;
 mod usage;
 
-pub use ask::{ask_all, ask_each, find_cursor, redis_addresses};
+pub use ask::{ask_all, ask_each, find_cursor, may_use_libraries_older_than, redis_addresses};
 pub use event::Event;
 pub use full_disks::FullDisks;
 pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};

@@ -46,6 +46,7 @@ pub struct Server {
     pub full_disks: FullDisks,
     pub tracking: Arc<Tracking>,
     pub watch_turns: WatchTurns,
+    pub libraries: Arc<onetrip_gateway::LibrariesCopies>,
     pub polls: Polls,
     pub recent: Recent,
     /// Written by the driver alone.
@@ -90,6 +91,7 @@ impl Server {
             full_disks: FullDisks::default(),
             tracking: Arc::default(),
             watch_turns: WatchTurns::default(),
+            libraries: Arc::default(),
             polls,
             recent,
             node_state,

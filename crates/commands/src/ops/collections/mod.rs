@@ -53,11 +53,15 @@ fn score(word: &[u8], error: &str, meter: &Meter) -> Result<f64, Reply> {
 }
 
 fn score_text(score: f64, meter: &Meter) -> Result<String, Reply> {
-    meter.charge_ahead(if text::is_plain_integer(score) {
-        cost::CELL_VISITED
+    if text::is_plain_integer(score) {
+        meter.charge_ahead(cost::CELL_VISITED)?;
+    } else if meter.is_under_0_5.get()
+        && let Some(text) = text::everyday_double(score)
+    {
+        return meter.charge_ahead(cost::EVERYDAY_DOUBLE).map(|()| text);
     } else {
-        cost::printing(score)
-    })?;
+        meter.charge_ahead(cost::printing(score))?;
+    }
     Ok(text::general(score, 17))
 }
 

@@ -1,0 +1,170 @@
+//! Turns ops into requests whose repeats get their first replies.
+//!
+//! Two sends of the same words can become different ops, since scripts get known and libraries
+//! change. So under a token, no refusal that depends on those is answered without asking the token.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use onetrip_commands::restore::Gate;
+use onetrip_commands::{Command, Once, Op, Reply, Watch, token};
+use onetrip_driver::{Error, Outcome, Recipient, Sent, moment};
+use onetrip_protocol::version::Version;
+use parking_lot::Mutex;
+
+use super::state::Session;
+use crate::replies::{Purpose, invites_repeat};
+
+pub(super) struct Request {
+    pub command: Command,
+    /// Asks the token by the fingerprint that the other version gives, if that differs.
+    second_try: Option<Command>,
+    libraries_in_use: Vec<Arc<()>>,
+    /// It is a batch's lone script, whose own error must not invite a repeat.
+    marks_own_error: bool,
+}
+
+impl Session {
+    pub(super) fn is_under_0_5(&self) -> bool {
+        self.shared.client.version().has(Version::V0_5)
+    }
+
+    pub(super) fn single_of(&self, op: &Op, once: Option<&Once>) -> Result<Request, Reply> {
+        let is_under_0_5 = self.is_under_0_5();
+        let single = |op: &Op| {
+            let command = Command::single(op, once, moment())?;
+            Ok(if is_under_0_5 { command.under_0_5() } else { command })
+        };
+        let command = match single(op) {
+            Err(error) if op.is_function_call() && is_under_0_5 => {
+                single(&op.by_hash())?.refused_with(&error).ok_or(error)?
+            }
+            command => command?,
+        };
+        let libraries_in_use = Vec::from_iter(op.libraries_in_use());
+        let marks_own_error = self.batch.is_some() && op.is_script();
+        Ok(Request { command, second_try: None, libraries_in_use, marks_own_error })
+    }
+
+    pub(super) fn block_of(
+        &self,
+        ops: &[Op],
+        watches: &[Watch],
+        once: Option<&Once>,
+    ) -> Result<Request, Reply> {
+        self.with_both_fingerprints(ops, |ops, is_under_0_5| {
+            let command = Command::block(ops, watches, once, moment())?;
+            Ok(if is_under_0_5 { command.under_0_5() } else { command })
+        })
+        .or_else(|error| self.refusal_of(ops, once, error))
+    }
+
+    /// A request that answers `error`, unless this block has run under the token.
+    pub(super) fn refusal_of(
+        &self,
+        ops: &[Op],
+        once: Option<&Once>,
+        error: Reply,
+    ) -> Result<Request, Reply> {
+        if once.is_none() {
+            return Err(error);
+        }
+        self.with_both_fingerprints(&Vec::from_iter(ops.iter().map(Op::by_hash)), |ops, _| {
+            Command::block(ops, &[], once, moment())?.refused_with(&error).ok_or(error.clone())
+        })
+    }
+
+    /// Release 0.4.0 takes the fingerprint of a `#!lua` script only after rewriting it, so that an
+    /// EVALSHA has another once its script is known. Its gateways understand no other.
+    fn with_both_fingerprints(
+        &self,
+        ops: &[Op],
+        command_of: impl Fn(&[Op], bool) -> Result<Command, Reply>,
+    ) -> Result<Request, Reply> {
+        let (is_under_0_5, differ) = (self.is_under_0_5(), ops.iter().any(Op::is_rewritten));
+        let under = |is_0_5: bool| match differ && !is_0_5 {
+            true => command_of(&Vec::from_iter(ops.iter().map(Op::as_rewritten)), false),
+            false => command_of(ops, is_0_5),
+        };
+        let ask = || under(!is_under_0_5).ok()?.refused_with(&Reply::error(token::REUSED));
+        Ok(Request {
+            command: under(is_under_0_5)?,
+            second_try: differ.then(ask).flatten(),
+            libraries_in_use: ops.iter().filter_map(Op::libraries_in_use).collect(),
+            marks_own_error: false,
+        })
+    }
+
+    pub(super) fn submit_request(&mut self, request: Request, purpose: Purpose) {
+        let (recipient, ticket) = self.replies.expect(purpose, self.version, &request.command);
+        self.send_request(request, recipient, ticket);
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        Request { command, second_try, libraries_in_use, marks_own_error }: Request,
+        recipient: Arc<dyn Recipient>,
+        ticket: u64,
+    ) {
+        if second_try.is_none() && libraries_in_use.is_empty() && !marks_own_error {
+            return self.send(command, recipient, ticket);
+        }
+        let (client, thread) = (self.client_of_user(), self.replies.thread().clone());
+        let finish = on_outcome(move |mut outcome| {
+            match (&mut outcome, second_try) {
+                (Ok(done), Some(ask))
+                    if Reply::decode(&done.reply) == Reply::error(token::REUSED) =>
+                {
+                    thread.spawn(async move {
+                        let outcome = client.submit_sent_at(ask, Sent::own_work()).await;
+                        recipient.complete(ticket, outcome);
+                    });
+                    return;
+                }
+                (Ok(done), _) if marks_own_error => mark_own_error(&mut done.reply),
+                (Err(Error::Unknown(_)), _) => {
+                    // It may yet run, until its deadline.
+                    thread.spawn(async move {
+                        tokio::time::sleep(client.request_timeout()).await;
+                        drop(libraries_in_use);
+                    });
+                }
+                _ => {}
+            }
+            recipient.complete(ticket, outcome);
+        });
+        self.send(command, finish, ticket);
+    }
+}
+
+/// A script that has run may have returned any error, and no repeat would get another.
+pub(super) fn as_final(answer: Reply) -> Reply {
+    match &answer {
+        Reply::Error(text) if invites_repeat(&answer) => {
+            Reply::error(format!("ERR the script returned: {text}"))
+        }
+        _ => answer,
+    }
+}
+
+/// The same for an encoded reply, which may have messages in front. Of a leader's refusals, only
+/// that of a closed gate comes as a reply.
+fn mark_own_error(encoded: &mut Bytes) {
+    let reply = Reply::decode(encoded);
+    if invites_repeat(&reply) && *encoded != Gate::refusal() {
+        let messages = &encoded[..encoded.len() - reply.encode().len()];
+        *encoded = [messages, &as_final(reply).encode()].concat().into();
+    }
+}
+
+/// The recipient of one outcome. `take` runs on any thread, and must not submit or block.
+pub(super) fn on_outcome(take: impl FnOnce(Outcome) + Send + 'static) -> Arc<dyn Recipient> {
+    struct OnOutcome<F>(Mutex<Option<F>>);
+
+    impl<F: FnOnce(Outcome) + Send + 'static> Recipient for OnOutcome<F> {
+        fn complete(&self, _: u64, outcome: Outcome) {
+            self.0.lock().take().expect("a command has one outcome")(outcome);
+        }
+    }
+    Arc::new(OnOutcome(Mutex::new(Some(take))))
+}

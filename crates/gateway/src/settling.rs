@@ -1,0 +1,168 @@
+//! Gives a batch's command one outcome, if it cannot run under a token as a command on data does.
+//!
+//! Everything here *settles* a value: it offers the value to a token, which keeps the first one
+//! that it is offered. A read settles its reply. A send that wants to run an effect first settles a
+//! random number, and has its [`Turn`] only if it gets its own back. It then settles the effect's
+//! reply under that number, where the other sends look for it. If that reply is TRYAGAIN, they
+//! compete for the next turn.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Once, Reply, limits};
+use onetrip_driver::{Client, Sent, moment};
+use tokio::time::{sleep, timeout};
+
+use crate::replies::{is_try_again, reply_of};
+
+/// Leaves room in the request for the token.
+const SETTLED_BYTES: usize = limits::REQUEST_BYTES - 1024;
+/// For how long an effect's reply waits to be settled. That goes on after it has been given.
+const WAIT_FOR_REPORT: Duration = Duration::from_secs(2);
+const REPORT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// The tokens of one place in a batch. They have the batch's token as their tag.
+#[derive(Clone)]
+pub struct Place {
+    pub client: Client,
+    pub batch: Bytes,
+    pub number: usize,
+    pub sent: Sent,
+}
+
+pub enum Claim {
+    Won(Turn),
+    /// Another send has had the turn, and has left this reply, if any.
+    Lost(Option<Reply>),
+}
+
+/// The right to run an effect. Dropping it passes it on to the next send.
+pub struct Turn(Option<Begun>);
+
+/// A turn whose effect may have run. Dropping it leaves the other sends in doubt.
+pub struct Begun {
+    place: Place,
+    holder: i64,
+}
+
+pub fn in_doubt() -> Reply {
+    Reply::error("UNKNOWN an earlier send of this batch may have run this command")
+}
+
+impl Place {
+    /// The first reply that any send has got to a read, given this send's.
+    pub async fn first_reply(mut self, reply: Reply) -> Result<Reply, Reply> {
+        // A read such as KEYS may take longer than a timeout.
+        self.sent = Sent::own_work();
+        if reply.size() <= SETTLED_BYTES {
+            return self.settle("reply", reply).await;
+        }
+        let stand_in = Reply::error(format!(
+            "ERR this read's first reply was too large to keep for a repeat of its batch ({:x})",
+            rand::random::<u64>()
+        ));
+        let first = self.settle("reply", stand_in.clone()).await?;
+        Ok(if first == stand_in { reply } else { first })
+    }
+
+    /// Competes with the batch's other sends for running an effect.
+    pub async fn claim(&self) -> Result<Claim, Reply> {
+        let (own, mut name) = (rand::random(), "turn".to_owned());
+        loop {
+            // It is made first, since the offer may be taken though we never hear of that.
+            let turn = Turn(Some(Begun { place: self.clone(), holder: own }));
+            let holder = match self.settle(&name, Reply::Int(own)).await {
+                Ok(Reply::Int(holder)) => holder,
+                Err(error) if is_try_again(&error) => {
+                    turn.spend();
+                    return Err(error);
+                }
+                Ok(error) | Err(error) => {
+                    turn.begin().report(&unused()).await;
+                    return Err(error);
+                }
+            };
+            if holder == own {
+                return Ok(Claim::Won(turn));
+            }
+            turn.spend();
+            let report = report_of(holder);
+            if !self.is_settled(&report).await? {
+                return Ok(Claim::Lost(None));
+            }
+            match self.settle(&report, in_doubt()).await? {
+                reply if is_try_again(&reply) => name = format!("turn after {holder:x}"),
+                reply => return Ok(Claim::Lost(Some(reply))),
+            }
+        }
+    }
+
+    pub async fn settle(&self, name: &str, value: Reply) -> Result<Reply, Reply> {
+        let once = Once::with_life(self.token(name), self.client.longest_once_ttl_ms());
+        let command = Command::settle(&self.batch, &once, value, moment())?;
+        match reply_of(self.client.submit_sent_at(command, self.sent).await) {
+            Reply::Array(mut first) => Ok(first.remove(0)),
+            error => Err(error),
+        }
+    }
+
+    pub async fn is_settled(&self, name: &str) -> Result<bool, Reply> {
+        let question = Command::is_token_used(&self.token(name), &self.batch)?;
+        match reply_of(self.client.submit_sent_at(question, self.sent).await) {
+            Reply::Int(is_used) => Ok(is_used == 1),
+            error => Err(error),
+        }
+    }
+
+    fn token(&self, name: &str) -> Bytes {
+        [&self.batch, format!(":{}:{name}", self.number).as_bytes()].concat().into()
+    }
+}
+
+fn report_of(holder: i64) -> String {
+    format!("reply of {holder:x}")
+}
+
+fn unused() -> Reply {
+    Reply::error("TRYAGAIN the turn was not used")
+}
+
+impl Turn {
+    /// Ends it without leaving a reply, so that no other send gets a turn.
+    pub fn spend(mut self) {
+        self.0 = None;
+    }
+
+    /// Call this before the effect runs.
+    pub fn begin(mut self) -> Begun {
+        self.0.take().expect("a turn ends only once")
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if let Some(begun) = self.0.take() {
+            tokio::spawn(begun.insist(unused()));
+        }
+    }
+}
+
+impl Begun {
+    /// Leaves the effect's reply for the other sends, even if the future is dropped.
+    pub fn report(self, reply: &Reply) -> impl Future<Output = ()> + use<> {
+        let reporting = tokio::spawn(self.insist(reply.clone()));
+        async { _ = timeout(WAIT_FOR_REPORT, reporting).await }
+    }
+
+    async fn insist(self, reply: Reply) {
+        let (Begun { mut place, holder }, began) = (self, Instant::now());
+        // No batch is repeated later than that.
+        while began.elapsed() < place.client.once_ttl() / 2 {
+            place.sent = Sent::own_work();
+            if place.settle(&report_of(holder), reply.clone()).await.is_ok() {
+                return;
+            }
+            sleep(REPORT_AGAIN_AFTER).await;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A repeat gets its first reply, and runs nothing again, whatever has changed in between.
+
+use onetrip_commands::sha1_hex;
+use onetrip_lab::Fault;
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+fn single_node() -> (Cluster, Wire) {
+    let cluster = Cluster::start("single-node", |options| options);
+    let wire = Wire::open(&cluster.node(0).resp);
+    (cluster, wire)
+}
+
+fn load(wire: &mut Wire, flags: &str, padding_bytes: usize) {
+    let library = format!(
+        "#!lua name=shop\nredis.register_function{{function_name = 'pay', flags = {{{flags}}}, \
+         callback = function(keys) return redis.call('INCR', keys[1]) end}} --{}",
+        ".".repeat(padding_bytes)
+    );
+    assert_eq!(wire.call(&["FUNCTION", "LOAD", "REPLACE", &library]).text, "$shop");
+}
+
+fn subscribe(cluster: &Cluster) -> Wire {
+    let mut subscriber = Wire::open(&cluster.node(0).resp);
+    subscriber.expect(&[("SUBSCRIBE news", "*3")]);
+    subscriber
+}
+
+/// The messages so far.
+fn heard(subscriber: &mut Wire, publisher: &mut Wire) -> String {
+    publisher.expect(&[("PUBLISH news end", ":1")]);
+    let next = || subscriber.read().unwrap().items.remove(2).text.split_off(1);
+    std::iter::repeat_with(next).take_while(|message| message != "end").collect()
+}
+
+#[test]
+fn an_answered_command_under_its_own_token_is_skipped() {
+    let (_cluster, mut wire) = single_node();
+    // As if the token had expired while the pop waited.
+    wire.expect(&[
+        ("RPUSH jobs a", ":1"),
+        ("BATCH t 2 AGAIN 900000 1 WAITED 899999", "+OK"),
+        ("ONCE order INCR gold", "+SKIPPED"),
+        ("BLPOP jobs 0", "*2"),
+        ("GET gold", "$-1"),
+    ]);
+}
+
+#[test]
+fn an_effect_whose_first_send_was_lost_is_run_by_the_repeat_alone() {
+    let (_cluster, mut wire) = single_node();
+    wire.expect(&[("SET old 1", "+OK"), ("BATCH t 1 AGAIN 50 0", "+OK"), ("FLUSHDB", "+OK")]);
+    wire.expect(&[("SET new 1", "+OK"), ("BATCH t 1", "+OK"), ("FLUSHDB", "+OK")]);
+    wire.expect(&[("GET old", "$-1"), ("GET new", "$1")]);
+}
+
+#[test]
+fn a_read_that_is_too_large_to_keep_is_answered_only_once() {
+    let (_cluster, mut wire) = single_node();
+    let sets = Vec::from_iter((0..1100).map(|key| format!("SET {key:04000} 1")));
+    wire.pipeline(&sets);
+    wire.expect(&[("BATCH t 2", "+OK"), ("KEYS *", "*1100"), ("INCR n", ":1")]);
+    wire.expect(&[("BATCH t 2 AGAIN 50 0", "+OK"), ("KEYS *", "-ERR"), ("INCR n", ":1")]);
+}
+
+#[test]
+fn a_call_gets_its_first_reply_whatever_becomes_of_its_library() {
+    let (_cluster, mut wire) = single_node();
+    load(&mut wire, "", 35_000);
+    let block = [&["MULTI"][..], &["FCALL pay 1 gems"; 100], &["FCALL pay x", "ONCE b EXEC"]];
+    let send = |wire: &mut Wire, header| {
+        wire.expect(&[("ONCE t FCALL pay 1 gold", ":1"), (header, "+OK"), ("FCALL pay 1 n", ":1")]);
+        wire.expect(&[("ONCE t FCALL pay 1 gold other", "-ERR this ONCE token was used")]);
+        let reply = wire.pipeline(&block.concat()).pop().unwrap();
+        assert_eq!(reply.items.get(99).map(|it| &it.text[..]), Some(":100"), "{reply:?}");
+    };
+    send(&mut wire, "BATCH t 1");
+    load(&mut wire, "'no-writes'", 45_000);
+    send(&mut wire, "BATCH t 1 AGAIN 50 0");
+    wire.expect(&[("FUNCTION DELETE shop", "+OK")]);
+    send(&mut wire, "BATCH t 1 AGAIN 50 0");
+}
+
+#[test]
+fn a_script_with_flags_keeps_its_place_once_it_is_known() {
+    let (_cluster, mut wire) = single_node();
+    let cases = [
+        ("EVALSHA", "#!lua"),
+        ("EVALSHA", "#!lua flags=no-writes"),
+        ("EVALSHA_RO", "#!lua"),
+        ("EVALSHA", "#!lua flags=nonsense"),
+    ];
+    for (key, (verb, line)) in cases.iter().enumerate() {
+        let script = format!("{line}\nreturn {key}");
+        let call = format!("{verb} {} 1 {key}", sha1_hex(script.as_bytes()));
+        let send = |wire: &mut Wire, again| {
+            let (header, add) = (format!("BATCH t{key} 2 {again}"), format!("INCR {key}"));
+            wire.pipeline(&[&header, &call, &add, "MULTI", &call, &add, "ONCE t EXEC"])
+        };
+        let first = send(&mut wire, "");
+        wire.call(&["SCRIPT", "LOAD", &script]);
+        assert_eq!(send(&mut wire, "AGAIN 50 0"), first, "{verb} {line}");
+        wire.expect(&[(&format!("GET {key}"), "$2")]);
+    }
+}
+
+#[test]
+fn a_block_whose_script_cannot_be_looked_up_gets_no_final_error() {
+    let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 2000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    cluster.fault(Fault::Pause { nodes: [1, 2].map(|at| cluster.node(at).name).into() }).unwrap();
+    for call in [&format!("EVALSHA {} 1 gold", sha1_hex(b"")), "FCALL pay 1 gold"] {
+        wire.expect(&[("MULTI", "+OK"), (call, ""), ("ONCE t EXEC", "-TRYAGAIN")]);
+    }
+    // If each waited for a timeout of its own, these would take ten minutes.
+    let began = std::time::Instant::now();
+    wire.write("FCALL pay 1 gold\r\n".repeat(300).as_bytes()).unwrap();
+    for _ in 0..300 {
+        assert!(wire.read().unwrap().text.starts_with("-TRYAGAIN"));
+        assert!(began.elapsed().as_secs() < 60);
+    }
+}
+
+#[test]
+fn a_message_behind_a_failed_write_is_left_to_the_repeat() {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 3000));
+    let (mut wire, mut subscriber) = (Wire::open(&cluster.node(0).resp), subscribe(&cluster));
+    let lines = |header| [header, "INCR n", "PUBLISH news a", "PUBLISH news b"];
+    let nodes = vec![cluster.node(0).name];
+    cluster.fault(Fault::Pause { nodes: nodes.clone() }).unwrap();
+    wire.write((lines("BATCH t 3").join("\r\n") + "\r\n").as_bytes()).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(3200));
+    cluster.fault(Fault::Resume { nodes }).unwrap();
+    let replies = lines("").map(|_| wire.read().unwrap().text);
+    assert!(replies[2..].iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
+    assert_eq!(heard(&mut subscriber, &mut wire), "");
+    for (header, messages) in
+        [("BATCH t 3 AGAIN 5 0", "ab"), ("BATCH t 3 AGAIN 6 0", ""), ("BATCH t 3 AGAIN 7 2", "")]
+    {
+        wire.pipeline(&lines(header));
+        assert_eq!(heard(&mut subscriber, &mut wire), messages);
+    }
+}
+
+#[test]
+fn the_scripts_of_a_batch_publish_in_its_order() {
+    let (cluster, mut wire) = single_node();
+    let mut subscriber = subscribe(&cluster);
+    let script = "redis.call('PUBLISH', 'news', ARGV[1]) return ARGV[1]";
+    let bid = |n: usize| (format!("EVAL \"{script}\" 1 bidder{} {n}", n % 2), format!("${n}"));
+    let bids = Vec::from_iter((1..=5).map(bid));
+    for (header, messages) in [("BATCH t 5", "12345"), ("BATCH t 5 AGAIN 50 0", "")] {
+        let bids = bids.iter().map(|(command, reply)| (&command[..], &reply[..]));
+        wire.expect(&Vec::from_iter([(header, "+OK")].into_iter().chain(bids)));
+        assert_eq!(heard(&mut subscriber, &mut wire), messages);
+    }
+}
+
+#[test]
+fn a_feed_read_in_a_batch_ends_its_wait_early() {
+    let (_cluster, mut wire) = single_node();
+    let read = format!("FEED READ {} BLOCK 0", &wire.call(&["FEED", "NOW"]).text[1..]);
+    let began = std::time::Instant::now();
+    wire.expect(&[("BATCH t 1", "+OK"), (&read, "*2")]);
+    assert!(began.elapsed().as_secs() < 60, "it waited as it does outside a batch");
+}

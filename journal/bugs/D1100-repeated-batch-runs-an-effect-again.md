@@ -1,0 +1,40 @@
+# D1100: a repeated batch ran FLUSHDB or FUNCTION LOAD again
+
+## How it showed
+
+An outside test of the client packages lost the reply to a FLUSHDB, and the repeat deleted 200 keys
+that others had written since. A repeated FUNCTION LOAD undid a newer library. On a store of
+1,500,000 keys no fault was needed, since the flush was silent for longer than the packages wait.
+
+## The cause
+
+Only commands on data got a token. Each of the gateway's own verbs had to remember the batch by
+itself, and nearly none did.
+
+## The fix
+
+Every verb has a role in `verbs.rs`, with no default. A send that wants to run an effect first wins
+a turn under a token, and then leaves the reply under another (`settling.rs`). A repeat gets that
+reply, or the next turn if the reply was TRYAGAIN, or else UNKNOWN. In a batch, a flush waits 5 s at
+most for its deletions.
+
+Refusing all repeats would fail a FUNCTION LOAD on every stale connection. A turn alone, with no
+stored reply, would leave every lost reply in doubt.
+
+## The test
+
+`no_verb_runs_again_in_a_repeat` and its neighbours in `every_verb.rs`, and
+`an_effect_whose_first_send_was_lost_is_run_by_the_repeat_alone`.
+
+## The cost
+
+Two more round trips for such a command in a batch. If its node dies between the turn and the
+report, the repeats get UNKNOWN.
+
+## Beside 0.4.0
+
+Its gateways take no turn. So a repeat runs an effect only if this node has been under version 0.5
+since before the first send. A node that starts under 0.5 assumes so. That is wrong only if, between
+two consecutive sends of one batch, a node of 0.4.0 is upgraded, the upgrade is finalized, and a
+node restarts again. The date of the finalizing in the cluster map would close that. A repeat that
+reaches a node of 0.4.0 still runs again.
