@@ -1,7 +1,7 @@
 //! What the leader is asked to run, and what can be in its way.
 
 use onetrip_commands::transaction::{AttemptId, Step};
-use onetrip_commands::{Command, Key};
+use onetrip_commands::{Command, Detour, Key};
 
 use crate::codec;
 use crate::ids::{ClientId, Index, NodeId, Now, Regions, RequestId, Seq, SessionId, ShardId};
@@ -48,14 +48,19 @@ pub struct Write {
     pub is_given_up: bool,
 }
 
-/// When a request was first parked, if it has been.
+/// What a request keeps from one of its tries to the next.
 #[derive(Clone, Copy, Default)]
-pub struct Wait(Option<u64>);
+pub struct Wait {
+    /// When it was first parked, if it has been.
+    since_us: Option<u64>,
+    /// What TIME goes on answering, once two of its runs have built different keys.
+    steady_time_ms: Option<u64>,
+}
 
 impl Wait {
     /// Whether it has lasted for as long as callers wait by default.
     pub fn is_overdue(self, settings: &ReplicaSettings, now: Now) -> bool {
-        self.0.is_some_and(|since_us| now.mono_us >= since_us + 2 * settings.hold_timeout_us)
+        self.since_us.is_some_and(|since_us| now.mono_us >= since_us + 2 * settings.hold_timeout_us)
     }
 }
 
@@ -132,8 +137,17 @@ impl Work {
 
     /// From now on it names a key that its script has built, and so waits for that key's locks and
     /// replays, and conflicts with its writes, as for any other key.
-    pub fn add_built_key(&mut self, key: Key) {
-        let command = self.command().with_key(key);
+    ///
+    /// It no longer names those that only earlier runs have built. Their names may have come from
+    /// TIME, which must then stand still, or no run would ever find its keys named.
+    pub fn add_built_key(&mut self, key: Key, Detour { unused, told_ms }: Detour) {
+        let mut command = self.command().with_key(key);
+        command.keys.retain(|key| unused.binary_search(key).is_err());
+        if let Work::Write(Write { wait, .. }) | Work::Read(.., wait) = self
+            && (!unused.is_empty() || wait.steady_time_ms.is_some())
+        {
+            wait.steady_time_ms = wait.steady_time_ms.max(told_ms);
+        }
         match self {
             Work::Write(write) => write.with_built_keys = Some(command),
             Work::Read(read, ..) => {
@@ -147,9 +161,17 @@ impl Work {
         }
     }
 
+    /// See [`Work::add_built_key`].
+    pub fn steady_time_ms(&self) -> Option<u64> {
+        match self {
+            Work::Write(Write { wait, .. }) | Work::Read(.., wait) => wait.steady_time_ms,
+            Work::Remote { .. } => None,
+        }
+    }
+
     pub(super) fn note_parked(&mut self, now: Now) {
         if let Work::Write(Write { wait, .. }) | Work::Read(.., wait) = self {
-            wait.0.get_or_insert(now.mono_us);
+            wait.since_us.get_or_insert(now.mono_us);
         }
     }
 

@@ -162,7 +162,10 @@ impl Pipeline<'_, '_> {
             let beneath = Beneath::new(&shard, passable);
             let cells: &dyn Cells = if passable.is_empty() { &shard } else { &beneath };
             let run = |executor: &mut Executor| match mode.is_long {
-                true => Ok(executor.execute(command, version, now_ms, cells)),
+                true => {
+                    let outcome = executor.execute(command, version, now_ms, cells);
+                    if executor.was_held_up() { Err(Postponed::Long) } else { Ok(outcome) }
+                }
                 false => executor.execute_briefly(command, version, now_ms, cells),
             };
             let mut outcome = match self.shard.job.as_ref().filter(|it| Some(it.writer) == writer) {

@@ -106,13 +106,16 @@ impl Pipeline<'_, '_> {
             // The transactions have checked for room, by a stricter bound than `park` has.
             Prepared::Waits(blocker) => return self.shard.parked.park(work, blocker, self.cx.now),
         }
+        self.cx.executor.set_steady_time(work.steady_time_ms());
         let mut outcome = self.run(&work, mode);
         while let Err(Blocker::Unnamed(key)) = outcome {
-            work.add_built_key(key);
+            work.add_built_key(key, self.cx.executor.take_detour());
+            self.cx.executor.set_steady_time(work.steady_time_ms());
             // A long turn is for one run. Brief ones are paced, so this loop cannot hold the
             // thread.
             outcome = self.run(&work, ExecutionMode { is_long: false, ..mode });
         }
+        self.cx.executor.set_steady_time(None);
         if let Err(blocker) = outcome {
             if let (Blocker::Disk(id), true) = (&blocker, mode.is_long) {
                 self.throttles.costly.note_warming_long(*id);
