@@ -128,6 +128,13 @@ class Moving(unittest.TestCase):
         self.assertEqual(self.old.mget("spent", "earned", "gone"), [b"30", b"5", None])
         self.assertEqual((self.old.pexpiretime("lease"), self.compare("--back")), (end_ms + 50_000, []))
 
+    def test_a_key_may_end_a_little_later_in_onetrip_but_not_earlier(self):
+        end_ms = int(time.time() + 3600) * 1000
+        for key, difference_ms in [("later", 50_000), ("earlier", -50_000)]:
+            self.old.set(key, 1, pxat=end_ms)
+            self.new.set(key, 1, pxat=end_ms + difference_ms)
+        self.assertEqual((len(self.compare("--repair")), self.new.pexpiretime("earlier")), (1, end_ms))
+
     def test_functions_are_compared_both_ways(self):
         for name in ("shop", "guild"):
             self.old.function_load(library(name, 10))

@@ -19,6 +19,8 @@ from stores import Command, Entry, Store
 
 # RedisShake copies the time that is left, so its own delay is added.
 EXPIRY_SLACK_MS = 60_000
+# For the same reason, a difference between the stores' clocks may end a key a little earlier.
+CLOCK_SLACK_MS = 2000
 LIBRARIES_LIMIT = 512 << 10
 DELETED_FILE = "deleted-from-redis.resp"
 
@@ -49,7 +51,8 @@ class Comparison:
         self.source, self.target = (new, old) if options.back else (old, new)
         self.options = options
         # On the way back, a time that differs a little may be one that the game has changed.
-        self.slack_ms = 0 if options.back and old.has_exact_expiry else EXPIRY_SLACK_MS
+        self.earlier_ms = 0 if options.back and old.has_exact_expiry else CLOCK_SLACK_MS
+        self.later_ms = self.earlier_ms if options.back else EXPIRY_SLACK_MS
 
     def findings(self) -> Iterator[str]:
         yield from self.differing_libraries()
@@ -81,7 +84,7 @@ class Comparison:
 
     def differing_keys(self, rights: dict[bytes, Entry]) -> Iterator[str]:
         for entries in self.target.read(list(rights)):
-            differing = [found for found in entries if not found.equals(rights[found.key], self.slack_ms)]
+            differing = [it for it in entries if not it.equals(rights[it.key], self.earlier_ms, self.later_ms)]
             # Keys go on expiring when writes have stopped. One that is still there was read whole.
             expired = set(self.source.lacks([found.key for found in differing]))
             for found in differing:
@@ -109,7 +112,7 @@ class Comparison:
             if self.options.back and (why := entry.misfit()):
                 yield never_moved(entry.key, why)
                 continue
-            if left_ms == -1 or left_ms >= self.slack_ms:
+            if left_ms == -1 or left_ms >= self.later_ms:
                 yield f"{entry.key!r} is only in {self.target.name}{self.advice_on(entry.key)}"
             if self.may_delete(entry.key):
                 doomed.append(entry)

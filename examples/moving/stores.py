@@ -57,8 +57,8 @@ class Entry:
     def outline(self) -> tuple[bytes, int, int]:
         return self.kind, self.size, self.expires_at_ms
 
-    def equals(self, other: "Entry", slack_ms: int) -> bool:
-        is_close = abs(self.expires_at_ms - other.expires_at_ms) <= slack_ms
+    def equals(self, other: "Entry", earlier_ms: int, later_ms: int) -> bool:
+        is_close = -earlier_ms <= self.expires_at_ms - other.expires_at_ms <= later_ms
         return is_close and (self.kind, self.size, self.items) == (other.kind, other.size, other.items)
 
     def misfit(self) -> str | None:
