@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes, BytesMut};
 use onetrip_commands::Reply;
@@ -39,6 +39,8 @@ pub struct Message {
     pub replies: usize,
     /// It is not written to a socket after this.
     pub send_by: Instant,
+    /// Nor after this. Tokens expire while this machine is suspended, and only its date counts that.
+    pub send_by_date: SystemTime,
 }
 
 /// What the router hears from the network.
@@ -163,9 +165,9 @@ impl Task {
 
     /// Takes `first`, and as many more as are queued and fit into the window.
     fn take_messages(&mut self, first: (ChainId, Message), output: &mut BytesMut) {
-        let (mut next, now) = (Some(first), Instant::now());
+        let (mut next, now, date) = (Some(first), Instant::now(), SystemTime::now());
         while let Some((chain, message)) = next {
-            let is_in_time = now < message.send_by;
+            let is_in_time = now < message.send_by && date < message.send_by_date;
             if is_in_time {
                 output.extend_from_slice(&message.bytes);
             }
@@ -233,6 +235,24 @@ fn outcome_of(frame: &Frame<&[u8]>) -> Outcome {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_whose_time_passed_in_a_suspend_is_not_written() {
+        let (events, queue) = (mpsc::unbounded_channel().0, mpsc::unbounded_channel().1);
+        let mut task =
+            Task { address: "".into(), events, queue, sent: VecDeque::new(), sent_bytes: 0 };
+        let (hour, mut output) = (Duration::from_secs(3600), BytesMut::new());
+        for (text, send_by_date) in
+            [("late", SystemTime::now() - hour), ("due", SystemTime::now() + hour)]
+        {
+            let send_by = Instant::now() + hour;
+            task.take_messages(
+                (0, Message { bytes: text.into(), replies: 1, send_by, send_by_date }),
+                &mut output,
+            );
+        }
+        assert_eq!(output, "due");
+    }
 
     #[test]
     fn a_restores_refusal_may_be_tried_again_but_a_scripts_own_error_is_final() {

@@ -3,11 +3,11 @@
 use std::hash::BuildHasher;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use foldhash::quality::RandomState;
-use onetrip_commands::{Key, Op, Reply, late, limits};
+use onetrip_commands::{Key, Op, Reply, is_option, late, limits};
 use onetrip_resp::encode;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -74,15 +74,18 @@ impl Pipeline {
     where
         W: AsRef<[u8]>,
     {
-        let (caller, answer) = oneshot::channel();
-        match self.prepare(token, commands, is_block) {
+        let (caller, told) = oneshot::channel();
+        // Outside a block, a gateway answers these itself, and not in the encoding of a `Reply`.
+        let is_gateways = |name: &W| ["ping", "echo"].iter().any(|it| is_option(name.as_ref(), it));
+        let is_wrapped = !is_block && commands[0].first().is_some_and(is_gateways);
+        match self.prepare(token, commands, is_block || is_wrapped) {
             Ok(mut submission) => {
                 submission.request.caller = Some(caller);
                 _ = self.client.0.submissions.send(submission);
             }
             Err(error) => _ = caller.send(Err(error)),
         }
-        Answer(answer)
+        Answer { told, is_wrapped }
     }
 
     fn prepare<W: AsRef<[u8]>>(
@@ -115,11 +118,13 @@ impl Pipeline {
         let given = token.map(|token| self.given(token, patience));
         let once = given.or_else(|| writes.then(|| self.own()));
         let send_time = once.as_ref().map_or(patience, |once| once.send_time.min(patience));
+        let send_by_date =
+            SystemTime::now() + once.as_ref().map_or(LONGEST_WAIT, |once| once.send_time);
         let bytes = write(once.as_ref(), commands, is_block);
         let place = self.client.0.rooms[usize::from(shard)].enter(bytes.len(), settings);
         let replies = if is_block { commands.len() + 2 } else { 1 };
         let request = Request {
-            message: Message { bytes, replies, send_by: now + send_time },
+            message: Message { bytes, replies, send_by: now + send_time, send_by_date },
             token: once.map(|once| (once.token, least.map(|it| it.0.clone()).unwrap_or_default())),
             is_bare_publish,
             caller: None,
@@ -160,12 +165,22 @@ struct Once {
 fn parse<W: AsRef<[u8]>>(commands: &[&[W]]) -> Result<Vec<Op>, Error> {
     let bytes = commands.iter().copied().flatten().map(|word| word.as_ref().len()).sum();
     let ops = limits::check("the request's size in bytes", bytes, limits::REQUEST_BYTES);
-    let words = |words: &[W]| words.iter().map(|it| Bytes::copy_from_slice(it.as_ref())).collect();
-    let ops = ops.and_then(|()| commands.iter().map(|command| Op::parse(words(command))).collect());
+    let ops = ops.and_then(|()| commands.iter().map(|command| Op::parse(as_op(command))).collect());
     ops.map_err(|error| match error {
         Reply::Error(why) => Error::Invalid(why),
         other => unreachable!("{other:?} is no error"),
     })
+}
+
+/// Only a node can look a function up. Its call has its keys where a script's has.
+fn as_op<W: AsRef<[u8]>>(command: &[W]) -> Vec<Bytes> {
+    let mut words = Vec::from_iter(command.iter().map(|it| Bytes::copy_from_slice(it.as_ref())));
+    for (call, script) in [("fcall", "evalsha"), ("fcall_ro", "evalsha_ro")] {
+        if words.len() > 2 && is_option(&words[0], call) {
+            words[0] = script.into();
+        }
+    }
+    words
 }
 
 fn write<W: AsRef<[u8]>>(once: Option<&Once>, commands: &[&[W]], is_block: bool) -> Bytes {
@@ -187,13 +202,23 @@ fn write<W: AsRef<[u8]>>(once: Option<&Once>, commands: &[&[W]], is_block: bool)
 
 /// The reply to a command that is already on its way. Dropping this does not call the command back.
 #[must_use = "the command runs anyway, but its reply is lost"]
-pub struct Answer(oneshot::Receiver<Result<Reply, Error>>);
+pub struct Answer {
+    told: oneshot::Receiver<Result<Reply, Error>>,
+    /// The caller's one command went as a block.
+    is_wrapped: bool,
+}
 
 impl Future for Answer {
     type Output = Result<Reply, Error>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
         let stopped = Error::Unknown("the runtime that the client ran on has shut down");
-        Pin::new(&mut self.0).poll(cx).map(|told| told.unwrap_or(Err(stopped)))
+        Pin::new(&mut self.told).poll(cx).map(|told| match told.unwrap_or(Err(stopped))? {
+            Reply::Array(mut replies) if self.is_wrapped => match replies.remove(0) {
+                Reply::Error(why) => Err(Error::Failed(why)),
+                reply => Ok(reply),
+            },
+            reply => Ok(reply),
+        })
     }
 }

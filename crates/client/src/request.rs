@@ -66,7 +66,7 @@ impl Request {
         let (token, key) = self.token.as_ref().expect("only a write can be in doubt");
         let mut bytes = Vec::new();
         onetrip_resp::encode(&mut bytes, &[b"ONCEUSED", &token[..], &key[..]]);
-        Message { bytes: bytes.into(), replies: 1, send_by: self.message.send_by }
+        Message { bytes: bytes.into(), replies: 1, ..self.message }
     }
 }
 

@@ -24,7 +24,12 @@ fn request(number: u8, is_write: bool, until: Instant) -> (Request, oneshot::Rec
     let bytes = Bytes::from(vec![number, is_write.into()]);
     let request = Request {
         token: is_write.then(|| (bytes.slice(..1), Bytes::new())),
-        message: Message { bytes, replies: 1, send_by: until },
+        message: Message {
+            bytes,
+            replies: 1,
+            send_by: until,
+            send_by_date: std::time::SystemTime::now(),
+        },
         is_bare_publish: false,
         caller: Some(caller),
         give_up_at: until,
