@@ -9,6 +9,9 @@ import (
 
 const firstPause = 50 * time.Millisecond
 
+// A batch is written before any reply is read, and a node stops reading if too many are unread.
+const batchBytes, commandBytes = 4 << 20, 256
+
 var okReply, queuedReply = frame("+OK\r\n"), frame("+QUEUED\r\n")
 
 // A conversation is what a connection remembers from one batch to the next.
@@ -19,11 +22,15 @@ type conversation struct {
 	openBlock []request
 }
 
-// divide returns the commands of each batch that can now be sent. A blocking pop is a batch by
-// itself, since the node takes the batch's age for the time that the pop has waited.
+// divide returns the commands of each batch that can now be sent. docs/clients.md says where they end.
 func (c *conversation) divide(commands []request) [][]request {
 	parts := [][]request{nil}
+	partBytes := 0
 	for _, command := range commands {
+		if partBytes >= batchBytes {
+			parts, partBytes = append(parts, nil), 0
+		}
+		partBytes += len(command.frame) + commandBytes
 		switch last := &parts[len(parts)-1]; {
 		case len(c.openBlock) > 0 && command.endsBlock():
 			*last, c.openBlock = append(append(*last, c.openBlock...), command), nil
@@ -31,6 +38,9 @@ func (c *conversation) divide(commands []request) [][]request {
 			c.openBlock = append(c.openBlock, command)
 		case command.isPop():
 			parts = append(parts, []request{command}, nil)
+		case command.is("WATCH"):
+			*last = append(*last, command)
+			parts = append(parts, nil)
 		default:
 			*last = append(*last, command)
 		}
@@ -42,23 +52,29 @@ func (c *conversation) divide(commands []request) [][]request {
 // docs/clients.md describes BATCH.
 type batch struct {
 	*conversation
-	commands         []request
-	replies          []frame
-	token            string
-	began, lastReply time.Time
-	sends            int
-	// A WATCH that is sent again does not cover what was read before.
-	hasOlderReplies bool
-	problem         error
-	pause           time.Duration
+	commands                    []request
+	replies                     []frame
+	token                       string
+	began, beganDate, lastReply time.Time
+	sends                       int
+	problem                     error
+	pause                       time.Duration
 	// The age at which a blocking pop was last known to be waiting.
-	waited time.Duration
+	waited   time.Duration
+	knownAge time.Duration
 }
 
 func newBatch(c *conversation, commands []request) *batch {
 	b := &batch{conversation: c, commands: commands, token: rand.Text()[:20], began: time.Now()}
 	b.replies, b.lastReply, b.pause = make([]frame, len(commands)), b.began, firstPause
+	b.beganDate = b.began.Round(0)
 	return b
+}
+
+// age also goes by the date, since tokens expire while this machine is suspended.
+func (b *batch) age() time.Duration {
+	b.knownAge = max(b.knownAge, time.Since(b.began), time.Since(b.beganDate))
+	return b.knownAge
 }
 
 // answered is the number of leading commands that have their reply.
@@ -77,7 +93,7 @@ func (b *batch) isAnswered() bool {
 func (b *batch) header() frame {
 	words := []any{"BATCH", b.token, len(b.commands)}
 	if b.sends > 0 {
-		words = append(words, "AGAIN", time.Since(b.began).Milliseconds(), b.answered())
+		words = append(words, "AGAIN", b.age().Milliseconds(), b.answered())
 	}
 	if b.waited > 0 {
 		words = append(words, "WAITED", b.waited.Milliseconds())
@@ -86,7 +102,6 @@ func (b *batch) header() frame {
 		words = append(words, "LOSTWATCH")
 	}
 	b.sends++
-	b.hasOlderReplies = slices.ContainsFunc(b.replies, func(reply frame) bool { return reply != nil })
 	return command(words...)
 }
 
@@ -94,7 +109,7 @@ func (b *batch) noteReply(place int, reply frame) {
 	if reply.invitesRepeat() {
 		b.problem = reply
 		if reply.Error() == "UNKNOWN still waiting" {
-			b.lastReply, b.waited, b.pause = time.Now(), time.Since(b.began), 0
+			b.lastReply, b.waited, b.pause = time.Now(), b.age(), 0
 		}
 	} else if b.replies[place] == nil {
 		b.replies[place], b.lastReply = reply, time.Now()
@@ -111,7 +126,7 @@ func (b *batch) finish() []frame {
 		if command.endsWatch() {
 			b.isWatching = false
 		} else if command.is("WATCH") && !b.replies[place].isError() {
-			b.isWatching, b.hasLostWatch = true, b.isWatching && b.hasLostWatch || b.hasOlderReplies
+			b.isWatching, b.hasLostWatch = true, b.isWatching && b.hasLostWatch
 		}
 	}
 	return b.replies

@@ -45,3 +45,13 @@ func TestALaterSocketIsNotStaleAfterReadWrite(t *testing.T) {
 		t.Fatal(names)
 	}
 }
+
+func TestARepeatCountsTheTimeOfASuspend(t *testing.T) {
+	b := newBatch(new(conversation), nil)
+	b.header()
+	b.beganDate = b.beganDate.Add(-time.Hour)
+	words := new(splitter).add(b.header())[0].words
+	if age, _ := time.ParseDuration(string(words[4]) + "ms"); age < time.Hour-time.Minute {
+		t.Fatalf("%s", words)
+	}
+}

@@ -20,6 +20,8 @@ class Watch {
 class Batch {
   token = randomBytes(12).toString("base64url");
   began = performance.now();
+  beganDate = Date.now();
+  knownAgeMs = 0;
   lastReply = this.began;
   /** The age at which a blocking pop was last known to be waiting. */
   waitedMs = 0;
@@ -42,17 +44,9 @@ class Batch {
     this.unanswered = new Set(this.calls);
     this.watch = watch;
     this.wasWatching = watch.isInForce;
-    /** @type {Call[]} Those that began the watch which it leaves in force. */
-    this.newWatches = [];
-    let isEarlierWatch = watch.isInForce;
-    for (const call of this.calls) {
-      if (call.name === "watch") {
-        watch.isInForce = true;
-        if (!isEarlierWatch) this.newWatches.push(call);
-      } else if (call.name === "unwatch" || ENDS_BLOCK.includes(call.name)) {
-        [watch.isInForce, isEarlierWatch, this.newWatches] = [false, false, []];
-      }
-    }
+    this.beginsWatch = !watch.isInForce && this.calls[0].name === "watch";
+    const endsWatch = this.calls.some(({ name }) => name === "unwatch" || ENDS_BLOCK.includes(name));
+    watch.isInForce = this.beginsWatch || (watch.isInForce && !endsWatch);
   }
 
   /** Returns the arguments of BATCH. */
@@ -61,9 +55,7 @@ class Batch {
     if (this.sends > 0) header.push("AGAIN", this.#ageMs(), this.calls.findIndex((call) => this.unanswered.has(call)));
     if (this.waitedMs > 0) header.push("WAITED", this.waitedMs);
     if (this.wasWatching && (this.sends > 0 || this.watch.isLost)) header.push("LOSTWATCH");
-    if (this.newWatches.length > 0) this.watch.isLost = false;
-    // A WATCH that is sent again does not cover what was read before.
-    this.watch.isLost ||= this.unanswered.size < this.calls.length && this.calls.some((call) => call.name === "watch");
+    if (this.beginsWatch) this.watch.isLost = false;
     this.sends++;
     return header;
   }
@@ -93,13 +85,13 @@ class Batch {
     }
     if (!this.unanswered.delete(call)) return false;
     this.lastReply = performance.now();
-    if (outcome.status === "fulfilled" && this.newWatches.includes(call)) this.newWatches = [];
     return true;
   }
 
-  /** Removes and returns the units whose commands have all been answered. */
+  /** Removes and returns the units that are over. A barrier is not, since a repeat may run it again. */
   takeAnswered() {
-    const isOpen = (/** @type {import("./lanes").Unit} */ unit) => unit.calls.some((it) => this.unanswered.has(it));
+    const isOpen = (/** @type {import("./lanes").Unit} */ unit) =>
+      unit.isBarrier || unit.calls.some((call) => this.unanswered.has(call));
     const answered = this.units.filter((unit) => !isOpen(unit));
     this.units = this.units.filter(isOpen);
     return answered;
@@ -123,8 +115,10 @@ class Batch {
     return new ReplyError(`UNKNOWN it may or may not have been applied: ${this.problem.message}`);
   }
 
+  /** Tokens expire while this machine is suspended, and only its date counts that time. */
   #ageMs() {
-    return Math.floor(performance.now() - this.began);
+    this.knownAgeMs = Math.max(this.knownAgeMs, performance.now() - this.began, Date.now() - this.beganDate);
+    return Math.floor(this.knownAgeMs);
   }
 }
 

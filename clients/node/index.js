@@ -134,7 +134,7 @@ class Redis extends PlainRedis {
     else await this.#repeat(batch);
     this.#batches.delete(batch);
     // A caller whose WATCH has failed sends no UNWATCH. A block that did not wait to hear so is aborted.
-    if (batch.newWatches.length > 0) {
+    if (batch.beginsWatch && batch.unanswered.size > 0) {
       this.#watch.isLost = true;
       this.#lanes.waiting.push(unitOf([callOf(new Command("unwatch", [], {}, () => {}), this)]));
     }

@@ -68,14 +68,14 @@ const isPop = (name) => Command.checkFlag("BLOCKING_COMMANDS", name);
 function unitOf(calls) {
   const [{ name }] = calls;
   const inner = name === "multi" ? calls.slice(1, -1) : calls;
-  // The node takes a batch's age for the time that its pop has waited.
-  const isAlone = isPop(name) || name === "quit" || name.endsWith("subscribe");
+  // docs/clients.md says why a pop or a WATCH ends its batch.
+  const isAlone = isPop(name) || name === "watch" || name === "quit" || name.endsWith("subscribe");
   return {
     calls,
     tags: new Set(inner.flatMap((call) => call.tags)),
     writes: inner.some((call) => call.tags.length > 0 && !hasFlag(call.name, "readonly")),
     // A command without keys may concern every tag, or the whole connection.
-    isBarrier: isAlone || name === "watch" || inner.some((call) => call.tags.length === 0),
+    isBarrier: isAlone || inner.some((call) => call.tags.length === 0),
     isAlone,
   };
 }

@@ -117,7 +117,48 @@ public final class Caller {
         return List.of(outcome(first::get).startsWith("-"), text(store.get(key)));
     }
 
-    private Object answer(String verb, long limitMs, List<String> commands) throws InterruptedException {
+    private Object latePing(String name) {
+        var listener = new JedisPubSub() {
+            @Override
+            public void onSubscribe(String channel, int count) {
+                unsubscribe();
+            }
+        };
+        store.subscribe(listener, name);
+        outcome(() -> { listener.ping(); return name; });
+        return store.executeCommand(command("ECHO mine"));
+    }
+
+    private Object longEchoes() {
+        var echo = command("ECHO " + "x".repeat(1_000_000));
+        try (var pipeline = store.pipelined()) {
+            for (int count = 0; count < 120; count++) pipeline.sendCommand(echo);
+            return pipeline.syncAndReturnAll().stream().filter(reply -> reply instanceof byte[]).count();
+        }
+    }
+
+    /** A program cannot set its own date, so this moves that of a batch's start. */
+    private static Object ageAfterSuspend() throws ReflectiveOperationException {
+        var type = Class.forName("onetrip.Batch");
+        var constructor = type.getDeclaredConstructors()[0];
+        var date = type.getDeclaredField("beganDateMs");
+        var age = type.getDeclaredMethod("ageMs");
+        List.of(constructor, date, age).forEach(member -> member.setAccessible(true));
+        var batch = constructor.newInstance(null, List.of());
+        date.setLong(batch, date.getLong(batch) - 3_600_000);
+        return age.invoke(batch);
+    }
+
+    private Object own(String name, String key) throws ReflectiveOperationException {
+        return switch (name) {
+            case "late_ping" -> latePing(key);
+            case "long_echoes" -> longEchoes();
+            case "age_after_suspend" -> ageAfterSuspend();
+            default -> pipelineUsedAgain(key);
+        };
+    }
+
+    private Object answer(String verb, long limitMs, List<String> commands) throws Exception {
         String first = commands.isEmpty() ? "" : commands.get(0);
         if (limitMs > 0) return within(limitMs, (verb.equals("pop") ? "BLPOP " : verb.equals("watch") ? "WATCH " : "") + first);
         switch (verb) {
@@ -135,7 +176,7 @@ public final class Caller {
             case "pop": return store.blpop(Integer.parseInt(first.split(" ")[1]), first.split(" ")[0]);
             case "subscribe": return subscribe(first);
             case "hear": return messages.take();
-            case "own": return pipelineUsedAgain(first.split(" ")[1]);
+            case "own": return own(first.split(" ")[0], first.split(" ")[1]);
             default:
                 password.set(first);
                 return "OK";

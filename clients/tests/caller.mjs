@@ -62,6 +62,18 @@ const own = {
     await store.duplicate().rpush(`${key}jobs`, "job");
     return (await popped)[1];
   },
+  async watch_beside_a_long_pop(key) {
+    const [watched, popped] = [store.watch(key), store.blpop(`${key}jobs`, 11)];
+    await watched;
+    await Promise.all([store.multi().incr(key).exec(), popped]);
+    await store.pexpire(key, 9_000_000);
+    return values(await store.multi().incr(key).exec());
+  },
+  suspended(key) {
+    let date = Date.now();
+    Date.now = () => (date += 3_600_000);
+    return store.incr(key);
+  },
   async last_write(key) {
     const written = store.incr(key);
     return Promise.all([written, store.quit()]);

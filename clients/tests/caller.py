@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import inspect
+import itertools
 import signal
 import sys
+from unittest import mock
 
 import onetrip
 import onetrip.asyncio
@@ -130,6 +132,16 @@ class Verbs(redis.CredentialProvider):
             sys.settrace(None)
             if (found := self.store.echo("mine")) != "mine" or entered < stop:
                 return found
+
+    async def suspended(self, key):
+        with mock.patch("time.time", side_effect=itertools.count(0, 3600)):
+            return await done(self.store.incr(key))
+
+    async def long_echoes(self, key):
+        pipeline, value = self.store.pipeline(transaction=False), "x" * 1_000_000
+        for _ in range(120):
+            pipeline.echo(value)
+        return (await done(pipeline.execute())).count(value)
 
     async def single(self, key):
         store = PACKAGE.from_url(URL, single_connection_client=True, repeat_for_s=50)

@@ -73,12 +73,22 @@ def second_pop_of_a_pipeline_has_its_own_wait(do, stage):
     assert time.monotonic() - began > 13.5
 
 
+@case("node")
+def repeat_leaves_no_watch_behind(do, stage):
+    assert do("own", "watch_beside_a_long_pop @") == "[2]"
+
+
 @case()
 def pop_gets_its_element_after_an_outage_longer_than_its_timeout(do, stage):
     do("call", "RPUSH @ first second")
     stage.relay.at("BLPOP", then_turn_away(cut_at_reply(1), 12))
     assert do("pop", "@ 1") == "[@ first]"
     assert do("call", "LRANGE @ 0 -1") == "[second]"
+
+
+@case("python asyncio go java")
+def pipeline_has_more_replies_than_a_node_holds(do, stage):
+    assert do("own", "long_echoes @") == "120"
 
 
 # Uses with no fault.
@@ -191,15 +201,28 @@ def watched_block_is_aborted_unless_it_ran(do, stage):
         assert do("block", "INCR @") == reply
 
 
-@case("python asyncio node java")
+@case()
 def watch_that_is_sent_again_does_not_cover_an_earlier_read(do, stage):
-    def fail_the_last(link, request):
-        stage.ask("SET @ theirs")
-        answer(b"+OK\r\n+OK\r\n+OK\r\n$3\r\nold\r\n-TRYAGAIN busy\r\n")(link, request)
+    def cut_behind_the_read(link, request):
+        mute(link, request[: request.upper().index(b"EXEC")])
+        until(lambda: stage.ask("EXISTS {@}seen"))
+        stage.ask("RPUSH {@} crown")
+        link.close()
 
-    stage.relay.at("WATCH", fail_the_last)
-    assert do("pipeline", "UNWATCH", "watch @", "GET @", "GET @other") == "OK\tOK\told\tnil"
-    assert do("block", "SET @ mine") == "aborted"
+    do("call", "RPUSH {@} sword")
+    stage.relay.at("EXEC", cut_behind_the_read)
+    replies = do("pipeline", "watch {@}", "LRANGE {@} 0 -1", "INCR {@}seen", "MULTI", "DEL {@}", "EXEC")
+    assert replies == "OK\t[sword]\t1\tOK\tQUEUED\tnil"
+
+
+@case("python asyncio node java")
+def repeat_counts_the_time_of_a_suspend(do, stage):
+    """Go and Rust have tests of their own for this."""
+    if stage.language == "java":
+        assert int(do("own", "age_after_suspend @")) > 3_500_000
+        return
+    stage.relay.at("INCR", cut_at_reply(1))
+    assert "too late" in do("own", "suspended @")
 
 
 @case(ALL)
@@ -408,6 +431,20 @@ def tracking_is_refused_as_a_first_command_too(do, stage):
 @case("go")
 def client_may_be_made_with_anothers_dialer(do, stage):
     assert do("own", "copy @") == "1"
+
+
+@case("rust")
+def ping_echo_and_functions(do, stage):
+    assert do("pipeline", "PING", "ECHO hello") == "PONG\thello"
+    code = "#!lua name=@\nredis.register_function('@', function(keys) return redis.call('INCR', keys[1]) end)"
+    stage.store.function_load(code.replace("@", stage.prefix))
+    stage.relay.at("FCALL", cut_at_reply(0))
+    assert do("call", "FCALL @ 1 @") == "1"
+
+
+@case("java")
+def listener_that_has_ended_shifts_no_replies(do, stage):
+    assert do("own", "late_ping @") == "mine"
 
 
 @case("java")

@@ -2,17 +2,18 @@
 
 ## How it showed
 
-Reading the packages for the same mistake found it. A pipeline had UNWATCH, WATCH and two reads, of
-which the second was refused. The key changed before the repeat, and the block that followed ran.
+An outside test of the clients found it. A pipeline had WATCH, a read and a block. Its connection
+was lost, the key changed, and the repeat ran the block. Reading the packages found the same for a
+block in a later call.
 
 ## The cause
 
-The repeat watched the key anew, while the first read kept its older reply. Only ioredis took that
-for a lost watch if the connection stayed.
+The repeat watched the key anew, while the read kept its older reply.
 
 ## The fix
 
-A watch is lost if its batch keeps a reply from an earlier send.
+A WATCH ends its batch, so all that follows is repeated with LOSTWATCH. We first took a watch for
+lost if its batch kept an older reply, but the node keeps such replies too.
 
 ## The test
 
@@ -20,4 +21,4 @@ A watch is lost if its batch keeps a reply from an earlier send.
 
 ## The cost
 
-None.
+Commands that are pipelined behind a WATCH wait one round trip for it.

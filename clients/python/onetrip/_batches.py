@@ -15,8 +15,11 @@ from ._errors import UnknownOutcome, invites_repeat, is_outage, text_of
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0
 REPEAT_FOR_S = 60.0
-# A node takes a long batch only as fast as it runs it, so each part gets its own time.
-_PART_BYTES = 64 << 10
+# A node takes a long batch only as fast as it runs it, so each write gets its own time.
+_WRITE_BYTES = 64 << 10
+# A batch is written before any reply is read, and a node stops reading if too many are unread.
+_BATCH_BYTES = 4 << 20
+_COMMAND_BYTES = 256
 
 # An address that has never answered is more likely a mistake than an outage.
 _reached: set[str] = set()
@@ -53,17 +56,16 @@ class Batch:
         self.replies: list[Any] = [_UNANSWERED] * len(commands)
         self.token, self.began_s = secrets.token_urlsafe(12), time.monotonic()
         self.last_reply_s = self.began_s
+        self.began_date_s, self.age_s = time.time(), 0.0
         self.sends = 0
         # The age at which a blocking pop was last known to be waiting.
         self.waited_ms = 0
         self.pause_s = 0.0
         self.problem: Exception | None = None
         self.is_hopeless = False
-        # A WATCH that is sent again does not cover what was read before.
-        self.has_older_replies = False
 
     def may_go_on(self) -> bool:
-        """Whether another try is needed and allowed. Once it is False, it stays so."""
+        """Whether another try is needed and allowed."""
         end_s = self.last_reply_s + self.conversation.repeat_for_s
         is_late = self.pause_s and time.monotonic() + self.pause_s > end_s
         return not (self.is_hopeless or is_late or self.is_answered())
@@ -81,9 +83,8 @@ class Batch:
         if self.conversation.is_watching and (self.sends or self.conversation.has_lost_watch):
             words.append("LOSTWATCH")
         self.sends += 1
-        self.has_older_replies = any(reply is not _UNANSWERED for reply in self.replies)
         data = b"".join([pack(*words), *(command.packed for command in self.commands)])
-        return [data[at : at + _PART_BYTES] for at in range(0, len(data), _PART_BYTES)]
+        return [data[at : at + _WRITE_BYTES] for at in range(0, len(data), _WRITE_BYTES)]
 
     def last_words(self) -> bytes:
         """Tells the node that no repeat will come, so that it puts back what a pop has taken."""
@@ -118,12 +119,13 @@ class Batch:
             if command.name in ENDS_WATCH:
                 conversation.is_watching = False
             elif command.name == b"WATCH" and reply == b"OK":
-                has_lost_earlier = conversation.is_watching and conversation.has_lost_watch
-                conversation.has_lost_watch = has_lost_earlier or self.has_older_replies
+                conversation.has_lost_watch &= conversation.is_watching
                 conversation.is_watching = True
 
     def _age_ms(self) -> int:
-        return int((time.monotonic() - self.began_s) * 1000)
+        """Tokens expire while this machine is suspended, and only its date counts that time."""
+        self.age_s = max(self.age_s, time.monotonic() - self.began_s, time.time() - self.began_date_s)
+        return int(self.age_s * 1000)
 
     def _answered(self) -> int:
         unanswered = (at for at, reply in enumerate(self.replies) if reply is _UNANSWERED)
@@ -131,14 +133,14 @@ class Batch:
 
 
 class Call:
-    """What the library has written at once. A blocking pop is a batch by itself, since the node
-    takes the batch's age for the time that the pop has waited."""
+    """What the library has written at once. docs/clients.md says where its batches must end."""
 
     def __init__(self, conversation: Conversation, packed: bytes) -> None:
         self.conversation = conversation
         # The caller has had a reply for the commands that were held.
         self.held = len(conversation.open_block)
         self.parts: list[list[Command]] = [[]]
+        self.part_bytes = 0
         for command in split(packed):
             self._add(command)
         self.batch = Batch(conversation, [])
@@ -147,6 +149,10 @@ class Call:
 
     def _add(self, command: Command) -> None:
         block = self.conversation.open_block
+        if self.part_bytes >= _BATCH_BYTES:
+            self.parts.append([])
+            self.part_bytes = 0
+        self.part_bytes += len(command.packed) + _COMMAND_BYTES
         if command.name == b"MULTI" or block:
             block.append(command)
             if command.name in ENDS_BLOCK:
@@ -154,6 +160,9 @@ class Call:
                 block.clear()
         elif command.name in BLOCKING_POPS:
             self.parts += [[command], []]
+        elif command.name == b"WATCH":
+            self.parts[-1].append(command)
+            self.parts.append([])
         else:
             self.parts[-1].append(command)
 

@@ -39,7 +39,7 @@ pub struct Message {
     pub replies: usize,
     /// It is not written to a socket after this.
     pub send_by: Instant,
-    /// Nor after this. Tokens expire while this machine is suspended, and only its date counts that.
+    /// Nor after this, since tokens expire during a suspend, and only the date counts that.
     pub send_by_date: SystemTime,
 }
 

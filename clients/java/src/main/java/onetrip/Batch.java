@@ -20,11 +20,12 @@ final class Batch {
     private final Object[] replies;
     final String token = UUID.randomUUID().toString();
     private final long beganNs = System.nanoTime();
+    private final long beganDateMs = System.currentTimeMillis();
+    private long knownAgeMs;
     private long lastReplyNs = beganNs;
     /** The age at which a blocking pop was last known to be waiting. */
     private long waitedMs;
     private long pauseMs = FIRST_PAUSE_MS;
-    private boolean hasOlderReplies;
     private boolean isHopeless;
     boolean wasSent;
     RuntimeException problem;
@@ -54,11 +55,10 @@ final class Batch {
     /** Begins a send. */
     CommandArguments header() {
         var words = new CommandArguments(() -> "BATCH".getBytes(UTF_8)).addObjects(token, commands.size());
-        if (wasSent) words.addObjects("AGAIN", (System.nanoTime() - beganNs) / 1_000_000, answered());
+        if (wasSent) words.addObjects("AGAIN", ageMs(), answered());
         if (waitedMs > 0) words.addObjects("WAITED", waitedMs);
         if (conversation.isWatching && (wasSent || conversation.hasLostWatch)) words.add("LOSTWATCH");
         wasSent = true;
-        hasOlderReplies = Arrays.stream(replies).anyMatch(reply -> reply != UNANSWERED);
         return words;
     }
 
@@ -67,7 +67,7 @@ final class Batch {
             problem = (JedisDataException) reply;
             if (problem.getMessage().equals("UNKNOWN still waiting")) {
                 lastReplyNs = System.nanoTime();
-                waitedMs = (lastReplyNs - beganNs) / 1_000_000;
+                waitedMs = ageMs();
                 pauseMs = 0;
             }
         } else if (replies[place] == UNANSWERED) {
@@ -90,9 +90,16 @@ final class Batch {
                 replies[place] =
                     new JedisDataException("UNKNOWN it may or may not have been applied: " + problem.getMessage());
             }
-            conversation.noteEnded(commands.get(place), !(replies[place] instanceof Exception), hasOlderReplies);
+            conversation.noteEnded(commands.get(place), !(replies[place] instanceof Exception));
         }
         return Arrays.asList(replies);
+    }
+
+    /** Tokens expire while this machine is suspended, and only its date counts that time. */
+    private long ageMs() {
+        long nowMs = Math.max((System.nanoTime() - beganNs) / 1_000_000, System.currentTimeMillis() - beganDateMs);
+        knownAgeMs = Math.max(knownAgeMs, nowMs);
+        return knownAgeMs;
     }
 
     private static boolean invitesRepeat(Object reply) {

@@ -13,6 +13,9 @@ final class Conversation {
     private static final Set<String> ENDS_BLOCK = Set.of("EXEC", "DISCARD", "RESET");
     private static final Set<String> BLOCKING_POPS =
         Set.of("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP");
+    /** A batch is written before any reply is read, and a node stops reading if too many are unread. */
+    private static final int BATCH_BYTES = 4 << 20;
+    private static final int COMMAND_BYTES = 256;
 
     /** A block must be in one batch, so its commands wait here for their EXEC. */
     final List<CommandArguments> openBlock = new ArrayList<>();
@@ -20,14 +23,14 @@ final class Conversation {
     boolean isWatching;
     boolean hasLostWatch;
 
-    /**
-     * The commands of each batch that can now be sent. A blocking pop is a batch by itself, since the
-     * node takes the batch's age for the time that the pop has waited.
-     */
+    /** The commands of each batch that can now be sent. docs/clients.md says where they end. */
     List<List<CommandArguments>> divide(List<CommandArguments> commands) {
         var parts = new ArrayList<List<CommandArguments>>();
         var part = new ArrayList<CommandArguments>();
+        long partBytes = 0;
         for (var command : commands) {
+            partBytes += COMMAND_BYTES;
+            for (var word : command) partBytes += word.getRaw().length;
             String name = nameOf(command);
             if (!openBlock.isEmpty() || name.equals("MULTI")) {
                 openBlock.add(command);
@@ -41,19 +44,23 @@ final class Conversation {
             } else {
                 part.add(command);
             }
+            if (name.equals("WATCH") || partBytes >= BATCH_BYTES) {
+                parts.add(part);
+                part = new ArrayList<>();
+                partBytes = 0;
+            }
         }
         parts.add(part);
         parts.removeIf(List::isEmpty);
         return parts;
     }
 
-    /** A WATCH that was sent again does not cover what was read before, and so {@code isLate}. */
-    void noteEnded(CommandArguments command, boolean hasSucceeded, boolean isLate) {
+    void noteEnded(CommandArguments command, boolean hasSucceeded) {
         String name = nameOf(command);
         if (ENDS_BLOCK.contains(name) || name.equals("UNWATCH")) {
             isWatching = false;
         } else if (name.equals("WATCH") && hasSucceeded) {
-            hasLostWatch = isWatching && hasLostWatch || isLate;
+            hasLostWatch &= isWatching;
             isWatching = true;
         }
     }

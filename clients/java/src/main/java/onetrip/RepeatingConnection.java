@@ -28,6 +28,8 @@ final class RepeatingConnection extends Connection {
     private volatile Link link;
     /** While this is set, the library uses its connection as it is, from any thread. */
     private volatile Link subscriber;
+    /** A listener keeps its connection when it has stopped listening, and may still send on it. */
+    private volatile boolean hasHadListener;
     private volatile boolean isDisconnected;
 
     private final Conversation conversation = new Conversation();
@@ -46,6 +48,7 @@ final class RepeatingConnection extends Connection {
     @Override
     public void sendCommand(CommandArguments command) {
         if (subscriber == null && Conversation.nameOf(command).endsWith("SUBSCRIBE")) {
+            hasHadListener = true;
             flush();
             hangUp();
             subscriber = new Link(node, config);
@@ -156,7 +159,7 @@ final class RepeatingConnection extends Connection {
     /** Returns it to the pool, which must not lend out what one user has left unfinished. */
     @Override
     public void close() {
-        if (subscriber != null || !unsent.isEmpty() || !replies.isEmpty()) disconnect();
+        if (hasHadListener || !unsent.isEmpty() || !replies.isEmpty()) disconnect();
         super.close();
     }
 
