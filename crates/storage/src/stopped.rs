@@ -53,6 +53,11 @@ impl StoppedDisk {
         Ok(Some((record.cells, Saved { state, ..self.log.saved(shard, &record)? })))
     }
 
+    /// As [`crate::Disk::get`].
+    pub fn value(&self, name: &str) -> Option<Vec<u8>> {
+        self.log.value(name)
+    }
+
     /// At least one of the entries from `from` through `last`.
     pub fn entries(
         &self,

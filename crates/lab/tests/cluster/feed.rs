@@ -602,3 +602,24 @@ fn no_cursor_begins_within_a_job() {
         assert!(changes.is_empty() || staged == MEMBERS, "{staged} members in round {round}");
     }
 }
+
+#[test]
+fn a_raised_retention_holds_for_the_cursors_that_are_out() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("feed_retention_s", 4)
+    });
+    let (node, began) = (&cluster.names()[0], std::time::Instant::now());
+    cluster.insist(node, &["FEED", "NOW"]);
+    run(&cluster, node, &["config", "set", "feed_retention_s", "3600"]);
+    if began.elapsed().as_secs() >= 3 {
+        // On so slow a machine, the first cursor may rightly have lapsed.
+        cluster.insist(node, &["FEED", "NOW"]);
+    }
+    eventually("the log is kept beyond the old time", || {
+        let metrics = crate::membership::get(&cluster, node, "/metrics");
+        let kept =
+            metrics.lines().find(|line| line.starts_with("onetrip_feed_retained_seconds"))?;
+        (kept.rsplit(' ').next()?.parse::<f64>().unwrap() > 7.0).then_some(())
+    });
+}

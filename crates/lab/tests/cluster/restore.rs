@@ -9,6 +9,7 @@ use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::backup::{pipeline, words};
+use crate::backup_folders::Running;
 use crate::deployment::{Deployment, FIRST_NODES, fails, run_with_input, succeeds};
 use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
 use crate::membership::{get, try_get};
@@ -231,4 +232,22 @@ fn a_send_from_before_a_restore_does_not_run_after_it() {
     assert!(is_unsettled(&held_up.receive().unwrap()));
     cluster.assert_settles();
     assert_eq!(call(&cluster, "GET gold").bytes(), Some(&b"100"[..]));
+}
+
+#[test]
+fn a_node_without_shards_is_not_ready_during_a_restore() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        nodes_per_region: Some(2),
+        ..options.set("shards", 1)
+    });
+    outcome(&mut cluster.tool(&cluster.names(), &["backup", "--to", "backup"])).unwrap();
+    let mut restore = Running::start(&cluster, "restore --from backup --replace");
+    restore.wait_until_it_says("yet to time out");
+    restore.kill();
+    for node in cluster.names() {
+        eventually("the node is not ready", || {
+            (!is_ready(&get(&cluster, &node, "/readyz"))).then_some(())
+        });
+    }
 }

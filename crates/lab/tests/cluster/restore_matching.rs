@@ -74,3 +74,15 @@ fn a_key_that_a_purchase_creates_during_a_restore_does_not_outlive_its_payment()
     };
     assert_eq!(cluster.insist("us-east-1", &["GET", "{ada}:paid"]).int(), Some(items.len() as i64));
 }
+
+#[test]
+fn more_names_may_match_than_one_reply_can_hold() {
+    let cluster = TestCluster::on("single-node");
+    let padding = "x".repeat(4_000);
+    for tag in 0..11 {
+        run(&cluster, &[&format!("MSET{}", many(200, |at| format!(" {{{tag}}}{at}{padding} 1")))]);
+    }
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    let done = tool(&cluster, &[&MATCH[..], &["*"]].concat()).unwrap();
+    assert!(done.contains("put back 2,200 keys"), "{done}");
+}

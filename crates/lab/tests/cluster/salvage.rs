@@ -10,7 +10,7 @@ use onetrip_lab::process::binary;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::backup::{pipeline, words};
-use crate::harness::{TestCluster, outcome};
+use crate::harness::{TestCluster, eventually, outcome};
 
 pub fn salvage(cluster: &TestCluster, to: &str, nodes: &[&str]) -> Result<String, String> {
     let mut command = Command::new(binary("onetrip").unwrap());
@@ -87,4 +87,21 @@ fn keys_on_which_two_witnesses_hold_rival_writes_are_named() {
     cluster.apply(Fault::kill(cluster.names()));
     let report = salvage(&cluster, "left", &["us-west-1", "asia-1"]).unwrap();
     assert!(report.lines().any(|line| line.trim() == "sword"), "{report}");
+}
+
+#[test]
+fn a_folder_is_dated_by_what_its_node_noted_and_not_by_its_files() {
+    let cluster = TestCluster::on("single-node");
+    let names = cluster.names();
+    let log = cluster.node(&names[0]).data.join("log");
+    eventually("the node has noted a time", || {
+        let is_noted = |(_, bytes): &(_, Vec<u8>)| bytes.windows(11).any(|it| it == b"last-commit");
+        contents(&log).values().any(is_noted).then_some(())
+    });
+    cluster.apply(Fault::kill(&names));
+    for file in log.read_dir().unwrap() {
+        fs::File::open(file.unwrap().path()).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    }
+    let report = salvage(&cluster, "left", &[&names[0]]).unwrap();
+    assert!(report.contains("last wrote to its log at 20"), "{report}");
 }

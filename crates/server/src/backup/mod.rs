@@ -27,6 +27,7 @@
 //! - [`objects`]: the requests to a folder's disk, or to S3.
 //! - [`points`], [`changes`] and [`overlay`]: the later moments that a folder can hold.
 //! - [`moments`]: how the tool dates a backup.
+//! - [`last_commit`]: how a salvage dates a node's folder.
 //! - [`age`]: when the newest backup was taken.
 
 pub mod age;
@@ -34,6 +35,7 @@ pub mod changes;
 pub mod contents;
 pub mod file;
 pub mod folder;
+pub mod last_commit;
 mod load;
 mod moments;
 mod objects;

@@ -4,18 +4,18 @@
 //! answer. So it dates a backup by asking afterwards how long ago the moment was.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
+use onetrip_pacing::Uptime;
 use parking_lot::Mutex;
 
 /// More than can be begun at once.
 const KEPT: usize = 16;
 
 #[derive(Default)]
-pub struct Moments(Mutex<VecDeque<(u64, Instant)>>);
+pub struct Moments(Mutex<VecDeque<(u64, Uptime)>>);
 
 impl Moments {
-    pub fn note(&self, backup: u64, moment: Instant) {
+    pub fn note(&self, backup: u64, moment: Uptime) {
         let mut moments = self.0.lock();
         moments.truncate(KEPT - 1);
         moments.push_front((backup, moment));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use onetrip_pacing::Uptime;
 use onetrip_protocol::codec;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, ShardId};
@@ -132,7 +133,7 @@ async fn try_begin(
     feed: &Feed,
     backup: u64,
     begins_cursor: bool,
-) -> Result<(Plan, std::time::Instant)> {
+) -> Result<(Plan, Uptime)> {
     let cluster = server.node_state().map.as_ref().context(NOT_JOINED)?.cluster;
     let reports = ask_all(server, Question::Report).await.into_values();
     let replicas: Vec<ReplicaStatus> = reports
@@ -158,7 +159,7 @@ async fn try_begin(
         false => BackupQuestion::LogMarker { backup, shards },
     };
     let confirm = ask(server, &leaders, log_marker).await.is_empty();
-    let moment = std::time::Instant::now();
+    let moment = Uptime::now();
     ask(server, &leaders, |_| BackupQuestion::ResumeReplies { backup, confirm }).await;
     ensure!(confirm, "a leader did not answer, has moved, or has no room in its log");
 

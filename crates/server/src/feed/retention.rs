@@ -129,7 +129,13 @@ impl Retention {
         let (mut until, mut announced) = (saved, Instant::now());
         let mut is_saved_as_in_use = timeline.is_some();
         let mut saved_through = timeline.as_ref().map(Timeline::newest_bytes);
+        let mut time = self.settings(server).time;
         loop {
+            let former_time = std::mem::replace(&mut time, self.settings(server).time);
+            if is_saved_as_in_use {
+                // The cursors that are out are good for the new time too.
+                feed_use.extend(until + time.saturating_sub(former_time));
+            }
             until = feed_use.wait_for_extension(until, LOOK_EVERY);
             // A write to the log would make a disk that is empty or old look less so.
             if server.node_state().phase != Phase::Running {

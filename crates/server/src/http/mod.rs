@@ -199,7 +199,7 @@ async fn why_not_ready(server: &Server) -> Option<String> {
     if has_shards && !is_led {
         return Some(why.into());
     }
-    match server.is_restoring().await {
+    match server.is_cluster_restoring().await {
         Some(is_restoring) => is_restoring.then(|| RESTORING.into()),
         None => Some("stalled: the store does not answer".into()),
     }

@@ -122,6 +122,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
         }
     };
     tokio::spawn(crate::feed::follow_while_wanted(feed.clone()));
+    tokio::spawn(crate::backup::last_commit::keep_noting(server.clone()));
     let admin = Arc::new(AdminCommands { server: server.clone(), feed, backups: Arc::default() });
     let gateway = Gateway::new(
         services::start(&server, client.clone()),

@@ -72,7 +72,7 @@ impl FeedUse {
         self.confirmed_until.send_replace(until);
     }
 
-    fn extend(&self, until: Instant) {
+    pub fn extend(&self, until: Instant) {
         let mut current = self.until.lock();
         if *current < until {
             *current = until;

@@ -24,6 +24,7 @@ use super::threads::repeat_on;
 use super::times::show;
 use crate::backup::file::{Summary, Writer};
 use crate::backup::folder::Folder;
+use crate::backup::last_commit;
 use crate::serve::StoppedNode;
 
 const SHARDS_AT_ONCE: usize = 8;
@@ -41,20 +42,26 @@ pub struct Args {
 struct Survivor {
     node: StoppedNode,
     disk: StoppedDisk,
-    /// When its log was last written, by its own clock.
+    /// When its log was last written.
     written_ms: u64,
+    /// The node had noted no such time, so that is the time of its files.
+    is_dated_by_files: bool,
 }
 
 impl Survivor {
     fn open(path: &Path) -> Result<Survivor> {
-        let node = StoppedNode::open(path)?;
-        let mut written_ms = 0;
-        for file in path.join("log").read_dir()? {
-            let written = file?.metadata()?.modified()?.duration_since(UNIX_EPOCH)?;
-            written_ms = written_ms.max(written.as_millis() as u64);
-        }
-        Ok(Survivor { node, disk: StoppedDisk::open(path)?, written_ms })
+        let (node, disk) = (StoppedNode::open(path)?, StoppedDisk::open(path)?);
+        let noted_ms = last_commit::noted_ms(&disk);
+        let written_ms = noted_ms.map_or_else(|| newest_file_ms(&path.join("log")), Ok)?;
+        Ok(Survivor { node, disk, written_ms, is_dated_by_files: noted_ms.is_none() })
     }
+}
+
+fn newest_file_ms(folder: &Path) -> Result<u64> {
+    folder.read_dir()?.try_fold(0, |newest_ms: u64, file| {
+        let written = file?.metadata()?.modified()?.duration_since(UNIX_EPOCH)?;
+        Ok(newest_ms.max(written.as_millis() as u64))
+    })
 }
 
 pub fn run(Args { to, folders }: Args) -> Result<()> {
@@ -122,10 +129,14 @@ fn describe(
     findings: &[Option<Findings>],
 ) -> Vec<String> {
     let found = || findings.iter().flatten();
-    let mut lines =
-        Vec::from_iter(survivors.iter().map(|it| {
-            format!("{} last wrote to its log at {}", it.node.name, show(it.written_ms))
-        }));
+    let mut lines = Vec::from_iter(survivors.iter().map(|it| {
+        let doubt = if it.is_dated_by_files {
+            " (by its files, whose times a copy may have changed)"
+        } else {
+            ""
+        };
+        format!("{} last wrote to its log at {}{doubt}", it.node.name, show(it.written_ms))
+    }));
     let uncommitted: u64 = found().map(|shard| shard.uncommitted_entries).sum();
     let replayed: u64 = found().map(|shard| shard.replayed).sum();
     lines.push(format!(

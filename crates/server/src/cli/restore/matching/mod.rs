@@ -23,6 +23,7 @@ use self::commands::{TagKeys, words};
 use self::putting::Putter;
 use super::writing::keep_trying;
 use crate::backup::Request;
+use crate::cli::choosing::{KEEP_TRYING, for_up_to};
 use crate::cli::connection::Target;
 use crate::cli::progress::progress_bar;
 use crate::cli::signals::{is_told_to_stop, stop_on_signals};
@@ -137,10 +138,20 @@ impl<'a> Matches<'a> {
 
     fn list_keys(&mut self, target: &Target) -> Result<()> {
         for pattern in self.patterns.0 {
-            let listed = target.ask(|node| node.run(&[words(&[b"KEYS", pattern.as_bytes()])]))?;
-            let Value::Array(keys) = listed else { bail!("KEYS answered {listed}") };
-            for key in keys.iter().filter_map(Value::bytes) {
-                self.tags.entry(Key::user(key).tag().into()).or_default().note_present(key);
+            let mut cursor = b"0".to_vec();
+            loop {
+                let scan =
+                    [words(&[b"SCAN", &cursor, b"MATCH", pattern.as_bytes(), b"COUNT", b"10000"])];
+                let page = target.keep_asking(for_up_to(KEEP_TRYING), |node| node.run(&scan))?;
+                let Value::Array(page) = page else { bail!("SCAN answered {page}") };
+                let [next, Value::Array(keys)] = &page[..] else { bail!("SCAN answered {page:?}") };
+                for key in keys.iter().filter_map(Value::bytes) {
+                    self.tags.entry(Key::user(key).tag().into()).or_default().note_present(key);
+                }
+                cursor = next.bytes().context("SCAN answered no cursor")?.into();
+                if cursor == b"0" {
+                    break;
+                }
             }
         }
         Ok(())

@@ -3,10 +3,13 @@
 //! A small tag goes back in one block. One that is too large for that, or that gains keys
 //! meanwhile, is [closed](ClosedTag) until all its blocks have run.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use onetrip_commands::restore::{ClosedTag, GateState, RESTORING};
 use onetrip_commands::shard_of_tag;
+use onetrip_pacing::Uptime;
 use onetrip_resp::Value;
 
 use super::Patterns;
@@ -19,6 +22,8 @@ use crate::cli::restore::writing::keep_trying;
 /// No larger block is sent. These are within the limits of a request.
 const BLOCK_BYTES: usize = 3 << 20;
 const BLOCK_COMMANDS: usize = 8_000;
+/// A block's token must outlast its repeats, whatever `once_ttl_s` is.
+const TOKEN_LIFE: Duration = Duration::from_secs(600);
 /// Each WATCH is a write, so a tag with more keys is closed instead.
 const MOST_WATCHED_KEYS: usize = 256;
 
@@ -119,9 +124,15 @@ impl Putter<'_> {
         if commands.len() > BLOCK_COMMANDS || bytes() > BLOCK_BYTES {
             return Ok(Block::TooLarge);
         }
-        let block =
-            [&[words(&[b"MULTI"])], commands, &[words(&[b"ONCE", token, b"EXEC"])]].concat();
+        let (began, life_ms) = (Uptime::now(), TOKEN_LIFE.as_millis().to_string());
+        let block = [
+            &[words(&[b"MULTI"])],
+            commands,
+            &[words(&[b"ONCE", token, b"PX", life_ms.as_bytes(), b"EXEC"])],
+        ]
+        .concat();
         let reply = self.target.keep_asking(for_up_to(KEEP_TRYING), |node| {
+            ensure!(began.elapsed() < TOKEN_LIFE / 2, "a block has had no answer for too long");
             if is_current(node)? { node.run(&block) } else { Ok(Value::Nil) }
         });
         let is_too_large =
