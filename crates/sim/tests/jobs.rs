@@ -80,3 +80,21 @@ fn no_point_is_lost_or_doubled_while_jobs_rebuild_a_board() {
         assert_eq!(reply.unwrap(), Reply::Array(vec![Reply::Int(1), Reply::Int(31)]), "{seed}");
     }
 }
+
+#[test]
+fn a_job_that_outlasts_its_timeout_is_refused_in_every_region() {
+    let (mut setup, mut executor) = (Setup::calm(3), Executor::default());
+    setup.prefer_jobs();
+    (setup.client.give_up_after_us, setup.replica.request_timeout_us) = (2_000_000, 2_000_000);
+    // Each step of a job then takes a round trip.
+    setup.replica.in_flight_bytes = 1;
+    let world = &mut World::new(&setup, Dice::new(0), &mut executor, false);
+    wait(world, 5_000_000);
+    world.submit(0, 0, command(&format!("RPUSH {{b}}log{}", " line".repeat(100))), 0);
+    wait(world, 3_000_000);
+    for client in 0..3 {
+        world.submit(client, 1, command("RENAME {b}log {b}old"), 0);
+        let (_, result) = wait(world, 5_000_000).remove(0);
+        assert!(matches!(result, Err(Failure::TryAgain(_))), "client {client}: {result:?}");
+    }
+}

@@ -84,6 +84,13 @@ impl Parked {
         Some(write.request.deadline)
     }
 
+    /// Has this write refused when it is next taken up.
+    pub fn note_out_of_time(&mut self, id: RequestId) {
+        if let Some(Work::Write(write)) = self.work.get_mut(&WorkId::Write(id)) {
+            write.is_out_of_time = true;
+        }
+    }
+
     /// Files the work under its blocker, whether or not there is room.
     pub fn park(&mut self, mut work: Work, blocker: Blocker, now: Now) {
         work.note_parked(now);

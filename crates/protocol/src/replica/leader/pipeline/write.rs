@@ -81,7 +81,8 @@ impl Pipeline<'_, '_> {
     ) -> Result<Executed<'w>, Blocker> {
         let (request, command) = (&write.request, write.command());
         let is_cut_short = self.is_cut_short(write);
-        let is_overdue = request.deadline.is_overdue(self.core.deadline_clock(self.cx.now));
+        let is_overdue = write.is_out_of_time
+            || request.deadline.is_overdue(self.core.deadline_clock(self.cx.now));
         let mut output = match is_cut_short {
             _ if is_overdue => {
                 Output::reply_only(Reply::error(format!("TRYAGAIN {}", deadline::REFUSAL)).encode())

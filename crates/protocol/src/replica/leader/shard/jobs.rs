@@ -20,6 +20,9 @@ use crate::sabotage::{Break, broken};
 
 /// The time from the start of one step to the start of the next.
 const STEP_GAP_US: u64 = 1_000;
+/// An unfinished job is dropped this long before its deadline. Its caller stops waiting at the
+/// deadline, and believes the refusal only once it is committed.
+const REFUSAL_US: u64 = 500_000;
 
 /// The one job that a shard has under way.
 pub struct RunningJob {
@@ -81,8 +84,12 @@ impl Shard {
         let Some(running) = self.job.as_mut().filter(|it| it.step_at_us <= now.mono_us) else {
             return;
         };
-        let deadline = self.parked.deadline_of(running.writer);
-        if deadline.is_none_or(|it| it.is_overdue(core.deadline_clock(now))) {
+        let mut soon = core.deadline_clock(now);
+        if !running.job.is_done() {
+            soon.ms += REFUSAL_US.min(core.settings.request_timeout_us / 4) / 1000;
+        }
+        if self.parked.deadline_of(running.writer).is_none_or(|it| it.is_overdue(soon)) {
+            self.parked.note_out_of_time(running.writer);
             return self.drop_job();
         }
         running.step_at_us = now.mono_us + STEP_GAP_US;
