@@ -23,5 +23,11 @@ A deadline of 2 s for calls would have failed them in every election.
 
 ## The cost
 
-A change takes a round trip to the furthest node more. While a node is silent, or the upgrade is not
-finalized, it takes 12.6 s with the default timeout.
+A change takes a round trip to the furthest node more. In the first 20 s of a node's silence, and
+until the upgrade is finalized, it takes 12.6 s with the default timeout.
+
+## What remains
+
+A node that is restarted just before a change knows nothing of its last run's calls. One of those
+that the network holds up could still run, within its deadline. Counting a node as silent for a
+timeout after each restart would close that.

@@ -80,6 +80,11 @@ impl LibrariesCopies {
         Ok(copy)
     }
 
+    /// For how long after a copy was asked for its calls may take effect.
+    pub fn reach(client: &Client) -> Duration {
+        COPY_LIFE + client.request_timeout()
+    }
+
     /// Whether a call may still run by a copy that was asked for so long ago. A node that has
     /// started since then knows nothing of its last run's calls.
     pub fn uses_one_older_than(&self, age: Duration) -> bool {
@@ -101,7 +106,7 @@ pub async fn outlast_earlier_calls(shared: &Shared) {
             sleep(POLL).await;
         }
     };
-    let longest = COPY_LIFE + shared.client.request_timeout();
+    let longest = LibrariesCopies::reach(&shared.client);
     tokio::select! {
         () = until_none_is_in_use => {}
         () = outlast(longest + margin(longest)) => {}

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use onetrip_gateway::{Lease, LibrariesCopies};
 use onetrip_protocol::ids::NodeId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -53,7 +54,13 @@ impl Question {
                 Answer::Seed(server.cluster_note.correct(server.config.seed()).encode())
             }
             Question::UsesLibrariesOlderThan(age) => {
-                Answer::UsesOlderLibraries(server.libraries.uses_one_older_than(age))
+                let reach = server
+                    .client()
+                    .map(|client| age + LibrariesCopies::reach(client) + Lease::LENGTH);
+                Answer::OlderLibraries {
+                    are_in_use: server.libraries.uses_one_older_than(age),
+                    long_silent: reach.map_or(Vec::new(), |it| server.node_state().down_for(it)),
+                }
             }
             Question::HasMap(version) => {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
@@ -112,12 +119,26 @@ pub async fn find_cursor(server: &Server, cursor: u64) -> Option<Bytes> {
     is_any_silent.then(Bytes::new)
 }
 
-/// False only if every node says that it does not.
+/// False only if every node says that it does not, or has long been heard by none that answer. Such
+/// a node cannot have read the libraries lately.
 pub async fn may_use_libraries_older_than(server: &Server, age: Duration) -> bool {
-    let Some(map) = server.node_state().map.clone() else { return true };
-    let answers = ask_all(server, Question::UsesLibrariesOlderThan(age)).await;
-    map.present()
-        .any(|node| !matches!(answers.get(&node.id), Some(Answer::UsesOlderLibraries(false))))
+    let map = server.node_state().map.clone();
+    let question = Question::UsesLibrariesOlderThan(age);
+    let Some(map) =
+        map.filter(|it| server.version.has(question.since()) || it.present().count() == 1)
+    else {
+        return true;
+    };
+    let answers = ask_all(server, question).await;
+    let is_cleared = |node| {
+        match answers.get(&node) {
+        Some(answer) => matches!(answer, Answer::OlderLibraries { are_in_use: false, .. }),
+        None => answers.values().all(|answer| {
+            matches!(answer, Answer::OlderLibraries { long_silent: it, .. } if it.contains(&node))
+        }),
+    }
+    };
+    !map.present().all(|node| is_cleared(node.id))
 }
 
 /// The answers that came in time.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use onetrip_commands::activity::Report;
 use onetrip_gateway::{RedisAddress, WatchClaim};
-use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use onetrip_protocol::node::{BootId, ConfigText, Heartbeat};
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
@@ -121,7 +121,11 @@ pub enum Answer {
     Activity(Report, Latencies),
     Done,
     ScanCursor(Option<Bytes>),
-    UsesOlderLibraries(bool),
+    OlderLibraries {
+        are_in_use: bool,
+        /// The nodes that it has not heard for longer than any of their calls can last.
+        long_silent: Vec<NodeId>,
+    },
 }
 
 /// Asks one node for the changes in some of its shards.

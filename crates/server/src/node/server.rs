@@ -71,6 +71,7 @@ impl Server {
             geography: Geography::default(),
             health: Arc::default(),
             up: vec![id],
+            down_since: Default::default(),
             starts: Default::default(),
         }));
         let directory = Arc::new(Directory::new(id));

@@ -20,6 +20,8 @@ pub struct NodeState {
     pub health: Arc<Health>,
     /// This node among them.
     pub up: Vec<NodeId>,
+    /// When each other node was last up, by [`onetrip_pacing::time_awake`].
+    pub down_since: BTreeMap<NodeId, Duration>,
     /// The latest start of each peer that this node has heard.
     pub starts: BTreeMap<NodeId, Start>,
 }
@@ -35,6 +37,11 @@ impl NodeState {
     pub fn unfit_nodes(&self) -> Vec<NodeId> {
         let nodes = self.map.iter().flat_map(|map| map.present()).map(|node| node.id);
         nodes.filter(|&node| !self.health.can_own(node) || !self.up.contains(&node)).collect()
+    }
+
+    pub fn down_for(&self, time: Duration) -> Vec<NodeId> {
+        let now = onetrip_pacing::time_awake();
+        self.down_since.iter().filter(|&(_, &since)| since + time < now).map(|it| *it.0).collect()
     }
 
     pub fn longest_round_trip(&self) -> Duration {

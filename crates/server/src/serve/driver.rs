@@ -270,7 +270,12 @@ impl Driver {
             let known = old.starts.get(&peer).filter(|it| it.boot == boot).copied();
             (peer, known.unwrap_or(Start { boot, first_heard: Uptime::now() }))
         };
+        let up = node.up(now_us);
+        let nodes = node.map().into_iter().flat_map(|map| map.present()).map(|it| it.id);
+        let since =
+            |id| (id, old.down_since.get(&id).copied().unwrap_or_else(onetrip_pacing::time_awake));
         let new = NodeState {
+            down_since: nodes.filter(|id| !up.contains(id)).map(since).collect(),
             starts: node.boots_of_peers().map(start).collect(),
             phase: node.phase(),
             waiting_for: node.waiting_for(now_us),
@@ -280,7 +285,7 @@ impl Driver {
             },
             geography: node.geography().clone(),
             health: Arc::new(health),
-            up: node.up(now_us),
+            up,
         };
         if new == *old {
             return;
