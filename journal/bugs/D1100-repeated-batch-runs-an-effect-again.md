@@ -26,6 +26,9 @@ stored reply, would leave every lost reply in doubt.
 `no_verb_runs_again_in_a_repeat` and its neighbours in `every_verb.rs`, and
 `an_effect_whose_first_send_was_lost_is_run_by_the_repeat_alone`.
 
+The reproducer for the large store needs a flush that is silent for 15 s, so it can no longer set
+its case up. Its flush is answered after 5 s, and the later key stays.
+
 ## The cost
 
 Two more round trips for such a command in a batch. If its node dies between the turn and the

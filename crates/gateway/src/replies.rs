@@ -45,6 +45,8 @@ pub enum Purpose {
     Loaded(Sha),
     /// A [`Signal`] says that this answer may be given, or else only that later ones may.
     Withheld(Option<Box<Reply>>),
+    /// It answers a batch's block. The items at these positions are to count a message's receivers.
+    Counted(Vec<usize>),
     /// It answers a command of a batch's group, which has published these messages.
     Member(Vec<Published>),
     /// Its command has changed subscriptions.

@@ -51,17 +51,17 @@ pub fn in_doubt() -> Reply {
 
 impl Place {
     /// The first reply that any send has got to a read, given this send's.
-    pub async fn first_reply(mut self, reply: Reply) -> Result<Reply, Reply> {
+    pub async fn first_reply(mut self, name: &str, reply: Reply) -> Result<Reply, Reply> {
         // A read such as KEYS may take longer than a timeout.
         self.sent = Sent::own_work();
         if reply.size() <= SETTLED_BYTES {
-            return self.settle("reply", reply).await;
+            return self.settle(name, reply).await;
         }
         let stand_in = Reply::error(format!(
             "ERR this read's first reply was too large to keep for a repeat of its batch ({:x})",
             rand::random::<u64>()
         ));
-        let first = self.settle("reply", stand_in.clone()).await?;
+        let first = self.settle(name, stand_in.clone()).await?;
         Ok(if first == stand_in { reply } else { first })
     }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 
 use onetrip_commands::Reply;
+use onetrip_commands::published::Published;
 
 use super::batch::not_begun;
 use super::state::{SHUTTING_DOWN, Session};
@@ -34,11 +35,16 @@ impl Session {
             let (mut published, ticket) =
                 (self.replies.take_published(), self.replies.first_ticket());
             let Some((mut reply, purpose, version)) = self.replies.pop() else { return };
+            if let Purpose::Counted(positions) = &purpose {
+                for Published { counted_at, position, .. } in &mut published {
+                    *counted_at = positions.binary_search(position).ok().map(|_| *position);
+                }
+            }
             if !matches!(purpose, Purpose::Group(_)) {
                 self.publish_all(std::mem::take(&mut published), &mut reply);
             }
             let answer = match purpose {
-                Purpose::Answer => Some(reply),
+                Purpose::Answer | Purpose::Counted(_) => Some(reply),
                 Purpose::Group(members) => {
                     match self.handle_group(members, reply, published, version) {
                         None => continue,

@@ -195,6 +195,23 @@ impl Session {
         }
     }
 
+    /// A user may have had more rights at an earlier send, so NOPERM is not final in a repeat.
+    pub(super) fn allow_for_demotion(&mut self, error: Reply) -> Reply {
+        let is_repeat = self.batch.as_ref().is_some_and(|batch| batch.age.is_some());
+        let Reply::Error(text) = &error else { return error };
+        if !is_repeat || !text.starts_with("NOPERM ") {
+            return error;
+        }
+        if let Some(block) = &mut self.block {
+            block.has_met_passing_failure = true;
+        } else if !self.is_answered() {
+            // As at a first send's NOPERM. The commands before it must get their replies.
+            self.send_round();
+            return Reply::error(format!("UNKNOWN an earlier send may have run, but now: {text}"));
+        }
+        error
+    }
+
     /// Called before `error` is answered, since the gathered commands' replies come first.
     pub(super) fn end_round_at(&mut self, error: &Reply) {
         let Some(batch) = &mut self.batch else { return };

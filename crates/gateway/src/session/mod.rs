@@ -115,6 +115,7 @@ impl Session {
     /// A command that is refused inside a MULTI dooms the whole block.
     fn finish(&mut self, handled: Handled) {
         if let Err(error) = handled {
+            let error = self.allow_for_demotion(error);
             self.block.iter_mut().for_each(|block| block.doom(&error));
             self.caching.iter_mut().for_each(|caching| caching.note_refusal());
             self.end_round_at(&error);

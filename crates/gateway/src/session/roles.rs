@@ -11,6 +11,9 @@ use super::verbs::Role;
 use crate::replies::Purpose;
 use crate::settling::{Claim, Place, in_doubt};
 
+/// The name under which a read settles its reply.
+const REPLY: &str = "reply";
+
 impl Session {
     /// Called before a verb runs. Returns the answer, if it is not to run.
     pub(super) fn take_role(&mut self, role: Role) -> Result<Option<Reply>, Reply> {
@@ -51,7 +54,7 @@ impl Session {
         then: impl FnOnce(&mut Session, Reply) -> Handled + Send + 'static,
     ) -> Handled {
         let work: BoxFuture<_> = if let Some(place) = self.place_of_read() {
-            Box::pin(async move { place.first_reply(work.await?).await })
+            Box::pin(async move { place.first_reply(REPLY, work.await?).await })
         } else if self.batch.as_ref().is_some_and(|batch| batch.role == Role::Effect) {
             let claim = self.claim()?;
             Box::pin(async move {
@@ -102,25 +105,38 @@ impl Session {
         if self.batch.as_ref().is_some_and(|batch| batch.groups.has_any_under_way()) {
             return self.after_earlier(async {}, |session, ()| session.answer_read(read));
         }
-        let Some(place) = self.place_of_read() else {
-            self.submit(read, Purpose::Answer);
-            return Ok(());
-        };
+        match self.place_of_read() {
+            Some(_) => self.submit_settled(read, Purpose::Answer, REPLY.into(), None),
+            None => self.submit(read, Purpose::Answer),
+        }
+        Ok(())
+    }
+
+    /// Sends a command of a batch, whose reply is the first that any send has settled under `name`.
+    /// This send offers its own, or else the `stand_in`. Commands on data wait for that.
+    pub(super) fn submit_settled(
+        &mut self,
+        command: Command,
+        purpose: Purpose,
+        name: String,
+        stand_in: Option<Reply>,
+    ) {
+        let place = self.place(Sent::own_work());
         self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_all());
-        let (recipient, ticket) = self.replies.expect(Purpose::Answer, self.version, &read);
+        let (recipient, ticket) = self.replies.expect(purpose, self.version, &command);
         let thread = self.replies.thread().clone();
         let settle = on_outcome(move |outcome| match outcome {
             Ok(Completion { reply, path }) if !Reply::decode(&reply).is_error() => {
                 thread.spawn(async move {
-                    let first = place.first_reply(Reply::decode(&reply)).await;
+                    let offer = stand_in.unwrap_or_else(|| Reply::decode(&reply));
+                    let first = place.first_reply(&name, offer).await;
                     let reply = first.unwrap_or_else(|error| error).encode();
                     recipient.complete(ticket, Ok(Completion { reply, path }));
                 });
             }
             failure => recipient.complete(ticket, failure),
         });
-        self.send(read, settle, ticket);
-        Ok(())
+        self.send(command, settle, ticket);
     }
 
     /// Where to keep the reply of the verb that is being handled, if it is a read whose repeat

@@ -1,7 +1,7 @@
 //! MULTI, EXEC and WATCH. A block is gathered here, and goes to the client as one command.
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Once, Op, Reply, limits};
+use onetrip_commands::{Command, Once, Op, Reply, limits, sha1_hex};
 use onetrip_driver::moment;
 use onetrip_transport::Access;
 
@@ -56,7 +56,7 @@ impl Session {
         if self.batch.as_ref().is_some_and(|batch| batch.has_failed) {
             return Err(not_begun());
         }
-        if block.has_met_passing_failure && once.is_some() {
+        if block.has_met_passing_failure && (once.is_some() || self.batch.is_some()) {
             return Err(Reply::error("TRYAGAIN a command of the transaction could not be queued"));
         }
         if block.doomed {
@@ -84,13 +84,17 @@ impl Session {
         copy: Option<&LibrariesCopy>,
     ) -> Handled {
         let supplied = self.supply(&mut ops, missing, copy);
+        // A leader has no receivers counted under a token, but only a ONCE needs equal replies.
+        let counts = self.batch.is_some() && once.is_none() && self.is_under_0_5();
+        let counted = Vec::from_iter((0..ops.len()).filter(|&at| counts && ops[at].publishes()));
+        let purpose = if counted.is_empty() { Purpose::Answer } else { Purpose::Counted(counted) };
         let once = once.or(self.enter_block(&ops, &mut watches));
         let request = match supplied {
             Ok(()) => self.block_of(&ops, &watches.marked, once.as_ref())?,
             Err(error) => self.refusal_of(&ops, once.as_ref(), error)?,
         };
         self.watched_exec = self.watch_loop.is_some().then(|| self.replies.next_ticket());
-        self.submit_request(request, Purpose::Answer);
+        self.submit_request(request, purpose);
         Ok(())
     }
 
@@ -136,8 +140,17 @@ impl Session {
             return self.answer(Reply::OK);
         }
         let (round, count) = (self.watches.round, marks.len());
+        // The commands behind it may get an earlier send's replies, so it needs that send's marks.
+        // If those may be unknown, it has marks that no key has.
+        let keeps_marks = self.batch.as_ref().is_some_and(|batch| batch.goes_on());
+        let lost = (self.is_answered() || self.may_have_met_0_4()).then(|| Reply::bulk(""));
         for (position, (key, command)) in marks.into_iter().enumerate() {
-            self.submit(command, Purpose::Mark { key, round, last: position + 1 == count });
+            let name = keeps_marks.then(|| sha1_hex(&key));
+            let purpose = Purpose::Mark { key, round, last: position + 1 == count };
+            match name {
+                Some(name) => self.submit_settled(command, purpose, name, lost.clone()),
+                None => self.submit(command, purpose),
+            }
         }
         Ok(())
     }

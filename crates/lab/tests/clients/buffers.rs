@@ -21,7 +21,7 @@ fn small_node() -> Cluster {
 }
 
 /// Adds the read-only users `reader` and `other`.
-fn with_readers(options: UpOptions) -> UpOptions {
+pub fn with_readers(options: UpOptions) -> UpOptions {
     let hash = String::from(PasswordHash::of(b"reads"));
     let user =
         |name| format!("{{ name = '{name}', access = 'read-only', password_hash = '{hash}' }}");

@@ -165,3 +165,47 @@ fn a_feed_read_in_a_batch_ends_its_wait_early() {
     wire.expect(&[("BATCH t 1", "+OK"), (&read, "*2")]);
     assert!(began.elapsed().as_secs() < 60, "it waited as it does outside a batch");
 }
+
+#[test]
+fn a_repeated_watch_covers_the_read_whose_first_reply_is_kept() {
+    let (cluster, mut wire) = single_node();
+    for (key, rival, reply) in [("a", "RPUSH a crown", "*-1"), ("b", "PING", "*1")] {
+        let start = |again| {
+            let header = format!("BATCH {key} 5 {again}");
+            [header, format!("WATCH {key}"), format!("LLEN {key}"), "MULTI".into()]
+        };
+        // The rest of the first send never arrives.
+        Wire::open(&cluster.node(0).resp).pipeline(&start(""));
+        wire.pipeline(&[rival]);
+        assert_eq!(wire.pipeline(&start("AGAIN 50 0"))[2].text, ":0");
+        wire.expect(&[(&format!("DEL {key}"), "+QUEUED"), ("EXEC", reply)]);
+    }
+}
+
+#[test]
+fn a_block_of_a_batch_counts_the_receivers_of_its_messages() {
+    let (cluster, mut wire) = single_node();
+    let _subscriber = subscribe(&cluster);
+    let script = "EVAL \"redis.call('PUBLISH', 'news', 1) return 7\" 1 n";
+    for (header, count) in [("BATCH t 4", ":1"), ("BATCH t 4 AGAIN 50 0", ":0")] {
+        let reply = wire.pipeline(&[header, "MULTI", script, "PUBLISH news 2", "EXEC"]).remove(4);
+        assert_eq!([&reply.items[0].text, &reply.items[1].text], [":7", count]);
+    }
+}
+
+#[test]
+fn a_user_who_may_no_longer_write_is_not_told_that_nothing_has_run() {
+    let cluster = Cluster::start("single-node", crate::buffers::with_readers);
+    Wire::open(&cluster.node(0).resp).expect(&[
+        ("AUTH reader reads", "+OK"),
+        ("BATCH t 2 AGAIN 50 0", "+OK"),
+        ("GET gold", "$-1"),
+        ("INCR gold", "-UNKNOWN"),
+        ("BATCH block 3 AGAIN 50 2", "+OK"),
+        ("MULTI", "+OK"),
+        ("INCR gold", "-NOPERM"),
+        ("EXEC", "-TRYAGAIN"),
+        ("BATCH first 1", "+OK"),
+        ("INCR gold", "-NOPERM"),
+    ]);
+}
