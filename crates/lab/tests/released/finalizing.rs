@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use onetrip_lab::resp::Client;
+use serde_json::json;
+
 use crate::expected::unpack;
 use crate::nodes::Nodes;
 
@@ -64,4 +67,31 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     nodes.session(1).assert_holds(&expected);
     nodes.session(0).assert_takes_writes();
     nodes.assert_replicas_are_alike();
+}
+
+#[test]
+fn a_repeat_gets_its_first_reply_across_the_finalizing() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let script = "#!lua\nreturn redis.call('INCR', KEYS[1])";
+    let library = "#!lua name=shop
+        redis.register_function('pay', function(keys) return redis.call('INCR', keys[1]) end)";
+    let mut session = nodes.session(0);
+    session.call(&["FUNCTION", "LOAD", "REPLACE", library]);
+    let exchanges = [
+        json!({ "sends": [["MULTI"], ["EVAL", script, "1", "n"], ["ONCE", "a", "EXEC"]],
+            "reply": [1] }),
+        json!({ "sends": [["ONCE", "b", "FCALL", "pay", "1", "n"]], "reply": 2 }),
+    ]
+    .map(|exchange| serde_json::from_value(exchange).unwrap());
+    for token in ["before", "after"] {
+        exchanges.iter().for_each(|exchange| session.assert_answers(exchange));
+        // Its first send may have been run by release 0.4.0, which leaves no token.
+        let mut client = Client::connect(&nodes.address(0)).unwrap();
+        assert!(client.call(&["BATCH", token, "1", "AGAIN", "290000", "0"]).unwrap().is_ok());
+        assert!(client.call(&["FLUSHDB"]).unwrap().is_error(""));
+        assert_eq!(session.call(&["GET", "n"]), "2");
+        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
+    }
 }
