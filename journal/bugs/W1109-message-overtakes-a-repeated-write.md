@@ -11,7 +11,7 @@ A batch's first send published whatever had failed, since a repeat never did.
 
 ## The fix
 
-Behind a command on data, a message waits for the earlier replies, and is then published by the send
+Behind another command, a message waits for the earlier replies, and is then published by the send
 that wins its turn. Messages in a row share one turn.
 
 ## The test

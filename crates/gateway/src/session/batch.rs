@@ -46,8 +46,6 @@ pub(super) struct Batch {
     pub groups: Groups,
     /// That of the verb that was handled last.
     pub role: Role,
-    /// A command so far was on data, as far as its words tell.
-    pub has_used_data: bool,
     /// The place of the last PUBLISH, and whether this send may publish it.
     pub last_message: Option<(usize, bool)>,
     /// When the first command of the round arrived, which is when its groups count as sent.

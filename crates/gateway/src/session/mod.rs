@@ -136,9 +136,7 @@ impl Session {
         self.check_subscriber_may_run(verb, &words[0])?;
         let Some(verb) = verb else {
             self.require(Access::ReadOnly, "")?;
-            let op = Op::parse(words)?;
-            self.batch.iter_mut().for_each(|batch| batch.has_used_data |= !op.publishes());
-            return self.start(op, None);
+            return self.start(Op::parse(words)?, None);
         };
         let about = verb.about();
         self.count(CommandNumber(COMMANDS.len() + verb as usize));
@@ -164,7 +162,7 @@ impl Session {
         words.remove(0);
         let args = words;
         let role = about.role(&args);
-        if (self.block.is_none() || role == Role::Data)
+        if self.block.is_none()
             && let Some(answer) = self.take_role(role)?
         {
             return self.answer(answer);

@@ -1,8 +1,8 @@
 //! PUBLISH or SPUBLISH by itself, which needs no shard.
 //!
 //! In a batch, a message must not go out ahead of a write that is left to the repeat, and must not
-//! go out twice. So behind a command on data it is an [effect](crate::settling). Messages in a row
-//! share one turn. Any other message is published by the first send alone, at no cost.
+//! go out twice. So behind another command it is an [effect](crate::settling), and messages in a
+//! row share one turn. Those that begin a batch are published by its first send alone, at no cost.
 
 use onetrip_commands::Reply;
 use onetrip_commands::published::Publication;
@@ -22,7 +22,7 @@ impl Session {
         let may_publish = match batch.last_message {
             _ if self.is_answered() => false,
             Some((last, may_publish)) if last + 1 == batch.place => may_publish,
-            _ if batch.has_used_data => return self.claim_messages(publication),
+            _ if batch.place > 1 => return self.claim_messages(publication),
             _ => batch.age.is_none(),
         };
         self.publish_in_batch(publication, may_publish)

@@ -19,7 +19,6 @@ impl Session {
     pub(super) fn take_role(&mut self, role: Role) -> Result<Option<Reply>, Reply> {
         if let Some(batch) = &mut self.batch {
             batch.role = role;
-            batch.has_used_data |= role != Role::Anew;
             if !matches!(role, Role::Anew | Role::Data) {
                 match batch.unanswered_place() {
                     None => return Ok(Some(SKIPPED)),
