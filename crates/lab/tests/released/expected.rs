@@ -49,7 +49,7 @@ pub fn unpack(archive: &str) -> (TempDir, Expected) {
 }
 
 /// A Redis connection that speaks in the forms of [`Expected`].
-pub struct Session(Client);
+pub struct Session(pub Client);
 
 impl Session {
     pub fn open(address: &str) -> Session {

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use onetrip_lab::resp::Client;
 use serde_json::json;
 
 use crate::expected::unpack;
@@ -88,9 +87,9 @@ fn a_repeat_gets_its_first_reply_across_the_finalizing() {
     for token in ["before", "after"] {
         exchanges.iter().for_each(|exchange| session.assert_answers(exchange));
         // Its first send may have been run by release 0.4.0, which leaves no token.
-        let mut client = Client::connect(&nodes.address(0)).unwrap();
-        assert!(client.call(&["BATCH", token, "1", "AGAIN", "290000", "0"]).unwrap().is_ok());
-        assert!(client.call(&["FLUSHDB"]).unwrap().is_error(""));
+        assert_eq!(session.call(&["BATCH", token, "1", "AGAIN", "290000", "0"]), "OK");
+        let reply = session.0.call(&["FLUSHDB"]).unwrap();
+        assert!(reply.is_error("UNKNOWN") || reply.is_error("TRYAGAIN"), "{reply}");
         assert_eq!(session.call(&["GET", "n"]), "2");
         assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
     }
