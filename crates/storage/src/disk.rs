@@ -22,6 +22,7 @@ use onetrip_protocol::version::{ActiveVersion, Version};
 use crate::alarm::Alarm;
 use crate::background::BackgroundThread;
 use crate::log::{Change, Log};
+use crate::originals::Originals;
 use crate::space::{Fullness, Space};
 use crate::store::{Store, Threads};
 use crate::watchdog::Probe;
@@ -85,8 +86,13 @@ impl Disk {
         settings: DiskSettings,
         on_failure: OnFailure,
     ) -> Result<Arc<Disk>, StorageError> {
-        Disk::open_parts(dir, folder::format(dir)?, &settings, on_failure)
-            .inspect_err(|error| folder::remember_if_damaged(dir, error))
+        let (format, originals) = (folder::format(dir)?, Originals::read(dir));
+        Disk::open_parts(dir, format, &settings, on_failure).inspect_err(|error| {
+            folder::remember_if_damaged(dir, error);
+            if let StorageError::Corrupt(_) = error {
+                originals.put_back();
+            }
+        })
     }
 
     fn open_parts(

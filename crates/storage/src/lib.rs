@@ -24,6 +24,7 @@ pub mod durable;
 mod error;
 mod folder;
 mod log;
+mod originals;
 mod scratch;
 mod settings;
 mod space;

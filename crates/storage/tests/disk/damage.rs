@@ -422,6 +422,25 @@ fn a_store_without_the_rest_of_its_folder_is_kept() {
 }
 
 #[test]
+fn a_damaged_file_keeps_what_lies_behind_the_damage() {
+    let original = written_folder();
+    (0..20).for_each(|_| open(original.path()).put("later", &[7; 1000]).unwrap());
+    let manifest = fs::read_to_string(original.path().join("store/CURRENT")).unwrap();
+    let log = files(&original.path().join("log"), "raftlog").pop().unwrap();
+    let middle = fs::metadata(&log).unwrap().len().min(8192) as usize / 1024 * 512;
+    let log = log.strip_prefix(&original).unwrap().to_owned();
+    for (file, at) in [(log, middle), (Path::new("store").join(manifest.trim()), 0)] {
+        let dir = copy_folder(original.path());
+        let file = dir.path().join(file);
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.iter_mut().skip(at).take(512).for_each(|byte| *byte = 0);
+        fs::write(&file, &bytes).unwrap();
+        assert!(matches!(try_open(dir.path()), Err(StorageError::Corrupt(_))), "{file:?}");
+        assert!(fs::read(&file).unwrap() == bytes, "{file:?} was cut");
+    }
+}
+
+#[test]
 fn a_newer_format_and_a_folder_in_use_are_refused_but_not_condemned() {
     let dir = written_folder();
     let format = fs::read(dir.path().join("FORMAT")).unwrap();
