@@ -44,6 +44,12 @@ impl Scan {
         Command { keys: Vec::new(), read_only: true, program: program.into() }
     }
 
+    /// Whether it is a step of a scan or a count, which leave overdue keys out but remove none.
+    pub fn hides_overdue_keys(command: &Command) -> bool {
+        command.keys.is_empty()
+            && matches!(command.program.first(), Some(&(kind::SCAN | kind::COUNT)))
+    }
+
     /// About the most that its page can hold.
     pub fn page_bytes(&self) -> usize {
         (self.limit as usize).saturating_mul(limits::KEY_BYTES).min(MAX_STEP_BYTES)

@@ -229,6 +229,8 @@ breaks! {
     KeptKeyIsFast,
     /// A request expires a key before the barrier, where the date of that cannot be logged.
     EarlyExpiryIsUndated,
+    /// A scan hides an overdue key, and logs no date for that.
+    ScanIsUndated,
     /// Deadlines that a request sets are judged by the time in it, though its keys have expired by
     /// the leader's date.
     DatedByRequest,

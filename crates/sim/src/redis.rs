@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
-use onetrip_commands::{Command, Key, Moment, Once, Op, Reply, Watch};
+use onetrip_commands::{Command, Key, Moment, Once, Op, Reply, Scan, ScanPage, Watch};
 
 use crate::history::{Action, History, KeyKind, KeySpec, OpId, Seen, Step};
 
@@ -58,6 +58,8 @@ pub enum Form {
     Built,
     /// Of reads of text.
     Mget,
+    /// Of a lease that has run out, and is the only key of the only shard.
+    Scan,
     /// Of the [`FLUSHED_SHARD`], among so many. Its steps clear every key that is there.
     Flush {
         shards: u16,
@@ -102,6 +104,7 @@ pub fn command(
             }
         }
         Form::Flush { shards } => Ok(Flush::command(FLUSHED_SHARD, *shards)),
+        Form::Scan => Ok(Scan { limit: 100, ..Scan::default() }.command()),
         Form::Mget => Command::single(
             &op(&["MGET"].into_iter().chain(names()).collect::<Vec<_>>()),
             once.as_ref(),
@@ -165,6 +168,10 @@ pub fn read_reply(
         (Form::Plain | Form::Built, reply) if steps.len() == 1 => std::slice::from_ref(reply),
         (Form::Flush { .. }, reply) => {
             return (*reply == Reply::OK).then(|| vec![Seen::Cleared; steps.len()]);
+        }
+        (Form::Scan, Reply::Bulk(page)) => {
+            let page: ScanPage = onetrip_protocol::codec::decode(page).ok()?;
+            return page.keys.is_empty().then(|| vec![Seen::Holder(None)]);
         }
         (Form::Watched { .. }, Reply::NilArray) => return Some(Vec::new()),
         (_, Reply::Array(replies)) if replies.len() == steps.len() => replies,

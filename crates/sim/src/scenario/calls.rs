@@ -77,7 +77,8 @@ impl Calls {
         verb = if verb == "aside" { words.word() } else { verb };
         let (once, shares_token) = (verb == "once", verb == "briefly");
         verb = if once || shares_token { words.word() } else { verb };
-        let value = if ["read", "read-built", "flush"].contains(&verb) { "" } else { words.word() };
+        let value =
+            if ["read", "read-built", "scan", "flush"].contains(&verb) { "" } else { words.word() };
         let operation = if verb == "repeat" {
             *self
                 .values
@@ -89,7 +90,7 @@ impl Calls {
             self.recorder.add_flush(world.map.shards())
         } else {
             let action = match verb {
-                "read" | "read-built" => Action::Read,
+                "read" | "read-built" | "scan" => Action::Read,
                 "append" | "append-built" | "maybe" | "ponder" => Action::Append,
                 "lease" => {
                     let (_for, time) = (words.word(), words.word());
@@ -111,6 +112,7 @@ impl Calls {
                 match verb {
                     "maybe" | "ponder" => Form::Script { is_long: verb == "ponder" },
                     "read-built" | "append-built" => Form::Built,
+                    "scan" => Form::Scan,
                     _ => Form::Block,
                 },
                 once,

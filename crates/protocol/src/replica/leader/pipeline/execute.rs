@@ -6,7 +6,7 @@
 
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Beneath, Step, StepReply};
-use onetrip_commands::{Cells, Command, Executor, Key, Outcome, Postponed};
+use onetrip_commands::{Cells, Command, Executor, Key, Outcome, Postponed, Scan};
 
 use super::Pipeline;
 use crate::ids::RequestId;
@@ -52,6 +52,13 @@ impl Pipeline<'_, '_> {
             return Ok(refusal);
         }
         let now = self.cx.now;
+        // Once a key has been shown to be gone, no replay may find it alive.
+        if writer.is_none() && Scan::hides_overdue_keys(command) && !broken(Break::ScanIsUndated) {
+            if !self.phase.has_logged_barrier() {
+                return Err(Blocker::Barrier);
+            }
+            self.shard.tail.log_expiring(self.core, now);
+        }
         // A write is first tried by the latest date that its replay might go by.
         let replay_ms = writer.map_or(0, |_| self.shard.tail.replay_date_ms(command));
         let mut now_ms = now.wall_ms.max(replay_ms);
