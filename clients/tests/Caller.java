@@ -129,14 +129,6 @@ public final class Caller {
         return store.executeCommand(command("ECHO mine"));
     }
 
-    private Object longEchoes() {
-        var echo = command("ECHO " + "x".repeat(1_000_000));
-        try (var pipeline = store.pipelined()) {
-            for (int count = 0; count < 120; count++) pipeline.sendCommand(echo);
-            return pipeline.syncAndReturnAll().stream().filter(reply -> reply instanceof byte[]).count();
-        }
-    }
-
     /** A program cannot set its own date, so this moves that of a batch's start. */
     private static Object ageAfterSuspend() throws ReflectiveOperationException {
         var type = Class.forName("onetrip.Batch");
@@ -152,7 +144,6 @@ public final class Caller {
     private Object own(String name, String key) throws ReflectiveOperationException {
         return switch (name) {
             case "late_ping" -> latePing(key);
-            case "long_echoes" -> longEchoes();
             case "age_after_suspend" -> ageAfterSuspend();
             default -> pipelineUsedAgain(key);
         };

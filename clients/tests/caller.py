@@ -137,12 +137,6 @@ class Verbs(redis.CredentialProvider):
         with mock.patch("time.time", side_effect=itertools.count(0, 3600)):
             return await done(self.store.incr(key))
 
-    async def long_echoes(self, key):
-        pipeline, value = self.store.pipeline(transaction=False), "x" * 1_000_000
-        for _ in range(120):
-            pipeline.echo(value)
-        return (await done(pipeline.execute())).count(value)
-
     async def single(self, key):
         store = PACKAGE.from_url(URL, single_connection_client=True, repeat_for_s=50)
         return await done(store.incr(key))

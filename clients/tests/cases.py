@@ -87,8 +87,10 @@ def pop_gets_its_element_after_an_outage_longer_than_its_timeout(do, stage):
 
 
 @case("python asyncio go java")
-def pipeline_has_more_replies_than_a_node_holds(do, stage):
-    assert do("own", "long_echoes @") == "120"
+def long_pipeline_reads_replies_before_it_has_written_all(do, stage):
+    value = "x" * 100_000
+    assert do("pipeline", *["ECHO " + value] * 100).split("\t") == [value] * 100
+    assert stage.relay.largest_bytes < 5 << 20
 
 
 # Uses with no fault.

@@ -118,6 +118,7 @@ class Relay:
     def __init__(self, node_port):
         self.node_port, self.links, self.faults = node_port, [], []
         self.closed_until, self.refusal, self.last_words = 0, b"", None
+        self.largest_bytes = 0
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
         self.port = self.listener.getsockname()[1]
@@ -146,6 +147,7 @@ class Relay:
         self.faults.append((word.encode(), fault))
 
     def fault_for(self, request):
+        self.largest_bytes = max(self.largest_bytes, len(request))
         return self.faults.pop(0)[1] if self.faults and self.faults[0][0] in request.upper() else forward
 
     def turn_away(self, seconds, reply=b""):

@@ -16,7 +16,7 @@ Each write has its own time, and a batch ends at 4 MiB.
 
 ## The test
 
-`pipeline_has_more_replies_than_a_node_holds` in `clients/tests/cases.py`.
+`long_pipeline_reads_replies_before_it_has_written_all` in `clients/tests/cases.py`.
 
 ## The cost
 

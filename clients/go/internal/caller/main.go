@@ -145,13 +145,6 @@ func own(ctx context.Context, name, key string) string {
 	case "tracking":
 		fresh := onetrip.NewClient(&redis.Options{Addr: store.Options().Addr, CredentialsProviderContext: login})
 		return text(fresh.Do(ctx, "CLIENT", "TRACKING", "ON").Result())
-	case "long_echoes":
-		pipeline, value := store.Pipeline(), strings.Repeat("x", 1_000_000)
-		for range 120 {
-			pipeline.Echo(ctx, value)
-		}
-		results, err := pipeline.Exec(ctx)
-		return text(len(results), err)
 	case "copy":
 		return text(onetrip.NewClient(&redis.Options{
 			Addr: store.Options().Addr, Dialer: store.Options().Dialer, CredentialsProviderContext: login,
