@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Once, Op, Reply, Watch, is_option, limits, parse_integer};
+use onetrip_commands::{Once, Op, Reply, is_option, limits, parse_integer};
 use onetrip_driver::{Sent, Uptime};
 
-use super::block::Watches;
+use super::block::{Watches, lost_watch};
 use super::groups::{Group, Groups};
 use super::state::{Handled, Session};
 use super::verbs::Role;
@@ -161,9 +161,7 @@ impl Session {
     pub(super) fn enter_block(&mut self, ops: &[Op], watches: &mut Watches) -> Option<Once> {
         let batch = self.batch.as_mut()?;
         if batch.lost_watch == Some(watches.round) {
-            // No key has an empty mark. So the block gets its token's reply, or else is aborted.
-            let key = ops.iter().flat_map(Op::keys).next().cloned().unwrap_or_default();
-            watches.marked = vec![Watch { key, mark: Bytes::new() }];
+            watches.marked = vec![lost_watch(ops)];
         }
         batch.groups.note_sent(ops);
         let place = batch.place;

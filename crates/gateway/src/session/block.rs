@@ -1,6 +1,7 @@
 //! What a connection remembers for its next EXEC: the commands since MULTI, and the watched keys.
 
 use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use bytes::Bytes;
 use onetrip_commands::{Op, Reply, Watch, words_memory_bytes};
@@ -33,6 +34,14 @@ pub enum Missing {
 }
 
 impl Block {
+    /// Is the same for a block and its repeat.
+    fn outline(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.ops.len().hash(&mut hasher);
+        self.ops.iter().flat_map(Op::keys).for_each(|key| key.hash(&mut hasher));
+        hasher.finish()
+    }
+
     pub fn doom(&mut self, error: &Reply) {
         let has_met_passing_failure = self.has_met_passing_failure || invites_repeat(error);
         *self = Block { doomed: true, has_met_passing_failure, ..Block::default() };
@@ -79,11 +88,58 @@ pub struct Watches {
     pub round: u64,
     /// The first error among the keys of the WATCH that is being answered.
     pub error: Option<Reply>,
+    last_exec: Option<Box<WatchedExec>>,
+}
+
+/// A watched EXEC that is unanswered, or has got TRYAGAIN or UNKNOWN. After TRYAGAIN, a cluster
+/// client sends the block again by itself, and that must not run unguarded.
+struct WatchedExec {
+    /// Of its reply, until that has come.
+    ticket: Option<u64>,
+    outline: u64,
+    marked: Vec<Watch>,
+    held_bytes: usize,
+}
+
+/// No key has an empty mark. So these ops get their token's reply, or else are aborted.
+pub fn lost_watch(ops: &[Op]) -> Watch {
+    let key = ops.iter().flat_map(Op::keys).next().cloned().unwrap_or_default();
+    Watch { key, mark: Bytes::new() }
 }
 
 impl Watches {
     pub fn held_bytes(&self) -> usize {
-        self.key_bytes + self.keys.len() * WATCH_OVERHEAD_BYTES
+        let kept_bytes = self.last_exec.as_ref().map_or(0, |exec| exec.held_bytes);
+        self.key_bytes + self.keys.len() * WATCH_OVERHEAD_BYTES + kept_bytes
+    }
+
+    /// As [`Watches::take`], for the block whose reply will have this ticket. If it has no WATCH of
+    /// its own and repeats a [`WatchedExec`], it gets that one's marks.
+    pub fn take_for(&mut self, block: &Block, ticket: u64) -> Watches {
+        let mut taken = self.take();
+        let is_watched = taken.broken || !taken.keys.is_empty();
+        let earlier = taken.last_exec.take();
+        if is_watched {
+            let marked =
+                if taken.broken { vec![lost_watch(&block.ops)] } else { taken.marked.clone() };
+            let (outline, held_bytes) = (block.outline(), taken.held_bytes());
+            self.last_exec =
+                Some(Box::new(WatchedExec { ticket: Some(ticket), outline, marked, held_bytes }));
+        } else if let Some(mut exec) =
+            earlier.filter(|it| it.ticket.is_none() && it.outline == block.outline())
+        {
+            (taken.marked, exec.ticket) = (exec.marked.clone(), Some(ticket));
+            self.last_exec = Some(exec);
+        }
+        taken
+    }
+
+    /// Call with each answer, and its ticket.
+    pub fn note_answer(&mut self, ticket: u64, answer: &Reply) {
+        if let Some(mut exec) = self.last_exec.take_if(|exec| exec.ticket == Some(ticket)) {
+            exec.ticket = None;
+            self.last_exec = invites_repeat(answer).then_some(exec);
+        }
     }
 
     /// Returns the reply to the WATCH, with its last key.

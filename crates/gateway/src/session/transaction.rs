@@ -49,7 +49,11 @@ impl Session {
     }
 
     fn run_block(&mut self, block: Block, once: Option<Once>) -> Handled {
-        let watches = self.watches.take();
+        let watches = match self.batch {
+            // Its repeat says LOSTWATCH.
+            Some(_) => self.watches.take(),
+            None => self.watches.take_for(&block, self.replies.next_ticket()),
+        };
         if self.is_answered() {
             return self.answer(SKIPPED);
         }

@@ -81,6 +81,7 @@ impl Session {
 
     /// Call with each answer, and its ticket.
     pub(super) fn note_end_of_attempt(&mut self, ticket: u64, answer: &Reply) {
+        self.watches.note_answer(ticket, answer);
         if self.watched_exec.take_if(|exec| *exec == ticket).is_none() {
             return;
         }

@@ -9,6 +9,7 @@ mod caching;
 mod common;
 mod differential;
 mod every_verb;
+mod failed_exec;
 mod functions;
 mod gateway;
 mod library;

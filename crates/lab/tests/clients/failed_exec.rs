@@ -1,0 +1,59 @@
+//! A cluster client sends a block again by itself after TRYAGAIN, without its WATCH.
+
+use std::time::Duration;
+
+use onetrip_lab::Fault;
+
+use crate::Cluster;
+use crate::wire::Wire;
+
+/// The reply to EXEC, once that is final.
+fn block(wire: &mut Wire, line: &str) -> String {
+    for _ in 0..100 {
+        let reply = wire.pipeline(&["MULTI", line, "EXEC"]).remove(2).text;
+        if !reply.starts_with("-TRYAGAIN") {
+            return reply;
+        }
+        std::thread::sleep(Duration::from_millis(300));
+    }
+    panic!("the block is always refused");
+}
+
+#[test]
+fn a_block_that_is_sent_again_keeps_its_watch() {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 5000));
+    let mut wires = ["changed", "unchanged", "changed", "changed"].map(|key| {
+        let mut wire = Wire::open(&cluster.node(0).resp);
+        wire.expect(&[(&format!("WATCH {key}"), "+OK")]);
+        wire
+    });
+    wires[0].expect(&[("SET changed 1", "+OK")]);
+    let nodes = vec![cluster.node(0).name];
+    cluster.fault(Fault::Pause { nodes: nodes.clone() }).unwrap();
+    for wire in &mut wires {
+        wire.write(b"MULTI\r\nINCR gold\r\nEXEC\r\n").unwrap();
+    }
+    std::thread::sleep(Duration::from_millis(5500));
+    cluster.fault(Fault::Resume { nodes }).unwrap();
+    for wire in &mut wires {
+        let [_, _, reply] = [(); 3].map(|()| wire.read().unwrap().text);
+        assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
+    }
+
+    let [changed, unchanged, with_another_block, unwatching] = &mut wires;
+    assert_eq!(block(changed, "INCR gold"), "*-1");
+    assert_eq!(block(changed, "INCR gold"), "*1");
+    assert_eq!(block(unchanged, "INCR gold"), "*1");
+    assert_eq!(block(with_another_block, "INCR gems"), "*1");
+    unwatching.expect(&[("UNWATCH", "+OK")]);
+    assert_eq!(block(unwatching, "INCR gold"), "*1");
+}
+
+#[test]
+fn a_block_that_is_sent_again_after_a_failed_watch_is_aborted() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    wire.expect(&[(&format!("WATCH gold {}", "k".repeat(5000)), "-ERR")]);
+    assert_eq!(block(&mut wire, "INCR gold"), "*-1");
+    assert_eq!(block(&mut wire, "INCR gold"), "*1");
+}
