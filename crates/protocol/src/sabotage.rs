@@ -316,6 +316,10 @@ breaks! {
     ExcuseBeforeBarrier,
     /// A voter's bar is lifted before a majority knows that it is no longer excused.
     UnbarBeforeCommit,
+    /// The operator's word lifts a fence though it names no voter as lost.
+    OverruleForTheSilent,
+    /// The operator's word lifts a fence though the voters that it names as lost are barred.
+    OverruleForTheBarred,
     /// A restarted replica is readmitted before the entry for that is committed.
     ReadmitBeforeCommit,
     /// A readmitted replica is sure before it has that entry.

@@ -71,6 +71,8 @@ pub trait LinkEvents: Send + Sync + 'static {
     fn frame(&self, node: NodeId, frame: Frame);
     /// The link keeps dialing all the same.
     fn refused(&self, _node: NodeId, _why: &Refusal) {}
+    /// A dial has found no process at the address of `node`.
+    fn absent(&self, _node: NodeId) {}
 }
 
 impl Dialer {
@@ -204,7 +206,11 @@ impl Dialer {
         let (link, mut backoff) = (&writer.link, Backoff::new());
         while !link.is_closed() && (eager || poll_fn(|cx| writer.poll_queued(cx)).await) {
             let outcome = async {
-                let (stream, _) = self.open(&address, Some(node), lane as u8).await?;
+                let opened = self.open(&address, Some(node), lane as u8).await;
+                if opened.as_ref().is_err_and(Error::is_nobody_there) {
+                    events.iter().for_each(|events| events.absent(node));
+                }
+                let (stream, _) = opened?;
                 backoff.note_connected();
                 link.mark_connected();
                 events.iter().for_each(|events| events.connected(node));

@@ -69,6 +69,8 @@ pub trait Handler: Send + Sync + 'static {
     fn peer_connected(&self, _node: NodeId) {}
     /// The control link from `node` has ended.
     fn peer_hung_up(&self, _node: NodeId) {}
+    /// Our control link has found no process at the address of `node`. The link keeps dialing.
+    fn peer_absent(&self, _node: NodeId) {}
     /// `node` has turned our control link away. The link keeps dialing.
     fn peer_refused(&self, _node: NodeId, _why: Refusal) {}
     /// Messages from a node's client. Only the items for
@@ -113,6 +115,10 @@ impl LinkEvents for ControlEvents {
     }
 
     fn frame(&self, _node: NodeId, _frame: Frame) {}
+
+    fn absent(&self, node: NodeId) {
+        self.0.0.handler.get().inspect(|handler| handler.peer_absent(node));
+    }
 
     fn refused(&self, node: NodeId, why: &Refusal) {
         self.0.0.handler.get().inspect(|handler| handler.peer_refused(node, why.clone()));

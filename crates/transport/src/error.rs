@@ -28,6 +28,23 @@ pub enum Error {
     UnknownNode(NodeId),
 }
 
+impl Error {
+    /// Whether a dial reached its machine, or a proxy before it, and no process took it. A link
+    /// that is cut gives silence, or says that there is no route.
+    pub(crate) fn is_nobody_there(&self) -> bool {
+        use std::io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+        match self {
+            Error::Io(error) => {
+                matches!(
+                    error.kind(),
+                    ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof
+                )
+            }
+            other => matches!(other, Error::Closed),
+        }
+    }
+}
+
 impl From<tokio::time::error::Elapsed> for Error {
     fn from(_: tokio::time::error::Elapsed) -> Error {
         Error::TimedOut

@@ -16,6 +16,7 @@ mod disks;
 mod everyday;
 mod failures;
 mod feed;
+mod fence;
 mod files;
 mod flushing;
 mod full_disks;

@@ -2,6 +2,9 @@
 //!
 //! An entry is its term and the fence as of that entry. Whatever a leader has sent may arrive at
 //! any time, and so may the votes of one campaign.
+//!
+//! Some checks add a clean stop, the operator's word, or the replacement of a voter. A change of
+//! members counts here from when it is logged, where the code waits until it is applied.
 
 use smallvec::{SmallVec, smallvec};
 use stateright::{Model, Property};
@@ -19,6 +22,15 @@ enum Break {
     CountBarredVotes,
     ExcuseBeforeCommit,
     UnbarBeforeCommit,
+    OverruleForTheSilent,
+    OverruleForTheBarred,
+    NoteServesTwice,
+    TrustBehindCustodians,
+    ResumeAfterElection,
+    ResumeAfterReadmission,
+    ResumeAfterChange,
+    ResumeByBarred,
+    ResumeByDoubted,
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +44,14 @@ struct Restarts {
     /// The first leader has excused these already.
     excused: u8,
     has_slow_votes: bool,
+    /// Otherwise an append carries all that has been sent so far, if it arrives at all.
+    has_slow_appends: bool,
+    /// One replica may stop cleanly, and leave a note.
+    has_stop: bool,
+    /// One replica may be lost for good, and be named as such. It counts as no faulty disk.
+    has_loss: bool,
+    /// The last replica is no voter at first, and may replace one.
+    has_spare: bool,
     broken: Option<Break>,
 }
 
@@ -42,6 +62,30 @@ struct Entry {
     barred: u8,
     /// Those of them that "everybody" leaves out.
     excused: u8,
+    /// The replica that this very entry readmits, if that has ever stopped cleanly.
+    readmits: u8,
+    voters: u8,
+    /// The other half of a joint configuration.
+    outgoing: u8,
+}
+
+impl Entry {
+    fn everyone(self) -> u8 {
+        self.voters | self.outgoing
+    }
+
+    fn halves(self) -> impl Iterator<Item = u8> {
+        [self.voters, self.outgoing].into_iter().filter(|&half| half != 0)
+    }
+
+    fn is_quorum(self, set: u8) -> bool {
+        self.halves().all(|half| is_majority(set, half))
+    }
+
+    /// A next entry that changes nothing.
+    fn repeated(self) -> Entry {
+        Entry { readmits: 0, ..self }
+    }
 }
 
 type Log = SmallVec<[Entry; 8]>;
@@ -54,6 +98,8 @@ enum Standing {
     Called(u8, u8),
     /// It follows, and is sure once it has that much and it is committed.
     Welcomed(u8, u8),
+    /// It never runs again, and the operator has said so.
+    Gone,
 }
 
 #[derive(Clone, Hash, PartialEq)]
@@ -61,6 +107,18 @@ struct Replica {
     term: u8,
     log: Log,
     standing: Standing,
+    /// It has forgotten something, and is not yet sure again.
+    is_faulty: bool,
+    note: Option<Note>,
+}
+
+/// The disk as a clean stop left it. It may be put back after any other runs, of which the
+/// custodians need hear only those that use the note or the operator's word.
+#[derive(Clone, Hash, PartialEq)]
+struct Note {
+    term: u8,
+    log: Log,
+    is_spent: bool,
 }
 
 #[derive(Clone, Hash, PartialEq)]
@@ -70,6 +128,8 @@ struct Leader {
     /// By replica: how much of the log has been sent to it, and how much it has ever confirmed.
     sent: [u8; 5],
     matched: [u8; 5],
+    /// How much of its log it has committed, by entries of its own term.
+    committed: u8,
     /// The voters that were lost in its election.
     lost: u8,
     has_ended: bool,
@@ -95,6 +155,12 @@ enum Step {
     Readmit { leader: usize, replica: usize },
     Append { leader: usize, to: usize, up_to: u8 },
     Restart { replica: usize, term: u8, length: usize },
+    Change { leader: usize, voters: u8, outgoing: u8 },
+    Lose { replica: usize },
+    Stop { replica: usize },
+    PutBack { replica: usize },
+    Resume { replica: usize },
+    Trust { replica: usize },
 }
 
 fn end(log: &Log) -> Entry {
@@ -108,7 +174,9 @@ impl State {
 
     fn would_vote_for(&self, candidate: usize) -> u8 {
         let recency = |it: &Replica| (end(&it.log).term, it.log.len());
-        self.those(|it| recency(it) <= recency(&self.replicas[candidate]))
+        self.those(|it| {
+            it.standing != Standing::Gone && recency(it) <= recency(&self.replicas[candidate])
+        })
     }
 
     /// Whatever it led or campaigned for is over.
@@ -125,8 +193,8 @@ impl State {
 }
 
 impl Restarts {
-    fn everyone(&self) -> u8 {
-        (1 << self.replicas) - 1
+    fn first_voters(&self) -> u8 {
+        (1 << (self.replicas - usize::from(self.has_spare))) - 1
     }
 
     fn is(&self, rule: Break) -> bool {
@@ -137,35 +205,114 @@ impl Restarts {
         set_of((0..self.replicas).filter(|&at| usize::from(leader.matched[at]) >= length))
     }
 
-    /// How much of its log a leader has committed, by entries of its own term.
-    fn committed(&self, leader: &Leader) -> usize {
+    fn advance_commit(&self, leader: &mut Leader) {
+        let last = end(&leader.log);
         let is_committed = |&length: &usize| {
-            leader.log[length - 1].term == end(&leader.log).term
-                && is_majority(self.holders(leader, length), self.everyone())
+            leader.log[length - 1].term == last.term && last.is_quorum(self.holders(leader, length))
         };
-        (1..=leader.log.len()).rfind(is_committed).unwrap_or(0)
+        let length = (1..=leader.log.len()).rfind(is_committed).unwrap_or(0);
+        leader.committed = leader.committed.max(length as u8);
     }
 
-    /// Those whose votes would count towards the candidate's majority.
-    fn counted_by(&self, state: &State, candidate: usize) -> u8 {
-        let barred = end(&state.replicas[candidate].log).barred & !(1 << candidate);
-        state.would_vote_for(candidate)
+    fn is_overruled(&self, state: &State, barred: u8, half: u8) -> bool {
+        let needed = if self.is(Break::OverruleForTheBarred) { half } else { half & !barred };
+        state.those(|it| it.standing == Standing::Gone) & needed != 0
+            || self.is(Break::OverruleForTheSilent)
+    }
+
+    /// Those whose votes would count towards the candidate's majority in `half`.
+    fn counted_in(&self, state: &State, candidate: usize, half: u8) -> u8 {
+        let barred = end(&state.replicas[candidate].log).barred;
+        let counts_barred =
+            self.is_overruled(state, barred, half) || self.is(Break::CountBarredVotes);
+        half & state.would_vote_for(candidate)
             & state.those(|it| it.standing == Standing::Sure || self.is(Break::CountDoubtedVotes))
-            & if self.is(Break::CountBarredVotes) { !0 } else { !barred }
+            & if counts_barred { !0 } else { !barred | 1 << candidate }
+    }
+
+    fn counted_by(&self, state: &State, candidate: usize) -> u8 {
+        let halves = end(&state.replicas[candidate].log).halves();
+        halves.fold(0, |set, half| set | self.counted_in(state, candidate, half))
+    }
+
+    fn wins(&self, state: &State, candidate: usize, votes: u8) -> bool {
+        let mut halves = end(&state.replicas[candidate].log).halves();
+        halves.all(|half| is_majority(votes & self.counted_in(state, candidate, half), half))
+    }
+
+    /// Whether enough voters would tell the replica that nothing has happened since its stop.
+    fn may_resume(&self, state: &State, at: usize) -> bool {
+        let log = &state.replicas[at].log;
+        let Entry { term, barred, voters, outgoing, .. } = end(log);
+        let confirming = state.those(|it| {
+            let is_readmitted = it.log.iter().skip(log.len()).any(|entry| has(entry.readmits, at));
+            let is_doubted = !matches!(it.standing, Standing::Sure | Standing::Gone);
+            (it.standing == Standing::Sure || is_doubted && self.is(Break::ResumeByDoubted))
+                && (it.term <= term || self.is(Break::ResumeAfterElection))
+                && (!is_readmitted || self.is(Break::ResumeAfterReadmission))
+                && (end(&it.log).everyone() == voters || self.is(Break::ResumeAfterChange))
+        });
+        let counted = if self.is(Break::ResumeByBarred) { !0 } else { !barred };
+        outgoing == 0 && is_majority(confirming & counted | 1 << at, voters)
+    }
+
+    /// What may befall one replica.
+    fn faults(&self, state: &State, at: usize, steps: &mut Vec<Step>) {
+        let replica = &state.replicas[at];
+        let faulty = (state.those(|it| it.is_faulty) | 1 << at).count_ones();
+        if state.restarts > 0 && 2 * faulty < self.first_voters().count_ones() {
+            for (length, entry) in (1..).zip(&replica.log) {
+                let restart = |term| Step::Restart { replica: at, term, length };
+                steps.extend([entry.term, replica.term].map(restart));
+            }
+            steps.extend(replica.note.as_ref().map(|_| Step::PutBack { replica: at }));
+        }
+        if self.has_loss && state.those(|it| it.standing == Standing::Gone) == 0 {
+            steps.push(Step::Lose { replica: at });
+        }
+        if replica.standing == Standing::Sure {
+            if self.has_stop && state.those(|it| it.note.is_some()) == 0 {
+                steps.push(Step::Stop { replica: at });
+            }
+            return;
+        }
+        if !replica.is_faulty {
+            steps.push(Step::Trust { replica: at });
+        }
+        let fits = |it: &Note| !it.is_spent && it.term == replica.term && it.log == replica.log;
+        if replica.note.as_ref().is_some_and(fits) && self.may_resume(state, at) {
+            steps.push(Step::Resume { replica: at });
+        }
+    }
+
+    fn changes(&self, leader: &Leader, number: usize, steps: &mut Vec<Step>) {
+        let Entry { voters, outgoing, .. } = end(&leader.log);
+        let mut log =
+            |voters, outgoing| steps.push(Step::Change { leader: number, voters, outgoing });
+        let Some(committed) = leader.log[..leader.committed.into()].last() else { return };
+        if outgoing != 0 && committed.outgoing != 0 {
+            log(voters, 0);
+        } else if self.has_spare && voters == self.first_voters() {
+            for old in members(voters & !(1 << leader.at)) {
+                log(voters & !(1 << old) | 1 << (self.replicas - 1), voters);
+            }
+        }
     }
 
     fn elections(&self, state: &State, candidate: usize, steps: &mut Vec<Step>) {
-        let (all, counted) = (self.everyone(), self.counted_by(state, candidate));
-        let excused = end(&state.replicas[candidate].log).excused;
+        let last = end(&state.replicas[candidate].log);
+        let (all, counted) = (last.everyone(), self.counted_by(state, candidate));
+        let excused = last.excused & all;
         // An emptied node answers that its replica is lost. An old copy may be put back later.
-        let may_be_lost = state.those(|it| it.standing == Standing::Mute);
-        for votes in subsets(state.would_vote_for(candidate)).filter(|&it| has(it, candidate)) {
+        let may_be_lost = all & state.those(|it| it.standing == Standing::Mute && it.is_faulty);
+        for votes in subsets(all & state.would_vote_for(candidate)).filter(|&it| has(it, candidate))
+        {
             let is_counted = votes & !counted == 0;
             if is_counted && state.may_campaign {
                 steps.push(Step::Campaign { candidate, votes });
             }
             let mut elect = |lost, by_everybody| {
-                if is_majority(votes, all) {
+                if last.is_quorum(votes) {
                     steps.push(Step::Elect { candidate, votes, lost, by_everybody })
                 }
             };
@@ -174,19 +321,27 @@ impl Restarts {
             } else if votes | may_be_lost == all {
                 elect(all & !votes, true);
             }
-            if is_counted {
+            if is_counted && self.wins(state, candidate, votes) {
                 elect(0, false);
             }
         }
     }
 
     /// The leader may want any minority fenced, at any time.
-    fn fence_steps(&self, leader: &Leader, number: usize, steps: &mut Vec<Step>) {
-        let Entry { barred, excused, .. } = end(&leader.log);
-        let changed_at = leader.log.iter().rposition(|it| *it != end(&leader.log));
+    fn fence_steps(&self, state: &State, number: usize, steps: &mut Vec<Step>) {
+        let leader = &state.leaders[number];
+        let last @ Entry { term, barred, excused, .. } = end(&leader.log);
+        let changed_at = leader
+            .log
+            .iter()
+            .rposition(|it| (it.term, it.barred, it.excused) != (term, barred, excused));
         let holders = self.holders(leader, changed_at.map_or(1, |at| at + 2));
         let unbarred = !barred | 1 << leader.at;
-        let suffice = |set: u8| is_majority(set & unbarred, self.everyone());
+        let suffice = |set: u8| last.is_quorum(set & unbarred);
+        let may_unbar = last.halves().all(|half| {
+            is_majority((holders | leader.lost) & unbarred, half)
+                || self.is_overruled(state, barred, half)
+        });
         let mut log = |barred, excused| steps.push(Step::Fence { leader: number, barred, excused });
         for voter in (0..self.replicas).map(|at| 1 << at) {
             let is_other = voter != 1 << leader.at;
@@ -196,10 +351,11 @@ impl Restarts {
                 if is_other && (suffice(holders) || self.is(Break::ExcuseBeforeCommit)) {
                     log(barred, excused | voter);
                 }
-                if suffice(holders | leader.lost) || self.is(Break::UnbarBeforeCommit) {
+                if may_unbar || self.is(Break::UnbarBeforeCommit) {
                     log(barred & !voter, excused);
                 }
-            } else if is_other && is_majority(!(barred | voter), self.everyone()) {
+            } else if is_other && last.everyone() & voter != 0 && last.is_quorum(!(barred | voter))
+            {
                 log(barred | voter, excused);
             }
         }
@@ -216,8 +372,9 @@ impl Restarts {
 
     fn take_office(&self, state: &mut State, at: usize, lost: u8) {
         let Replica { term, log, .. } = state.replicas[at].clone();
-        let first = Entry { term, ..end(&log) };
-        let mut leader = Leader { at, log, sent: [0; 5], matched: [0; 5], lost, has_ended: false };
+        let first = Entry { term, ..end(&log).repeated() };
+        let mut leader =
+            Leader { at, log, sent: [0; 5], matched: [0; 5], committed: 0, lost, has_ended: false };
         self.log(&mut leader, first);
         state.leaders.push(leader);
     }
@@ -231,7 +388,7 @@ impl Restarts {
                 continue;
             };
             let leader = &state.leaders[usize::from(number)];
-            let is_committed = self.committed(leader) >= length.into();
+            let is_committed = leader.committed >= length;
             if is_committed || self.is(Break::WelcomeBeforeCommit) {
                 replica.standing = Standing::Welcomed(number, length);
             }
@@ -250,7 +407,7 @@ impl Checkable for Restarts {
     const SYMMETRY: fn(&State) -> State = |state| {
         let mut order: SmallVec<[usize; 5]> = (0..state.replicas.len()).collect();
         order.sort_by_cached_key(|&at| {
-            let Replica { term, log, standing } = &state.replicas[at];
+            let Replica { term, log, standing, .. } = &state.replicas[at];
             let seen = state.leaders.iter().map(|it| (it.at == at, it.sent[at], it.matched[at]));
             (SmallVec::<[_; 4]>::from_iter(seen), *term, end(log).term, log.len(), *standing)
         });
@@ -258,12 +415,18 @@ impl Checkable for Restarts {
         let place = |at: usize| rename(1 << at).trailing_zeros() as usize;
         let rename_in = |log: &mut Log| {
             for entry in log {
-                (entry.barred, entry.excused) = (rename(entry.barred), rename(entry.excused));
+                let Entry { term: _, barred, excused, readmits, voters, outgoing } = entry;
+                for set in [barred, excused, readmits, voters, outgoing] {
+                    *set = rename(*set);
+                }
             }
         };
         let mut sorted = state.clone();
         sorted.replicas = order.iter().map(|&at| state.replicas[at].clone()).collect();
-        sorted.replicas.iter_mut().for_each(|replica| rename_in(&mut replica.log));
+        for replica in &mut sorted.replicas {
+            rename_in(&mut replica.log);
+            replica.note.iter_mut().for_each(|note| rename_in(&mut note.log));
+        }
         for (leader, before) in sorted.leaders.iter_mut().zip(&state.leaders) {
             rename_in(&mut leader.log);
             (leader.at, leader.lost) = (place(leader.at), rename(leader.lost));
@@ -281,21 +444,35 @@ impl Model for Restarts {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let first = Entry { term: 1, ..Entry::default() };
-        let replica = Replica { term: 1, log: smallvec![first], standing: Standing::Sure };
+        let first = Entry { term: 1, voters: self.first_voters(), ..Entry::default() };
+        let replica = Replica {
+            term: 1,
+            log: smallvec![first],
+            standing: Standing::Sure,
+            is_faulty: false,
+            note: None,
+        };
         let log = replica.log.clone();
-        let mut leader =
-            Leader { at: 0, log, sent: [1; 5], matched: [1; 5], lost: 0, has_ended: false };
+        let mut leader = Leader {
+            at: 0,
+            log,
+            sent: [1; 5],
+            matched: [1; 5],
+            committed: 1,
+            lost: 0,
+            has_ended: false,
+        };
         let mut replicas: SmallVec<_> = smallvec![replica; self.replicas];
         if self.excused != 0 {
             for excused in [0, self.excused] {
                 self.log(&mut leader, Entry { barred: self.excused, excused, ..first });
             }
-            for at in members(self.everyone() & !self.excused) {
+            for at in members(self.first_voters() & !self.excused) {
                 let replica: &mut Replica = &mut replicas[at];
                 (replica.log, leader.matched[at]) = (leader.log.clone(), leader.sent[at]);
             }
         }
+        self.advance_commit(&mut leader);
         vec![State {
             replicas,
             leaders: smallvec![leader],
@@ -312,30 +489,28 @@ impl Model for Restarts {
             if let Some((candidate, votes)) = state.campaign {
                 let free = state.those(|it| it.term < state.replicas[candidate].term);
                 let more = subsets(self.counted_by(state, candidate) & free);
-                let enough = more.filter(|more| is_majority(votes | more, self.everyone()));
+                let enough =
+                    more.filter(|more| end(&state.replicas[candidate].log).is_quorum(votes | more));
                 steps.extend(enough.map(|more_votes| Step::WinCampaign { more_votes }));
             }
         }
+        let gone = state.those(|it| it.standing == Standing::Gone);
         let mute = state.those(|it| matches!(it.standing, Standing::Mute | Standing::Called(..)));
         for (number, leader) in state.leaders.iter().enumerate().take(self.leaders - 1) {
             if !leader.has_ended && state.entries > 0 {
-                self.fence_steps(leader, number, steps);
+                self.fence_steps(state, number, steps);
+                self.changes(leader, number, steps);
                 steps.extend(members(mute).map(|it| Step::Readmit { leader: number, replica: it }));
             }
-            for to in members(!mute & state.those(|it| it.term <= end(&leader.log).term)) {
+            for to in members(!mute & !gone & state.those(|it| it.term <= end(&leader.log).term)) {
                 let append = |up_to| Step::Append { leader: number, to, up_to };
-                steps.extend((2..=leader.sent[to]).map(append));
+                let least = if self.has_slow_appends { 2 } else { leader.sent[to].max(2) };
+                steps.extend((least..=leader.sent[to]).map(append));
             }
         }
-        let faulty = state.those(|it| it.standing != Standing::Sure);
-        for (at, replica) in state.replicas.iter().enumerate() {
-            if state.restarts > 0 && !is_majority(faulty | 1 << at, self.everyone()) {
-                for (length, entry) in (1..).zip(&replica.log) {
-                    let restart = |term| Step::Restart { replica: at, term, length };
-                    steps.extend([entry.term, replica.term].map(restart));
-                }
-            }
-        }
+        (0..self.replicas)
+            .filter(|&at| !has(gone, at))
+            .for_each(|at| self.faults(state, at, steps));
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
@@ -346,7 +521,10 @@ impl Model for Restarts {
                 self.take_office(&mut state, candidate, lost);
                 let standing = if by_everybody { Standing::Welcomed } else { Standing::Called };
                 let length = state.replicas[candidate].log.len() as u8 + 1;
-                for at in members(state.those(|it| it.standing != Standing::Sure) & !lost) {
+                for at in members(
+                    state.those(|it| !matches!(it.standing, Standing::Sure | Standing::Gone))
+                        & !lost,
+                ) {
                     state.replicas[at].standing = standing(before.leaders.len() as u8, length);
                 }
             }
@@ -362,12 +540,13 @@ impl Model for Restarts {
             }
             Step::Fence { leader, barred, excused } => {
                 let leader = &mut state.leaders[leader];
-                self.log(leader, Entry { barred, excused, ..end(&leader.log) });
+                self.log(leader, Entry { barred, excused, ..end(&leader.log).repeated() });
                 state.entries -= 1;
             }
             Step::Readmit { leader: number, replica } => {
                 let leader = &mut state.leaders[number];
-                self.log(leader, end(&leader.log));
+                let readmits = u8::from(state.replicas[replica].note.is_some()) << replica;
+                self.log(leader, Entry { readmits, ..end(&leader.log) });
                 state.replicas[replica].standing =
                     Standing::Called(number as u8, leader.log.len() as u8);
                 state.entries -= 1;
@@ -383,24 +562,55 @@ impl Model for Restarts {
                 if log[usize::from(up_to) - 1].term == end(log).term {
                     let matched = &mut state.leaders[leader].matched[to];
                     *matched = up_to.max(*matched);
+                    self.advance_commit(&mut state.leaders[leader]);
                 }
             }
             Step::Restart { replica, term, length } => {
                 state.enter_term(replica, term);
                 state.replicas[replica].log.truncate(length);
                 state.replicas[replica].standing = Standing::Mute;
+                state.replicas[replica].is_faulty = true;
                 state.restarts -= 1;
+            }
+            Step::Change { leader, voters, outgoing } => {
+                let leader = &mut state.leaders[leader];
+                self.log(leader, Entry { voters, outgoing, ..end(&leader.log).repeated() });
+            }
+            Step::Lose { replica } => {
+                state.enter_term(replica, state.replicas[replica].term);
+                state.replicas[replica].standing = Standing::Gone;
+            }
+            Step::Stop { replica } => {
+                let Replica { term, log, .. } = state.replicas[replica].clone();
+                state.enter_term(replica, term);
+                state.replicas[replica].standing = Standing::Mute;
+                state.replicas[replica].note = Some(Note { term, log, is_spent: false });
+            }
+            Step::PutBack { replica } => {
+                let Note { term, log, .. } = state.replicas[replica].note.clone()?;
+                state.enter_term(replica, term);
+                let replica = &mut state.replicas[replica];
+                (replica.log, replica.standing, replica.is_faulty) = (log, Standing::Mute, true);
+                state.restarts -= 1;
+            }
+            Step::Resume { replica } | Step::Trust { replica } => {
+                let is_trust = matches!(step, Step::Trust { .. });
+                let rule =
+                    if is_trust { Break::TrustBehindCustodians } else { Break::NoteServesTwice };
+                state.replicas[replica].note.as_mut()?.is_spent |= !self.is(rule);
+                state.replicas[replica].standing = Standing::Sure;
             }
         }
         self.advance_standings(&mut state);
+        state.replicas.iter_mut().for_each(|it| it.is_faulty &= it.standing != Standing::Sure);
         (state != *before).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always("later leaders have every committed entry", |model, state| {
+            Property::<Self>::always("later leaders have every committed entry", |_, state| {
                 state.leaders.iter().all(|leader| {
-                    let committed = &leader.log[..model.committed(leader)];
+                    let committed = &leader.log[..leader.committed.into()];
                     let is_later = |it: &&Leader| end(&it.log).term > end(&leader.log).term;
                     state.leaders.iter().filter(is_later).all(|it| it.log.starts_with(committed))
                 })
@@ -417,8 +627,8 @@ impl Model for Restarts {
                     state.leaders.len() > 1
                         && last.lost == 0
                         && state.those(|it| matches!(it.standing, Standing::Welcomed(1.., _))) != 0
-                        && state.those(voted) != model.everyone()
-                        && !is_majority(sure, model.everyone())
+                        && state.those(voted) != model.first_voters()
+                        && !is_majority(sure, model.first_voters())
                 }
             }),
         ]
@@ -433,6 +643,12 @@ pub fn checks() -> Vec<Check> {
              {restarts} old disks",
             excused.count_ones()
         );
+        let more = [
+            (model.has_stop, ", a stop"),
+            (model.has_loss, ", a loss"),
+            (model.has_spare, ", a change"),
+        ];
+        let name = more.iter().filter(|it| it.0).fold(name, |name, it| name + it.1);
         Check::family(&name, size, breaks, |broken| Restarts { broken, ..model })
     };
     let three = Restarts {
@@ -442,6 +658,10 @@ pub fn checks() -> Vec<Check> {
         restarts: 1,
         excused: 0,
         has_slow_votes: true,
+        has_slow_appends: true,
+        has_stop: false,
+        has_loss: false,
+        has_spare: false,
         broken: None,
     };
     let five = Restarts { replicas: 5, leaders: 2, restarts: 2, has_slow_votes: false, ..three };
@@ -452,7 +672,36 @@ pub fn checks() -> Vec<Check> {
         Break::ExcuseBeforeCommit,
     ];
     let fence = [Break::SendToBarred, Break::CountBarredVotes, Break::UnbarBeforeCommit];
+    let plain = Restarts { has_slow_votes: false, ..three };
+    let loss = Restarts { has_loss: true, excused: 0b100, ..plain };
+    let stop = Restarts { has_stop: true, leaders: 2, ..plain };
+    let change = Restarts { replicas: 4, has_spare: true, has_slow_appends: false, ..stop };
+    let prompt = Restarts { has_slow_appends: false, ..five };
+    let note =
+        [Break::NoteServesTwice, Break::TrustBehindCustodians, Break::ResumeAfterReadmission];
     [
+        family(Size::Quick, loss, &[Break::OverruleForTheSilent]),
+        family(Size::Quick, stop, &note),
+        family(
+            Size::Quick,
+            Restarts { leaders: 3, entries: 1, ..stop },
+            &[Break::ResumeAfterElection],
+        ),
+        family(
+            Size::Quick,
+            Restarts { has_stop: true, entries: 1, ..loss },
+            &[Break::ResumeByBarred],
+        ),
+        family(Size::Large, change, &[Break::ResumeAfterChange]),
+        family(Size::Large, Restarts { has_stop: true, ..prompt }, &[Break::ResumeByDoubted]),
+        family(
+            Size::Large,
+            Restarts { has_loss: true, excused: 0b11000, ..prompt },
+            &[Break::OverruleForTheBarred],
+        ),
+        family(Size::Large, Restarts { has_loss: true, excused: 0b100, ..change }, &[]),
+        family(Size::Large, Restarts { has_stop: true, has_slow_votes: true, ..loss }, &[]),
+        family(Size::Large, Restarts { has_stop: true, ..three }, &[]),
         family(Size::Quick, three, &doubt),
         family(Size::Quick, Restarts { excused: 0b100, ..three }, &fence),
         family(Size::Large, Restarts { entries: 3, ..three }, &[]),

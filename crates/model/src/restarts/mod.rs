@@ -1,8 +1,8 @@
 //! Replicas that restart on old disks, and the fence that lets the others do without a dead one.
 //!
 //! [`log`] checks that no committed entry is lost, and [`witnesses`] that no write of the fast path
-//! is. In both, only a replica that forgets something restarts. One that restarts on a sound disk
-//! is merely counted in fewer quorums, which cannot make anything unsafe.
+//! is. A replica that crashes and restarts on a sound disk is merely counted in fewer quorums for a
+//! while. That cannot make anything unsafe, so it is left out.
 
 mod log;
 mod witnesses;

@@ -191,6 +191,17 @@ impl Dates {
         self.missing().next().is_some() && self.unknown_since_us.is_some()
     }
 
+    /// The peers whose clocks are too far from the own one to give a date with it, and by how many
+    /// milliseconds each is ahead.
+    pub fn differing(&self) -> impl Iterator<Item = (NodeId, i64)> {
+        self.heard.iter().filter_map(|(&node, heard)| {
+            let own_ms = self.own_ms?;
+            let both = shared_by(2, &[Span::exact(own_ms), heard.wall])?;
+            let wall_ms = heard.wall.low_ms.midpoint(heard.wall.high_ms);
+            (!both.is_narrow()).then_some((node, wall_ms.saturating_sub(own_ms)))
+        })
+    }
+
     /// Whether it has run without a date for so long that others should lead in its place.
     pub fn is_lost(&self, now_us: u64) -> bool {
         self.unknown_since_us.is_some_and(|since_us| now_us >= since_us + PATIENCE_US)

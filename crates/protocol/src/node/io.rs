@@ -9,6 +9,7 @@ use super::load::Lag;
 use super::map::{ClusterId, ClusterMap, ConfigText};
 use crate::health::NodeHealth;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
+use crate::replica::Status;
 use crate::version::{ActiveVersion, Version};
 
 /// What a node is told when it starts.
@@ -105,20 +106,37 @@ pub(super) struct Formed {
 }
 
 /// A replica that this node has.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Holding {
     /// The replica's shard.
     pub shard: ShardId,
     /// False while it is joining, or is a learner.
     pub is_voter: bool,
-    /// See [`Status::is_doubted`](crate::replica::Status::is_doubted).
+    /// See [`Status::is_doubted`].
     pub is_doubted: bool,
-    /// It knows of no leader, and its log bars some voter.
-    pub is_fenced_in: bool,
+    /// See [`Status::voters`].
+    pub voters: Vec<ReplicaId>,
+    /// See [`Status::barred`].
+    pub barred: Vec<ReplicaId>,
     /// It knows of a leader. One that is joining does from when it has been admitted.
     pub has_leader: bool,
-    /// See [`Status::excused`](crate::replica::Status::excused).
+    /// See [`Status::excused`].
     pub excused: usize,
+}
+
+impl Holding {
+    /// Of a replica that is open.
+    pub fn new(shard: ShardId, status: &Status) -> Holding {
+        Holding {
+            shard,
+            is_voter: status.is_voter,
+            is_doubted: status.is_doubted,
+            voters: status.voters.clone(),
+            barred: status.barred.clone(),
+            has_leader: status.leader.is_some(),
+            excused: status.excused,
+        }
+    }
 }
 
 /// What the host measures of its own machine.
@@ -173,7 +191,7 @@ pub enum Action {
     /// [`Node::is_disk_current`](super::Node::is_disk_current).
     Run,
     /// Call [`Replica::stop_waiting`](crate::replica::Replica::stop_waiting) on every replica.
-    TrustReplicas,
+    TrustReplicas(Vec<NodeId>),
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
     /// region. Either none of them survives a crash and the LSN is still zero, or all do. Their
     /// gates are shut if [`Node::awaits_restore`](super::Node::awaits_restore).

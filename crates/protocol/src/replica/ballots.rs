@@ -51,9 +51,8 @@ impl Tally {
     }
 
     fn has_sure_majority(&self, core: &Core, fence: &Fence) -> bool {
-        let counts_barred = core.is_fence_overruled() || broken(Break::CountBarredVotes);
-        let is_sure = |id: &&ReplicaId| {
-            **id == core.id
+        let is_sure = |id: &ReplicaId, counts_barred| {
+            *id == core.id
                 || (counts_barred || !fence.barred.contains(id))
                     && self
                         .grants
@@ -63,7 +62,11 @@ impl Tally {
         let members = &core.committed.members;
         (core.is_sure() || broken(Break::DoubtedCandidateWins))
             && [&members.voters, &members.outgoing].into_iter().all(|half| {
-                half.is_empty() || half.iter().filter(is_sure).count() >= majority(half.len())
+                let counts_barred =
+                    core.is_fence_overruled(fence, half) || broken(Break::CountBarredVotes);
+                half.is_empty()
+                    || half.iter().filter(|id| is_sure(id, counts_barred)).count()
+                        >= majority(half.len())
             })
     }
 

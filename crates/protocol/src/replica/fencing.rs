@@ -7,7 +7,7 @@ use super::raft::{Message, MessageType};
 use super::{Context, Core, Replica};
 use crate::entry::{self, Op};
 use crate::fence::Fence;
-use crate::ids::{NodeId, Now, ReplicaId};
+use crate::ids::{Index, NodeId, Now, ReplicaId};
 use crate::sabotage::{Break, broken};
 
 /// By then a node that has really ended is known to be unreachable.
@@ -18,20 +18,36 @@ const STRAGGLERS_US: u64 = 250_000;
 /// The nodes whose processes seem to have ended, and when. That decides only how soon their voters
 /// are fenced.
 #[derive(Default)]
-pub struct Ended(BTreeMap<NodeId, u64>);
+pub struct Ended(BTreeMap<NodeId, End>);
+
+struct End {
+    at_us: u64,
+    /// Until then it counts even if some node still seems to reach the process.
+    stands_until_us: u64,
+}
 
 impl Ended {
     /// A link that was silent before it closed has only timed out, as in a partition.
     pub fn note_hang_up(&mut self, cx: &Context, own: NodeId, node: NodeId) {
         if cx.surroundings.health.reaches(own, node) {
-            self.0.insert(node, cx.now.mono_us);
+            let at_us = cx.now.mono_us;
+            self.0.insert(node, End { at_us, stands_until_us: at_us + HANG_UP_STANDS_US });
+        }
+    }
+
+    /// Covers a process that hung before it ended, or that ended before this one began. The other
+    /// nodes have had their time to miss it, so it is not [recent](Ended::is_recent).
+    fn note_absence(&mut self, cx: &Context, own: NodeId, node: NodeId) {
+        if !cx.surroundings.health.reaches(own, node) {
+            let at_us = cx.now.mono_us;
+            self.0.entry(node).or_insert(End { at_us, stands_until_us: at_us });
         }
     }
 
     /// `node` takes part again, so it may be sure when it next falls silent. Entries travel on
     /// another link, and may arrive long after their sender's end.
     pub fn note_message(&mut self, node: NodeId, message: &Message, now: Now) {
-        if self.0.get(&node).is_some_and(|at_us| now.mono_us > at_us + 4 * STRAGGLERS_US)
+        if self.0.get(&node).is_some_and(|end| now.mono_us > end.at_us + 4 * STRAGGLERS_US)
             && message.msg_type != MessageType::MsgAppend
         {
             self.0.remove(&node);
@@ -40,25 +56,31 @@ impl Ended {
 
     /// Forgets those that are back.
     pub fn tick(&mut self, cx: &Context, own: NodeId) {
-        self.0.retain(|&node, at_us| {
-            cx.now.mono_us < *at_us + HANG_UP_STANDS_US
-                || !cx.surroundings.health.reaches(own, node)
+        self.0.retain(|&node, end| {
+            cx.now.mono_us < end.stands_until_us || !cx.surroundings.health.reaches(own, node)
         });
     }
 
     /// Whether `node` has ended since it was last seen.
     pub fn is_after(&self, node: NodeId, seen_us: u64) -> bool {
-        self.0.get(&node).is_some_and(|at_us| at_us + STRAGGLERS_US >= seen_us)
+        self.0.get(&node).is_some_and(|end| end.at_us + STRAGGLERS_US >= seen_us)
     }
 
     /// Whether the other nodes may have yet to miss `node`.
     pub fn is_recent(&self, node: NodeId, now: Now) -> bool {
-        self.0.get(&node).is_some_and(|at_us| now.mono_us < at_us + HANG_UP_STANDS_US)
+        self.0.get(&node).is_some_and(|end| now.mono_us < end.stands_until_us)
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
         self.0.contains_key(&node)
     }
+}
+
+/// The voters whose data the operator has declared lost for good, while the shard had no leader.
+pub struct GivenUp {
+    voters: Vec<ReplicaId>,
+    /// Where the log ended then. The word is used up once anything later is committed.
+    last_index: Index,
 }
 
 impl Core {
@@ -72,14 +94,42 @@ impl Core {
         logged.unwrap_or_else(|| self.committed.fence.clone())
     }
 
-    /// The operator has said that the missing voters are gone, and nothing new is committed yet.
-    /// Barred voters then count in an election, and the missing ones as lost.
-    pub(super) fn is_fence_overruled(&self) -> bool {
-        self.overruled_at.is_some_and(|index| self.committed.index <= index)
+    /// Whether barred voters count in an election, and the missing ones towards lifting a bar.
+    ///
+    /// An old copy may still excuse a voter whose bar is lifted in that way. But it can win only by
+    /// the votes of all the others, so it is harmless if one of those will never vote again. One
+    /// that is merely silent may return, and give it the last vote that it needs. The copy may know
+    /// just one `half` of a joint configuration, so each is judged by itself.
+    pub(super) fn is_fence_overruled(&self, fence: &Fence, half: &[ReplicaId]) -> bool {
+        let is_needed = |id| {
+            half.contains(id) && (!fence.barred.contains(id) || broken(Break::OverruleForTheBarred))
+        };
+        self.given_up.as_ref().is_some_and(|given_up| {
+            self.committed.index <= given_up.last_index
+                && (given_up.voters.iter().any(is_needed) || broken(Break::OverruleForTheSilent))
+        })
     }
 }
 
 impl Replica {
+    /// The operator says that the disk is no old copy, and that the nodes in `lost` will never run
+    /// on their data again.
+    pub fn stop_waiting(&mut self, lost: &[NodeId]) {
+        self.trust();
+        let core = &mut self.core;
+        if core.known_leader().is_none() {
+            let members = &core.committed.members;
+            let voters = members.voters.iter().chain(&members.outgoing).copied();
+            let voters = voters.filter(|id| lost.contains(&id.node())).collect();
+            core.given_up = Some(GivenUp { voters, last_index: core.raft.last_index() });
+        }
+    }
+
+    /// No process listens at the address of `node`. Only a hint: a firewall may say so too.
+    pub fn handle_absence(&mut self, cx: &Context, node: NodeId) {
+        self.core.ended.note_absence(cx, self.core.id.node(), node);
+    }
+
     /// Whether our log must not be sent to `id`.
     pub(super) fn bars(&self, id: ReplicaId) -> bool {
         let is_barred = match &self.leader {

@@ -49,7 +49,7 @@ use self::applying::Applier;
 pub(crate) use self::arriving::Carried;
 use self::ballots::Tally;
 use self::election::Election;
-use self::fencing::Ended;
+use self::fencing::{Ended, GivenUp};
 use self::handoff::Handoff;
 pub use self::io::*;
 pub use self::leader::STANDBY_PARTS;
@@ -127,8 +127,7 @@ struct Core {
     /// Where the log ended when the disk was last in the hands of a sure run. Until this run is
     /// sure, the witness has no later records, however far the log is caught up.
     records_as_of: (Term, Index),
-    /// Where the log ended when the operator last [overruled](Core::is_fence_overruled) the fence.
-    overruled_at: Option<Index>,
+    given_up: Option<GivenUp>,
     /// The state as of the last committed entry that is on our disk.
     committed: State,
     witness: Witness,
@@ -257,7 +256,7 @@ impl Replica {
             mute_peers: BTreeSet::new(),
             lost_voters: BTreeSet::new(),
             ended: Ended::default(),
-            overruled_at: None,
+            given_up: None,
             committed,
             witness,
             refused: Refused::default(),
@@ -289,14 +288,6 @@ impl Replica {
     /// operator says so.
     pub fn trust(&mut self) {
         self.core.standing.trust();
-    }
-
-    /// The operator says that the disk is no old copy, and that the missing nodes are gone.
-    pub fn stop_waiting(&mut self) {
-        self.trust();
-        if self.core.known_leader().is_none() {
-            self.core.overruled_at = Some(self.core.raft.last_index());
-        }
     }
 
     /// Takes up the cluster's settings.

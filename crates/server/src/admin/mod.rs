@@ -8,7 +8,7 @@
 //! | `BOOTSTRAP` | Answers OK once this node has a cluster, and TRYAGAIN until then. |
 //! | `BOOTSTRAP RESTORE` | The same, but a cluster that it creates awaits a restore. |
 //! | `BOOTSTRAP [RESTORE] CONFIRM id` | The same, with the id that a refusal has named. |
-//! | `TRUST-DISKS [DATE ms] [name...]` | Ends the wait for peers, and lists those that waited. |
+//! | `TRUST-DISKS [DATE ms] [LOST name]... [name...]` | Ends waits, and lists those that waited. |
 //! | `DIGESTS id [shard...]` | Starts hashing those shards, and lists the hashes so far. |
 //! | `HASHING` | The id of hashes that some node has yet to finish, or null. |
 //! | `HASHING id` | A number that changes while any node is getting on with those hashes. |

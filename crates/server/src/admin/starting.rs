@@ -87,11 +87,22 @@ pub async fn trust_disks(
     server: &Server,
     sent: Sent,
     date_ms: Option<u64>,
-    names: &[&str],
+    mut names: &[&str],
 ) -> anyhow::Result<Vec<String>> {
     let node_state = server.node_state();
     let map = node_state.map.as_ref().context("this node has not joined its cluster yet")?;
     let up = || map.present().filter(|node| node_state.up.contains(&node.id));
+    let mut lost = Vec::new();
+    while let ["LOST", name, rest @ ..] = names {
+        let node = map.present().find(|node| node.name == *name);
+        let node = node.with_context(|| format!("no node is named {name}; nothing was changed"))?;
+        ensure!(
+            !node_state.up.contains(&node.id),
+            "{name} is up; nothing was changed. To give up its data, stop it and empty its folder"
+        );
+        lost.push(node.id);
+        names = rest;
+    }
     for name in names {
         ensure!(
             up().any(|node| node.name == *name),
@@ -110,8 +121,12 @@ pub async fn trust_disks(
         );
     }
     let question = |node: &Member| match start_of(node) {
+        _ if node.id == server.id => {
+            let boot = server.endpoint.identity().boot;
+            Question::TrustDiskOf { boot, date_ms, lost: lost.clone() }
+        }
         Some(&Start { boot, .. }) if server.version.has(Version::V0_5) => {
-            Question::TrustDiskOf { boot, date_ms }
+            Question::TrustDiskOf { boot, date_ms, lost: lost.clone() }
         }
         _ => Question::TrustDisk { date_ms },
     };

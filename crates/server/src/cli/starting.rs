@@ -3,9 +3,10 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use onetrip_commands::restore::RESTORING;
 use onetrip_protocol::ids::majority;
+use onetrip_protocol::node::Node;
 
 use super::choosing::{for_up_to, keep_trying};
 use super::connection::Target;
@@ -37,6 +38,9 @@ pub struct TrustArgs {
     /// The nodes whose disks you know to be current. Without any, all that are waiting
     #[arg(value_name = "NODE")]
     names: Vec<String>,
+    /// A node that will never run on its data again, nor on a copy of it. May be repeated
+    #[arg(long, value_name = "NODE")]
+    lost: Vec<String>,
     #[command(flatten)]
     target: Target,
 }
@@ -94,7 +98,7 @@ pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
 
 pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     let target = &args.target;
-    let trusted = send_trust(target, &args.names)?;
+    let trusted = send_trust(&args)?;
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
         if let Some(caveat) = target.status()?.caveat() {
@@ -102,15 +106,21 @@ pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
         }
     } else {
         println!("these were told to run on their disks as they are: {}", trusted.join(", "));
+        for node in target.status()?.nodes.iter().filter(|node| trusted.contains(&node.name)) {
+            if let Some(why) = node.waiting_for.as_ref().filter(|why| Node::outlasts_trust(why)) {
+                bail!("{} still waits: {why}", node.name);
+            }
+        }
     }
     Ok(())
 }
 
 /// Gives the names of the nodes that were waiting.
-fn send_trust(target: &Target, names: &[String]) -> anyhow::Result<Vec<String>> {
-    target.ask(|node| {
+fn send_trust(args: &TrustArgs) -> anyhow::Result<Vec<String>> {
+    args.target.ask(|node| {
         let date_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().to_string();
-        let names = names.iter().map(String::as_str);
+        let lost = args.lost.iter().flat_map(|name| ["LOST", name]);
+        let names = lost.chain(args.names.iter().map(String::as_str));
         node.poll(&Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names)))
     })
 }

@@ -69,8 +69,11 @@ impl Question {
             Question::TrustDiskOf { boot, .. } if boot != server.endpoint.identity().boot => {
                 Answer::Done
             }
-            Question::TrustDisk { date_ms } | Question::TrustDiskOf { date_ms, .. } => {
-                Answer::TrustedDisk(server.trust_disk(date_ms).await)
+            Question::TrustDisk { date_ms } => {
+                Answer::TrustedDisk(server.trust_disk(date_ms, &[]).await)
+            }
+            Question::TrustDiskOf { date_ms, lost, .. } => {
+                Answer::TrustedDisk(server.trust_disk(date_ms, &lost).await)
             }
             Question::Fence(shards) => Answer::Fences(server.shards.log_fences(shards).await),
             Question::KeepLog(time) => Answer::KeepsLog(server.shards.keep_log_for(time).await),

@@ -15,6 +15,7 @@ pub enum Event {
     /// Answers whether the node was waiting.
     TrustDisk {
         date_ms: Option<u64>,
+        lost: Vec<NodeId>,
         answer: mpsc::Sender<bool>,
     },
     Leave,

@@ -86,6 +86,8 @@ pub enum Question {
     TrustDiskOf {
         boot: BootId,
         date_ms: Option<u64>,
+        /// The nodes that will never run on their data again.
+        lost: Vec<NodeId>,
     },
     /// Whether a call may still run by a copy of the libraries of functions that is so old.
     UsesLibrariesOlderThan(Duration),

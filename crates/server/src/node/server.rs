@@ -161,8 +161,8 @@ impl Server {
     }
 
     /// Ends this node's wait for peers to confirm its disk. False if it was not waiting.
-    pub async fn trust_disk(&self, date_ms: Option<u64>) -> bool {
-        self.ask_driver(|answer| Event::TrustDisk { date_ms, answer }).await
+    pub async fn trust_disk(&self, date_ms: Option<u64>, lost: &[NodeId]) -> bool {
+        self.ask_driver(|answer| Event::TrustDisk { date_ms, lost: lost.to_vec(), answer }).await
     }
 
     pub async fn ask_driver<T>(&self, event: impl Fn(mpsc::Sender<T>) -> Event) -> T {

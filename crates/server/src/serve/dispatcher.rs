@@ -55,6 +55,10 @@ impl Handler for Dispatcher {
         self.server.shards.peer_hung_up(node);
     }
 
+    fn peer_absent(&self, node: NodeId) {
+        self.server.shards.peer_absent(node);
+    }
+
     fn peer_refused(&self, node: NodeId, why: Refusal) {
         if let Refusal::OtherCluster { .. } = why {
             self.server.notify(Event::OtherCluster(node));

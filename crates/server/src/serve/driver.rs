@@ -138,16 +138,18 @@ impl Driver {
             Event::Bootstrap(request, answer) => {
                 _ = answer.try_send(self.node.request_bootstrap(now_us, request))
             }
-            Event::TrustDisk { date_ms, answer } => {
+            Event::TrustDisk { date_ms, lost, answer } => {
                 if let Some(date_ms) = date_ms {
                     self.node.handle_operators_date(now_us, date_ms);
                 }
-                let was_waiting = self.node.trust_disk(&mut self.actions);
+                let was_waiting = self.node.trust_disk(&lost, &mut self.actions);
                 if was_waiting {
                     tracing::warn!(
                         "the operator says that this disk is current; it waits for no more peers"
                     );
                 }
+                // The tool's next question is whether this node still waits.
+                self.publish();
                 _ = answer.try_send(was_waiting);
             }
             Event::Leave => self.node.leave(now_us, &mut self.actions),
@@ -192,7 +194,7 @@ impl Driver {
                 let replicas = self.server.disk.replicas().len();
                 tracing::info!(replicas, "running");
             }
-            Action::TrustReplicas => self.server.shards.trust_replicas(),
+            Action::TrustReplicas(lost) => self.server.shards.trust_replicas(&lost),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");
                 let gate = self.node.awaits_restore().then_some(GateState::Awaiting);
@@ -216,13 +218,10 @@ impl Driver {
     fn holdings(&self, statuses: &[ReplicaStatus]) -> Vec<Holding> {
         let holding = |(shard, id)| {
             let status = statuses.iter().find(|it| it.id == id && it.shard == shard);
-            let status = status.map(|replica| &replica.status);
-            let is_voter = status.is_some_and(|status| status.is_voter);
-            let is_doubted = status.is_none_or(|status| status.is_doubted);
-            let is_fenced_in = status.is_some_and(|status| !status.barred.is_empty());
-            let has_leader = status.is_some_and(|status| status.leader.is_some());
-            let excused = status.map_or(0, |status| status.excused);
-            Holding { shard, is_voter, is_doubted, is_fenced_in, has_leader, excused }
+            match status {
+                Some(replica) => Holding::new(shard, &replica.status),
+                None => Holding { shard, is_doubted: true, ..Holding::default() },
+            }
         };
         self.server.disk.replicas().into_iter().map(holding).collect()
     }

@@ -26,8 +26,12 @@ pub enum Event {
     Settings(LiveSettings),
     ClientConnected(ClientId),
     HungUp(NodeId),
+    /// No process listens at that node's address.
+    Absent(NodeId),
     /// The operator says that the disk is no old copy.
-    Trust,
+    Trust {
+        lost: Vec<NodeId>,
+    },
     RequestDigest {
         shard: ShardId,
         id: u64,

@@ -237,8 +237,8 @@ impl Shards {
     }
 
     /// The operator says that the disk is no old copy.
-    pub fn trust_replicas(&self) {
-        self.tell_all(|| Event::Trust);
+    pub fn trust_replicas(&self, lost: &[NodeId]) {
+        self.tell_all(|| Event::Trust { lost: lost.to_vec() });
     }
 
     /// Has every replica take up the cluster's settings, also those that are opened later.
@@ -330,6 +330,10 @@ impl Shards {
 
     pub fn peer_hung_up(&self, node: NodeId) {
         self.tell_all(|| Event::HungUp(node));
+    }
+
+    pub fn peer_absent(&self, node: NodeId) {
+        self.tell_all(|| Event::Absent(node));
     }
 
     pub fn client_frame(&self, from: ClientId, frame: Frame) {

@@ -303,7 +303,10 @@ fn handle_event(
         Event::HungUp(node) => {
             machine.step_all(round, |replica, cx| replica.handle_hang_up(cx, node))
         }
-        Event::Trust => machine.step_all(round, |replica, _| replica.stop_waiting()),
+        Event::Absent(node) => {
+            machine.step_all(round, |replica, cx| replica.handle_absence(cx, node))
+        }
+        Event::Trust { lost } => machine.step_all(round, |replica, _| replica.stop_waiting(&lost)),
         Event::RequestDigest { shard, id } => machine.request_digest(round, shard, id),
         // If the coordinator has given up, the pause ends at its time limit.
         Event::LogMarker { shard, id, begins_cursor, done } => {

@@ -246,6 +246,7 @@ impl<'a> Stage<'a> {
                 world.hang_up(node);
             }
             "hang-up" => world.hang_up(node),
+            "refuse-dials" => world.refuse_dials(node),
             "start" => world.start(node),
             "pause" => world.pause(node),
             "resume" => world.resume(node),

@@ -319,11 +319,8 @@ impl Machine {
         process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
         let is_due = process.ticks % HOLDINGS_EVERY == 0;
         if is_due || process.stop_by_us.is_some() {
-            let holding = |(shard, replica): (ShardId, &Replica)| {
-                let Status { is_voter, is_doubted, barred, excused, leader, .. } = replica.status();
-                let (has_leader, is_fenced_in) = (leader.is_some(), !barred.is_empty());
-                Holding { shard, is_voter, is_doubted, is_fenced_in, has_leader, excused }
-            };
+            let holding =
+                |(shard, replica): (ShardId, &Replica)| Holding::new(shard, &replica.status());
             let holdings: Vec<_> = process.worker.replicas().map(holding).collect();
             self.drive_node(env, |node, now_us, out| node.handle_holdings(now_us, &holdings, out));
             if is_due {
@@ -440,8 +437,9 @@ impl Machine {
                     self.disk.heard.clone_from(&process.heard);
                 }
                 Action::Run => self.run(env),
-                Action::TrustReplicas => self
-                    .drive(env, |worker, round| worker.step_all(round, |it, _| it.stop_waiting())),
+                Action::TrustReplicas(lost) => self.drive(env, |worker, round| {
+                    worker.step_all(round, |it, _| it.stop_waiting(&lost))
+                }),
                 Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {
                         let id = voters[usize::from(self.region)];

@@ -192,6 +192,15 @@ impl<'a> World<'a> {
         self.machines.iter().for_each(|machine| machine.hear_hang_up(&mut self.env, node));
     }
 
+    /// The other nodes' dials to `node` are refused, whether or not it has died.
+    pub fn refuse_dials(&mut self, node: NodeId) {
+        for machine in self.machines.iter_mut().filter(|it| it.id != node && it.backlog.is_none()) {
+            machine.drive(&mut self.env, |worker, round| {
+                worker.step_all(round, |replica, cx| replica.handle_absence(cx, node))
+            });
+        }
+    }
+
     /// A crash that loses all that it may.
     pub fn cut_power(&mut self, node: NodeId) {
         self.machines[usize::from(node)].crash(&mut self.env, false);
@@ -293,13 +302,26 @@ impl<'a> World<'a> {
     }
 
     /// What `onetrip trust-disks` does, on a machine whose clock is right.
+    /// The operator names as lost just the nodes that have lost a voter.
     pub fn trust_disk(&mut self, node: NodeId) {
         self.env.coverage.count(Stat::DisksTrusted);
         let date_ms = clock::EPOCH_MS + self.env.now_us / 1000;
+        let statuses = (0..self.env.setup.shards)
+            .filter_map(|shard| Some((shard, self.machines[usize::from(node)].status(shard)?)));
+        let mut lost = Vec::new();
+        for (shard, status) in statuses {
+            let voters = status.voters.into_iter().chain(status.outgoing);
+            lost.extend(voters.filter(|&id| !self.is_held(shard, id)).map(ReplicaId::node));
+        }
         self.machines[usize::from(node)].drive_node(&mut self.env, |node, now_us, out| {
             node.handle_operators_date(now_us, date_ms);
-            node.trust_disk(out);
+            node.trust_disk(&lost, out);
         });
+    }
+
+    fn is_held(&self, shard: ShardId, id: ReplicaId) -> bool {
+        let disk = &self.machines[usize::from(id.node())].disk;
+        disk.replicas.get(&shard).is_some_and(|files| files.id == id)
     }
 
     /// True if that node is in the one wait that is promised.
@@ -312,9 +334,7 @@ impl<'a> World<'a> {
     /// and not barred.
     fn is_doubted_without_the_dead(&self, node: NodeId, shard: ShardId) -> bool {
         let machine = |id: &ReplicaId| &self.machines[usize::from(id.node())];
-        let is_held = |id: &ReplicaId| {
-            machine(id).disk.replicas.get(&shard).is_some_and(|files| files.id == *id)
-        };
+        let is_held = |id: &ReplicaId| self.is_held(shard, *id);
         let statuses = || self.machines.iter().filter_map(|machine| machine.status(shard));
         let is_sure = |id: &&ReplicaId| {
             is_held(id)

@@ -193,9 +193,12 @@ impl<'a> Nemesis<'a> {
                 && others().all(|other| other.up || is_dead(&other))
                 && unsure.collect::<BTreeSet<_>>().len() >= self.minority()
         };
+        let dead = Vec::from_iter(status.nodes.iter().filter(|node| is_dead(node) && !node.up));
         for node in Vec::from_iter(status.nodes.iter().filter(waits_for_the_dead)) {
-            self.note(format!("onetrip trust-disks {}", node.name));
-            self.lab.onetrip(&node.name, &["trust-disks", &node.name])?;
+            let lost = dead.iter().flat_map(|other| ["--lost", &other.name]);
+            let command = Vec::from_iter(["trust-disks", &node.name].into_iter().chain(lost));
+            self.note(format!("onetrip {}", command.join(" ")));
+            self.lab.onetrip(&node.name, &command)?;
         }
         Ok(())
     }

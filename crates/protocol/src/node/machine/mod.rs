@@ -46,6 +46,8 @@ pub struct Node {
     foreign: Regions,
     /// The operator has said that the disk is current. That holds for this process alone.
     is_disk_trusted: bool,
+    /// The nodes whose data the operator has said, with that, to be lost for good.
+    lost: Vec<NodeId>,
     /// When it began to leave.
     left_us: Option<u64>,
     /// By the wall clock at the last tick, [`NodeSettings::bootstrap_before_ms`] has yet to come.
@@ -68,6 +70,8 @@ pub struct Node {
     unfenced: Vec<ShardId>,
     /// Since when some local replica has known no leader, while its log bars a voter.
     fenced_in_since_us: Option<u64>,
+    /// The nodes that are down, and without which a fenced voter that is back cannot be let in.
+    awaited_by_fence: Vec<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     dates: Dates,
@@ -118,6 +122,7 @@ impl Node {
             hearsay: None,
             foreign: Regions::NONE,
             is_disk_trusted: false,
+            lost: Vec::new(),
             left_us: None,
             is_before_deadline: false,
             bootstrap_until_us: 0,
@@ -128,6 +133,7 @@ impl Node {
             leaderless_since_us: BTreeMap::new(),
             unfenced: Vec::new(),
             fenced_in_since_us: None,
+            awaited_by_fence: Vec::new(),
             peers: BTreeMap::new(),
             distances: Distances::default(),
             dates: Dates::new(),
@@ -323,8 +329,7 @@ impl Node {
         }
         let unfenced = holdings.iter().filter(|it| it.excused < self.regions() / 2);
         self.unfenced = unfenced.map(|it| it.shard).collect();
-        let is_fenced_in = holdings.iter().any(|it| it.is_voter && it.is_fenced_in);
-        self.fenced_in_since_us = is_fenced_in.then(|| self.fenced_in_since_us.unwrap_or(now_us));
+        self.note_fences(now_us, holdings);
         self.note_voting();
         let can_join =
             self.phase == Phase::Running && self.own_health.condition < Condition::Stalled;

@@ -70,7 +70,9 @@ impl Node {
         match self.phase {
             Phase::Stopped => None,
             Phase::Running => self
-                .why_doubted(now_us)
+                .why_clocks_differ(now_us)
+                .or_else(|| self.why_fence_stands())
+                .or_else(|| self.why_doubted(now_us))
                 .or_else(|| self.why_undated(now_us))
                 .or_else(|| self.why_fenced_in(now_us)),
             Phase::Checking => Some("it is asking its peers whether its disk is current".into()),
@@ -250,7 +252,7 @@ impl Node {
         self.phase = Phase::Running;
         out.push(Action::Run);
         if self.is_disk_trusted {
-            out.push(Action::TrustReplicas);
+            out.push(Action::TrustReplicas(self.lost.clone()));
         }
         let bootstrap_record =
             &self.record.formed.as_ref().expect("only a formed node is checked").bootstrap_record;

@@ -3,21 +3,35 @@
 
 use super::Node;
 use crate::calendar::offset_ms;
-use crate::ids::NodeId;
-use crate::node::io::{Action, Phase};
+use crate::health::Condition;
+use crate::ids::{NodeId, ReplicaId, majority};
+use crate::node::io::{Action, Holding, Phase};
 use crate::node::map::{ClusterMap, MemberState};
+
+const FENCE_STANDS: &str = "some of its shards need a fenced voter";
+const CLOCKS_DIFFER: &str = "it cannot learn the date, since the clocks that it hears disagree";
+const START_OR_GIVE_UP: &str = "Start the missing nodes. If one will never run on its data again, \
+                                run `onetrip trust-disks --lost NODE`";
 
 impl Node {
     /// How a node says, after their number, that some of its replicas are doubted.
     pub const DOUBTED: &str = "of its replicas have restarted";
 
+    /// Whether `why`, from [`Node::waiting_for`], is a wait that trusting disks does not end.
+    pub fn outlasts_trust(why: &str) -> bool {
+        [FENCE_STANDS, CLOCKS_DIFFER].iter().any(|start| why.starts_with(start))
+    }
+
     /// The operator knows that the disk is no old copy, so the node and its replicas do without the
     /// peers that they wait for. A peer that knows better still stops it. False unless any waited.
-    pub fn trust_disk(&mut self, out: &mut Vec<Action>) -> bool {
+    ///
+    /// The nodes in `lost` will never run on their data again.
+    pub fn trust_disk(&mut self, lost: &[NodeId], out: &mut Vec<Action>) -> bool {
+        self.lost = lost.to_vec();
         let has_waiting = self.phase == Phase::Running
             && (!self.doubted.is_empty() || self.fenced_in_since_us.is_some());
         if has_waiting {
-            out.push(Action::TrustReplicas);
+            out.push(Action::TrustReplicas(self.lost.clone()));
         }
         let was_waiting = self.phase == Phase::Checking || has_waiting;
         self.is_disk_trusted |= was_waiting;
@@ -56,7 +70,13 @@ impl Node {
              every region that is not fenced",
             Node::DOUBTED
         );
+        let is_stalled =
+            |id| self.peers.get(&id).is_some_and(|it| it.health.condition == Condition::Stalled);
         Some(match self.names(|id, _| !self.is_up(id, now_us)) {
+            None if let Some(names) = self.names(|id, _| is_stalled(id)) => format!(
+                "{why}. If this lasts, and this disk was not restored from a copy, run `onetrip \
+                 trust-disks`; stalled, perhaps by a hung disk: {names}"
+            ),
             None => format!(
                 "{why}. If this lasts, an emptied node may be unable to answer for its lost \
                  replicas; see \"A node waits for its peers\" in docs/operating.md"
@@ -68,15 +88,55 @@ impl Node {
         })
     }
 
+    pub(super) fn note_fences(&mut self, now_us: u64, holdings: &[Holding]) {
+        let mut fenced_in = holdings.iter().filter(|it| it.is_voter && !it.barred.is_empty());
+        let is_up = |id: &&ReplicaId| self.is_up(id.node(), now_us);
+        let mut awaited = Vec::new();
+        for Holding { voters, barred, .. } in fenced_in.clone() {
+            let (up, down): (Vec<&ReplicaId>, Vec<_>) =
+                voters.iter().filter(|id| !barred.contains(id)).partition(is_up);
+            let needed = majority(voters.len());
+            if up.len() < needed && voters.iter().filter(is_up).count() >= needed {
+                awaited.extend(down.iter().map(|id| id.node()));
+            }
+        }
+        self.awaited_by_fence = awaited;
+        self.fenced_in_since_us =
+            fenced_in.next().map(|_| self.fenced_in_since_us.unwrap_or(now_us));
+    }
+
+    pub(super) fn why_fence_stands(&self) -> Option<String> {
+        let awaited = &self.awaited_by_fence;
+        let names = self.names(|id, _| awaited.contains(&id) && !self.lost.contains(&id))?;
+        Some(format!(
+            "{FENCE_STANDS}, which counts only once a majority of the others has let it back in. \
+             {START_OR_GIVE_UP}; no answer from: {names}"
+        ))
+    }
+
     pub(super) fn why_fenced_in(&self, now_us: u64) -> Option<String> {
         self.fenced_in_since_us
             .filter(|at_us| now_us >= at_us + 2 * self.settings.down_after_us)?;
-        let names = self.names(|id, _| !self.is_up(id, now_us))?;
-        Some(format!(
-            "some of its shards have no leader, and have fenced voters, which count only once a \
-             majority of the others has let them back in. If the missing nodes are gone, run \
-             `onetrip trust-disks`; no answer from: {names}"
-        ))
+        let why = "some of its shards have no leader, and have fenced voters. If this lasts, see \
+                   \"A node waits for its peers\" in docs/operating.md";
+        let names = self.names(|id, _| !self.is_up(id, now_us));
+        Some(names.map_or(why.into(), |names| format!("{why}; no answer from: {names}")))
+    }
+
+    /// A leader without cluster time lets no restarted replica in, so this comes before that wait.
+    pub(super) fn why_clocks_differ(&self, now_us: u64) -> Option<String> {
+        let map = self.map().filter(|_| self.dates.is_lost(now_us))?;
+        let describe = |(node, ahead_ms): (NodeId, i64)| {
+            Some(format!("{} by {:+.1} s", map.node(node)?.name, ahead_ms as f64 / 1000.0))
+        };
+        let clocks = Vec::from_iter(self.dates.differing().filter_map(describe));
+        (!clocks.is_empty()).then(|| {
+            format!(
+                "{CLOCKS_DIFFER}. Set the wrong ones, or start more nodes; these differ from its \
+                 own: {}",
+                clocks.join(", ")
+            )
+        })
     }
 
     pub(super) fn why_undated(&self, now_us: u64) -> Option<String> {

@@ -50,21 +50,21 @@ fn a_node_runs_without_its_peers_and_says_for_whom_its_replicas_wait() {
     assert!(world.accepts(4, disk));
     let why = world.node(4).waiting_for(world.now_us).unwrap();
     assert!(why.contains("trust-disks") && why.ends_with("from: n0, n1"), "{why}");
-    world.step(4, |node, _, out| assert!(node.trust_disk(out)));
+    world.step(4, |node, _, out| assert!(node.trust_disk(&[], out)));
 }
 
 #[test]
 fn a_node_says_for_whom_it_waits_to_lift_a_fence() {
     let mut world = World::running(3, 1, 1);
     world.kill(0);
-    world.step(2, |node, _, out| assert!(!node.trust_disk(out)));
-    world.hosts[2].disk.holdings[0].is_fenced_in = true;
+    world.step(2, |node, _, out| assert!(!node.trust_disk(&[], out)));
+    world.hosts[2].disk.holdings[0].barred = vec![crate::ids::ReplicaId(1)];
     world.run_ms(3000);
     assert_eq!(world.node(2).waiting_for(world.now_us), None, "it may be a mere election");
     world.run_ms(3000);
     let why = world.node(2).waiting_for(world.now_us).unwrap();
     assert!(why.contains("fenced") && why.ends_with("from: n0"), "{why}");
-    world.step(2, |node, _, out| assert!(node.trust_disk(out)));
+    world.step(2, |node, _, out| assert!(node.trust_disk(&[], out)));
 }
 
 #[test]

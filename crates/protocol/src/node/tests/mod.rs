@@ -175,7 +175,7 @@ impl World {
                     (host.disk.record, host.saves) = (Some(record), host.saves + 1)
                 }
                 Action::Run => host.has_run = true,
-                Action::TrustReplicas => {}
+                Action::TrustReplicas(_) => {}
                 Action::Bootstrap(replicas) => {
                     host.disk.lsn += 1;
                     for (shard, voters) in replicas {
@@ -188,9 +188,8 @@ impl World {
                             shard,
                             is_voter: true,
                             is_doubted: false,
-                            is_fenced_in: false,
                             has_leader: true,
-                            excused: 0,
+                            ..Holding::default()
                         });
                     }
                 }
@@ -200,9 +199,8 @@ impl World {
                         shard,
                         is_voter: false,
                         is_doubted: false,
-                        is_fenced_in: false,
                         has_leader: true,
-                        excused: 0,
+                        ..Holding::default()
                     });
                 }
                 Action::SetAside(_) => {

@@ -66,10 +66,18 @@ fn has_confirmed(core: &Core, id: ReplicaId, index: Index) -> bool {
 /// Whether those that pass `test` are a majority with so many to `spare`, in each half of a joint
 /// configuration.
 fn is_majority(core: &Core, spare: usize, test: impl Fn(ReplicaId) -> bool) -> bool {
+    is_majority_by_half(core, spare, |id, _| test(id))
+}
+
+fn is_majority_by_half(
+    core: &Core,
+    spare: usize,
+    test: impl Fn(ReplicaId, &[ReplicaId]) -> bool,
+) -> bool {
     let members = &core.committed.members;
     [&members.voters, &members.outgoing].into_iter().all(|half| {
         half.is_empty()
-            || half.iter().filter(|&&id| test(id)).count() >= majority(half.len()) + spare
+            || half.iter().filter(|&&id| test(id, half)).count() >= majority(half.len()) + spare
     })
 }
 
@@ -125,11 +133,11 @@ impl Fencer {
         let counts = |id| id == core.id || !fence.barred.contains(&id);
         let has_last_step = |id| counts(id) && has_confirmed(core, id, self.changed_at);
         // Such a region is among the faulty ones already, so it may as well have forgotten a step.
-        let is_gone = |id| {
+        let is_gone = |id, half: &[ReplicaId]| {
             counts(id)
                 && (!is_present(id) || core.mute_peers.contains(&id.node()))
                 && core.committed.barrier_term < core.term()
-                && (core.lost_voters.contains(&id) || core.is_fence_overruled())
+                && (core.lost_voters.contains(&id) || core.is_fence_overruled(fence, half))
         };
         // Until then it may be the only witness that remembers a write of an earlier term.
         let has_recovered =
@@ -140,8 +148,9 @@ impl Fencer {
             match (is_wanted || !members.contains(id), fence.excused.contains(&id)) {
                 (true, true) => next.excused.retain(|&it| it != id),
                 (true, false)
-                    if is_majority(core, 0, |it| has_last_step(it) || is_gone(it))
-                        || broken(Break::UnbarBeforeCommit) =>
+                    if is_majority_by_half(core, 0, |it, half| {
+                        has_last_step(it) || is_gone(it, half)
+                    }) || broken(Break::UnbarBeforeCommit) =>
                 {
                     next.barred.retain(|&it| it != id)
                 }

@@ -1,0 +1,54 @@
+//! When a dead region is fenced, and what it takes to do without the regions that fenced it.
+
+use onetrip_lab::{Fault, UpOptions};
+
+use crate::harness::{TestCluster, eventually};
+
+const EAST: &str = "us-east-1";
+const WEST: &str = "us-west-1";
+const EU: &str = "eu-1";
+
+fn three_regions() -> TestCluster {
+    let cluster = TestCluster::with(|options| {
+        let options = options.set("leader_regions", "us-east");
+        UpOptions { topology: Some("three-regions".into()), ..options }
+    });
+    assert!(cluster.insist(EAST, &["ONCE", "1", "SET", "gold", "1"]).is_ok());
+    cluster.assert_settles();
+    cluster
+}
+
+fn wait_for_fence(cluster: &TestCluster) {
+    eventually("either of the others may restart", || {
+        assert!(cluster.insist(EAST, &["SET", "other", "1"]).is_ok());
+        let has_fenced = |node: &&str| {
+            std::fs::read_to_string(cluster.node(node).log).unwrap().contains("fenced a voter")
+        };
+        [EAST, WEST].into_iter().find(has_fenced)?;
+        cluster.onetrip(EAST, &["status", "--restartable"]).ok()?.status.success().then_some(())
+    });
+}
+
+#[test]
+fn trust_disks_lifts_a_fence_only_for_a_node_that_is_named_as_lost() {
+    let cluster = three_regions();
+    cluster.apply(Fault::kill([EU]));
+    wait_for_fence(&cluster);
+    cluster.apply(Fault::kill([EAST]));
+    cluster.apply(Fault::start([EU]));
+    let error = |args: &[&str]| {
+        let output = cluster.onetrip(WEST, args).unwrap();
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    };
+    eventually("the command says what else it takes", || {
+        error(&["trust-disks"]).filter(|it| it.contains("--lost") && it.contains(EAST))
+    });
+    assert!(error(&["trust-disks", "--lost", WEST]).unwrap().contains("is up"));
+    assert!(error(&["trust-disks", "--lost", "nobody"]).unwrap().contains("no node is named"));
+    cluster.assert_silent(WEST, "gold");
+    eventually("naming the node ends the wait", || {
+        error(&["trust-disks", "--lost", EAST]);
+        cluster.client(WEST).call(&["GET", "gold"]).ok()?.int()
+    });
+    assert_eq!(cluster.insist(EU, &["GET", "gold"]).int(), Some(1));
+}
