@@ -125,3 +125,16 @@ fn all_connections_together_hold_only_so_many_costly_patterns() {
     drop(holders);
     subscriber(&cluster, node, &command(16));
 }
+
+#[test]
+fn a_subscriber_needs_no_other_node_of_its_region() {
+    let topology = Some("three-regions".into());
+    let cluster =
+        TestCluster::with(|options| UpOptions { topology, nodes_per_region: Some(2), ..options });
+    let [_neighbour, mut own] =
+        ["eu-1", "eu-2"].map(|it| subscriber(&cluster, it, "SUBSCRIBE chat"));
+    wait_for_subscribers(&cluster, "us-east-1", "NUMSUB chat", r#"["chat", 2]"#);
+    cluster.apply(Fault::pause(["eu-1"]));
+    cluster.insist("us-east-1", &["PUBLISH", "chat", "hello"]);
+    assert_eq!(next_payload(&mut own), "hello");
+}

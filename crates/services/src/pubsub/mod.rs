@@ -1,11 +1,10 @@
 //! Carries each published message to its subscribers, at most once.
 //!
 //! A node tells every other how many subscribers it has of each topic. So the publisher's node can
-//! answer at once, and sends the message only to regions that want it. It sends one copy to each,
-//! to a *relay* there, which passes it on within the region.
+//! answer at once, and sends the message straight to each node that wants it.
 //!
-//! All of a node's messages to a region take the same relay, and so stay in order. When the relay
-//! changes, one may be overtaken. It is then dropped.
+//! One line carries all its messages to that node, and so keeps them in order. One that a new line
+//! overtakes is dropped.
 
 mod audiences;
 mod mailbox;
@@ -16,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_commands::published::Publication;
-use onetrip_protocol::ids::{NodeId, Region};
+use onetrip_protocol::ids::NodeId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -41,9 +40,8 @@ pub struct PubSub {
 #[derive(Default)]
 struct State {
     audiences: Audiences,
-    /// The lines on which other nodes have told us their interests, each with that node's region.
-    listeners: BTreeMap<NodeId, (Region, Arc<Line>)>,
-    relays: BTreeMap<Region, Arc<Line>>,
+    /// The lines on which other nodes have told us their interests.
+    listeners: BTreeMap<NodeId, Arc<Line>>,
     /// The lines on which we have told ours, each with the last `Sync` that it has answered.
     informed: BTreeMap<NodeId, (Arc<Line>, u64)>,
     /// Zero until this node first has a subscriber.
@@ -92,26 +90,17 @@ impl PubSub {
     /// Returns the number of subscriptions in the cluster that the message was sent to.
     pub fn publish(&self, publication: Publication) -> usize {
         let state = &mut *self.state.lock();
-        let (mut receivers, mut by_region) = (0, BTreeMap::<Region, Vec<NodeId>>::new());
+        let (mut receivers, mut to) = (0, Vec::new());
         for (topic, audience) in state.audiences.of(&publication) {
             receivers += audience.size();
             audience.here.iter().for_each(|mailbox| mailbox.push(topic.clone(), &publication));
             for (node, _) in &audience.elsewhere {
-                let nodes = by_region.entry(state.listeners[node].0).or_default();
-                nodes.extend((!nodes.contains(node)).then_some(node));
+                to.extend((!to.contains(node)).then_some(node));
             }
         }
         state.last_published += 1;
         let (own, number) = (self.node.identity, state.last_published);
-        for (region, to) in by_region {
-            let publication = publication.clone();
-            let envelope = Envelope { origin: (own.node, own.boot), number, to, publication };
-            if region == own.region {
-                state.pass_on(envelope);
-            } else {
-                state.relay_to(region).send(&Message::Publish(envelope));
-            }
-        }
+        state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication });
         receivers
     }
 
@@ -119,7 +108,7 @@ impl PubSub {
     /// [wait](PubSub::wait_for_room) before they publish or subscribe.
     pub fn is_congested(&self) -> bool {
         let state = self.state.lock();
-        state.listeners.values().any(|(_, line)| line.is_congested())
+        state.listeners.values().any(|line| line.is_congested())
             || state.informed.values().any(|(line, synced)| *synced > 0 && line.is_congested())
     }
 
@@ -203,15 +192,12 @@ impl PubSub {
 
     pub(crate) fn handle_interest(&self, line: &Arc<Line>, topic: Topic, count: u32) {
         let mut state = self.state.lock();
-        match state.listeners.get(&line.peer).map(|(_, current)| current.id) {
+        match state.listeners.get(&line.peer).map(|current| current.id) {
             Some(current) if current > line.id => return,
             Some(current) if current == line.id => {}
             _ => {
-                // If our map lacks the node yet, it will tell us again.
-                let map = self.node.client.map();
-                let Some(member) = map.node(line.peer) else { return line.close() };
                 state.forget(line.peer);
-                state.listeners.insert(line.peer, (member.region, line.clone()));
+                state.listeners.insert(line.peer, line.clone());
             }
         }
         state.audiences.set_count(&topic, line.peer, count);
@@ -219,7 +205,7 @@ impl PubSub {
 
     pub(crate) fn handle_closed(&self, line: &Line) {
         let mut state = self.state.lock();
-        if state.listeners.get(&line.peer).is_some_and(|(_, current)| current.id == line.id) {
+        if state.listeners.get(&line.peer).is_some_and(|current| current.id == line.id) {
             state.forget(line.peer);
         }
     }
@@ -234,6 +220,7 @@ impl PubSub {
                 audience.here.iter().for_each(|mailbox| mailbox.push(topic.clone(), publication));
             }
         }
+        // A node of 0.4.0 sends one envelope for a whole region.
         state.pass_on(envelope);
     }
 }
@@ -250,7 +237,6 @@ impl State {
 
     fn forget(&mut self, node: NodeId) {
         if self.listeners.remove(&node).is_some() {
-            self.relays.retain(|_, relay| relay.peer != node);
             self.audiences.forget(node);
         }
     }
@@ -258,22 +244,9 @@ impl State {
     /// Sends the envelope to each of the other nodes that it names.
     fn pass_on(&self, mut envelope: Envelope) {
         for node in std::mem::take(&mut envelope.to) {
-            if let Some((_, line)) = self.listeners.get(&node) {
+            if let Some(line) = self.listeners.get(&node) {
                 line.send(&Message::Publish(Envelope { to: vec![node], ..envelope.clone() }));
             }
         }
-    }
-
-    /// The region must have a listener. A relay is kept for as long as no better one is there.
-    fn relay_to(&mut self, region: Region) -> &Line {
-        let mut lines = self.listeners.values().filter(|it| it.0 == region).map(|(_, line)| line);
-        let first = || lines.clone().next().expect("a node there has subscribers").clone();
-        let relay = self.relays.entry(region).or_insert_with(first);
-        if !relay.is_responsive()
-            && let Some(better) = lines.find(|line| line.is_responsive())
-        {
-            *relay = better.clone();
-        }
-        relay
     }
 }
