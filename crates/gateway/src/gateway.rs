@@ -56,7 +56,7 @@ impl Gateway {
     ) -> Gateway {
         Gateway(Arc::new(Shared {
             client: services.client.clone(),
-            finalizing: Finalizing::new(&services.client),
+            finalizing: Finalizing::new(&services.client, admin.has_map_of_0_3()),
             libraries: admin.libraries(),
             services,
             budget: Budget::new(limits.buffer_bytes),

@@ -57,6 +57,9 @@ pub trait Admin: Send + Sync + 'static {
     /// and it is dropped if the connection breaks.
     fn call(&self, args: Vec<Bytes>, sent: Sent) -> BoxFuture<Reply>;
 
+    /// Whether the cluster map is one with which release 0.3.0 could still run.
+    fn has_map_of_0_3(&self) -> bool;
+
     /// The same for `FEED <subcommand> ...`, which is for any user. Its replies are large, so they
     /// come encoded already, in parts, and alike for both versions of the protocol.
     fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>>;

@@ -180,6 +180,12 @@ impl Session {
         age.is_some_and(|age| !self.shared.finalizing.was_over_before(age, &self.shared.client))
     }
 
+    /// The same for release 0.3.0.
+    pub(super) fn may_have_met_0_3(&self) -> bool {
+        let age = self.batch.as_ref().and_then(|batch| batch.age);
+        age.is_some_and(|age| self.shared.finalizing.may_have_met_0_3(age, &self.shared.client))
+    }
+
     /// The tokens of the command that is being handled, which is none on data.
     pub(super) fn place(&self, sent: Sent) -> Place {
         let batch = self.batch.as_ref().expect("only called in a batch");

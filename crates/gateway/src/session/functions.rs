@@ -36,6 +36,10 @@ impl Session {
             self.block.as_mut().expect("it is in a block").note_missing(Missing::Library(call));
             return self.start(stand_in, None);
         }
+        // That release had no FCALL, and so gave the commands behind it other tokens.
+        if self.may_have_met_0_3() {
+            return Err(crate::settling::in_doubt());
+        }
         self.with_libraries(self.current_libraries([&call]), move |session, copy| {
             // Under version 0.4, a lone call's token tells a failing call from the real one.
             let has_token =

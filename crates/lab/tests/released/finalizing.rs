@@ -94,3 +94,18 @@ fn a_repeat_gets_its_first_reply_across_the_finalizing() {
         assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
     }
 }
+
+#[test]
+fn a_batch_that_0_3_0_may_have_grouped_otherwise_does_not_run_again() {
+    let (dir, expected) = unpack("0.3.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let mut session = nodes.session(0);
+    assert_eq!(session.call(&["SET", "{p}:gold", "100"]), "OK");
+    let batch = ["BATCH order 2 AGAIN 290000 0", "FCALL level 1 {p}:level", "INCRBY {p}:gold 100"];
+    batch.iter().for_each(|line| session.0.send(&Vec::from_iter(line.split(' '))));
+    session.0.flush().unwrap();
+    let replies = batch.map(|_| session.0.receive().unwrap());
+    assert!(replies[0].is_ok() && replies[1].is_error("UNKNOWN"), "{replies:?}");
+    assert_eq!(session.call(&["GET", "{p}:gold"]), "100");
+}

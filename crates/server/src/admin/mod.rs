@@ -53,7 +53,7 @@ pub use status::{ClusterStatus, NodeStatus, ShardStatus, floor_us};
 pub use top::Top;
 pub use users::{Listed as ListedUser, UserChange};
 
-use crate::config::{check_address, check_name};
+use crate::config::{Versions, check_address, check_name};
 use crate::feed::Feed;
 use crate::node::{Answer, NodeMessage, Question, Server, Usage, ask_all, find_cursor};
 
@@ -76,6 +76,11 @@ impl onetrip_gateway::Admin for AdminCommands {
                 }
             })
         })
+    }
+
+    fn has_map_of_0_3(&self) -> bool {
+        let map = self.server.node_state().map.clone();
+        map.is_some_and(|map| Versions::allow_0_3(&map.config))
     }
 
     fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>> {
