@@ -82,3 +82,25 @@ flush.
 answered before its locked keys are written back, and SCAN and DBSIZE had always read past locks. A
 page now ends before a locked key, and the next waits for it
 (`walks_over_the_keys_see_a_write_across_shards_that_was_just_answered`).
+
+## All shards at once
+Up to 0.4.0 each shard was flushed at an instant of its own, which could
+[keep half of a trade](bugs/W1900-flush-keeps-half-of-a-trade.md). A protocol of its own, in which
+shards close and then ask a deciding one, would have needed a second resolver and a second way for
+restores to settle. So the flush became a transaction on one hidden key of each shard. The rules
+above now hold for that key's lock, and four are new.
+
+| Rule | Break | Scenario |
+|---|---|---|
+| Nothing runs on users' keys in a locked shard | `ShardLockIgnored` | `flush_of_all_outlives_its_gateway` |
+| Nothing is fast until the release is committed | `FastBehindShardLock` | `write_behind_a_flush_waits_for_its_release` |
+| A new leader replays nothing in a locked shard | `ReplayBeneathShardLock` | `nothing_is_replayed_beneath_a_flush` |
+| The lock counts as a change of every key that was peeked at | `SnapshotMissesShardLock` | `read_without_locks_notices_a_flush` |
+
+Unlike other transactions, it locks its deciding shard too. Otherwise the decision would have to wait
+for that shard's locks while all others stood still, and would need the lock's rules as well.
+
+At first all flushes shared one key in each shard. Flushes from five regions then took 9 s to get
+past one another, and trades timed out meanwhile, since each one that gave way had to wait out the
+trades' locks again. But flushes need not exclude one another, because nothing runs in a shard while
+any of them holds it. So each gateway has keys of its own.

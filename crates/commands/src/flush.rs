@@ -1,5 +1,5 @@
 //! FLUSHDB on one shard: every user's key goes at one instant, and their cells are deleted
-//! afterwards.
+//! afterwards. A [`ShardLock`] makes that the same instant in all shards.
 //!
 //! A shard can have millions of keys, so the command itself writes only one cell, the [`Flush`].
 //! That has a cursor, and a key is *flushed* if it is at or beyond the cursor and has no *mark* of
@@ -23,7 +23,7 @@ use crate::pace::Stopwatch;
 use crate::panics::{self, Uncontained};
 use crate::program::kind;
 use crate::scan::Walk;
-use crate::transaction::{self, AttemptId};
+use crate::transaction::{self, AttemptId, ShardLock};
 use crate::{Cell, Cells, Command, Effects, Executor, Key, Outcome, Reply, Sweep};
 
 /// The cell that holds the shard's [`Flush`], for as long as one is under way.
@@ -69,9 +69,26 @@ impl Flush {
             && matches!(&command.keys[..], [key] if key.is_system())
     }
 
+    /// Whether the command flushes the shard or locks it for that, and so conflicts with every
+    /// write and every lock.
+    pub fn needs_whole_shard(command: &Command) -> bool {
+        Flush::is_command(command) || ShardLock::is_taken_by(command)
+    }
+
+    /// Whether the command, which had these effects, has begun a flush.
+    pub fn is_begun_by(command: &Command, effects: &Effects) -> bool {
+        (Flush::is_command(command) || ShardLock::is_step(command))
+            && effects.iter().any(|(cell, _)| cell == FLUSH_CELL)
+    }
+
     /// The shard's flush, if it has one.
     pub fn under_way(cells: &dyn Cells) -> Option<Flush> {
         cells.get(FLUSH_CELL).as_deref().map(Flush::decode)
+    }
+
+    /// Whether a flush is under way or may have been decided, so that a key's cells may be stale.
+    pub fn may_hide_keys(cells: &dyn Cells) -> bool {
+        Flush::under_way(cells).is_some() || ShardLock::held(cells).is_some()
     }
 
     /// `value` is that of [`FLUSH_CELL`].
@@ -91,7 +108,12 @@ impl Flush {
 
     /// A key that some transaction may have locked or claimed on this shard.
     pub fn locked_key(cells: &dyn Cells) -> Option<Key> {
-        transaction::ledger::any_key(cells)
+        transaction::ledger::any_key(cells, |_| true)
+    }
+
+    /// Whether some transaction other than a flush has such a key.
+    pub fn must_wait(cells: &dyn Cells) -> bool {
+        transaction::ledger::any_key(cells, |key| !ShardLock::is_key(key)).is_some()
     }
 
     /// Whether `attempt` is among those that a flush must wait for.
@@ -221,11 +243,13 @@ fn delete(key: &Key, cells: &dyn Cells) -> Effects {
 pub(crate) fn run(cells: &dyn Cells, allowance: &mut Allowance) -> Outcome {
     // It names none of the keys that it changes, so no witness could tell what it conflicts with.
     allowance.insist_on_the_log();
+    Outcome::Done { reply: Reply::OK.encode(), effects: begin(cells) }
+}
+
+/// The effects that flush every key.
+pub(crate) fn begin(cells: &dyn Cells) -> Effects {
     let number =
         Flush::under_way(cells).map_or(0, |earlier| u64::from_be_bytes(earlier.number) + 1);
     let flush = Flush { number: number.to_be_bytes(), cursor: vec![layout::TAGS] };
-    Outcome::Done {
-        reply: Reply::OK.encode(),
-        effects: vec![flush.effect(), Counter::default().effect()],
-    }
+    vec![flush.effect(), Counter::default().effect()]
 }

@@ -1,18 +1,22 @@
-//! FLUSHDB and FLUSHALL, which are the same here. Each shard is flushed at an instant of its own.
+//! FLUSHDB and FLUSHALL, which are the same here.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::transaction::ShardLock;
 use onetrip_commands::{Reply, is_option};
 use onetrip_driver::Sent;
+use onetrip_protocol::version::Version;
 
 use crate::replies::reply_of;
 use crate::shared::Shared;
 
 const POLL: Duration = Duration::from_millis(20);
+/// Sets this process's flushes apart from those of other nodes.
+static SENDER: LazyLock<u64> = LazyLock::new(rand::random);
 
 /// Whether these arguments ask to wait for [the deletions](wait_for_deletions).
 pub fn is_sync(args: &[Bytes]) -> Result<bool, Reply> {
@@ -28,6 +32,18 @@ pub fn is_sync(args: &[Bytes]) -> Result<bool, Reply> {
 pub async fn flush(shared: Arc<Shared>, sent: Sent) -> Result<Reply, Reply> {
     let shards = shared.client.map().shards();
     check_all_serve(&shared, shards).await?;
+    if !shared.client.version().has(Version::V0_5) {
+        flush_one_by_one(&shared, shards, sent).await?;
+    } else if let error @ Reply::Error(_) =
+        reply_of(shared.client.submit_sent_at(ShardLock::flush_all(shards, *SENDER), sent).await)
+    {
+        return Err(error);
+    }
+    Ok(Reply::OK)
+}
+
+/// Leaders of 0.4.0 cannot lock a shard, so each is flushed at an instant of its own.
+async fn flush_one_by_one(shared: &Shared, shards: u16, sent: Sent) -> Result<(), Reply> {
     let asked: Vec<_> = (0..shards)
         .map(|shard| shared.client.submit_sent_at(Flush::command(shard, shards), sent))
         .collect();
@@ -47,10 +63,10 @@ pub async fn flush(shared: Arc<Shared>, sent: Sent) -> Result<Reply, Reply> {
             false => format!("UNKNOWN {count} of {shards} shards may not have been flushed: {why}"),
         }));
     }
-    Ok(Reply::OK)
+    Ok(())
 }
 
-/// A restore lets users into one shard after another, and a flush must not take only those.
+/// A flush that cannot have every shard should neither flush the others nor keep them locked.
 async fn check_all_serve(shared: &Shared, shards: u16) -> Result<(), Reply> {
     let ask = |shard| shared.client.submit_to_shard(shard, Flush::progress_command());
     for answer in (0..shards).map(ask).collect::<Vec<_>>() {

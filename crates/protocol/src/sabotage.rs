@@ -217,6 +217,14 @@ breaks! {
     FlushRefusalIsFast,
     /// A new leader does not take up the flush that its log has begun.
     FlushForgotten,
+    /// Commands run in a shard that a flush has locked.
+    ShardLockIgnored,
+    /// A write takes the fast path though the release of that lock is uncommitted.
+    FastBehindShardLock,
+    /// A new leader replays requests in a shard that a flush has locked.
+    ReplayBeneathShardLock,
+    /// A read without locks takes no notice that a flush has locked a shard since its peek.
+    SnapshotMissesShardLock,
     /// A new leader shuts a restore's gate before it has replayed the backlog.
     GateBeforeReplay,
     /// A write takes the fast path though the opening of a restore's gate is uncommitted.

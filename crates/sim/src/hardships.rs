@@ -28,6 +28,9 @@ pub struct Hardships {
     /// One shard has all the leases and nothing else, and is flushed now and then. It is never
     /// drawn, only asked for.
     pub flushes: bool,
+    /// In place of the players' operations, each key is written once, and all shards are flushed
+    /// now and then. It is only asked for.
+    pub flushes_of_all: bool,
     /// Half the operations within one tag go through scripts that build their keys' names. It too
     /// is only asked for.
     pub built_keys: bool,
@@ -53,6 +56,7 @@ impl Hardships {
             long_faults: draw(0.01, 0.15),
             deep_queues: draw(0.5, 0.5),
             flushes: false,
+            flushes_of_all: false,
             built_keys: false,
             outlasted_tokens: false,
             local_reads: false,

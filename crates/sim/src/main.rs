@@ -33,6 +33,9 @@ struct Arguments {
     /// Keeps the leases in one shard, and flushes it now and then.
     #[arg(long, global = true)]
     flushes: bool,
+    /// Flushes all shards among trades of fresh keys, in place of the usual workload.
+    #[arg(long, global = true, conflicts_with_all = ["flushes", "assorted", "finalized"])]
+    flushes_of_all: bool,
     /// Has scripts build the names of keys, in half the operations that stay within one tag.
     #[arg(long, global = true, conflicts_with = "assorted")]
     built_keys: bool,
@@ -116,6 +119,7 @@ fn main() -> ExitCode {
         restless,
         harsh,
         flushes,
+        flushes_of_all,
         built_keys,
         forgetful,
         meddling,
@@ -129,6 +133,7 @@ fn main() -> ExitCode {
         restless,
         harsh,
         flushes,
+        flushes_of_all,
         built_keys,
         forgetful,
         meddling,

@@ -77,6 +77,14 @@ impl Recorder {
         self.add_operation(steps, Form::Flush { shards }, false, None)
     }
 
+    /// The same for a flush of all shards by that gateway. No ledger may have been written.
+    pub fn add_flush_of_all(&mut self, shards: u16, gateway: usize) -> OpId {
+        let keys = &self.history.keys;
+        let leases = (0..keys.len()).filter(|&key| keys[key].kind == KeyKind::Lease);
+        let steps = leases.map(|key| Step { key, action: Action::Clear }).collect();
+        self.add_operation(steps, Form::FlushOfAll { shards, sender: gateway as u64 }, false, None)
+    }
+
     /// Gives an unsent operation the shared token. It must write its own number, so that no other
     /// is the same command.
     pub fn share_token(&mut self, operation: OpId) {
@@ -106,7 +114,8 @@ impl Recorder {
         let send = self.history.record_send(operation, stream, world.env.now_us..=deadline_us);
         let Caller { gateway, stream } = caller;
         world.env.coverage.add(Stat::Scripts, matches!(form, Form::Script { .. }).into());
-        world.env.coverage.add(Stat::Flushes, matches!(form, Form::Flush { .. }).into());
+        let is_flush = matches!(form, Form::Flush { .. } | Form::FlushOfAll { .. });
+        world.env.coverage.add(Stat::Flushes, is_flush.into());
         world.env.note(format_args!(
             "SEND c{gateway} stream={stream} {} {form:?} token={token:?}",
             self.history.describe(operation)

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::transaction::ShardLock;
 use onetrip_commands::{Command, Key, Moment, Once, Op, Reply, Scan, ScanPage, Watch};
 
 use crate::history::{Action, History, KeyKind, KeySpec, OpId, Seen, Step};
@@ -64,6 +65,11 @@ pub enum Form {
     Flush {
         shards: u16,
     },
+    /// Of all these shards at once. Its steps clear every lease.
+    FlushOfAll {
+        shards: u16,
+        sender: u64,
+    },
 }
 
 pub fn command(
@@ -104,6 +110,7 @@ pub fn command(
             }
         }
         Form::Flush { shards } => Ok(Flush::command(FLUSHED_SHARD, *shards)),
+        Form::FlushOfAll { shards, sender } => Ok(ShardLock::flush_all(*shards, *sender)),
         Form::Scan => Ok(Scan { limit: 100, ..Scan::default() }.command()),
         Form::Mget => Command::single(
             &op(&["MGET"].into_iter().chain(names()).collect::<Vec<_>>()),
@@ -166,7 +173,7 @@ pub fn read_reply(
     let steps = &history.operations[operation].steps;
     let replies = match (form, reply) {
         (Form::Plain | Form::Built, reply) if steps.len() == 1 => std::slice::from_ref(reply),
-        (Form::Flush { .. }, reply) => {
+        (Form::Flush { .. } | Form::FlushOfAll { .. }, reply) => {
             return (*reply == Reply::OK).then(|| vec![Seen::Cleared; steps.len()]);
         }
         (Form::Scan, Reply::Bulk(page)) => {

@@ -82,6 +82,13 @@ fn harsh_schedules_keep_every_promise() {
 }
 
 #[test]
+fn flushes_of_all_shards_leave_no_part_of_a_trade() {
+    let options = Options { flushes_of_all: true, ..Options::default() };
+    assert!(run_all(0..150, options).total(Stat::Flushes) > 300);
+    run_all(150..200, Options { local_reads: true, ..options });
+}
+
+#[test]
 fn flushes_keep_every_promise() {
     let coverage = run_all(0..300, Options { flushes: true, ..Options::default() });
     assert!(coverage.total(Stat::Flushes) > 1_000);

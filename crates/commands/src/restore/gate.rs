@@ -113,13 +113,13 @@ impl GateState {
         let is_on_own_keys = || {
             !command.keys.is_empty()
                 && command.keys.iter().all(Key::is_system)
-                && !Flush::is_command(command)
+                && !Flush::needs_whole_shard(command)
         };
         let is_kept_out = match self {
             GateState::Unused => false,
             GateState::TagClosed(tag) => match pass_of(command) {
                 Some(pass) => pass != tag.pass,
-                None => tag.concerns(command) || Flush::is_command(command),
+                None => tag.concerns(command) || Flush::needs_whole_shard(command),
             },
             _ => self.is_shut() || pass_of(command).is_some(),
         };
@@ -302,7 +302,7 @@ pub(crate) fn run(
 }
 
 fn inspect(from: &[u8], cells: &dyn Cells, stopwatch: Option<Stopwatch>) -> Contents {
-    if Flush::under_way(cells).is_some() {
+    if Flush::may_hide_keys(cells) {
         return Contents::Unsettled;
     }
     let mut found = None;

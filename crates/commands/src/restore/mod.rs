@@ -15,8 +15,8 @@ pub use self::gate::{Contents, GATE_CELL, Gate, GateState, Inspection, RESTORING
 use crate::functions::Libraries;
 use crate::keyspace::{Header, Slot, Value, layout};
 use crate::token::{self, TokenId};
-use crate::transaction::{AttemptId, Receipt, Step, StepReply, is_record};
-use crate::{Cell, Cells, Executor, Key, Outcome, Version};
+use crate::transaction::{AttemptId, Receipt, ShardLock, Step, StepReply, is_record};
+use crate::{Cell, Cells, Executor, Key, Outcome, Version, slot_of_tag};
 
 /// The cells before this are the protocol's, and mean nothing in another cluster.
 pub const FIRST_CELL: &[u8] = &[layout::TAGS];
@@ -52,8 +52,8 @@ pub fn shard_of(cell: &[u8], shards: u16) -> Option<u16> {
 /// The new cluster must not do it, since it would meet a lock before the record that decides it.
 #[derive(Default)]
 pub struct Survey {
-    /// Keys that a user would see, apart from the unsettled.
-    settled_keys: u64,
+    /// How many keys a user would see in each slot, apart from the unsettled.
+    settled_keys: BTreeMap<u16, u64>,
     has_libraries: bool,
     told_times: BTreeMap<Cell, u64>,
     /// Keys that are locked or claimed, and the transactions' records.
@@ -84,8 +84,8 @@ impl Survey {
             }
             if header.holder.is_some() || header.claimant.is_some() || is_record(&key) {
                 self.unsettled.insert(key.clone());
-            } else {
-                self.settled_keys += u64::from(is_visible(&key, &header));
+            } else if is_visible(&key, &header) {
+                *self.settled_keys.entry(slot_of_tag(key.tag())).or_default() += 1;
             }
         }
         if self.unsettled.contains(&key) {
@@ -100,7 +100,9 @@ impl Survey {
 
     /// Adds the survey of other shards.
     pub fn merge(&mut self, other: Survey) {
-        self.settled_keys += other.settled_keys;
+        for (slot, keys) in other.settled_keys {
+            *self.settled_keys.entry(slot).or_default() += keys;
+        }
         self.has_libraries |= other.has_libraries;
         other.told_times.into_iter().for_each(|(cell, ms)| self.note_told_time(cell, ms));
         self.unsettled.extend(other.unsettled);
@@ -114,7 +116,7 @@ impl Survey {
     /// valid.
     pub fn settle(mut self) -> Option<Plan> {
         let mut executor = Executor::default();
-        let mut transactions = 0;
+        let (mut transactions, mut flushed_slots) = (0, BTreeSet::new());
         for (id, keys) in self.attempts {
             let changes =
                 match self.cells.run(&mut executor, Step::Resolve, vec![id.key().clone()])? {
@@ -133,6 +135,7 @@ impl Survey {
                     }
                     _ => Vec::new(),
                 };
+            flushed_slots.extend(ShardLock::flushed_slots(&keys, &changes));
             let release = |changes| Step::Release { id: id.clone(), changes };
             self.cells.run(&mut executor, release(changes), keys.clone())?;
             // One release may leave some keys to the next.
@@ -145,7 +148,9 @@ impl Survey {
             transactions += 1;
         }
         let visible = |key: &&Key| is_visible(key, &Slot::load(key, &self.cells).header);
-        let keys = self.settled_keys + self.unsettled.iter().filter(visible).count() as u64;
+        self.settled_keys.retain(|slot, _| !flushed_slots.contains(slot));
+        let keys = self.settled_keys.values().sum::<u64>()
+            + self.unsettled.iter().filter(visible).count() as u64;
         self.cells.0.retain(|cell, _| key_of(cell).is_some_and(|key| !is_record(&key)));
         Some(Plan {
             keys,
@@ -158,6 +163,7 @@ impl Survey {
                 .collect(),
             settled_cells: self.cells.0,
             set_apart: self.unsettled,
+            flushed_slots,
         })
     }
 }
@@ -173,6 +179,8 @@ pub struct Plan {
     pub told_times: Vec<(Cell, [u8; 8])>,
     pub settled_cells: BTreeMap<Cell, Bytes>,
     set_apart: BTreeSet<Key>,
+    /// Those of the shards that had yet to hear that a flush was decided.
+    flushed_slots: BTreeSet<u16>,
 }
 
 impl Plan {
@@ -185,10 +193,15 @@ impl Plan {
             token::records(value)
                 .flatten()
                 .for_each(|(id, header)| write(&id.restored_cell(), header));
-        } else if key_of(cell).is_some_and(|key| !key.is_system() && !self.set_apart.contains(&key))
-        {
+        } else if key_of(cell).is_some_and(|key| !self.leaves_out(&key)) {
             write(cell, value);
         }
+    }
+
+    fn leaves_out(&self, key: &Key) -> bool {
+        key.is_system()
+            || self.set_apart.contains(key)
+            || key.user_name().is_some() && self.flushed_slots.contains(&slot_of_tag(key.tag()))
     }
 }
 

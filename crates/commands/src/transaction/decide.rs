@@ -13,14 +13,14 @@ use serde::{Deserialize, Serialize};
 use super::stand_in::StandIn;
 use super::trial::Trial;
 use super::{
-    AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, StepReply, Stop, Wanted,
-    earliest_stamp_ms, encode, horizon, is_record, is_too_long, lock, require,
+    AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, ShardLock, StepReply, Stop,
+    Wanted, earliest_stamp_ms, encode, horizon, is_record, is_too_long, lock, require,
 };
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
 use crate::program::Program;
-use crate::{Command, Key, executor, late, limits};
+use crate::{Command, Key, Reply, executor, late, limits};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
@@ -191,12 +191,17 @@ impl<'a> Run<'a> {
             if steps > limits::STEPS / 8 || bytes > BATCH_BYTES {
                 break;
             }
-            let program = Program::decode(&request.program).ok_or(Stop::Malformed)?;
             let index_of = |key| {
                 slots.binary_search_by_key(&key, |slot| slot.key).map_err(|_| Stop::Malformed)
             };
             let indexes: Vec<_> = request.keys.iter().map(index_of).collect::<Result<_, _>>()?;
             require(indexes.is_sorted_by(|left, right| left < right))?;
+            if ShardLock::is_flush_all(request) {
+                indexes.into_iter().for_each(|index| slots[index].changed = true);
+                replies.push(Reply::OK.encode());
+                continue;
+            }
+            let program = Program::decode(&request.program).ok_or(Stop::Malformed)?;
             // An earlier request may have left a value that is already past its time. Only its
             // leader can expire it, so the rest must wait for another attempt.
             let mut ends_ms = indexes.iter().filter_map(|&index| slots[index].expire_at_ms());

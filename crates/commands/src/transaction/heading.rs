@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{AttemptId, Step};
+use super::{AttemptId, ShardLock, Step};
 use crate::program::kind;
 use crate::wire::Reader;
 use crate::{Command, Key, limits};
@@ -59,11 +59,14 @@ impl Step {
     ///
     /// No witness could replay an early decision, and nobody waits for the answer to an early lock
     /// or a release. Their records would only make the witnesses refuse the player's own writes on
-    /// the same keys.
+    /// the same keys. Nor could a witness tell what the lock on a whole shard conflicts with.
     pub fn is_unwitnessed(command: &Command) -> bool {
         match body(command) {
             Some([tag::DECIDE_EARLY | tag::RELEASE | tag::STAGE | tag::VERIFY, ..]) => true,
-            Some([tag::LOCK, ..]) => Step::heading(command).is_some_and(|heading| heading.is_early),
+            Some([tag::LOCK, ..]) => {
+                ShardLock::is_step(command)
+                    || Step::heading(command).is_some_and(|heading| heading.is_early)
+            }
             _ => false,
         }
     }

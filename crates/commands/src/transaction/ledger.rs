@@ -61,12 +61,13 @@ pub fn list(cells: &dyn Cells) -> Vec<Unfinished> {
     all
 }
 
-/// A key that some attempt may have locked or claimed here. Unlike [`list`], it reads on past any
-/// number of attempts that have only a record.
-pub fn any_key(cells: &dyn Cells) -> Option<Key> {
+/// A key that `counts`, and that some attempt may have locked or claimed here. Unlike [`list`], it
+/// reads on past any number of attempts that have only a record.
+pub fn any_key(cells: &dyn Cells, counts: impl Fn(&Key) -> bool) -> Option<Key> {
     let mut found = None;
     cells.scan(&[LEDGER], &[LEDGER + 1], &mut |_, bucket| {
-        found = decode(bucket).into_iter().find_map(|attempt| attempt.keys.into_iter().next());
+        found =
+            decode(bucket).into_iter().find_map(|attempt| attempt.keys.into_iter().find(&counts));
         found.is_none()
     });
     found

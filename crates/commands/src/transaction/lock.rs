@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 
 use super::rehearsal::Rehearser;
 use super::{
-    AttemptId, Carried, Change, Run, StepReply, Stop, Wanted, is_too_long, ledger, require,
+    AttemptId, Carried, Change, Run, ShardLock, StepReply, Stop, Wanted, is_too_long, ledger,
+    require,
 };
 use crate::keyspace::{Header, Slot};
 use crate::lua::Interpreter;
 use crate::meter::Meter;
-use crate::{Key, limits};
+use crate::{Key, flush, limits};
 
 /// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the
 /// way.
@@ -39,7 +40,8 @@ impl Run<'_> {
         spare_busy: bool,
         lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
-        require(id.is_well_formed() && self.keys.iter().all(Key::is_lockable))?;
+        let is_whole_shard = matches!(self.keys, [key] if ShardLock::is_key(key));
+        require(id.is_well_formed() && (is_whole_shard || self.keys.iter().all(Key::is_lockable)))?;
         if is_too_long(id, self.keys) {
             return Ok(StepReply::TooLarge);
         }
@@ -80,6 +82,9 @@ impl Run<'_> {
         }
         self.enter_keys(id, self.keys)?;
         slots.into_iter().for_each(|slot| slot.flush(&mut self.effects));
+        if is_whole_shard && blocker.is_none() {
+            self.effects.push(ShardLock::effect(&self.keys[0], true, self.cells));
+        }
         Ok(blocker.map_or(StepReply::Granted(carried), StepReply::Blocked))
     }
 
@@ -122,7 +127,10 @@ impl Run<'_> {
             given_up.push(key.clone());
             slot.header.claimant.take_if(|claimant| claimant == id);
             if slot.header.holder.take_if(|holder| holder == id).is_some() {
-                if let Some((header, edits)) = update {
+                if ShardLock::is_key(key) {
+                    self.effects.push(ShardLock::effect(key, false, self.cells));
+                    self.effects.extend(update.iter().flat_map(|_| flush::begin(self.cells)));
+                } else if let Some((header, edits)) = update {
                     slot.adopt(header, edits);
                 }
                 if let Some(&told_ms) = times_ms.get(key) {

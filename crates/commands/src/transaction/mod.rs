@@ -29,6 +29,7 @@ pub(crate) mod ledger;
 mod lock;
 mod missed;
 mod rehearsal;
+mod shard_lock;
 mod snapshot;
 mod staging;
 mod stand_in;
@@ -45,6 +46,7 @@ pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger};
 pub use self::missed::Tries;
 pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED, hash};
+pub use self::shard_lock::{SHARD_LOCK_CELL, ShardLock};
 pub use self::snapshot::{LastPeek, Seen};
 pub use self::staging::Receipt;
 pub use self::wanted::Wanted;
@@ -303,6 +305,7 @@ pub fn too_large() -> Reply {
 /// Whether [`Step::Decide`] can run it.
 pub fn can_run(request: &Command) -> bool {
     matches!(request.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
+        || ShardLock::is_flush_all(request)
 }
 
 /// The earliest [stamp](crate::late) of those requests whose tokens are `here`.

@@ -164,3 +164,42 @@ fn a_flush_changes_nothing_while_some_shard_does_not_serve() {
     cluster.apply(Fault::start([second]));
     assert_eq!(cluster.insist(first, &["DBSIZE"]).int(), Some(20));
 }
+
+#[test]
+fn flushes_leave_no_half_of_a_trade() {
+    const WRITERS: usize = 40;
+    let cluster = &TestCluster::start();
+    let nodes = &cluster.names();
+    for round in 0..4 {
+        let (trades, stop) = (&AtomicUsize::new(0), &AtomicBool::new(false));
+        let pair = move |number: usize| ["paid", "got"].map(|it| format!("{it}{round}.{number}"));
+        std::thread::scope(|scope| {
+            for node in nodes.iter().cycle().take(WRITERS) {
+                scope.spawn(move || {
+                    while !stop.load(SeqCst) {
+                        let [a, b] = pair(trades.fetch_add(1, SeqCst));
+                        let trade = ["ONCE", &a, "MSET", &a, "1", &b, "1"];
+                        assert!(cluster.insist(node, &trade).is_ok());
+                    }
+                });
+            }
+            let flusher = scope.spawn(|| {
+                eventually("all trade", || (trades.load(SeqCst) > 3 * WRITERS).then_some(()));
+                cluster.insist(&nodes[round % nodes.len()], &["FLUSHDB"])
+            });
+            let reply = flusher.join();
+            stop.store(true, SeqCst);
+            assert!(reply.unwrap().is_ok());
+        });
+        let keys = Vec::from_iter((0..trades.load(SeqCst)).flat_map(pair));
+        for keys in keys.chunks(1_000) {
+            let words = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
+            let Value::Array(values) = cluster.insist(&nodes[0], &words) else {
+                panic!("no array")
+            };
+            for (keys, values) in keys.chunks(2).zip(values.chunks(2)) {
+                assert_eq!(values[0], values[1], "{keys:?}");
+            }
+        }
+    }
+}

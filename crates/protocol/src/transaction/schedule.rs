@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use onetrip_commands::limits::REQUEST_KEYS;
-use onetrip_commands::transaction::{AttemptId, Wanted, can_run};
+use onetrip_commands::transaction::{AttemptId, ShardLock, Wanted, can_run};
 use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
@@ -303,7 +303,9 @@ impl<T> Coordinator<T> {
         // batch after batch.
         let can_lock_meanwhile =
             |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
+        let is_flush = |id: JobId| ShardLock::is_flush_all(&self.queue[id].command);
         can_run(&job.command)
+            && is_flush(id) == is_flush(batch.first)
             && !job.is_overdue(cx.now)
             && job.unstamped_since_us.is_none()
             && job.command.keys.iter().all(is_available)

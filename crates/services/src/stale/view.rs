@@ -46,8 +46,7 @@ impl View {
             changes.push(Arc::new(Changes { after: last.entry.1, key_hashes }));
             changes.extend(last.changes.iter().take(KEPT_MARKS).cloned());
         }
-        let is_readable =
-            Flush::under_way(&*cells).is_none() && GateState::of(&*cells).is_open_to_all();
+        let is_readable = !Flush::may_hide_keys(&*cells) && GateState::of(&*cells).is_open_to_all();
         View { entry, cells, is_readable, changes }
     }
 

@@ -1,5 +1,6 @@
 //! The promises, checked against the clients' record with no knowledge of the protocol.
 
+pub mod flushes;
 pub mod leases;
 mod ledgers;
 mod order;
@@ -63,6 +64,7 @@ impl fmt::Display for Violation {
 pub fn check(history: &History) -> Result<(), Violation> {
     check_repeats(history)?;
     ledgers::check(history)?;
+    flushes::check(history)?;
     let mut leases =
         (0..history.keys.len()).filter(|&key| history.keys[key].kind == KeyKind::Lease);
     leases.try_for_each(|key| leases::check(history, key))

@@ -77,8 +77,11 @@ impl Calls {
         verb = if verb == "aside" { words.word() } else { verb };
         let (once, shares_token) = (verb == "once", verb == "briefly");
         verb = if once || shares_token { words.word() } else { verb };
-        let value =
-            if ["read", "read-built", "scan", "flush"].contains(&verb) { "" } else { words.word() };
+        let value = if ["read", "read-built", "scan", "flush", "flush-all"].contains(&verb) {
+            ""
+        } else {
+            words.word()
+        };
         let operation = if verb == "repeat" {
             *self
                 .values
@@ -88,8 +91,11 @@ impl Calls {
                 .0
         } else if verb == "flush" {
             self.recorder.add_flush(world.map.shards())
+        } else if verb == "flush-all" {
+            self.recorder.add_flush_of_all(world.map.shards(), gateway)
         } else {
             let action = match verb {
+                "set" => Action::Swap { until_ms: None },
                 "read" | "read-built" | "scan" => Action::Read,
                 "append" | "append-built" | "maybe" | "ponder" => Action::Append,
                 "lease" => {
@@ -102,7 +108,8 @@ impl Calls {
                 }
                 _ => words.reject(verb),
             };
-            let kind = if verb == "lease" { KeyKind::Lease } else { KeyKind::Text };
+            let kind =
+                if ["lease", "set"].contains(&verb) { KeyKind::Lease } else { KeyKind::Text };
             let names = words.by_ref().filter(|word| !["to", "in"].contains(word));
             let steps = names
                 .map(|name| Step { key: self.key(&placed(name, world.map.shards()), kind), action })

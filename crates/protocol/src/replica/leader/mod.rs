@@ -64,7 +64,7 @@ use self::placement::Rebalancer;
 use self::recovery::{Recovery, Replay};
 pub use self::replication::Followers;
 use self::replication::{Balance, Demand, Group, Sender};
-use self::shard::{Flusher, Shard};
+use self::shard::{Flusher, LockState, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
 pub(super) use self::tail::Unstored;
 pub use self::tail::{LogMark, STANDBY_PARTS, Sought, Standby};
@@ -124,6 +124,7 @@ impl Leader {
         let epoch = LeaderEpoch { term: core.term(), first_index: core.raft.last_index() };
         let mut shard = Shard::inherit(core, cx.now);
         shard.gate.refresh(cx, &shard.tail, epoch.first_index);
+        shard.lock = LockState::load(cx, &shard.tail, epoch.first_index);
         let state = shard.tail.state();
         // A handoff keeps the term, so a transferee's log has a barrier of this term already. It
         // also has every write of the term, so there is nothing to recover.

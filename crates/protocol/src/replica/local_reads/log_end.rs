@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use onetrip_commands::flush::{FLUSH_CELL, Flush};
 use onetrip_commands::restore::{GATE_CELL, GateState};
+use onetrip_commands::transaction::SHARD_LOCK_CELL;
 use onetrip_commands::{Cells, Key, VisitOrPause, inline_header_cell, split_cell};
 use smallvec::SmallVec;
 
@@ -38,7 +39,7 @@ pub struct LogEnd {
     changes: HashMap<u64, (Index, u32)>,
     /// The recorded writes on each key that are known to be complete.
     complete: HashMap<u64, SmallVec<[(RequestId, CompleteWrite); 1]>>,
-    /// The last entry that has changed the shard's flush or its gate.
+    /// The last entry that has changed the shard's flush, its lock or its gate.
     all_keys_changed_at: Index,
     /// That neither a flush nor a restore is under way. `None` if it must be looked up again.
     is_open: Option<bool>,
@@ -108,7 +109,7 @@ impl LogEnd {
         while !rest.is_empty() {
             let offset = (effects.len() - rest.len()) as u32;
             let (cell, _) = entry::take_effect(&mut rest);
-            if cell == FLUSH_CELL || cell == GATE_CELL {
+            if cell == FLUSH_CELL || cell == SHARD_LOCK_CELL || cell == GATE_CELL {
                 (self.all_keys_changed_at, self.is_open) = (entry.index, None);
             } else if !is_committed && let Some((header, _)) = split_cell(cell) {
                 self.changes.insert(self.hasher.hash_one(header), (entry.index, offset));
@@ -167,7 +168,7 @@ impl LogEnd {
         let cells = Merged { newer: &self.cells, store };
         let look_up = || {
             store.allow_disk_reads(true);
-            Flush::under_way(&cells).is_none() && GateState::of(&cells).is_open_to_all()
+            !Flush::may_hide_keys(&cells) && GateState::of(&cells).is_open_to_all()
         };
         self.all_keys_changed_at <= core.committed.index
             && *self.is_open.get_or_insert_with(look_up)

@@ -13,7 +13,9 @@ mod staged;
 use std::collections::BTreeMap;
 
 use onetrip_commands::limits::TRANSACTION_BYTES;
-use onetrip_commands::transaction::{self, AttemptId, Carried, Commit, Step, StepReply, Wanted};
+use onetrip_commands::transaction::{
+    self, AttemptId, Carried, Commit, ShardLock, Step, StepReply, Wanted,
+};
 use onetrip_commands::{Key, late};
 
 use self::reading::Reading;
@@ -30,6 +32,11 @@ pub struct Attempt {
     id: AttemptId,
     /// The shard that decides.
     pub home: ShardId,
+    /// Its jobs are flushes. It locks its home too, so that all shards wait out their other locks
+    /// at the same time, and its decision waits for nothing.
+    is_flush: bool,
+    /// A leader refuses other locks while a flush's lock waits, so that has a deadline.
+    lock_deadline_us: u64,
     /// In the order in which they run.
     pub jobs: Vec<JobId>,
     /// The [stream](Coordinator::stream_for) of its steps.
@@ -108,6 +115,8 @@ impl Attempt {
         Attempt {
             id,
             home,
+            is_flush: false,
+            lock_deadline_us: NEVER_US,
             jobs: Vec::new(),
             stream: 0,
             wanted,
@@ -143,10 +152,19 @@ impl Attempt {
         self.parts.get_mut(&shard).expect("steps go only to the attempt's shards")
     }
 
+    fn locks(&self, shard: ShardId) -> bool {
+        shard != self.home || self.is_flush
+    }
+
+    /// Whether the step that it has under way in that shard is its decision.
+    fn is_decision_in(&self, shard: ShardId) -> bool {
+        shard == self.home && (!self.locks(shard) || self.is_deciding())
+    }
+
     fn locked_parts(&self) -> impl Iterator<Item = (ShardId, &Part)> {
         self.parts
             .iter()
-            .filter(|(shard, _)| **shard != self.home)
+            .filter(|(shard, _)| self.locks(**shard))
             .map(|(&shard, part)| (shard, part))
     }
 
@@ -170,7 +188,7 @@ impl Attempt {
         let part = self.part(shard);
         (part.is_touched, part.sent_us) = (true, cx.now.mono_us);
         let command = step.on(part.keys.clone(), cx.now.wall_ms);
-        cx.send_in(self.stream, Purpose::Attempt(serial), shard, command);
+        cx.send_by(self.stream, Purpose::Attempt(serial), shard, (command, self.lock_deadline_us));
     }
 }
 
@@ -186,10 +204,19 @@ impl<T> Coordinator<T> {
         if are_readers { FIRST_READERS_STREAM } else { 0 }
     }
 
+    /// The first deadline among those of `jobs` that write.
+    fn deadline_us(&self, jobs: &[JobId]) -> u64 {
+        let deadlines = jobs.iter().filter_map(|&job| self.queue[job].write_deadline_us());
+        deadlines.min().filter(|_| !broken(Break::DecisionHasNoDeadline)).unwrap_or(NEVER_US)
+    }
+
     pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, mut attempt: Attempt) {
         attempt.stream = self.stream_for(&attempt.jobs);
         if attempt.jobs.iter().all(|&job| self.queue[job].command.read_only) {
             attempt.id = attempt.id.for_reading();
+        }
+        if ShardLock::is_flush_all(&self.queue[attempt.jobs[0]].command) {
+            (attempt.is_flush, attempt.lock_deadline_us) = (true, self.deadline_us(&attempt.jobs));
         }
         for (&shard, part) in &mut attempt.parts {
             let requests = attempt.jobs.iter().map(|&job| &self.queue[job].command);
@@ -243,6 +270,7 @@ impl<T> Coordinator<T> {
             }
             after.extend((!broken(Break::DecideOutOfOrder)).then(|| ahead.id.clone()));
         }
+        let deadline_us = self.deadline_us(&self.attempts[&serial].jobs);
         let attempt = self.attempts.get_mut(&serial).expect("the attempt is under way");
         let (id, home) = (attempt.id.clone(), attempt.home);
         let mut keys: Vec<_> = after.iter().chain([&id]).map(|id| id.key().clone()).collect();
@@ -250,12 +278,12 @@ impl<T> Coordinator<T> {
         let step = if attempt.is_early {
             Step::DecideEarly { id, after, requests }
         } else {
-            keys.extend_from_slice(&attempt.part(home).keys);
+            if !attempt.locks(home) {
+                keys.extend_from_slice(&attempt.part(home).keys);
+            }
             Step::Decide { id, after, requests, carried: attempt.carried().cloned().collect() }
         };
-        let deadlines = attempt.jobs.iter().filter_map(|&job| self.queue[job].write_deadline_us());
-        let deadline_us = deadlines.min().filter(|_| !broken(Break::DecisionHasNoDeadline));
-        let decision = (step.on(keys, cx.now.wall_ms), deadline_us.unwrap_or(NEVER_US));
+        let decision = (step.on(keys, cx.now.wall_ms), deadline_us);
         cx.send_by(attempt.stream, Purpose::Attempt(serial), home, decision);
         attempt.part(home).sent_us = cx.now.mono_us;
         attempt.phase = Phase::Deciding { dependents: Vec::new(), is_doomed: false };
@@ -306,7 +334,7 @@ impl<T> Coordinator<T> {
             Some(Attempt { phase: Phase::Reading(_), .. }) => {
                 self.handle_reading(cx, serial, answer)
             }
-            Some(attempt) if attempt.home == shard => match answer {
+            Some(attempt) if attempt.is_decision_in(shard) => match answer {
                 // Other threads may be about to refuse its locks too, which then need no release.
                 Err(refusal @ Failure::TryAgain(_)) if attempt.awaits_early_lock() => {
                     self.attempt(serial).held_refusal = Some(refusal)
@@ -332,7 +360,7 @@ impl<T> Coordinator<T> {
                 self.proceed_if_locked(cx, serial);
             }
             Ok(StepReply::Blocked(rival)) => self.handle_blocked(cx, serial, shard, rival),
-            Ok(StepReply::Busy(_)) => self.withdraw(cx, serial),
+            Ok(StepReply::Busy(_)) | Err(Failure::OVERDUE) => self.withdraw(cx, serial),
             Ok(StepReply::GaveWay) => self.handle_gave_way(cx, serial),
             Ok(_) => self.split_or_refuse(cx, serial),
             Err(failure) => {

@@ -71,7 +71,7 @@ impl<T> Coordinator<T> {
                 self.queue[job].unassisted = 0;
             }
             self.withdraw(cx, serial);
-        } else if shard == attempt.home {
+        } else if !attempt.locks(shard) {
             self.proceed_if_locked(cx, serial);
         } else {
             attempt.send_lock(cx, serial, shard);

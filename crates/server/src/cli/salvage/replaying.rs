@@ -119,7 +119,7 @@ fn run(
     };
     if is_ahead(request.id, &request.follows)
         || request.origin.as_ref().is_some_and(|origin| is_ahead(origin.id(), &origin.follows))
-        || Flush::under_way(cells).is_some()
+        || Flush::may_hide_keys(cells)
         || GateState::of(cells).turns_away(&request.command)
     {
         return None;

@@ -42,6 +42,11 @@ impl Pipeline<'_, '_> {
         if self.shard.gate.turns_away(command) {
             return Ok(Output::reply_only(Gate::refusal()));
         }
+        if let Some(key) = self.shard.lock.in_the_way_of(command)
+            && !broken(Break::ShardLockIgnored)
+        {
+            return give_way_or_wait(command, Blocker::Lock(key.clone()));
+        }
         if self.phase.replay().is_some_and(|replay| replay.turns_away(command))
             || self.flusher.turns_away(self.core, self.cx, self.shard, command)?
         {
@@ -114,8 +119,7 @@ impl Pipeline<'_, '_> {
             } else if !broken(Break::EarlyExpiryIsUndated) {
                 // Our date cannot be logged yet, so a successor might replay by an earlier one. A
                 // lock or a decision cannot wait, since the barrier may need a release behind it.
-                let gives_way = Step::heading(command).map(|_| StepReply::GaveWay.encode());
-                return gives_way.map(Output::reply_only).ok_or(Blocker::Barrier);
+                return give_way_or_wait(command, Blocker::Barrier);
             }
             if let Err(error) =
                 self.shard.expire(self.core, self.cx, (&overdue, expiry), &command.keys, now_ms)
@@ -191,4 +195,9 @@ impl Pipeline<'_, '_> {
             Postponed::Long => Blocker::LongScript,
         })
     }
+}
+
+/// Refuses a transaction's lock or decision, and has any other command wait for `blocker`.
+fn give_way_or_wait(command: &Command, blocker: Blocker) -> Result<Output, Blocker> {
+    Step::heading(command).map(|_| Output::reply_only(StepReply::GaveWay.encode())).ok_or(blocker)
 }

@@ -50,7 +50,7 @@ impl Pipeline<'_, '_> {
         self.throttles.costly.note_class_of_reply(bounds, class, bytes, self.cx.now);
         let client = read.session.client;
         let is_open =
-            self.phase.is_fast_path_open(self.core) && self.shard.gate.allows_fast_path(self.core);
+            self.phase.is_fast_path_open(self.core) && self.shard.allows_fast_path(self.core);
         let commit_rule = commit_rule::for_read(self.core, self.shard, is_open, read);
         let commit_rule = commit_rule.filter(|_| told_time.is_empty());
         let awaits_cutoff = commit_rule.is_some()

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
-use onetrip_commands::transaction::{AttemptId, Step};
+use onetrip_commands::transaction::{AttemptId, ShardLock, Step};
 use onetrip_commands::{Key, Reply, deletes_a_key, tag_of_cell, token};
 
 use super::deduplicate::Deduplicated;
@@ -177,7 +177,7 @@ impl Pipeline<'_, '_> {
     }
 
     fn choose_commit_rule(&mut self, request: &Request, executed: &Executed) -> CommitRule {
-        if !executed.is_replayable || !self.shard.gate.allows_fast_path(self.core) {
+        if !executed.is_replayable || !self.shard.allows_fast_path(self.core) {
             return commit_rule::ordered(&self.core.settings);
         }
         let is_open = self.phase.is_fast_path_open(self.core);
@@ -208,6 +208,7 @@ impl Pipeline<'_, '_> {
         // witnesses and replay it, perhaps with another result.
         let (reply, output) = (executed.output.reply.clone(), executed.output);
         let offset = self.shard.tail.effects_offset();
+        let begins_flush = Flush::is_begun_by(&request.command, &output.effects);
         if !(output.effects.is_empty() && broken(Break::SkipLoggingNoOps)) {
             let watermarks = self.phase.watermarks(request);
             self.shard.log_write(self.core, self.cx, request, watermarks, output);
@@ -215,7 +216,10 @@ impl Pipeline<'_, '_> {
         let is_global = Shard::is_read_everywhere(self.core, executed.keys);
         let is_at_home = was_at_home || came_home;
         let effects = (is_at_home || is_global).then(|| offset..self.shard.tail.effects_offset());
-        if Flush::is_command(&request.command) {
+        if ShardLock::is_step(&request.command) {
+            self.flusher.note_shard_lock(self.cx, self.shard, index);
+        }
+        if begins_flush {
             self.flusher.begin(self.cx, self.shard);
             self.shard.late_reads.note_all_keys(index);
         }

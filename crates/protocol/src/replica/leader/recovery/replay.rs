@@ -129,7 +129,7 @@ impl Replay {
 
     /// A write that can be replayed now, and has to be before `command` runs.
     pub fn needed_before(&self, command: &Command) -> Option<RequestId> {
-        if Flush::is_command(command) && !broken(Break::FlushBeforeReplay)
+        if Flush::needs_whole_shard(command) && !broken(Break::FlushBeforeReplay)
             || Gate::is_command(command) && !broken(Break::GateBeforeReplay)
         {
             return self.backlog.first();
@@ -142,13 +142,16 @@ impl Replay {
         if self.needed_before(command).is_some() {
             return Err(Blocker::Leader);
         }
-        let is_on_all_keys =
-            command.keys.is_empty() || Flush::is_command(command) || Gate::is_command(command);
+        let is_on_all_keys = command.keys.is_empty()
+            || Flush::needs_whole_shard(command)
+            || Gate::is_command(command);
         let is_stalled = match is_on_all_keys {
             true => self.backlog.has_stalled(),
             false => self.backlog.is_stalled_on(&command.keys),
         };
-        let may_wait = !Step::is_release(command) && Step::heading(command).is_none();
+        // No release that a stalled write needs can be behind the lock on a whole shard.
+        let may_wait = Flush::needs_whole_shard(command)
+            || !Step::is_release(command) && Step::heading(command).is_none();
         if is_stalled && may_wait && !broken(Break::ReplayPassesStalledWrite) {
             return Err(Blocker::StalledReplay);
         }
@@ -269,8 +272,13 @@ impl Replay {
             }
         }
         let replayed = match may_be_complete {
-            // Had it completed, the log would have it before the gate was shut.
+            // Had it completed, the log would have it before the gate was shut or the shard locked.
             true if shard.gate.turns_away(&request.command) => Replayed::Dropped,
+            true if shard.lock.in_the_way_of(&request.command).is_some()
+                && !broken(Break::ReplayBeneathShardLock) =>
+            {
+                Replayed::Dropped
+            }
             true if is_cut_off(shard.tail.state(), &request) => Replayed::Dropped,
             true if is_behind_stalled => Replayed::Stalled,
             true if !follows_a_gap(shard.tail.state(), &request) => {

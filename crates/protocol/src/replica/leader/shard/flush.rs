@@ -11,13 +11,16 @@
 //!   replay can miss it.
 //! - It waits until no key is locked. A transaction has read its locked keys, and will write them
 //!   back.
+//!
+//! Among several shards, it is the [lock on the shard](super::shard_lock) that completes, follows
+//! the backlog and waits in this way. The flush itself then comes with the release.
 
 use onetrip_commands::flush::Flush;
-use onetrip_commands::transaction::Step;
+use onetrip_commands::transaction::{ShardLock, Step};
 use onetrip_commands::{Command, Key, Sweep};
 
-use super::{Cold, Shard};
-use crate::ids::Now;
+use super::{Cold, LockState, Shard};
+use crate::ids::{Index, Now};
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::tail::Tail;
 use crate::replica::{Context, Core, Task, Warm, WarmId, WarmWork};
@@ -58,6 +61,15 @@ impl Flusher {
         shard.drop_job();
     }
 
+    /// Takes up a step that has locked or unlocked the shard in entry `index`.
+    pub fn note_shard_lock(&mut self, cx: &Context, shard: &mut Shard, index: Index) {
+        self.holds_locks_back_until_us = None;
+        shard.lock = LockState::load(cx, &shard.tail, index);
+        if !broken(Break::SnapshotMissesShardLock) {
+            shard.peeked.forget_all();
+        }
+    }
+
     fn load(cx: &Context, tail: &Tail) -> Flusher {
         cx.store.allow_disk_reads(true);
         Flusher { under_way: Flush::under_way(&tail.over(cx.store)), ..Flusher::default() }
@@ -82,7 +94,8 @@ impl Flusher {
         shard: &mut Shard,
         command: &Command,
     ) -> Result<bool, Cold> {
-        let heading = self.holds_locks_back().then(|| Step::heading(command)).flatten();
+        let is_held_back = self.holds_locks_back() && !ShardLock::is_step(command);
+        let heading = is_held_back.then(|| Step::heading(command)).flatten();
         let Some(lock) = heading.filter(|heading| heading.takes_locks) else { return Ok(false) };
         let is_new = !Flush::waits_for(&lock.id, &shard.tail.over(cx.store));
         shard.warming.check(cx)?;
@@ -101,7 +114,7 @@ impl Flusher {
         shard: &mut Shard,
         command: &Command,
     ) -> Result<(), Blocker> {
-        if Flush::is_command(command) {
+        if Flush::needs_whole_shard(command) {
             return self.check_unlocked(core, cx, shard);
         }
         // A request of thousands of keys needs many steps, and other work must get the thread
@@ -122,9 +135,9 @@ impl Flusher {
         cx: &Context,
         shard: &mut Shard,
     ) -> Result<(), Blocker> {
-        let locked = Flush::locked_key(&shard.tail.over(cx.store));
+        let must_wait = Flush::must_wait(&shard.tail.over(cx.store));
         shard.warming.check(cx)?;
-        if locked.is_none() || broken(Break::FlushIgnoresLocks) {
+        if !must_wait || broken(Break::FlushIgnoresLocks) {
             return Ok(());
         }
         // A busy shard always has some lock, so new ones are refused until the flush stops trying.

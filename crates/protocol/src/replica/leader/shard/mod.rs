@@ -14,6 +14,7 @@ mod peeked;
 mod pins;
 mod readers;
 mod recent_keys;
+mod shard_lock;
 mod tag_collection;
 mod views;
 mod warming;
@@ -31,6 +32,7 @@ use self::jobs::RunningJob;
 use self::peeked::Peeked;
 use self::pins::Pins;
 use self::readers::LateReads;
+pub use self::shard_lock::LockState;
 use self::tag_collection::TagCollector;
 pub use self::tag_collection::{TagSearch, marks_from};
 pub use self::views::Views;
@@ -57,6 +59,7 @@ pub struct Shard {
     pub homes: Homes,
     pub job: Option<Box<RunningJob>>,
     pub late_reads: LateReads,
+    pub lock: LockState,
     pub peeked: Peeked,
     pub pins: Pins,
     pub parked: Parked,
@@ -115,6 +118,7 @@ impl Shard {
             homes: Homes::default(),
             job: None,
             late_reads: LateReads::new(),
+            lock: LockState::default(),
             peeked: Peeked::default(),
             pins: Pins::default(),
             parked: Parked::default(),
@@ -137,6 +141,11 @@ impl Shard {
         self.late_reads.prune(core.committed.index);
         self.peeked.tick(&core.settings, now);
         self.pins.tick(now, &mut self.parked);
+    }
+
+    /// Whether neither a restore nor a flush keeps the whole shard off the fast path.
+    pub fn allows_fast_path(&self, core: &Core) -> bool {
+        self.gate.allows_fast_path(core) && self.lock.allows_fast_path(core)
     }
 
     /// Whether the log shows that all the writes which `origin` follows have run.
