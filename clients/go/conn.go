@@ -157,7 +157,8 @@ func (c *conn) takeWritten() (commands []request, deadline time.Time) {
 func (c *conn) SyscallConn() (syscall.RawConn, error) {
 	if c.turn.TryLock() {
 		defer c.turn.Unlock()
-		if c.socket != nil && !c.isConnected() && !c.isWatching && len(c.openBlock) == 0 {
+		isClosed := c.socket != nil && !c.isConnected()
+		if c.subscriber != nil || isClosed && !c.isWatching && len(c.openBlock) == 0 {
 			return nil, net.ErrClosed
 		}
 	}

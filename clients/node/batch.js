@@ -22,7 +22,6 @@ class Batch {
   began = performance.now();
   beganDate = Date.now();
   knownAgeMs = 0;
-  lastReply = this.began;
   /** The age at which a blocking pop was last known to be waiting. */
   waitedMs = 0;
   pauseMs = FIRST_PAUSE_MS;
@@ -36,8 +35,10 @@ class Batch {
   /**
    * @param {import("./lanes").Unit[]} units
    * @param {Watch} watch
+   * @param {number} lastReply When the client last had one. A silence while these units waited counts.
    */
-  constructor(units, watch) {
+  constructor(units, watch, lastReply) {
+    this.lastReply = Math.max(lastReply, units[units.length - 1].calledAt);
     /** Those with a command that is unanswered. */
     this.units = units;
     this.calls = units.flatMap((unit) => unit.calls);

@@ -25,6 +25,7 @@ class Redis extends PlainRedis {
   #watch = new Watch();
   #subscriptions = new Subscriptions();
   #autoResubscribe;
+  #lastReply = 0;
 
   /** @param {any[]} args */
   constructor(...args) {
@@ -72,7 +73,9 @@ class Redis extends PlainRedis {
     }
     if (event === "ready") this.#renewSubscriptions();
     const isRefused = event === "error" && REFUSES_LOGIN.test(args[0]?.message);
-    if (isRefused) this.#batches.forEach((batch) => batch.noteFailedTry(args[0]));
+    if (isRefused || (event === "error" && !isFinal(args[0]))) {
+      this.#batches.forEach((batch) => batch.noteFailedTry(args[0]));
+    }
     if (isRefused || event === "ready" || event === "end") this.#batches.forEach((batch) => batch.wake());
     return super.emit(event, ...args);
   }
@@ -124,7 +127,7 @@ class Redis extends PlainRedis {
 
   #flush() {
     const units = this.#lanes.take();
-    if (units.length > 0) this.#run(new Batch(units, this.#watch));
+    if (units.length > 0) this.#run(new Batch(units, this.#watch, this.#lastReply));
   }
 
   /** @param {Batch} batch */
@@ -182,8 +185,11 @@ class Redis extends PlainRedis {
     });
     this.stream.uncork();
     const [accepted, ...outcomes] = await Promise.allSettled([acceptance, ...replies]);
-    if (accepted.status === "rejected") batch.noteFailedTry(accepted.reason);
+    // Without BATCH, all are sent again if one must be, and so none is final yet.
+    const refusal = isBare ? outcomes.find((it) => it.status === "rejected" && !isFinal(it.reason)) : accepted;
+    if (refusal?.status === "rejected") batch.noteFailedTry(refusal.reason);
     else outcomes.forEach((outcome, place) => this.#settle(batch, calls[place], outcome));
+    this.#lastReply = Math.max(this.#lastReply, batch.lastReply);
     this.#release(batch.takeAnswered());
   }
 

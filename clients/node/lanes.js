@@ -22,7 +22,8 @@ const { Command } = require("ioredis");
  * @property {Set<string>} tags
  * @property {boolean} writes
  * @property {boolean} isBarrier No other batch may be under way beside its own.
- * @property {boolean} isAlone It shares its batch with no other unit.
+ * @property {"ordinary" | "subscriber" | "lone"} kind A batch has units of one kind, or one lone unit.
+ * @property {number} calledAt
  */
 
 /**
@@ -69,14 +70,15 @@ function unitOf(calls) {
   const [{ name }] = calls;
   const inner = name === "multi" ? calls.slice(1, -1) : calls;
   // docs/clients.md says why a pop or a WATCH ends its batch.
-  const isAlone = isPop(name) || name === "watch" || name === "quit" || name.endsWith("subscribe");
+  const isAlone = isPop(name) || name === "watch" || name === "quit";
   return {
     calls,
     tags: new Set(inner.flatMap((call) => call.tags)),
     writes: inner.some((call) => call.tags.length > 0 && !hasFlag(call.name, "readonly")),
     // A command without keys may concern every tag, or the whole connection.
     isBarrier: isAlone || inner.some((call) => call.tags.length === 0),
-    isAlone,
+    kind: isAlone ? "lone" : name.endsWith("subscribe") ? "subscriber" : "ordinary",
+    calledAt: performance.now(),
   };
 }
 
@@ -122,7 +124,7 @@ class Lanes {
   take() {
     const [first] = this.waiting;
     const stop = this.waiting.findIndex(
-      (unit) => this.underWay.block(unit) || (unit !== first && (unit.isAlone || first.isAlone)),
+      (unit) => this.underWay.block(unit) || (unit !== first && (unit.kind === "lone" || unit.kind !== first.kind)),
     );
     const batch = this.waiting.splice(0, stop < 0 ? this.waiting.length : stop);
     batch.forEach((unit) => this.underWay.count(unit, 1));

@@ -41,6 +41,9 @@ const own = {
   async overtaking_subscription(key) {
     return Promise.all([store.incr(key), store.subscribe(key), store.ping()]);
   },
+  several_subscriptions(key) {
+    return Promise.all([store.subscribe(key), store.subscribe(`${key}other`), store.unsubscribe(key)]);
+  },
   async reused_buffer(key) {
     const buffer = Buffer.alloc(1);
     await Promise.all(["a", "b", "c"].map((letter) => store.rpush(key, buffer.fill(letter))));

@@ -137,6 +137,14 @@ class Verbs(redis.CredentialProvider):
         with mock.patch("time.time", side_effect=itertools.count(0, 3600)):
             return await done(self.store.incr(key))
 
+    async def closed_during(self, words):
+        name, key = words.split()
+        command = self.store.execute_command, name, key + name, 0
+        call = asyncio.ensure_future(command[0](*command[1:]) if STYLE == "asyncio" else asyncio.to_thread(*command))
+        await asyncio.to_thread(onetrip.from_url(URL).brpop, key + "sent")
+        await done(self.store.connection_pool.disconnect())
+        return await call
+
     async def single(self, key):
         store = PACKAGE.from_url(URL, single_connection_client=True, repeat_for_s=50)
         return await done(store.incr(key))

@@ -369,6 +369,13 @@ def options_of_redis_py(do, stage):
 
 
 @case("python asyncio")
+def closing_a_client_ends_a_pop_but_lets_a_write_finish(do, stage):
+    for command, reply in [("INCRBY", "0"), ("BLPOP", UNKNOWN)]:
+        stage.relay.at(command, lambda link, request: (mute(link, request), stage.ask("RPUSH @sent 1")))
+        assert do("own", f"closed_during {command}~@").startswith(reply)
+
+
+@case("python asyncio")
 def retry_of_redis_py_repeats_no_write(do, stage):
     stage.relay.at("INCR", cut_at_reply(1))
     stage.relay.at("INCR", answer(b"-ERR it is too late\r\n-TRYAGAIN no\r\n"))
@@ -393,6 +400,16 @@ def message_stays_behind_the_write_before_it(do, stage):
 @like_plain("node", protocol=2)
 def subscription_stays_behind_the_write_before_it(do, stage):
     assert do("own", "overtaking_subscription @") == "[1 1 [pong ]]"
+
+
+@case("node")
+def subscriptions_of_one_turn_go_out_together(do, stage):
+    def cut_if_together(link, request):
+        (cut_before if link.is_mute else answer(b"-ERR it came by itself\r\n"))(link, request)
+
+    stage.relay.at("SUBSCRIBE", mute)
+    stage.relay.at("UNSUBSCRIBE", cut_if_together)
+    assert do("own", "several_subscriptions @") == "[1 2 1]"
 
 
 @like_plain("node")
@@ -428,6 +445,13 @@ def subscriber_may_begin_without_a_channel(do, stage):
 @case("go")
 def tracking_is_refused_as_a_first_command_too(do, stage):
     assert do("own", "tracking @").startswith("-ERR tracking")
+
+
+@case("go java", protocol=2)
+def pooled_connection_is_protected_after_a_subscribers_command(do, stage):
+    do("call", "UNSUBSCRIBE")
+    stage.relay.at("INCR", cut_at_reply(0))
+    assert do("call", "INCR @") == "1"
 
 
 @case("go")

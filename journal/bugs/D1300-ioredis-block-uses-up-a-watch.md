@@ -20,4 +20,5 @@ calls.
 
 ## The cost
 
-A command may wait one more round trip behind one that waits for a busy tag.
+A command may wait one more round trip behind one that waits for a busy tag. While a shard is down,
+that wait lasts until the repeats for that shard end.

@@ -2,6 +2,7 @@
 once, whichever nodes fail meanwhile."""
 
 import contextlib
+import os
 import time
 from typing import Any
 
@@ -24,7 +25,7 @@ class _Repeating(Repeating):
             super().connect()
             return
         if self._call or self._conversation.replies:
-            self.disconnect()
+            self._reset()
         try:
             self._connect_once()
         except redis.RedisError as error:
@@ -32,12 +33,10 @@ class _Repeating(Repeating):
                 raise
 
     def disconnect(self, *args: Any, **options: Any) -> None:
-        if not self._is_direct:
+        if not self._is_direct and not self._call_outlives_disconnect():
             self._abandon_call()
             self._quit()
         super().disconnect(*args, **options)
-        if not self._is_direct:
-            self._call = None
 
     def can_read(self, timeout: float = 0) -> bool:
         return bool(super().can_read(timeout) if self._is_direct else self._conversation.replies)
@@ -47,11 +46,11 @@ class _Repeating(Repeating):
             super().send_packed_command(command, check_health)
             return
         if self._call:
-            self.disconnect()
+            self._reset()
         try:
             self._run(self._begin_call(command))
         except BaseException:
-            self.disconnect()
+            self._reset()
             raise
         self._call = None
 
@@ -71,10 +70,7 @@ class _Repeating(Repeating):
                 if not call.is_abandoned:
                     self._exchange(call.batch)
             except Exception as error:
-                # Another thread's `disconnect` can make a read fail in any way.
-                if not isinstance(error, redis.RedisError) and not call.is_abandoned:
-                    raise
-                call.batch.note_failed_try(error)
+                call.note_failed_try(error)
                 if call.batch.may_go_on() or call.batch.is_answered():
                     self._hang_up()
         if not call.batch.is_answered():
@@ -121,9 +117,16 @@ class _Repeating(Repeating):
         except redis.ResponseError as error:
             return error
 
+    def _reset(self) -> None:
+        self._abandon_call()
+        self._quit()
+        self._hang_up()
+        self._call = None
+
     def _quit(self) -> None:
         last_words, self._last_words = self._last_words, b""
-        if last_words and (socket := self._sock):
+        # After a fork, the call is still the parent's.
+        if last_words and (socket := self._sock) and self.pid == os.getpid():
             with contextlib.suppress(OSError):
                 socket.setblocking(False)
                 socket.send(last_words)

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
-from redis.exceptions import RedisError, ResponseError
+from redis.exceptions import ConnectionError, RedisError, ResponseError
 
 from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, split
 from ._errors import UnknownOutcome, invites_repeat, is_outage, text_of
@@ -146,6 +146,8 @@ class Call:
         self.batch = Batch(conversation, [])
         self.replies: list[Any] = []
         self.is_abandoned = False
+        # Another thread or task has closed the socket, and taken its buffers from under the call.
+        self.was_disturbed = False
 
     def _add(self, command: Command) -> None:
         block = self.conversation.open_block
@@ -179,6 +181,16 @@ class Call:
             batch.note_watches()
             if not batch.is_answered():
                 return
+
+    def note_failed_try(self, error: Exception) -> None:
+        if self.was_disturbed and isinstance(error, AttributeError | TypeError | ValueError):
+            error = ConnectionError("the connection was closed")
+        if not isinstance(error, RedisError):
+            raise error
+        self.batch.note_failed_try(error)
+
+    def is_popping(self) -> bool:
+        return len(self.batch.commands) == 1 and self.batch.commands[0].name in BLOCKING_POPS
 
     def finish(self) -> None:
         """Leaves a reply for each of the caller's commands, or raises an error if none was sent."""

@@ -65,6 +65,13 @@ class Repeating(Base):  # type: ignore[misc]
         self._call = Call(self._conversation, packed if isinstance(packed, bytes) else b"".join(packed))
         return self._call
 
+    def _call_outlives_disconnect(self) -> bool:
+        """Another thread or task may close the pool. That ends a wait, but leaves no write in doubt."""
+        call = self._call
+        if call:
+            call.was_disturbed = True
+        return call is not None and not call.is_popping()
+
     def _abandon_call(self) -> None:
         """Forgets all that was begun, but for a WATCH, whose EXEC must not run unguarded."""
         if self._call:

@@ -22,7 +22,7 @@ class _Repeating(Repeating):
             await super().connect()
             return
         if self._call or self._conversation.replies:
-            await self.disconnect(nowait=True)
+            await self._reset()
         try:
             await self._connect_once()
         except redis.RedisError as error:
@@ -30,10 +30,9 @@ class _Repeating(Repeating):
                 raise
 
     async def disconnect(self, *args: Any, **options: Any) -> None:
-        if not self._is_direct:
+        if not self._is_direct and not self._call_outlives_disconnect():
             self._abandon_call()
             self._quit()
-            self._call = None
         if self._has_socket:
             await super().disconnect(*args, **options)
 
@@ -45,11 +44,11 @@ class _Repeating(Repeating):
             await super().send_packed_command(command, check_health)
             return
         if self._call:
-            await self.disconnect(nowait=True)
+            await self._reset()
         try:
             await self._run(self._begin_call(command))
         except BaseException:
-            await self.disconnect(nowait=True)
+            await self._reset()
             raise
         self._call = None
 
@@ -69,10 +68,7 @@ class _Repeating(Repeating):
                 if not call.is_abandoned:
                     await self._exchange(call.batch)
             except Exception as error:
-                # Another task's `disconnect` can make a read fail in any way.
-                if not isinstance(error, redis.RedisError) and not call.is_abandoned:
-                    raise
-                call.batch.note_failed_try(error)
+                call.note_failed_try(error)
                 if call.batch.may_go_on() or call.batch.is_answered():
                     await self._hang_up()
         if not call.batch.is_answered():
@@ -119,6 +115,12 @@ class _Repeating(Repeating):
             return await super().read_response(disable_decoding=True, disconnect_on_error=False)
         except redis.ResponseError as error:
             return error
+
+    async def _reset(self) -> None:
+        self._abandon_call()
+        self._quit()
+        await self._hang_up()
+        self._call = None
 
     def _quit(self) -> None:
         last_words, self._last_words = self._last_words, b""
