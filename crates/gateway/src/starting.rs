@@ -80,7 +80,7 @@ async fn serve_one(
     let last_reply = loop {
         let words = match parser.next(&mut input, RequestLimit::BEFORE_LOGIN) {
             Ok(None) if socket.read_buf(&mut input).await? == 0 => return Ok(()),
-            Ok(None | Some(Parsed::Nothing)) => {
+            Ok(None | Some(Parsed::Nothing | Parsed::SkippedWatch)) => {
                 yield_now().await;
                 continue;
             }

@@ -52,6 +52,8 @@ pub enum Parsed {
     Command(Vec<Bytes>),
     /// A request is over the limit. The rest of it will be skipped, and the next one read as usual.
     TooLarge,
+    /// That request has been skipped, and was a WATCH.
+    SkippedWatch,
     /// Some input was taken, and it completed no request. There may be more to take.
     Nothing,
 }
@@ -67,6 +69,8 @@ pub struct Parser {
     bytes_left: usize,
     request_bytes: usize,
     skipping: bool,
+    /// The request that is being skipped is a WATCH. `None` until its name has come.
+    skips_watch: Option<bool>,
     /// How much of an inline request is known to hold no line break.
     searched: usize,
 }
@@ -103,6 +107,9 @@ impl Parser {
                 if self.words_left == 0 && !self.skipping {
                     self.request_bytes = 0;
                     return Ok(Some(Parsed::Command(std::mem::take(&mut self.words))));
+                }
+                if self.words_left == 0 && self.skips_watch == Some(true) {
+                    return Ok(Some(Parsed::SkippedWatch));
                 }
             } else if self.words_left > 0 {
                 if first != b'$' {
@@ -160,6 +167,7 @@ impl Parser {
         }
         self.request_bytes += more_bytes;
         if self.request_bytes > limit.bytes || self.words_left > limit.words {
+            self.skips_watch = self.words.first().map(|name| name.eq_ignore_ascii_case(b"watch"));
             (self.skipping, self.request_bytes, self.words) = (true, 0, Vec::new());
         }
         self.skipping
@@ -168,6 +176,13 @@ impl Parser {
     /// True once the word is complete.
     fn take_word(&mut self, input: &mut BytesMut) -> Result<bool, ProtocolError> {
         if self.skipping {
+            if self.skips_watch.is_none() {
+                const NAME: &[u8] = b"watch\r\n";
+                let Some(start) = input.get(..self.bytes_left.min(NAME.len())) else {
+                    return Ok(false);
+                };
+                self.skips_watch = Some(start.eq_ignore_ascii_case(NAME));
+            }
             let skipped = self.bytes_left.min(input.len());
             input.advance(skipped);
             self.bytes_left -= skipped;

@@ -28,7 +28,7 @@ pub(super) const SKIPPED: Reply = Reply::Status(Bytes::from_static(b"SKIPPED"));
 
 #[derive(Default)]
 pub(super) struct Batch {
-    token: Bytes,
+    pub token: Bytes,
     count: usize,
     /// Of the command that is being handled. The BATCH itself has place 0.
     pub place: usize,

@@ -84,6 +84,8 @@ pub struct Watches {
     pub marked: Vec<Watch>,
     /// A key could not be marked, so no EXEC can tell whether it has changed.
     pub broken: bool,
+    /// The token of a batch that has a WATCH which has not begun, and may be left to its repeat.
+    pub awaited_from: Option<Bytes>,
     /// Counts the times that all keys were unwatched, since marks may still be on their way then.
     pub round: u64,
     /// The first error among the keys of the WATCH that is being answered.
@@ -165,6 +167,7 @@ impl Watches {
 
     /// Unwatches all keys, and returns them as they were.
     pub fn take(&mut self) -> Watches {
+        self.broken |= self.awaited_from.is_some();
         let next =
             Watches { round: self.round + 1, error: self.error.take(), ..Watches::default() };
         std::mem::replace(self, next)

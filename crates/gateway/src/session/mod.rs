@@ -92,6 +92,7 @@ impl Session {
     pub fn handle(&mut self, request: Parsed) {
         let handled = match request {
             Parsed::Nothing => return,
+            Parsed::SkippedWatch => return self.watches.broken = true,
             Parsed::Command(words) => {
                 let block_bytes = self.block.as_ref().map_or(0, Block::held_bytes);
                 self.command_bytes = words_memory_bytes(&words);
@@ -150,7 +151,9 @@ impl Session {
         if !about.accepts(words.len()) {
             return Err(wrong_arity(about.name));
         }
-        about.needs.map_or(Ok(()), |needs| self.require(needs, about.name))?;
+        let allowed = about.needs.map_or(Ok(()), |needs| self.require(needs, about.name));
+        self.watches.broken |= verb == Verb::Watch && allowed.is_err() && self.is_logged_in();
+        allowed?;
         if self.block.is_some() && about.in_block == InBlock::Refused {
             return Err(Reply::error(format!(
                 "ERR '{}' is not allowed inside a transaction",

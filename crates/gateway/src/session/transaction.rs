@@ -139,6 +139,15 @@ impl Session {
         if self.block.is_some() {
             return self.answer(Reply::error("ERR WATCH inside MULTI is not allowed"));
         }
+        if let Some(batch) = &self.batch {
+            self.watches.broken |=
+                self.watches.awaited_from.take().is_some_and(|it| it != batch.token);
+            // An earlier write that is left to the repeat would wipe the marks off.
+            if batch.goes_on() && (batch.has_failed || batch.groups.has_any_under_way()) {
+                self.watches.awaited_from = Some(batch.token.clone());
+                return self.after_earlier(async {}, |session, ()| session.watch(keys));
+            }
+        }
         let marks = self.new_marks(keys).inspect_err(|_| self.watches.broken = true)?;
         if marks.is_empty() {
             return self.answer(Reply::OK);

@@ -199,3 +199,16 @@ fn a_long_batch_keeps_each_tags_order_and_survives_a_restart() {
     }
     open(&cluster, 0).expect(&[("STRLEN {0}s", ":2858")]);
 }
+
+#[test]
+fn a_watch_does_not_begin_ahead_of_a_write_that_is_left_to_the_repeat() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = open(&cluster, 0);
+    let failing = format!("ONCE refused EVAL {} 1 n", refused());
+    for (header, write, reply) in
+        [("BATCH t 5", &failing[..], "-TRYAGAIN"), ("BATCH t 5 AGAIN 50 0", "ONCE t INCR n", "*1")]
+    {
+        let replies = wire.pipeline(&[header, write, "WATCH n", "MULTI", "INCR n", "EXEC"]);
+        assert!(replies[5].text.starts_with(reply), "{replies:?}");
+    }
+}

@@ -63,3 +63,17 @@ fn take_turns(watches: impl Fn(&str) -> Vec<String>) {
     assert_eq!(far_count, 3);
     assert_eq!(far.call(&["GET", "bank"]).text, format!("${}", near_count + far_count));
 }
+
+#[test]
+fn no_block_runs_after_a_watch_that_was_refused() {
+    let cluster = Cluster::start("single-node", crate::buffers::with_readers);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let long = "k".repeat(1000);
+    // The second is refused before its name has been read.
+    let cases = [("secret", &long[..], 5000), ("secret", "k", 600_000), ("reader reads", "k", 1)];
+    for (login, key, count) in cases {
+        wire.expect(&[(&format!("AUTH {login}"), "+OK")]);
+        assert!(wire.call(&[vec!["WATCH"], vec![key; count]].concat()).text.starts_with('-'));
+        wire.expect(&[("MULTI", "+OK"), ("GET k", "+QUEUED"), ("EXEC", "-TRYAGAIN")]);
+    }
+}
