@@ -2,6 +2,9 @@
 //!
 //! No command waits in a shard. A *try* runs such a pop once. If it finds nothing, it leaves its
 //! token unused, so that it can be tried again.
+//!
+//! A try whose elements may have to go back leaves a *loan* on their key, and its reply is wrapped
+//! in the [`Terms`] on which they can.
 
 use std::time::Duration;
 
@@ -14,7 +17,11 @@ use crate::meter::Meter;
 use crate::op::Form;
 use crate::ops::{self, Pop};
 use crate::table::Verb;
-use crate::{Command, Key, Moment, Once, Op, Reply, limits};
+use crate::wire::Put;
+use crate::{Command, Key, Moment, Once, Op, Reply, Watch, limits, program, sha1_hex};
+
+/// How long a [receipt] is kept.
+const RECEIPT_MS: u64 = 30 * 86_400_000;
 
 /// Such a command, whose arguments are right.
 pub struct BlockingPop {
@@ -43,6 +50,77 @@ pub fn found_nothing(reply: &Bytes) -> bool {
 /// since a pop that is answered so has not looked at its keys.
 pub const ENDED: Reply = Reply::Array(Vec::new());
 
+/// What a try that has left a loan says of its key.
+pub(crate) struct Terms {
+    pub loan: u64,
+    pub expire_at_ms: Option<u64>,
+}
+
+impl Terms {
+    /// No pop's own reply begins with an integer.
+    pub fn wrap(self, reply: Reply) -> Reply {
+        let expiry = self.expire_at_ms.map_or(Reply::Nil, |at_ms| Reply::Int(at_ms as i64));
+        Reply::Array(vec![Reply::Int(self.loan as i64), expiry, reply])
+    }
+
+    fn split(encoded: &Bytes) -> (Option<Terms>, Reply) {
+        let mut reply = Reply::decode(encoded);
+        let Reply::Array(items) = &mut reply else { return (None, reply) };
+        let [Reply::Int(loan), expiry, inner] = &mut items[..] else { return (None, reply) };
+        let expire_at_ms = if let Reply::Int(at_ms) = *expiry { Some(at_ms as u64) } else { None };
+        (Some(Terms { loan: *loan as u64, expire_at_ms }), std::mem::replace(inner, Reply::Nil))
+    }
+}
+
+/// What the caller is told of the encoded reply that its pop's token keeps.
+pub fn answer_of(reply: &Bytes) -> Reply {
+    Some(Terms::split(reply).1).filter(|it| *it != ENDED).unwrap_or(Reply::NilArray)
+}
+
+/// The same try, for a waiter whose turn has come at `source`. It looks at no other key, and takes
+/// another type there for no element. It needs version 0.5.
+pub fn narrowed(attempt: &Command, source: &Source) -> Command {
+    let mut program = attempt.program.to_vec();
+    program.put_bytes(source.name());
+    let mut program = program.into();
+    program::set_flag(&mut program, program::HAS_ONLY_SOURCE);
+    Command { program, ..attempt.clone() }
+}
+
+/// A token that every send of the pop has in common, for one `purpose`.
+fn derived_token(attempt: &Command, purpose: &str, life_ms: u64) -> Once {
+    let token = attempt.keys.last().expect("a try has a token").as_bytes();
+    Once::with_life(format!("{}:{purpose}", sha1_hex(token)).into(), life_ms)
+}
+
+/// Keeps `value` for `life_ms`, unless the pop has a note for that `purpose` already. It answers
+/// the value that is kept.
+pub fn note(attempt: &Command, purpose: &str, value: &Reply, life_ms: u64) -> Command {
+    let once = derived_token(attempt, purpose, life_ms);
+    let key = attempt.keys[0].user_name().expect("hidden keys sort last");
+    // It is never run. It gives the note the tag of one of the pop's keys.
+    let op = call(Verb::Exists, [Bytes::copy_from_slice(key)]);
+    let moment = Moment { now_ms: attempt.clock_ms(), seed: 0 };
+    let command = Command::single(&op, Some(&once), moment).expect("it is within the limits");
+    command.refused_with(value).expect("it has a token")
+}
+
+/// The note that keeps a reply for longer than the pop's token, for a waiter that is out of reach.
+/// `wait` tells it from other waits under that token.
+pub fn receipt(attempt: &Command, wait: (u64, u64), reply: &Reply) -> Command {
+    note(attempt, &format!("receipt:{}:{}", wait.0, wait.1), reply, RECEIPT_MS)
+}
+
+/// Answers 1 if the token of the try has a reply, and else 0.
+pub fn is_token_used(attempt: &Command) -> Command {
+    let program = Bytes::from_static(&[program::kind::TOKEN_USED]);
+    Command { keys: Vec::from_iter(attempt.keys.last().cloned()), read_only: true, program }
+}
+
+fn call(verb: Verb, args: impl IntoIterator<Item = Bytes>) -> Op {
+    Op::parse([verb.spec().name.into()].into_iter().chain(args).collect()).expect("it is valid")
+}
+
 impl BlockingPop {
     /// `op` must [block](Op::blocks). The error is the reply to send.
     pub fn new(op: Op) -> Result<BlockingPop, Reply> {
@@ -50,14 +128,14 @@ impl BlockingPop {
         limits::check("a blocking command's size in bytes", op.size(), limits::BLOCKING_BYTES)?;
         let args = Vec::from_iter(argv[1..].iter().map(|word| &word[..]));
         let pop = Pop::parse(spec.verb, &args).expect("it blocks")?;
-        let (keys, undo) = match &pop {
-            Pop::First { keys, verb: Verb::LPop, .. } => (*keys, Some(Verb::LPush)),
-            Pop::First { keys, verb: Verb::RPop, .. } => (*keys, Some(Verb::RPush)),
-            Pop::First { keys, .. } => (*keys, Some(Verb::ZAdd)),
-            Pop::Move { keys, .. } => (&keys[..1], None),
+        let undo = match &pop {
+            Pop::First { verb: Verb::LPop, .. } => Some(Verb::LPush),
+            Pop::First { verb: Verb::RPop, .. } => Some(Verb::RPush),
+            Pop::First { .. } => Some(Verb::ZAdd),
+            Pop::Move { .. } => None,
         };
+        let (keys, is_sorted_set) = (pop.sources(), pop.is_of_sorted_sets());
         limits::check("the number of keys to wait for", keys.len(), limits::BLOCKING_KEYS)?;
-        let is_sorted_set = undo == Some(Verb::ZAdd);
         let sources =
             keys.iter().map(|key| Source { key: Key::user(key), is_sorted_set }).collect();
         let timeout_ms = ops::timeout_ms(spec, &args, &Meter::default())?;
@@ -75,17 +153,44 @@ impl BlockingPop {
         Command::single(&self.op, Some(once), moment)
     }
 
-    /// The command that puts the elements in `reply` back where they were, if there are any.
-    pub fn undo(&self, reply: Reply, once: &Once, moment: Moment) -> Option<Command> {
-        let (verb, mut words) = (self.undo?, Vec::new());
+    /// Has the try leave a loan, unless it is a move. It needs version 0.5.
+    pub fn lend(&self, attempt: &mut Command) {
+        if self.undo.is_some() {
+            program::set_flag(&mut attempt.program, program::HAS_LOAN);
+        }
+    }
+
+    /// The command that puts the elements in the try's encoded `reply` back where they were, unless
+    /// there are none, or their time is over. It runs once in `life_ms`, whoever sends it.
+    pub fn undo(
+        &self,
+        attempt: &Command,
+        reply: &Bytes,
+        life_ms: u64,
+        now_ms: u64,
+    ) -> Option<Command> {
+        let ((terms, reply), verb, mut words) = (Terms::split(reply), self.undo?, Vec::new());
         flatten(reply, &mut words);
         let (key, taken) = words.split_first()?;
         // A member that has been added again meanwhile keeps its newer score.
         let option = (verb == Verb::ZAdd).then(|| Bytes::from_static(b"NX"));
-        let head = [verb.spec().name.into(), key.clone()].into_iter().chain(option);
         // Reversing also puts each score before its member.
-        let op = Op::parse(head.chain(taken.iter().rev().cloned()).collect()).ok()?;
-        Command::single(&op, Some(once), moment).ok()
+        let args = [key.clone()].into_iter().chain(option).chain(taken.iter().rev().cloned());
+        let (push, once) = (call(verb, args), derived_token(attempt, "undo", life_ms));
+        let moment = Moment { now_ms, seed: 0 };
+        let Some(Terms { loan, expire_at_ms }) = terms else {
+            return Command::single(&push, Some(&once), moment).ok();
+        };
+        if expire_at_ms.is_some_and(|at_ms| at_ms < now_ms) {
+            return None;
+        }
+        let expire = expire_at_ms
+            .map(|at_ms| call(Verb::PExpireAt, [key.clone(), at_ms.to_string().into()]));
+        let ops = Vec::from_iter([push].into_iter().chain(expire));
+        let watch = Watch { key: key.clone(), mark: Bytes::copy_from_slice(&loan.to_be_bytes()) };
+        let mut undo = Command::block(&ops, &[watch], Some(&once), moment).ok()?;
+        program::set_flag(&mut undo.program, program::HAS_LOAN);
+        Some(undo)
     }
 }
 
@@ -99,11 +204,15 @@ fn flatten(reply: Reply, words: &mut Vec<Bytes>) {
 }
 
 impl Source {
+    fn name(&self) -> &[u8] {
+        self.key.user_name().expect("only users' keys are waited for")
+    }
+
     /// Answers how many elements it has.
     pub fn length_command(&self) -> Command {
         let name = if self.is_sorted_set { Verb::ZCard } else { Verb::LLen }.spec().name;
-        let key = self.key.user_name().expect("only users' keys are waited for");
-        Command::parse(&[name.as_bytes(), key], Moment::default()).expect("the key was checked")
+        Command::parse(&[name.as_bytes(), self.name()], Moment::default())
+            .expect("the key was checked")
     }
 
     /// If the effect writes a key's header: how many elements that key now has for either kind of

@@ -198,7 +198,8 @@ impl Flush {
         let mut found = Vec::new();
         let walk = Walk { from: &self.cursor, until: until.as_deref(), keys: limit, stopwatch };
         let stopped_at = walk.run(cells, &mut |key, header_cell, header| {
-            found.extend((header.value != Value::Absent).then(|| (key, header_cell.to_vec())));
+            let has_any = header.value != Value::Absent || header.loan.is_some();
+            found.extend(has_any.then(|| (key, header_cell.to_vec())));
             Some(0)
         });
 

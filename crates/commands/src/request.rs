@@ -10,7 +10,7 @@ use crate::keyspace::timer::Timer;
 use crate::lua::{Interpreter, Invocation};
 use crate::meter::{Meter, cost};
 use crate::op::check_script_size;
-use crate::ops::{Answer, Scope, large, undeclared};
+use crate::ops::{Answer, Scope, large, lending, undeclared};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
 use crate::unsupported::{unknown_in_script, without_pubsub};
@@ -65,6 +65,9 @@ pub fn run<'a>(
 /// An error here undoes the whole request.
 fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Answer {
     scope.meter.running()?;
+    if program.has_loan || program.only_source.is_some() {
+        return lending::run(program, scope);
+    }
     for (name, mark) in &program.watches {
         if scope.slots[scope.index_of(name)?].header.mark.as_deref() != Some(mark) {
             return Ok(Reply::NilArray);

@@ -59,6 +59,11 @@ const STORIES: &[(&str, Story)] = &[
             shard.submit(command);
         }
     }),
+    ("loans", |shard| {
+        run(shard, &["RPUSH k a", "PEXPIRE k 5000"]);
+        let undo = shard.borrow("BLPOP k 0", "token");
+        shard.submit(&undo);
+    }),
     ("watches", |shard| {
         let Reply::Bulk(mark) = shard.submit(&Command::watch(b"k", shard.moment()).unwrap()) else {
             panic!("WATCH answers a mark")

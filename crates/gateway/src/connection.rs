@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Buf;
 use onetrip_driver::Uptime;
-use onetrip_services::MAX_SUBSCRIBER_BYTES;
+use onetrip_services::{Handover, MAX_SUBSCRIBER_BYTES};
 use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
@@ -34,6 +34,9 @@ const SPARE_OUTPUT_BYTES: usize = 64 << 10;
 const PAUSE_AT_OUTPUT_BYTES: usize = 64 << 20;
 /// Commands that are already under way can add to that, up to here.
 const MAX_HELD_BYTES: usize = 256 << 20;
+/// A pop waits only while less than this is pipelined behind it.
+const BEHIND_A_POP_BYTES: usize = 64 << 20;
+const TOO_MUCH_BEHIND: &str = "too much is pipelined behind this pop for it to wait";
 /// How long a client may take to log in, or hold a large buffer while neither sending nor
 /// receiving.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -72,6 +75,8 @@ pub struct Connection {
     session: Session,
     output: Vec<u8>,
     written: usize,
+    /// The replies of blocking pops that are not all written, each with its end in `output`.
+    handovers: Vec<(usize, Handover)>,
     share: Permit,
     /// The login that `share` and `revocation` are for.
     login: Option<Arc<Login>>,
@@ -123,6 +128,7 @@ impl Connection {
             parser: Parser::default(),
             output: Vec::new(),
             written: 0,
+            handovers: Vec::new(),
             deadline: None,
             made_progress: false,
             debt: None,
@@ -139,7 +145,10 @@ impl Connection {
             Poll::Ready(last_call.as_mut().poll(cx))
         })
         .await;
-        poll_fn(|cx| self.poll(cx)).await?;
+        let ended = poll_fn(|cx| self.poll(cx)).await;
+        self.session.detach(&self.input.bytes);
+        self.handovers.clear();
+        ended?;
         let mut permit = self.permit.take();
         let linger = Box::pin(timeout(LINGER, self.linger()));
         match &mut permit {
@@ -148,6 +157,17 @@ impl Connection {
             }
             None => linger.await,
         }?
+    }
+
+    /// Closes the socket of a connection that has run, and sees its commands to their ends, since
+    /// their messages go out only then.
+    pub fn finish(self) -> BoxFuture<()> {
+        let Connection { mut session, mut share, .. } = self;
+        Box::pin(poll_fn(move |cx| {
+            session.write_replies(cx, &mut Vec::new(), &mut Vec::new());
+            let goes_on = session.is_waiting() && share.hold(session.held_bytes());
+            if goes_on { Poll::Pending } else { Poll::Ready(()) }
+        }))
     }
 
     /// Closing with input unread would reset the connection, and might take the last reply with
@@ -175,6 +195,9 @@ impl Connection {
         if self.session.is_revoked() && !self.session.end_as_revoked() {
             return Poll::Ready(Ok(()));
         }
+        if self.session.is_popping() && !ready!(self.poll_is_client_there(cx))? {
+            return Poll::Ready(Ok(()));
+        }
         let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
         self.session.now = Uptime::now();
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
@@ -182,7 +205,7 @@ impl Connection {
         if allowed > 0 && self.session.is_logged_in() {
             starved = self.watch_backlog(cx, allowed, starved)?;
         }
-        if self.session.is_blocked() && self.has_client_left(cx)? {
+        if self.session.is_popping() && self.has_client_left(cx)? {
             return Poll::Ready(Ok(()));
         }
         let (bytes, unread_bytes) =
@@ -225,10 +248,29 @@ impl Connection {
         Poll::Pending
     }
 
-    /// Reads on behind a blocking pop, so that no element is taken for a client that has gone.
+    /// Comes before a pop is told that its caller is there, and before its reply is written. The
+    /// thread may not have heard of a hang-up yet, as after a pause, so the kernel is asked too.
+    fn poll_is_client_there(&mut self, cx: &mut Context) -> Poll<io::Result<bool>> {
+        match self.has_client_left(cx)? {
+            false if self.may_read_on() && self.socket.has_hung_up() => Poll::Pending,
+            has_left => Poll::Ready(Ok(!has_left)),
+        }
+    }
+
+    /// Reads on behind a blocking pop, since no hang-up can arrive at a full socket.
     fn has_client_left(&mut self, cx: &mut Context) -> io::Result<bool> {
-        while self.input.bytes.len() < MAX_READ_BYTES && self.read(cx)? {}
+        while self.may_read_on() && self.read(cx)? {
+            self.account()?;
+        }
+        if !self.may_read_on() {
+            self.session.end_wait(TOO_MUCH_BEHIND);
+        }
         Ok(self.input_ended)
+    }
+
+    fn may_read_on(&self) -> bool {
+        let is_needed = self.session.is_blocked() && !self.share.is_tight();
+        self.input.bytes.len() < if is_needed { BEHIND_A_POP_BYTES } else { MAX_READ_BYTES }
     }
 
     fn wants_commands(&self) -> bool {
@@ -357,7 +399,7 @@ impl Connection {
         if is_borrowed {
             self.output = SPARE_OUTPUT.take();
         }
-        self.session.write_replies(cx, &mut self.output);
+        self.session.write_replies(cx, &mut self.output, &mut self.handovers);
         let flushed = self.write(cx)?;
         if flushed {
             SPARE_OUTPUT.set(std::mem::take(&mut self.output));
@@ -376,10 +418,13 @@ impl Connection {
             match Pin::new(&mut self.socket).poll_write(cx, &self.output[self.written..])? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Poll::Ready(written) => {
-                    (self.written, self.made_progress) = (self.written + written, true)
+                    (self.written, self.made_progress) = (self.written + written, true);
+                    let whole = self.handovers.extract_if(.., |(end, _)| *end <= self.written);
+                    whole.for_each(|(_, handover)| handover.complete());
                 }
                 Poll::Pending => {
                     if self.written > self.output.len() / 2 {
+                        self.handovers.iter_mut().for_each(|(end, _)| *end -= self.written);
                         self.output.drain(..std::mem::take(&mut self.written));
                         self.output.shrink_to(2 * self.output.len());
                     }

@@ -107,7 +107,9 @@ impl Gateway {
         let began = Uptime::now();
         // A FLUSHDB is between its requests at times, and a long reply outlasts its request.
         let has_debts = || Arc::strong_count(&self.0.debts) > 1;
-        while (self.0.client.stats().pending > 0 || has_debts())
+        while (self.0.client.stats().pending > 0
+            || self.0.services.waiters.count() > 0
+            || has_debts())
             && (began.elapsed() < LEAST_DRAIN || worth_waiting())
         {
             sleep(POLL).await;
@@ -192,5 +194,9 @@ async fn serve_one(
         }
         None => Socket::Plain(tcp),
     };
-    Connection::new(shared.clone(), socket, address, connected, permit, limiters).run().await
+    let mut connection =
+        Connection::new(shared.clone(), socket, address, connected, permit, limiters);
+    let ended = connection.run().await;
+    connection.finish().await;
+    ended
 }

@@ -13,7 +13,7 @@ use onetrip_driver::Pending;
 use onetrip_driver::{Completion, Error, Outcome, Path, Recipient};
 use onetrip_pacing::Wait;
 use onetrip_protocol::prefetch::{prefetch, prefetch_at, prefetch_value};
-use onetrip_services::TopicKind;
+use onetrip_services::{Handover, TopicKind};
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -49,6 +49,8 @@ pub enum Purpose {
     Counted(Vec<usize>),
     /// It answers a command of a batch's group, which has published these messages.
     Member(Vec<Published>),
+    /// It answers a blocking pop, which must hear whether it has been written.
+    Popped(Handover),
     /// Its command has changed subscriptions.
     Confirm(Box<Confirmation>),
     /// The message is to be published, and the number of its receivers answered.
@@ -98,7 +100,7 @@ const TIMED_EVERY: u64 = 61;
 
 enum State {
     /// A short command can ask for a long reply, so it is expected to grow by this much.
-    UnderWay { expected_bytes: usize, read_only: bool },
+    UnderWay { expected_bytes: usize },
     /// Still encoded, since a decoded reply can take thirty times the memory.
     Arrived(Outcome),
     /// The gateway's own reply.
@@ -112,8 +114,16 @@ struct Slot {
     version: Version,
     /// The memory of the command while it is under way, and then of its reply.
     bytes: usize,
+    may_write: bool,
     /// When its outcome came, if it is timed.
     arrived: Option<Instant>,
+}
+
+impl Slot {
+    fn fail(&mut self, why: &'static str) {
+        let error = if self.may_write { Error::Unknown(why) } else { Error::TryAgain(why) };
+        self.state = State::Arrived(Err(error));
+    }
 }
 
 pub struct Replies {
@@ -237,14 +247,14 @@ impl Replies {
             _ => key_bytes,
         };
         self.expected_bytes += expected_bytes;
-        let state = State::UnderWay { expected_bytes, read_only: command.read_only };
-        self.push_slot(state, purpose, version, bytes);
+        let state = State::UnderWay { expected_bytes };
+        self.push_slot(state, purpose, version, bytes).may_write = !command.read_only;
         (self.inbox.clone(), self.first_ticket + self.slots.len() as u64 - 1)
     }
 
     /// As [`Replies::expect`], for an outcome that only says that the reply may be given.
     pub fn expect_signal(&mut self, purpose: Purpose, version: Version) -> Signal {
-        let state = State::UnderWay { expected_bytes: 0, read_only: true };
+        let state = State::UnderWay { expected_bytes: 0 };
         self.push_slot(state, purpose, version, 0);
         Signal(self.inbox.clone(), self.next_ticket() - 1)
     }
@@ -270,9 +280,22 @@ impl Replies {
         }
     }
 
-    fn push_slot(&mut self, state: State, purpose: Purpose, version: Version, bytes: usize) {
+    fn push_slot(
+        &mut self,
+        state: State,
+        purpose: Purpose,
+        version: Version,
+        bytes: usize,
+    ) -> &mut Slot {
         self.bytes += bytes + purpose.held_bytes();
-        self.slots.push_back(Slot { state, purpose, version, bytes, arrived: None });
+        self.slots.push_back_mut(Slot {
+            state,
+            purpose,
+            version,
+            bytes,
+            may_write: false,
+            arrived: None,
+        })
     }
 
     /// Puts the outcomes that have arrived in their places, and asks to be woken for more.
@@ -300,13 +323,25 @@ impl Replies {
     pub fn give_up(&mut self, cx: &Context, why: &'static str) {
         self.collect(cx);
         for slot in &mut self.slots {
-            if let State::UnderWay { read_only, .. } = slot.state {
-                let error = if read_only { Error::TryAgain(why) } else { Error::Unknown(why) };
-                slot.state = State::Arrived(Err(error));
+            if let State::UnderWay { .. } = slot.state {
+                slot.fail(why);
             }
         }
         self.expected_bytes = 0;
         self.first_awaited = self.first_ticket + self.slots.len() as u64;
+    }
+
+    /// Whether the reply that is to be popped next has come from a shard.
+    pub fn is_next_of_shard(&self) -> bool {
+        self.slots.front().is_some_and(|slot| {
+            let is_signal = matches!(slot.purpose, Purpose::Confirm(_) | Purpose::Withheld(_));
+            matches!(slot.state, State::Arrived(Ok(_))) && !is_signal
+        })
+    }
+
+    /// Replaces that reply by the error that its command would have got without it.
+    pub fn withhold_next(&mut self, why: &'static str) {
+        self.slots[0].fail(why);
     }
 
     /// The oldest reply, if it has come.

@@ -20,5 +20,5 @@ pub mod status;
 pub mod topology;
 
 pub use cluster::{Cluster, Node, NodeState};
-pub use local::{Fault, Lab, UpOptions};
+pub use local::{Fault, Lab, Slowness, UpOptions};
 pub use topology::Topology;

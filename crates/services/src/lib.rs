@@ -21,6 +21,6 @@ mod stale;
 pub use message::{Topic, TopicKind};
 pub use node::{Checkpoint, Host, ReadJob};
 pub use pubsub::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox, PubSub};
-pub use queues::Waiters;
+pub use queues::{Handover, PopEvent, PopRequest, PopToken, Waiters};
 pub use services::Services;
 pub use stale::StaleReads;

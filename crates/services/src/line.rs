@@ -1,8 +1,10 @@
 //! One connection between two nodes, which carries messages both ways, in order, until it closes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,16 +13,16 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
 use onetrip_transport::{Error, Stream};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::message::{Answer, Message};
 
 const PING_EVERY: Duration = Duration::from_millis(250);
 /// A node that has answered no ping for this long is given no work that another could do.
-const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
+pub const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
 const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(5);
-/// Publishers wait while a line has this much unsent,
+/// Senders that can wait do so while a line has this much unsent,
 const CONGESTED_BYTES: usize = 1 << 20;
 /// and the line closes at this much.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
@@ -36,6 +38,7 @@ pub struct Line {
     confirmed_us: AtomicU64,
     state: Mutex<State>,
     has_unsent: Notify,
+    has_room: Notify,
     closing: Notify,
 }
 
@@ -44,7 +47,8 @@ struct State {
     unsent: Vec<u8>,
     is_closed: bool,
     last_request: u64,
-    requests: HashMap<u64, oneshot::Sender<Answer>>,
+    /// The answers that each open request has yet to take, and who waits for them.
+    requests: HashMap<u64, (VecDeque<Answer>, Option<Waker>)>,
 }
 
 impl Line {
@@ -52,8 +56,8 @@ impl Line {
     pub fn new(peer: NodeId) -> Arc<Line> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Uptime::now());
-        let (confirmed_us, state, has_unsent, closing) = Default::default();
-        Arc::new(Line { id, peer, made, confirmed_us, state, has_unsent, closing })
+        let (confirmed_us, state, has_unsent, has_room, closing) = Default::default();
+        Arc::new(Line { id, peer, made, confirmed_us, state, has_unsent, has_room, closing })
     }
 
     pub fn send(&self, message: &Message) {
@@ -67,23 +71,31 @@ impl Line {
         }
     }
 
-    /// Sends the request with a fresh number. `None` if the line closes before it is answered.
-    /// Dropping the future withdraws the request.
-    pub async fn ask(&self, request: impl FnOnce(u64) -> Message) -> Option<Answer> {
-        let (sender, answer) = oneshot::channel();
-        let asked = {
-            let mut state = self.state.lock();
-            let number = (!state.is_closed).then_some(state.last_request + 1)?;
-            state.last_request = number;
-            state.requests.insert(number, sender);
-            Asked { line: self, number }
+    /// Sends the request with a fresh number.
+    pub fn request(&self, request: impl FnOnce(u64) -> Message) -> Asked<'_> {
+        let number = {
+            let state = &mut *self.state.lock();
+            state.last_request += 1;
+            state.requests.insert(state.last_request, Default::default());
+            state.last_request
         };
-        self.send(&request(asked.number));
-        answer.await.ok()
+        self.send(&request(number));
+        Asked { line: self, number }
+    }
+
+    /// Waits until the line is not congested. Those that wait go on one after another.
+    pub async fn wait_for_room(&self) {
+        while self.is_congested() {
+            self.has_room.notified().await;
+        }
+        self.has_room.notify_one();
     }
 
     pub fn close(&self) {
-        *self.state.lock() = State { is_closed: true, ..State::default() };
+        let state = &mut *self.state.lock();
+        (state.is_closed, state.unsent) = (true, Vec::new());
+        state.requests.values_mut().filter_map(|(_, waker)| waker.take()).for_each(Waker::wake);
+        self.has_room.notify_one();
         self.closing.notify_waiters();
     }
 
@@ -102,6 +114,13 @@ impl Line {
 
     pub fn is_responsive(&self) -> bool {
         self.heard_until().elapsed() < SUSPECT_AFTER
+    }
+
+    /// Whether the peer soon shows that it has received all that has been sent so far.
+    pub async fn is_all_received(&self) -> bool {
+        let sent = Uptime::now();
+        sleep(SUSPECT_AFTER).await;
+        self.heard_until() > sent
     }
 
     /// The time, for a message whose answer brings it back.
@@ -153,7 +172,9 @@ impl Line {
 
     async fn take_unsent(&self) -> Bytes {
         self.has_unsent.notified().await;
-        std::mem::take(&mut self.state.lock().unsent).into()
+        let unsent = std::mem::take(&mut self.state.lock().unsent);
+        self.has_room.notify_one();
+        unsent.into()
     }
 
     fn receive(self: &Arc<Self>, mut chunk: &[u8], receiver: &Receiver) -> Result<(), Error> {
@@ -164,8 +185,9 @@ impl Line {
                 Message::Ping(time_us) => self.send(&Message::Pong(time_us)),
                 Message::Pong(time_us) => self.confirmed_us.store(time_us, Relaxed),
                 Message::Answer(number, answer) => {
-                    if let Some(asker) = self.state.lock().requests.remove(&number) {
-                        _ = asker.send(answer);
+                    if let Some((answers, waker)) = self.state.lock().requests.get_mut(&number) {
+                        answers.push_back(answer);
+                        waker.take().into_iter().for_each(Waker::wake);
                     }
                 }
                 message => receiver(self, message),
@@ -175,9 +197,31 @@ impl Line {
     }
 }
 
-struct Asked<'a> {
+/// A request that has been sent. Dropping it before its last answer withdraws it.
+pub struct Asked<'a> {
     line: &'a Line,
-    number: u64,
+    pub number: u64,
+}
+
+impl Asked<'_> {
+    /// `None` if the line closes first.
+    pub async fn next(&mut self) -> Option<Answer> {
+        poll_fn(|cx| {
+            let State { requests, is_closed, .. } = &mut *self.line.state.lock();
+            let Some((answers, waker)) = requests.get_mut(&self.number) else {
+                return Poll::Ready(None);
+            };
+            let Some(answer) = answers.pop_front() else {
+                *waker = Some(cx.waker().clone());
+                return if *is_closed { Poll::Ready(None) } else { Poll::Pending };
+            };
+            if answer.is_last() {
+                requests.remove(&self.number);
+            }
+            Poll::Ready(Some(answer))
+        })
+        .await
+    }
 }
 
 impl Drop for Asked<'_> {

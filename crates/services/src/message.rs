@@ -38,14 +38,29 @@ pub enum Message {
 
     /// Answers the request of this number.
     Answer(u64, Answer),
+
+    /// As `Wait`, but the pop is run only for an `Offer` that has been accepted. Since 0.5.
+    Join(u64, Wait),
+    Accept(u64),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     /// An encoded reply.
     Served(Bytes),
-    /// Nothing was done. The shard's leader is named if it is known.
+    /// Nothing more will be done. The shard's leader is named if it is known.
     Elsewhere(Option<NodeId>),
+    /// An element has come, and it is this waiter's turn.
+    Offer,
+    /// The pop has found nothing after all, and the waiter keeps its turn.
+    Missed,
+}
+
+impl Answer {
+    /// Whether its request gets no further one.
+    pub fn is_last(&self) -> bool {
+        matches!(self, Answer::Served(_) | Answer::Elsewhere(_))
+    }
 }
 
 /// What a connection can subscribe to.

@@ -105,7 +105,9 @@ impl Services {
             Message::Sync(number) => line.send(&Message::Synced(number)),
             Message::Synced(number) => self.pubsub.handle_synced(line, number),
             Message::Publish(envelope) => self.pubsub.handle_envelope(envelope),
-            Message::Wait(number, wait) => self.queues.handle_wait(line, number, wait),
+            Message::Wait(number, wait) => self.queues.handle_wait(line, number, wait, false),
+            Message::Join(number, wait) => self.queues.handle_wait(line, number, wait, true),
+            Message::Accept(number) => self.queues.handle_accept(line, number),
             Message::Withdraw(number) => self.queues.handle_withdraw(line, number),
             Message::Refresh(asked_us) => self.checkpoints.handle_refresh(line, asked_us),
             Message::Fresh { asked_us, shard, index } => {

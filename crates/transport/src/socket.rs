@@ -41,6 +41,12 @@ impl Socket {
         }
     }
 
+    /// Whether the kernel knows that the peer has closed or reset the connection.
+    pub fn has_hung_up(&self) -> bool {
+        const ESTABLISHED: u8 = 1;
+        !tcp_info(self.tcp()).is_ok_and(|info| info.tcpi_state == ESTABLISHED)
+    }
+
     /// How much has arrived and waits in the kernel. Under TLS, that is a little more than a read
     /// would give.
     pub fn unread_bytes(&self) -> usize {

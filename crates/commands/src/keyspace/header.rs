@@ -5,13 +5,14 @@ use smallvec::SmallVec;
 
 use super::collection::{Kind, Summary};
 use super::list::Ids;
+use super::loan::Loan;
 use super::timer::Timer;
 use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
 use crate::{Key, scratch};
 
 /// A key with no cell has the default header. A key that does not exist still has a cell while it
-/// is watched or locked, or has garbage.
+/// is watched or locked, or has garbage or a loan.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Header {
     pub value: Value,
@@ -21,7 +22,7 @@ pub struct Header {
     /// How long it had to live when it was given that deadline, or zero if that is not known. It
     /// means nothing without a deadline.
     pub span_ms: u64,
-    /// How long a token, or the watch mark of an absent key, is to be kept.
+    /// How long a token, or the watch mark or loan of an absent key, is to be kept.
     pub timer: Option<Timer>,
     /// Left by the first WATCH since the key last changed, and unique to that request.
     pub mark: Option<Bytes>,
@@ -36,6 +37,7 @@ pub struct Header {
     /// The later generation in which a [job](crate::job) last began to build the key's next value.
     /// Invariant: if it is zero, no generation after the present one has cells.
     pub staged: u64,
+    pub loan: Option<Loan>,
 }
 
 /// How many transactions have lately been decided on a key. It warns a gateway that has seen none
@@ -118,6 +120,8 @@ const GENERATION: u8 = u8::MAX;
 /// The same for a staged generation, which comes before the present one. No other header has these
 /// bytes there, since a generation of zero is written only before flags that look like the mark.
 const STAGED: [u8; 3] = [GENERATION, 0, 0];
+/// The same for a loan, which comes before both. A staged generation of zero is never written.
+const LOAN: [u8; 4] = [GENERATION, 0, 0, 0];
 /// The same for the span, which comes before any generation. An old backup may have a date there,
 /// which reads as a span that began long ago.
 const SPAN: u8 = u8::MAX - 1;
@@ -207,6 +211,12 @@ impl Header {
             prefix.put_number(self.staged);
             out.insert_from_slice(0, &prefix);
         }
+        if let Some(Loan { id, latest_ms }) = self.loan {
+            let mut prefix = LOAN.to_vec();
+            prefix.put_number(id);
+            prefix.put_number(latest_ms);
+            out.insert_from_slice(0, &prefix);
+        }
         let span_ms = self.expire_at_ms.map_or(0, |_| self.span_ms);
         if span_ms > 0 || out[0] == SPAN {
             let rest = out.len();
@@ -222,6 +232,13 @@ impl Header {
         let (span_ms, flags) = match reader.byte()? {
             SPAN => (reader.number()?, reader.byte()?),
             flags => (0, flags),
+        };
+        let (loan, flags) = match flags {
+            GENERATION if reader.0.starts_with(&LOAN[1..]) => {
+                reader.take(LOAN.len() - 1)?;
+                (Some(Loan { id: reader.number()?, latest_ms: reader.number()? }), reader.byte()?)
+            }
+            flags => (None, flags),
         };
         let (staged, flags) = match flags {
             GENERATION if reader.0.starts_with(&STAGED[1..]) => {
@@ -278,6 +295,7 @@ impl Header {
             traffic,
             generation,
             staged,
+            loan,
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! 0x10 tag                    the protocol's: where the tag is at home
-//! 0x10 tag key                the key's header: type, expiry, watch mark, lock,
+//! 0x10 tag key                the key's header: type, expiry, watch mark, lock, loan,
 //!                             and a string's value
 //! 0x10 tag key gen field      one field of a hash; `gen` is 0x01 unless a large hash was
 //!                             deleted there;
@@ -28,6 +28,7 @@ mod hash;
 mod header;
 pub mod layout;
 pub mod list;
+mod loan;
 mod slot;
 pub mod string;
 pub mod timer;

@@ -93,6 +93,12 @@ impl<'a> Slot<'a> {
 
     /// Says whether the key existed.
     pub fn delete(&mut self, meter: &Meter) -> Result<bool, Reply> {
+        self.changed |= self.header.loan.take().is_some();
+        self.empty(meter)
+    }
+
+    /// The same for a key that goes with its last element, and so keeps its [loan](super::loan).
+    pub(super) fn empty(&mut self, meter: &Meter) -> Result<bool, Reply> {
         let existed = self.exists();
         if existed {
             self.delete_all_fields(meter)?;
@@ -106,6 +112,7 @@ impl<'a> Slot<'a> {
         assert!(self.header.staged == generation && !self.changed, "the key is as its job left it");
         self.touch();
         (self.header.value, self.header.generation, self.header.staged) = (value, generation, 0);
+        self.header.loan = None;
     }
 
     pub(super) fn set_absent(&mut self) {
@@ -156,6 +163,7 @@ impl<'a> Slot<'a> {
     /// The same without moving the slot, which is large. It must not be used afterwards.
     pub fn flush_in_place(&mut self, effects: &mut Effects) {
         if self.changed || !self.edits.is_empty() || self.header != self.stored {
+            self.header.settle_loan();
             self.flush_with(self.note(), effects);
         }
     }

@@ -10,6 +10,7 @@ mod hashes;
 mod keys;
 pub mod large;
 mod lcs;
+pub mod lending;
 mod lists;
 mod picking;
 mod popping;

@@ -67,6 +67,26 @@ impl<'w> Pop<'w> {
         Ok(Pop::First { keys, verb, count: Some(count) })
     }
 
+    /// The keys that it may take elements from.
+    pub fn sources(&self) -> &[&'w [u8]] {
+        match self {
+            Pop::First { keys, .. } => keys,
+            Pop::Move { keys, .. } => &keys[..1],
+        }
+    }
+
+    /// Otherwise its sources are lists.
+    pub fn is_of_sorted_sets(&self) -> bool {
+        matches!(self, Pop::First { verb: Verb::ZPopMin | Verb::ZPopMax, .. })
+    }
+
+    pub(super) fn run(&self, scope: &mut Scope) -> Answer {
+        match *self {
+            Pop::First { keys, verb, count } => pop_first(scope, keys, verb, count),
+            Pop::Move { keys, at_head } => move_element(scope, keys, at_head),
+        }
+    }
+
     /// Calls that read whatever it may read of its keys.
     pub fn likely_calls(&self) -> Vec<KeyCall<'w>> {
         match *self {
@@ -92,10 +112,7 @@ pub fn run(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
     if spec.blocks() {
         timeout_ms(spec, args, scope.meter)?;
     }
-    match pop {
-        Pop::First { keys, verb, count } => pop_first(scope, keys, verb, count),
-        Pop::Move { keys, at_head } => move_element(scope, keys, at_head),
-    }
+    pop.run(scope)
 }
 
 fn pop_first(scope: &mut Scope, keys: &[&[u8]], verb: Verb, count: Option<&[u8]>) -> Answer {

@@ -165,6 +165,11 @@ impl Gate {
         Command { read_only: true, ..self.command([&[kind::RESTORE, INSPECT], from].concat()) }
     }
 
+    /// The same, but it looks at no key, so only the state counts.
+    pub fn state(&self) -> Command {
+        self.inspect(&[layout::TAGS + 1])
+    }
+
     /// Answers OK, or an error if the gate is in neither state.
     pub fn change(&self, from: GateState, to: GateState) -> Command {
         let program = postcard::to_extend(&(from, to), vec![kind::RESTORE, CHANGE]);

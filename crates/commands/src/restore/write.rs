@@ -61,9 +61,10 @@ fn header(
             return Some(None);
         }
     }
-    // The key may have changed since it was marked, so a WATCH from then must fail.
-    if header.mark.is_some() {
-        return Some(Header { mark: None, timer: None, ..header }.encode());
+    // The key may have changed since it was marked, so a WATCH from then must fail. Nor may an
+    // element that was popped since be put back.
+    if header.mark.is_some() || header.loan.is_some() {
+        return Some(Header { mark: None, loan: None, timer: None, ..header }.encode());
     }
     // The old shard's age means nothing here, so its timers stay behind and start afresh.
     effects.extend(header.timer.map(|timer| timer.effect(key)));

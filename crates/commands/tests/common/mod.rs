@@ -7,9 +7,10 @@ pub mod redis;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use onetrip_commands::blocking::{self, BlockingPop};
 use onetrip_commands::job::Job;
 use onetrip_commands::{
-    Cell, Cells, Command, Deadlines, Effects, Executor, Moment, Op, Outcome, Reply, Version,
+    Cell, Cells, Command, Deadlines, Effects, Executor, Moment, Once, Op, Outcome, Reply, Version,
     changes, start_timers,
 };
 
@@ -170,6 +171,15 @@ impl Shard {
 
     pub fn run(&mut self, line: &str) -> Reply {
         self.call(&line.split(' ').collect::<Vec<_>>())
+    }
+
+    /// Runs a blocking pop that leaves a loan, and gives the command that undoes it.
+    pub fn borrow(&mut self, line: &str, token: &'static str) -> Command {
+        let pop = BlockingPop::new(ops(&[line]).remove(0)).unwrap();
+        let mut attempt = pop.attempt(&Once::with_life(token.into(), 1000), self.moment()).unwrap();
+        pop.lend(&mut attempt);
+        let reply = self.submit(&blocking::narrowed(&attempt, &pop.sources().last().unwrap()));
+        pop.undo(&attempt, &reply.encode(), 1000, self.now_ms).unwrap()
     }
 
     /// With the one key `k`.

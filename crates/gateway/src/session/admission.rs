@@ -1,18 +1,40 @@
-//! Keeps a command from starting under a password that has been revoked, or may have been.
+//! Keeps commands from starting, and data from leaving, under a password that has been revoked or
+//! may have been.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Reply, is_option};
-use tokio::time::timeout;
+use onetrip_driver::Uptime;
+use onetrip_transport::BoxFuture;
+use tokio::time::{Sleep, sleep, timeout};
 
 use super::state::{Handled, Session};
 use super::verbs::{InBlock, Verb};
+use crate::shared::Shared;
 
 pub(super) const OUT_OF_TOUCH: &str = "this node has not heard from a majority of regions lately";
 
 /// A node that has just started, or woken, has its [lease](crate::lease) within a few round trips.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+fn patience(shared: &Shared) -> Duration {
+    LONGEST_WAIT.min(shared.client.request_timeout() / 2)
+}
+
+/// It may end without the lease.
+pub(super) async fn wait_for_lease(shared: Arc<Shared>) {
+    _ = timeout(patience(&shared), shared.lease.wait()).await;
+}
+
+/// What wakes a connection whose data is held back.
+pub(super) struct Lapse {
+    renewal: BoxFuture<()>,
+    patience: Pin<Box<Sleep>>,
+}
 
 /// What a command does on a node that has no lease.
 #[derive(PartialEq)]
@@ -62,9 +84,7 @@ impl Session {
         let need = Need::of(&words, may_repair);
         // Only one command waits, or a pipeline would take the sum of their waits.
         if need != Need::Nothing && !std::mem::replace(&mut self.has_waited_for_lease, true) {
-            let shared = self.shared.clone();
-            let longest = LONGEST_WAIT.min(shared.client.request_timeout() / 2);
-            let wait = async move { _ = timeout(longest, shared.lease.wait()).await };
+            let wait = wait_for_lease(self.shared.clone());
             return self.after(wait, |session, ()| session.admit(words));
         }
         if need == Need::Lease && self.is_logged_in() {
@@ -78,10 +98,34 @@ impl Session {
         self.card.is_killed() || self.login.as_ref().is_some_and(|login| login.is_revoked())
     }
 
-    /// Takes no more commands. True if the connection must first be given the reply that it is
-    /// owed, since an admin who changes their own password needs to hear that it worked.
+    /// Whether data that is at hand may be given to the client.
+    pub(super) fn may_get_data(&self) -> bool {
+        self.shared.lease.holds_at(Uptime::now()) && !self.is_revoked()
+    }
+
+    /// Has the connection woken when the lease is renewed. False once no reply should wait longer.
+    pub(super) fn await_lease(&mut self, cx: &mut Context) -> bool {
+        let lapse = self.lapse.get_or_insert_with(|| {
+            let (shared, patience) = (self.shared.clone(), Box::pin(sleep(patience(&self.shared))));
+            Box::new(Lapse {
+                renewal: Box::pin(async move { shared.lease.wait().await }),
+                patience,
+            })
+        });
+        if lapse.renewal.as_mut().poll(cx).is_pending() {
+            return lapse.patience.as_mut().poll(cx).is_pending();
+        }
+        self.lapse = None;
+        cx.waker().wake_by_ref();
+        true
+    }
+
+    /// Takes no more commands or messages. True if the connection must first be given the reply to
+    /// a change of users that has begun, since an admin who changes their own password needs to
+    /// hear that it worked.
     pub fn end_as_revoked(&mut self) -> bool {
-        self.closing = true;
-        self.is_changing_users
+        (self.closing, self.subscriber, self.caching) = (true, None, None);
+        let has_begun = self.suspended.as_ref().is_none_or(|it| !it.behind_earlier);
+        self.is_changing_users && has_begun && self.is_waiting()
     }
 }

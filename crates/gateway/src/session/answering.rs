@@ -1,11 +1,15 @@
 //! How replies leave a session, and how it ends.
+//!
+//! Invariant: a connection takes nothing once it has ended, and what it has submitted is finished.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 
 use onetrip_commands::Reply;
 use onetrip_commands::published::Published;
+use onetrip_services::Handover;
 
+use super::admission::OUT_OF_TOUCH;
 use super::batch::not_begun;
 use super::state::{SHUTTING_DOWN, Session};
 use crate::replies::{Purpose, invites_repeat};
@@ -25,15 +29,39 @@ impl Session {
         }
     }
 
-    /// Appends the replies whose turn has come.
-    pub fn write_replies(&mut self, cx: &Context, output: &mut Vec<u8>) {
+    /// Ends all that would take something for the client, whose connection has ended with this
+    /// `input` unparsed. What it has submitted goes on, and no more is sent for it.
+    pub fn detach(&mut self, input: &[u8]) {
+        self.popping.take().inspect(|popping| popping.note_last_input(input));
+        (self.suspended, self.subscriber, self.caching) = (None, None, None);
+        (self.closing, self.has_lease, self.is_detached) = (true, false, true);
+        self.shared.roster.leave(&self.card);
+    }
+
+    /// Appends the replies whose turn has come. Each of a blocking pop's is added to `handovers`,
+    /// with its end in `output`.
+    pub fn write_replies(
+        &mut self,
+        cx: &mut Context,
+        output: &mut Vec<u8>,
+        handovers: &mut Vec<(usize, Handover)>,
+    ) {
         self.replies.collect(cx);
+        let may_get_data = self.is_detached || self.may_get_data();
+        self.lapse.take_if(|_| may_get_data);
         let end_bytes = output.len() + OUTPUT_BYTES_A_TURN;
         self.write_messages(cx, output, end_bytes);
         loop {
-            self.write_invalidations(output);
+            self.write_invalidations(may_get_data, output);
+            let is_withheld = !may_get_data && self.replies.is_next_of_shard();
+            if is_withheld && self.await_lease(cx) {
+                return;
+            }
             let (mut published, ticket) =
                 (self.replies.take_published(), self.replies.first_ticket());
+            if is_withheld {
+                self.replies.withhold_next(OUT_OF_TOUCH);
+            }
             let Some((mut reply, purpose, version)) = self.replies.pop() else { return };
             if let Purpose::Counted(positions) = &purpose {
                 for Published { counted_at, position, .. } in &mut published {
@@ -61,6 +89,11 @@ impl Session {
                     let first = start..output.len();
                     (1..count).for_each(|_| output.extend_from_within(first.clone()));
                     self.shared.errors.note("TRYAGAIN", count as u64);
+                    None
+                }
+                Purpose::Popped(handover) => {
+                    resp::encode(&reply, version, output);
+                    handovers.push((output.len(), handover));
                     None
                 }
                 Purpose::Encoded => {

@@ -48,6 +48,8 @@ pub(super) struct Batch {
     pub role: Role,
     /// The place of the last PUBLISH, and whether this send may publish it.
     pub last_message: Option<(usize, bool)>,
+    /// One of its commands so far is a blocking pop.
+    pub has_pop: bool,
     /// When the first command of the round arrived, which is when its groups count as sent.
     arrived_after: Option<Uptime>,
 }

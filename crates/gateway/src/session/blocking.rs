@@ -1,40 +1,125 @@
 //! BLPOP and its kin, outside a block. As in Redis, the connection starts nothing else meanwhile.
 
-use onetrip_commands::blocking::BlockingPop;
-use onetrip_commands::{Once, Op};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use bytes::Bytes;
+use onetrip_commands::blocking::BlockingPop;
+use onetrip_commands::{Once, Op, Reply};
+use onetrip_driver::Error;
+use onetrip_services::{Handover, PopEvent, PopRequest, PopToken};
+use tokio::sync::{mpsc, oneshot};
+
+use super::admission::{OUT_OF_TOUCH, wait_for_lease};
 use super::batch::SKIPPED;
 use super::state::{Handled, Session};
+use crate::replies::Purpose;
+use crate::resp::{self, Version};
+
+/// A connection's latest blocking pop.
+#[derive(Default)]
+pub(super) struct Popping {
+    is_under_way: bool,
+    /// Set once its first try has found nothing. It takes a reason to end the wait.
+    ending: Option<oneshot::Sender<&'static str>>,
+    /// The token of its batch, and the flag that says that the client has given that batch up.
+    batch: Option<(Bytes, Arc<AtomicBool>)>,
+}
+
+impl Popping {
+    /// A client gives a batch up by ending its `input` with QUIT and the batch's token.
+    pub fn note_last_input(&self, input: &[u8]) {
+        let Some((token, is_given_up)) = &self.batch else { return };
+        let (words, mut quit) = (vec![Reply::bulk("QUIT"), Reply::bulk(token)], Vec::new());
+        resp::encode(&Reply::Array(words), Version::Resp2, &mut quit);
+        is_given_up.store(input.ends_with(&quit), SeqCst);
+    }
+}
+
+fn has_element(reply: &Reply) -> bool {
+    matches!(reply, Reply::Array(_) | Reply::Bulk(_))
+}
 
 impl Session {
-    pub(super) fn pop_or_wait(&mut self, op: Op, mut once: Option<Once>) -> Handled {
+    pub(super) fn pop_or_wait(&mut self, op: Op, once: Option<Once>) -> Handled {
         self.send_round();
+        let follows_a_pop =
+            self.batch.as_mut().is_some_and(|batch| std::mem::replace(&mut batch.has_pop, true));
+        let mut popping = Box::<Popping>::default();
+        let mut token = once.map_or(PopToken::Drawn, PopToken::OfApplication);
         if let Some(batch) = &self.batch {
             let Some(place) = batch.unanswered_place() else { return self.answer(SKIPPED) };
-            once = once.or_else(|| self.token_for(std::slice::from_ref(&op), place));
+            if let PopToken::Drawn = token {
+                let once = self.token_for(std::slice::from_ref(&op), place).expect("it writes");
+                let (_, is_given_up) = popping.batch.insert((batch.token.clone(), Arc::default()));
+                token = PopToken::OfBatch(once, is_given_up.clone());
+            }
         }
+        let batch_age = self.batch.as_ref().map(|batch| batch.age.unwrap_or_default());
         let (pop, arrived_after) = (BlockingPop::new(op)?, self.arrived_after);
         self.after_earlier(async {}, move |session, ()| {
             session.arrived_after = arrived_after;
-            session.begin_pop(pop, once)
+            let sent = session.time_of_sending(false)?;
+            let request = PopRequest { pop, token, sent, batch_age, follows_a_pop };
+            let events = session.shared.services.waiters.pop(request)?;
+            session.popping.insert(popping).is_under_way = true;
+            session.follow_pop(events)
         })
     }
 
-    fn begin_pop(&mut self, pop: BlockingPop, once: Option<Once>) -> Handled {
-        let sent = self.time_of_sending(false)?;
-        self.is_blocked = true;
-        let waited = self.batch.as_ref().map(|batch| batch.age.unwrap_or_default());
-        self.after(
-            self.shared.services.waiters.clone().pop(pop, once, sent, waited),
-            |session, reply| {
-                session.is_blocked = false;
-                session.answer(session.version.reply_of_shard(reply?))
-            },
-        )
+    /// The connection has just found its client to be there whenever this takes an event.
+    fn follow_pop(&mut self, mut events: mpsc::UnboundedReceiver<PopEvent>) -> Handled {
+        let shared = self.shared.clone();
+        let next = async move {
+            let event = events.recv().await.expect("every pop is answered");
+            if matches!(&event, PopEvent::Ends(Ok(reply), _) if has_element(reply)) {
+                wait_for_lease(shared).await;
+            }
+            (events, event)
+        };
+        self.after(next, |session, (events, event)| {
+            let may_get_data = session.may_get_data();
+            let popping = session.popping.as_mut().expect("it was begun");
+            match event {
+                PopEvent::Waits(ending) => popping.ending = Some(ending),
+                PopEvent::Asks(consent) if may_get_data => _ = consent.send(()),
+                PopEvent::Asks(_) => {}
+                PopEvent::Ends(answer, handover) => {
+                    (popping.is_under_way, popping.ending) = (false, None);
+                    return session.answer_pop(answer.unwrap_or_else(Reply::from), handover);
+                }
+            }
+            session.follow_pop(events)
+        })
     }
 
-    /// Whether it waits for an element. Its connection must then watch for the client to leave.
+    fn answer_pop(&mut self, reply: Reply, handover: Handover) -> Handled {
+        if reply.is_error() {
+            handover.complete();
+            return Err(reply);
+        }
+        if has_element(&reply) && !self.may_get_data() {
+            return Err(Error::Unknown(OUT_OF_TOUCH).into());
+        }
+        let reply = self.version.reply_of_shard(reply.encode());
+        self.replies.push_for(Purpose::Popped(handover), reply, self.version);
+        Ok(())
+    }
+
+    /// Whether a pop is under way. Its connection must then watch for the client to leave.
+    pub fn is_popping(&self) -> bool {
+        self.popping.as_ref().is_some_and(|it| it.is_under_way) && self.suspended.is_some()
+    }
+
+    /// Whether that pop waits for an element.
     pub fn is_blocked(&self) -> bool {
-        self.is_blocked && self.suspended.is_some()
+        self.popping.as_ref().is_some_and(|popping| popping.ending.is_some())
+    }
+
+    /// Has the pop that waits answered with an error, unless it has an element already.
+    pub fn end_wait(&mut self, why: &'static str) {
+        if let Some(ending) = self.popping.as_mut().and_then(|popping| popping.ending.take()) {
+            _ = ending.send(why);
+        }
     }
 }

@@ -175,12 +175,13 @@ impl Session {
         Reply::Int(if self.caching.is_some() { 0 } else { -1 })
     }
 
-    /// Appends the invalidations whose turn has come.
-    pub(super) fn write_invalidations(&mut self, out: &mut Vec<u8>) {
+    /// Appends the invalidations whose turn has come. Without `may_name_keys`, each is for all
+    /// keys.
+    pub(super) fn write_invalidations(&mut self, may_name_keys: bool, out: &mut Vec<u8>) {
         let Some(caching) = &mut self.caching else { return };
         let answered = self.replies.first_ticket();
         let mut push = |keys: Option<Vec<Bytes>>| {
-            let keys = keys.map_or(Reply::Nil, |keys| {
+            let keys = keys.filter(|_| may_name_keys).map_or(Reply::Nil, |keys| {
                 Reply::Array(keys.into_iter().map(Reply::Bulk).collect())
             });
             resp::encode_push(&[Reply::bulk("invalidate"), keys], Version::Resp3, out);

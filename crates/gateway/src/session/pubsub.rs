@@ -203,9 +203,13 @@ impl Session {
     }
 
     /// Appends the messages that have come, until `out` has `end_bytes`.
-    pub(super) fn write_messages(&mut self, cx: &Context, out: &mut Vec<u8>, end_bytes: usize) {
+    pub(super) fn write_messages(&mut self, cx: &mut Context, out: &mut Vec<u8>, end_bytes: usize) {
+        let are_held = self.subscriber.is_some() && !self.may_get_data();
+        if are_held {
+            self.await_lease(cx);
+        }
         let Some(subscriber) = &self.subscriber else { return };
-        let is_due = |topic: &Topic| !subscriber.awaits_confirmation(topic);
+        let is_due = |topic: &Topic| !are_held && !subscriber.awaits_confirmation(topic);
         while let Some(Delivery { topic, channel, payload }) = subscriber.mailbox.pop(cx, is_due) {
             if subscriber.confirmed.contains(&topic) {
                 let pattern = (topic.kind == TopicKind::Pattern).then_some(topic.name);

@@ -12,9 +12,10 @@ use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::admission::OUT_OF_TOUCH;
+use super::admission::{Lapse, OUT_OF_TOUCH};
 use super::batch::Batch;
 use super::block::{Block, Watches};
+use super::blocking::Popping;
 use super::caching::Caching;
 use super::pubsub::Subscriber;
 use super::stale_reads::StaleMode;
@@ -85,8 +86,10 @@ pub struct Session {
     /// Set from BATCH to its last command.
     pub(super) batch: Option<Box<Batch>>,
     pub(super) suspended: Option<Suspended>,
-    /// What is suspended is a pop that may wait for an element.
-    pub(super) is_blocked: bool,
+    /// Set from the first blocking pop.
+    pub(super) popping: Option<Box<Popping>>,
+    /// Set while data is held back for want of the lease.
+    pub(super) lapse: Option<Box<Lapse>>,
     /// Set from the first change of subscriptions.
     pub(super) subscriber: Option<Box<Subscriber>>,
     /// Set from the first `READONLY ms`.
@@ -95,6 +98,8 @@ pub struct Session {
     /// while it is suspended.
     pub(super) command_bytes: usize,
     pub(super) closing: bool,
+    /// Its connection has ended, so its replies go nowhere.
+    pub(super) is_detached: bool,
     /// While set, commands on data are refused.
     pub(super) is_shedding: bool,
     /// The command that is being handled arrived after this. `None` if nobody can tell when.
@@ -129,11 +134,13 @@ impl Session {
             caching: None,
             batch: None,
             suspended: None,
-            is_blocked: false,
+            popping: None,
+            lapse: None,
             subscriber: None,
             stale_mode: None,
             command_bytes: 0,
             closing: false,
+            is_detached: false,
             is_shedding: false,
             arrived_after: None,
             now: Uptime::now(),

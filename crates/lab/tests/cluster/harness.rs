@@ -78,6 +78,12 @@ impl TestCluster {
         })
     }
 
+    /// Whether the node's CLIENT LIST has that text.
+    pub fn lists(&self, node: &str, text: &str) -> bool {
+        let list = self.insist(node, &["CLIENT", "LIST"]);
+        str::from_utf8(list.bytes().unwrap()).unwrap().contains(text)
+    }
+
     pub fn wait_until(&self, what: &str, is: impl Fn(&Status) -> bool) {
         health::wait_until(self, what, is, || Ok(())).unwrap();
     }

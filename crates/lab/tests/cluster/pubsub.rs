@@ -138,3 +138,18 @@ fn a_subscriber_needs_no_other_node_of_its_region() {
     cluster.insist("us-east-1", &["PUBLISH", "chat", "hello"]);
     assert_eq!(next_payload(&mut own), "hello");
 }
+
+#[test]
+fn a_scripts_message_does_not_depend_on_its_senders_connection() {
+    let cluster = TestCluster::on("three-regions");
+    let mut listener = subscriber(&cluster, "eu-1", "SUBSCRIBE gifts");
+    cluster.insist("eu-1", &["DEL", "k"]);
+    let mut sender = cluster.client("eu-1");
+    let id = say(&mut sender, &["CLIENT ID"]).remove(0);
+    let script = "redis.call('INCR', KEYS[1]) redis.call('PUBLISH', 'gifts', 'sword')";
+    sender.send(&["EVAL", script, "1", "k"]);
+    sender.flush().unwrap();
+    eventually("the script has begun", || cluster.lists("eu-1", "cmd=eval").then_some(()));
+    cluster.insist("eu-1", &["CLIENT", "KILL", "ID", &id]);
+    assert_eq!(next_payload(&mut listener), "sword");
+}

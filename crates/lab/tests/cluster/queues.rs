@@ -18,7 +18,7 @@ fn let_news_spread(cluster: &TestCluster, node: &str, key: &str) {
     }
 }
 
-fn wait_for_blocked(cluster: &TestCluster, node: &str, count: u64) {
+pub fn wait_for_blocked(cluster: &TestCluster, node: &str, count: u64) {
     eventually(&format!("{count} clients are blocked at {node}"), || {
         (info_number(&mut cluster.client(node), "clients", "blocked_clients") == count)
             .then_some(())
@@ -26,7 +26,7 @@ fn wait_for_blocked(cluster: &TestCluster, node: &str, count: u64) {
 }
 
 /// `key` is one that the command waits for.
-fn block(cluster: &TestCluster, node: &str, key: &str, command: &str) -> Client {
+pub fn block(cluster: &TestCluster, node: &str, key: &str, command: &str) -> Client {
     let mut client = cluster.client(node);
     let before = info_number(&mut client, "clients", "blocked_clients");
     client.send(&Vec::from_iter(command.split(' ')));
@@ -36,7 +36,7 @@ fn block(cluster: &TestCluster, node: &str, key: &str, command: &str) -> Client 
     client
 }
 
-fn answer(client: &mut Client) -> String {
+pub fn answer(client: &mut Client) -> String {
     client.receive().unwrap().to_string()
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::process::Output;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, UpOptions};
@@ -12,6 +12,7 @@ use onetrip_lab::{Fault, UpOptions};
 use crate::deployment::{fails, run_with_input, succeeds};
 use crate::harness::{TestCluster, eventually};
 use crate::load::under_load;
+use crate::queues::wait_for_blocked;
 
 const ADMINS_PASSWORD: &str = "sesame";
 
@@ -291,4 +292,46 @@ fn a_node_that_was_removed_gives_a_revoked_password_nothing() {
         let log = fs::read_to_string(cluster.node("eu-2").log).ok()?;
         log.contains("has been removed from the cluster").then_some(())
     });
+}
+
+#[test]
+fn a_node_whose_disk_hangs_gives_a_removed_user_no_message_and_no_element() {
+    let cluster = start();
+    succeeds(admin(&cluster, "us-east-1", "user add game --access read-write", "leaked"));
+    let [mut subscriber, mut waiter] =
+        [(); 2].map(|()| log_in(&cluster, "eu-1", "leaked").unwrap());
+    subscriber.call(&["SUBSCRIBE", "news"]).unwrap();
+    waiter.send(&["BLPOP", "q", "0"]);
+    waiter.flush().unwrap();
+    wait_for_blocked(&cluster, "eu-1", 1);
+    cluster.apply(Fault::HangDisk { nodes: vec!["eu-1".into()] });
+    eventually("the others lead", || {
+        ["a", "b", "c", "d"]
+            .into_iter()
+            .for_each(|key| _ = cluster.insist("us-east-1", &["DEL", key]));
+        admin(&cluster, "us-east-1", "user remove game", "").status.success().then_some(())
+    });
+    cluster.insist("us-east-1", &["PUBLISH", "news", "secret"]);
+    cluster.insist("us-east-1", &["ONCE", "job", "RPUSH", "q", "secret"]);
+    for mut client in [subscriber, waiter] {
+        client.set_timeout(Duration::from_secs(2)).unwrap();
+        let reply = client.receive().map(|reply| reply.to_string()).unwrap_or_default();
+        assert!(!reply.contains("secret"), "a revoked password got {reply}");
+    }
+    assert_eq!(cluster.insist("us-east-1", &["LLEN", "q"]), Value::Int(1));
+}
+
+#[test]
+fn a_removed_admin_that_does_not_read_is_not_spared() {
+    let cluster = start();
+    succeeds(admin(&cluster, "eu-1", "user add game --access admin", "leaked"));
+    let mut former = log_in(&cluster, "eu-1", "leaked").unwrap();
+    (0..32).for_each(|_| former.send(&["ECHO", &"x".repeat(1 << 19)]));
+    former.send(&["ONETRIP", "USER", "LIST"]);
+    former.flush().unwrap();
+    let is_listed = || cluster.lists("eu-1", "onetrip user=game");
+    eventually("its last command has been read", || is_listed().then_some(()));
+    succeeds(admin(&cluster, "eu-1", "user remove game", ""));
+    cluster.insist("eu-1", &["GET", "k"]);
+    assert!(!is_listed());
 }

@@ -2,15 +2,23 @@
 //!
 //! Each is under a token, the caller's or one that its gateway draws. A pop that finds nothing
 //! leaves the token unused. So any node may run it any number of times, and it takes at most one
-//! element, which any later run is answered with. Nothing else here bears on safety.
+//! element, which any later run is answered with.
 //!
-//! - [`waiters`] is the caller's side. It runs the pop once, and then has the caller wait in line.
-//! - [`serving`] runs beside each shard's leader. It watches the log for elements, and runs the
-//!   pops of those whose turn it is in their [`queue`].
+//! Invariant: a waiter's pop runs only after its caller was found to be there, which was after the
+//! element had come. What it takes is written to that caller's socket, kept for a repeat, or put
+//! back.
+//!
+//! - [`waiters`] is the caller's side. It runs the pop once, has it [`waiting`] in line, and ends
+//!   it. The connection takes part through its [`caller`].
+//! - [`serving`] runs beside each shard's leader. It watches the log for elements, offers them to
+//!   those whose turn it is in their [`queue`], and runs the pops of those that accept.
 
+mod caller;
 mod queue;
 mod serving;
 mod waiters;
+mod waiting;
 
+pub use self::caller::{Handover, PopEvent, PopRequest, PopToken};
 pub(crate) use self::serving::Queues;
 pub use self::waiters::Waiters;

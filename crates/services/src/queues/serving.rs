@@ -1,22 +1,24 @@
 //! Serves the callers that wait for the keys of the shards which this node leads.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::Reply;
 use onetrip_commands::blocking::{self, Source};
-use onetrip_driver::{Pending, Sent, StreamId};
+use onetrip_commands::restore::{GATE_CELL, Gate, GateState};
+use onetrip_commands::{Key, Reply};
+use onetrip_driver::{Pending, Sent, StreamId, Uptime};
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::queue::Queue;
-use super::waiters::{RETRY_AFTER, final_reply};
-use crate::line::Line;
+use super::waiters::{RETRY_AFTER, final_reply, insist};
+use crate::line::{Line, SUSPECT_AFTER};
 use crate::message::{Answer, Message, Wait};
 use crate::node::Node;
 
@@ -41,15 +43,41 @@ struct Watch {
     sources: HashSet<Source>,
     /// Their lengths that the log has shown and their queues have yet to learn, oldest first.
     lengths: Vec<(Source, usize)>,
+    /// The log has shown a restore, which ends every wait.
+    is_restored: bool,
 }
 
 #[derive(Default)]
 struct State {
-    waiters: BTreeMap<WaiterId, (Arc<Line>, Wait)>,
-    /// Each with the stream that keeps its pops in order.
-    queues: HashMap<Source, (Queue<Place>, StreamId)>,
-    /// The queues that may want a pop.
+    waiters: BTreeMap<WaiterId, Waiter>,
+    /// The same, by token. A repeat may wait beside the send that its caller has left.
+    by_token: BTreeSet<(Key, WaiterId)>,
+    counters: HashMap<Source, Counter>,
+    /// The queues that may want a pop, or have an offer out.
     hungry: HashSet<Source>,
+}
+
+struct Waiter {
+    line: Arc<Line>,
+    wait: Wait,
+    /// Otherwise its gateway speaks 0.4, and accepts every offer with each ping that it answers.
+    is_asked_first: bool,
+    has_accepted: bool,
+}
+
+/// Where one key's waiters are served.
+struct Counter {
+    queue: Queue<Place>,
+    /// Keeps its pops in order.
+    stream: StreamId,
+    /// In turn, each with its time. Their pops count as under way.
+    offers: VecDeque<(WaiterId, Uptime)>,
+}
+
+impl Wait {
+    fn token(&self) -> Key {
+        self.attempt.keys.last().expect("a try has a token").clone()
+    }
 }
 
 impl Queues {
@@ -66,18 +94,33 @@ impl Queues {
         &self.watches[usize::from(self.shard_of(source))]
     }
 
-    pub fn handle_wait(self: &Arc<Self>, line: &Arc<Line>, number: u64, wait: Wait) {
+    pub fn handle_wait(
+        self: &Arc<Self>,
+        line: &Arc<Line>,
+        number: u64,
+        wait: Wait,
+        is_asked_first: bool,
+    ) {
         let (state, id) = (&mut *self.state.lock(), (line.id, number));
-        let (queue, _) = state.queues.entry(wait.source.clone()).or_insert_with(|| {
+        let counter = state.counters.entry(wait.source.clone()).or_insert_with(|| {
             // From now on the log is watched. A read finds what came before.
             self.watch_of(&wait.source).lock().sources.insert(wait.source.clone());
             let stream = StreamId::fresh();
             tokio::spawn(self.clone().read_length(wait.source.clone(), stream));
-            (Queue::new(), stream)
+            Counter { queue: Queue::new(), stream, offers: VecDeque::new() }
         });
-        queue.join((wait.since, id));
+        counter.queue.join((wait.since, id));
         self.review(state, &wait.source);
-        state.waiters.insert(id, (line.clone(), wait));
+        state.by_token.insert((wait.token(), id));
+        let line = line.clone();
+        state.waiters.insert(id, Waiter { line, wait, is_asked_first, has_accepted: false });
+    }
+
+    pub fn handle_accept(&self, line: &Line, number: u64) {
+        if let Some(waiter) = self.state.lock().waiters.get_mut(&(line.id, number)) {
+            waiter.has_accepted = true;
+            self.has_work.notify_one();
+        }
     }
 
     pub fn handle_withdraw(&self, line: &Line, number: u64) {
@@ -93,36 +136,50 @@ impl Queues {
 
     /// Runs on a worker's thread, so it only takes notes.
     pub fn note_entries<'a>(&self, shard: ShardId, entries: impl Iterator<Item = &'a [u8]>) {
-        let Watch { sources, lengths } = &mut *self.watches[usize::from(shard)].lock();
+        let Watch { sources, lengths, is_restored } = &mut *self.watches[usize::from(shard)].lock();
         if sources.is_empty() {
             return;
         }
-        let shown = entries.flat_map(entry::effects).flat_map(Source::lengths);
-        lengths.extend(shown.filter(|(source, _)| sources.contains(source)));
-        if !lengths.is_empty() {
+        for effect @ (cell, value) in entries.flat_map(entry::effects) {
+            lengths.extend(Source::lengths(effect).filter(|(source, _)| sources.contains(source)));
+            *is_restored |= cell == GATE_CELL
+                && value.and_then(GateState::decode).is_some_and(GateState::is_incomplete);
+        }
+        if !lengths.is_empty() || *is_restored {
             self.has_work.notify_one();
         }
     }
 
-    fn learn_lengths(&self, state: &mut State) {
-        for watch in &self.watches {
+    fn learn_from_log(&self, state: &mut State) {
+        for (shard, watch) in (0..).zip(&self.watches) {
+            if std::mem::take(&mut watch.lock().is_restored) {
+                self.end_waits(state, |source| self.shard_of(source) == shard);
+            }
             let lengths = std::mem::take(&mut watch.lock().lengths);
             for (source, length) in lengths {
-                let Some((queue, _)) = state.queues.get_mut(&source) else { continue };
-                queue.note_change(length);
+                let Some(counter) = state.counters.get_mut(&source) else { continue };
+                counter.queue.note_change(length);
                 self.review(state, &source);
             }
         }
     }
 
+    /// No request from before a restore may run after it.
+    fn end_waits(&self, state: &mut State, is_restored: impl Fn(&Source) -> bool) {
+        let ended = state.waiters.iter().filter(|(_, waiter)| is_restored(&waiter.wait.source));
+        for id in Vec::from_iter(ended.map(|(&id, _)| id)) {
+            self.dismiss(state, id, Answer::Served(Gate::refusal()));
+        }
+    }
+
     pub async fn keep_serving(self: Arc<Self>) {
-        let mut checked_lead = Instant::now();
+        let mut checked_lead = Uptime::now();
         loop {
             _ = timeout(TICK, self.has_work.notified()).await;
             let state = &mut *self.state.lock();
-            self.learn_lengths(state);
-            if !state.queues.is_empty() && checked_lead.elapsed() >= TICK / 2 {
-                checked_lead = Instant::now();
+            self.learn_from_log(state);
+            if !state.counters.is_empty() && checked_lead.elapsed() >= TICK / 2 {
+                checked_lead = Uptime::now();
                 self.send_away_unless_leading(state);
             }
             for source in std::mem::take(&mut state.hungry) {
@@ -140,79 +197,133 @@ impl Queues {
             return;
         }
         let mut leaving = Vec::new();
-        for (&id, (line, wait)) in &state.waiters {
+        for (&id, Waiter { wait, .. }) in &state.waiters {
             let shard = self.shard_of(&wait.source);
-            let (queue, _) = state.queues.get_mut(&wait.source).expect("each waiter has one");
-            if !leads(shard) && queue.leave(&(wait.since, id)) {
-                line.send(&Message::Answer(id.1, Answer::Elsewhere(leaders.get(&shard).copied())));
-                leaving.push(id);
+            let counter = state.counters.get_mut(&wait.source).expect("each waiter has one");
+            if !leads(shard) && counter.queue.leave(&(wait.since, id)) {
+                leaving.push((id, Answer::Elsewhere(leaders.get(&shard).copied())));
             }
         }
-        leaving.into_iter().for_each(|id| self.remove(state, id));
+        leaving.into_iter().for_each(|(id, answer)| self.dismiss(state, id, answer));
     }
 
+    /// Offers each element to a waiter, and runs the pops of those that have accepted, in turn.
     fn begin_pops(self: &Arc<Self>, state: &mut State, source: Source) {
-        let Some((queue, stream)) = state.queues.get_mut(&source) else { return };
-        for (_, id) in queue.begin_pops(|(_, id)| state.waiters[id].0.is_responsive()) {
-            let pending = self.submit(*stream, &state.waiters[&id]);
-            tokio::spawn(self.clone().finish_pop(source.clone(), id, queue.changes(), pending));
+        let Some(counter) = state.counters.get_mut(&source) else { return };
+        for (_, id) in counter.queue.begin_pops(|(_, id)| state.waiters[id].line.is_responsive()) {
+            let waiter = state.waiters.get_mut(&id).expect("it was in line");
+            waiter.has_accepted = !waiter.is_asked_first;
+            if waiter.is_asked_first {
+                counter.offers.push_back((id, Uptime::now()));
+                waiter.line.send(&Message::Answer(id.1, Answer::Offer));
+            } else {
+                counter.offers.push_back((id, waiter.line.heard_until()));
+            }
         }
-        // Those that were passed over are looked at again with the next tick.
-        if queue.wants_pop() {
-            state.hungry.insert(source);
+        let mut passed_over = Vec::new();
+        while let Some(&(id, offered)) = counter.offers.front() {
+            match state.waiters.get(&id) {
+                Some(Waiter { line, wait, has_accepted: true, .. }) => {
+                    let pending = self.submit(counter.stream, wait, offered);
+                    let (waiter, changes) =
+                        ((id, line.clone(), wait.clone()), counter.queue.changes());
+                    tokio::spawn(self.clone().finish_pop(waiter, changes, pending));
+                }
+                Some(_) if offered.elapsed() < SUSPECT_AFTER => break,
+                _ => {
+                    counter.queue.end_pop();
+                    passed_over.push(id);
+                }
+            }
+            counter.offers.pop_front();
+        }
+        // Open offers, and waiters whose nodes are silent, are looked at again with the next tick.
+        if counter.queue.wants_pop() || !counter.offers.is_empty() {
+            state.hungry.insert(source.clone());
+        }
+        for id in passed_over {
+            self.have_rejoin(state, id);
+            self.review(state, &source);
         }
     }
 
-    /// Its deadline counts from a time at which the caller was still waiting. So once a caller has
-    /// had an answer, or has lost its line, its pop takes effect within the usual time or never.
-    fn submit(&self, stream: StreamId, (line, wait): &(Arc<Line>, Wait)) -> Pending {
-        self.node.client.submit_on_at(stream, wait.attempt.clone(), Sent::after(line.heard_until()))
+    /// Its deadline counts from a time after which the caller was still waiting.
+    fn submit(&self, stream: StreamId, wait: &Wait, offered: Uptime) -> Pending {
+        let attempt = match self.node.client.version().has(Version::V0_5) {
+            true => blocking::narrowed(&wait.attempt, &wait.source),
+            false => wait.attempt.clone(),
+        };
+        self.node.client.submit_on_at(stream, attempt, Sent::after(offered))
     }
 
     async fn finish_pop(
         self: Arc<Self>,
-        source: Source,
-        id: WaiterId,
+        (id, line, wait): (WaiterId, Arc<Line>, Wait),
         changes: u64,
         mut pending: Pending,
     ) {
-        // A pop that has failed may have taken an element, which only a repeat can tell.
+        // A pop that has failed may have taken an element. A gateway of 0.4 must be told.
         let reply: Option<Bytes> = loop {
             if let Some(reply) = final_reply(pending.await) {
                 break Some(reply);
             }
             sleep(RETRY_AFTER).await;
             let state = self.state.lock();
-            let Some(waiter) = state.waiters.get(&id) else { break None };
-            pending = self.submit(state.queues[&source].1, waiter);
+            if state.waiters.get(&id).is_none_or(|waiter| waiter.is_asked_first) {
+                break None;
+            }
+            pending = self.submit(state.counters[&wait.source].stream, &wait, line.heard_until());
         };
+        self.end_pop(id, &wait, changes, reply.as_ref());
+        // The waiter's node may stay out of reach for longer than the token is kept.
+        if let Some(reply) = reply.filter(|reply| !blocking::found_nothing(reply))
+            && !line.is_all_received().await
+        {
+            let receipt = blocking::receipt(&wait.attempt, wait.since, &Reply::decode(&reply));
+            insist(&self.node.client, receipt, Uptime::now()).await;
+        }
+    }
+
+    fn end_pop(&self, id: WaiterId, wait: &Wait, changes: u64, reply: Option<&Bytes>) {
         let state = &mut *self.state.lock();
-        let (queue, _) = state.queues.get_mut(&source).expect("its pop has kept it");
+        let queue = &mut state.counters.get_mut(&wait.source).expect("its pop has kept it").queue;
         queue.end_pop();
         match reply {
-            Some(reply) if blocking::found_nothing(&reply) => {
+            Some(reply) if blocking::found_nothing(reply) => {
                 queue.note_found(0, changes);
-                state.waiters.get(&id).inspect(|(_, wait)| queue.join((wait.since, id)));
+                if let Some(waiter) = state.waiters.get(&id) {
+                    queue.join((wait.since, id));
+                    if waiter.is_asked_first {
+                        waiter.line.send(&Message::Answer(id.1, Answer::Missed));
+                    }
+                }
             }
-            Some(reply) if let Some((line, _)) = state.waiters.remove(&id) => {
-                line.send(&Message::Answer(id.1, Answer::Served(reply)));
+            Some(reply) => {
+                self.dismiss(state, id, Answer::Served(reply.clone()));
+                let sends = (wait.token(), (0, 0))..=(wait.token(), (u64::MAX, u64::MAX));
+                while let Some(&(_, repeat)) = state.by_token.range(sends.clone()).next() {
+                    self.have_rejoin(state, repeat);
+                }
             }
-            _ => {}
+            None => self.have_rejoin(state, id),
         }
-        self.review(state, &source);
+        self.review(state, &wait.source);
     }
 
     /// `stream` tells the queue from a later one of the same key.
     async fn read_length(self: Arc<Self>, source: Source, stream: StreamId) {
         loop {
-            let reply = final_reply(self.node.client.submit(source.length_command()).await);
+            let outcome = self.node.client.submit(source.length_command()).await;
             {
                 let state = &mut *self.state.lock();
-                let queue = state.queues.get_mut(&source).filter(|(_, own)| *own == stream);
-                let Some((queue, _)) = queue else { return };
-                if let Some(reply) = reply {
+                let counter = state.counters.get_mut(&source).filter(|it| it.stream == stream);
+                let Some(counter) = counter else { return };
+                if outcome.as_ref().is_ok_and(|done| done.reply == Gate::refusal()) {
+                    return self.end_waits(state, |it| self.shard_of(it) == self.shard_of(&source));
+                }
+                if let Some(reply) = final_reply(outcome) {
                     let length = if let Reply::Int(it) = Reply::decode(&reply) { it } else { 0 };
-                    queue.note_found(length as usize, 0);
+                    counter.queue.note_found(length as usize, 0);
                     return self.review(state, &source);
                 }
             }
@@ -220,25 +331,35 @@ impl Queues {
         }
     }
 
+    /// A waiter that loses its place reads its token, and takes the same place again.
+    fn have_rejoin(&self, state: &mut State, id: WaiterId) {
+        self.dismiss(state, id, Answer::Elsewhere(Some(self.node.identity.node)));
+    }
+
+    fn dismiss(&self, state: &mut State, id: WaiterId, answer: Answer) {
+        state.waiters.get(&id).inspect(|it| it.line.send(&Message::Answer(id.1, answer)));
+        self.remove(state, id);
+    }
+
     fn remove(&self, state: &mut State, id: WaiterId) {
-        if let Some((_, wait)) = state.waiters.remove(&id)
-            && let Some((queue, _)) = state.queues.get_mut(&wait.source)
-        {
-            queue.leave(&(wait.since, id));
+        let Some(Waiter { wait, .. }) = state.waiters.remove(&id) else { return };
+        state.by_token.remove(&(wait.token(), id));
+        if let Some(counter) = state.counters.get_mut(&wait.source) {
+            counter.queue.leave(&(wait.since, id));
             self.review(state, &wait.source);
         }
     }
 
     /// Called after each change of a queue.
     fn review(&self, state: &mut State, source: &Source) {
-        let (queue, _) = &state.queues[source];
+        let Some(Counter { queue, offers, .. }) = state.counters.get(source) else { return };
         if queue.is_unused() {
-            state.queues.remove(source);
+            state.counters.remove(source);
             let mut watch = self.watch_of(source).lock();
             watch.sources.remove(source);
             // A later queue would take these for newer than what it reads.
             watch.lengths.retain(|(other, _)| other != source);
-        } else if queue.wants_pop() {
+        } else if queue.wants_pop() || !offers.is_empty() {
             state.hungry.insert(source.clone());
             self.has_work.notify_one();
         }

@@ -6,32 +6,42 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::blocking::{self, BlockingPop};
 use onetrip_commands::restore::Gate;
-use onetrip_commands::{Command, Once, Reply};
-use onetrip_driver::{Error, Outcome, Sent, Uptime, moment};
+use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
+use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
-use tokio::sync::{Notify, oneshot, watch};
-use tokio::task::JoinSet;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::message::{Answer, Message, Wait};
+use super::caller::{Caller, PopEvent, PopRequest, PopToken};
 use crate::node::Node;
 
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// How much later than its deadline a command is taken to be over, since clocks differ in speed.
-const DEADLINE_MARGIN: Duration = Duration::from_secs(1);
 /// The packages take a node that is silent for much longer to be dead.
 const LONGEST_WAIT_IN_BATCH: Duration = Duration::from_secs(10);
-/// They look for these words.
+/// For so long a pop tries to learn what it has taken, and then to put that back.
+const PERSISTENCE: Duration = Duration::from_millis(limits::LOAN_MS);
+/// The packages look for these words.
 const STILL_WAITING: &str = "still waiting";
 const STOPPING: &str = "this node is shutting down; use another";
+const FORGOTTEN: &str = "this node was out of touch for so long that the pop's token may be gone";
 
 /// The reply of a command that has run. `None` if it may be worth repeating.
 pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
     Some(outcome.ok()?.reply).filter(|reply| *reply != Gate::refusal())
+}
+
+/// Repeats a write that is right however late it runs, and whose token outlasts [`PERSISTENCE`].
+pub(super) async fn insist(client: &Client, command: Command, from: Uptime) -> Option<Bytes> {
+    loop {
+        let sent = Some(Sent::own_work()).filter(|now| now.time() - from < PERSISTENCE)?;
+        if let Some(reply) = final_reply(client.submit_sent_at(command.clone(), sent).await) {
+            return Some(reply);
+        }
+        sleep(RETRY_AFTER).await;
+    }
 }
 
 fn has_ended(reply: &Bytes) -> bool {
@@ -40,29 +50,37 @@ fn has_ended(reply: &Bytes) -> bool {
 
 /// The blocking pops of this node's connections.
 pub struct Waiters {
-    node: Arc<Node>,
+    pub(super) node: Arc<Node>,
     /// Where each shard's leader is thought to be.
-    leaders: Mutex<BTreeMap<ShardId, NodeId>>,
+    pub(super) leaders: Mutex<BTreeMap<ShardId, NodeId>>,
     last_serial: AtomicU64,
     count: AtomicUsize,
     is_stopping: watch::Sender<bool>,
 }
 
 /// One pop that is under way.
-struct Call {
-    pop: BlockingPop,
-    attempt: Command,
-    since: (u64, u64),
-    waited: Option<Duration>,
-    /// The token is the caller's, who may repeat the pop elsewhere to learn what it took.
-    may_be_repeated: bool,
-    caller: oneshot::Sender<Result<Bytes, Error>>,
+pub(super) struct Call {
+    pub waiters: Arc<Waiters>,
+    pub request: PopRequest,
+    pub attempt: Command,
+    /// How long its token is kept.
+    kept_ms: u64,
+    pub since: (u64, u64),
+    pub caller: Caller,
+    /// Whatever has used the token did so after this time.
+    pub unused_at: Uptime,
+    /// How many tries may have run whose replies have not come.
+    pub open_tries: usize,
 }
 
-/// Why a wait has ended without a reply. A pop may still be on its way then.
-enum Interruption {
+/// Why a wait has ended without a reply. A try may still be on its way then.
+pub(super) enum Interruption {
     TimedOut,
     Failed(&'static str),
+    /// The token has a reply.
+    Served,
+    /// It has none, but may have had one.
+    Forgotten,
 }
 
 impl Waiters {
@@ -71,36 +89,39 @@ impl Waiters {
         Waiters { node, leaders, last_serial, count, is_stopping }
     }
 
-    /// Runs a pop that was sent no earlier than `sent`, and gives its encoded reply. Dropping the
-    /// future says that the caller has gone.
-    ///
-    /// A pop in a batch gives how long its earlier sends have `waited`. It is told now and then to
-    /// repeat itself, which shows its caller that the node is alive.
-    pub async fn pop(
-        self: Arc<Self>,
-        pop: BlockingPop,
-        once: Option<Once>,
-        sent: Sent,
-        waited: Option<Duration>,
-    ) -> Result<Bytes, Error> {
-        let may_be_repeated = once.is_some();
-        let attempt = match pop.attempt(&once.unwrap_or_else(|| self.fresh_token()), moment()) {
-            Ok(attempt) => attempt,
-            Err(error) => return Ok(error.encode()),
-        };
-        let waited_ms = waited.map_or(0, |waited| waited.as_millis() as u64);
-        let since = (
-            self.node.client.date_ms().saturating_sub(waited_ms),
-            self.last_serial.fetch_add(1, Relaxed),
-        );
-        let (caller, answer) = oneshot::channel();
-        // A task of its own, since it must tidy up after a caller that has gone.
-        tokio::spawn(async move {
-            self.count.fetch_add(1, Relaxed);
-            self.run(Call { pop, attempt, since, waited, may_be_repeated, caller }, sent).await;
-            self.count.fetch_sub(1, Relaxed);
+    /// Starts a pop, in a task of its own, since it must tidy up after a caller that has gone.
+    pub fn pop(
+        self: &Arc<Self>,
+        request: PopRequest,
+    ) -> Result<mpsc::UnboundedReceiver<PopEvent>, Reply> {
+        let client = &self.node.client;
+        let once = request.token.shared().cloned().unwrap_or_else(|| {
+            let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
+            Once::with_life(token, client.longest_once_ttl_ms())
         });
-        answer.await.expect("every call is answered")
+        let mut attempt = request.pop.attempt(&once, moment())?;
+        if client.version().has(Version::V0_5)
+            && !matches!(request.token, PopToken::OfApplication(_))
+        {
+            request.pop.lend(&mut attempt);
+        }
+        let (sender, events) = mpsc::unbounded_channel();
+        let mut call = Call {
+            waiters: self.clone(),
+            attempt,
+            kept_ms: once.ttl_ms,
+            since: (client.date_ms(), self.last_serial.fetch_add(1, Relaxed)),
+            caller: Caller(sender),
+            unused_at: request.sent.time(),
+            open_tries: 0,
+            request,
+        };
+        self.count.fetch_add(1, Relaxed);
+        tokio::spawn(async move {
+            call.run().await;
+            call.waiters.count.fetch_sub(1, Relaxed);
+        });
+        Ok(events)
     }
 
     /// How many pops are under way.
@@ -112,140 +133,147 @@ impl Waiters {
     pub fn stop(&self) {
         self.is_stopping.send_replace(true);
     }
+}
 
-    fn fresh_token(&self) -> Once {
-        let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-        Once::with_life(token, self.node.client.longest_once_ttl_ms())
+impl Call {
+    pub fn client(&self) -> &Client {
+        &self.waiters.node.client
     }
 
-    async fn run(self: &Arc<Self>, mut call: Call, sent: Sent) {
-        let failure = match self.wait(&mut call, sent).await {
-            Ok(answer) => return self.answer(call, answer).await,
-            Err(Interruption::TimedOut) => None,
-            Err(Interruption::Failed(why)) if call.may_be_repeated => {
-                return self.answer(call, Err(Error::Unknown(why))).await;
+    /// Whether only the token can say if the pop has taken anything.
+    pub fn is_in_doubt(&self) -> bool {
+        self.open_tries > 0 || self.request.token.shared().is_some()
+    }
+
+    /// The token's life, also if another send has used it under a lower setting.
+    pub fn life(&self) -> Duration {
+        let life_ms = self.kept_ms - late::grace_ms(self.kept_ms);
+        self.client().once_ttl().min(Duration::from_millis(life_ms))
+    }
+
+    /// Whether a token that was just found unused may have been used, and dropped since.
+    pub fn may_be_forgotten(&self) -> bool {
+        self.unused_at.elapsed().as_millis() as u64 >= late::kept_ms(self.life().as_millis() as u64)
+    }
+
+    async fn run(&mut self) {
+        let ending = self.try_and_wait().await;
+        // A repeat may still be waiting elsewhere.
+        let spares_token =
+            matches!(ending, Err(Interruption::Forgotten)) && self.request.token.may_be_repeated();
+        let failure = match ending {
+            Ok(answer) => return self.answer(answer).await,
+            Err(Interruption::Failed(why)) if self.request.token.may_be_repeated() => {
+                if self.caller.hand_over(Err(Error::Unknown(why))).await
+                    || self.request.token.may_be_repeated()
+                {
+                    return;
+                }
+                None
             }
             Err(Interruption::Failed(why)) => Some(Error::TryAgain(why)),
+            Err(_) => None,
         };
-        // This uses up the token, unless a pop has. Either way it gives the one reply that counts.
-        let close =
-            self.insist(call.attempt.refused_with(&blocking::ENDED).expect("it has a token"));
+        let close = self.close(spares_token);
         tokio::pin!(close);
-        match timeout(self.node.client.request_timeout(), &mut close).await {
-            Ok(Some(reply)) => {
-                let failure = failure.filter(|_| has_ended(&reply));
-                self.answer(call, failure.map_or(Ok(reply), Err)).await
-            }
-            late => {
-                _ = call.caller.send(Err(Error::Unknown("the shard did not end the wait in time")));
-                if late.is_err()
-                    && !call.may_be_repeated
-                    && let Some(reply) = close.await
-                {
-                    self.put_back(&call.pop, &reply).await;
+        match timeout(self.client().request_timeout(), &mut close).await {
+            Ok(Ok(reply)) if has_ended(&reply) => self.answer(failure.map_or(Ok(reply), Err)).await,
+            Ok(answer) => self.answer(answer).await,
+            Err(_) => {
+                let error = Error::Unknown("the shard did not end the wait in time");
+                if let (_, Ok(reply)) = tokio::join!(self.caller.hand_over(Err(error)), close) {
+                    self.put_back(&reply).await;
                 }
             }
         }
     }
 
-    async fn wait(
-        self: &Arc<Self>,
-        call: &mut Call,
-        sent: Sent,
-    ) -> Result<Result<Bytes, Error>, Interruption> {
-        let longest = call.pop.timeout.unwrap_or(Duration::MAX);
-        let time_is_up = sleep(longest.saturating_sub(call.waited.unwrap_or_default()));
-        let time_to_repeat = sleep(call.waited.map_or(Duration::MAX, |_| LONGEST_WAIT_IN_BATCH));
-        match self.node.client.submit_sent_at(call.attempt.clone(), sent).await {
+    async fn try_and_wait(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
+        let batch_age = self.request.batch_age;
+        let time_to_repeat = sleep(batch_age.map_or(Duration::MAX, |_| LONGEST_WAIT_IN_BATCH));
+        let waited_ms = match batch_age.unwrap_or_default().as_millis() as u64 {
+            1.. if self.request.follows_a_pop => {
+                self.since.0.saturating_sub(self.began_ms().await?)
+            }
+            age_ms => age_ms,
+        };
+        self.since.0 = self.since.0.saturating_sub(waited_ms);
+        let longest = self.request.pop.timeout.unwrap_or(Duration::MAX);
+        let time_is_up = sleep(longest.saturating_sub(Duration::from_millis(waited_ms)));
+        match self.client().submit_sent_at(self.attempt.clone(), self.request.sent).await {
             Ok(done) if blocking::found_nothing(&done.reply) => {}
-            Err(Error::Unknown(why)) => return Err(Interruption::Failed(why)),
+            Err(Error::Unknown(why)) => {
+                self.open_tries += 1;
+                return Err(Interruption::Failed(why));
+            }
             outcome => return Ok(outcome.map(|done| done.reply)),
         }
-        let (mut lines, has_lost_line) = (JoinSet::new(), Arc::new(Notify::new()));
-        for source in call.pop.sources() {
-            let wait = Wait { source, since: call.since, attempt: call.attempt.clone() };
-            lines.spawn(self.clone().wait_in_line(wait, has_lost_line.clone()));
-        }
-        let mut is_stopping = self.is_stopping.subscribe();
-        tokio::select! {
+        let (caller, mut is_stopping) = (self.caller.clone(), self.waiters.is_stopping.subscribe());
+        let why = tokio::select! {
             biased;
-            Some(Ok(reply)) = lines.join_next() => Ok(Ok(reply)),
-            reply = self.find_lost_reply(&call.attempt, &has_lost_line) => Ok(Ok(reply)),
-            () = call.caller.closed() => Err(Interruption::Failed("the caller has gone")),
-            _ = is_stopping.wait_for(|&is| is) => Err(Interruption::Failed(STOPPING)),
-            () = time_is_up => Err(Interruption::TimedOut),
-            () = time_to_repeat => Err(Interruption::Failed(STILL_WAITING)),
+            served = self.wait_in_lines() => return served.map(Ok),
+            why = caller.gives_up() => why,
+            _ = is_stopping.wait_for(|&is| is) => STOPPING,
+            () = time_is_up => return Err(Interruption::TimedOut),
+            () = time_to_repeat => STILL_WAITING,
+        };
+        if why == STILL_WAITING && self.request.follows_a_pop {
+            _ = timeout(LONGEST_WAIT_IN_BATCH / 5, self.began_ms()).await;
+        }
+        Err(Interruption::Failed(why))
+    }
+
+    /// When the pop began to wait, according to the first of its sends that has asked this.
+    async fn began_ms(&self) -> Result<u64, Interruption> {
+        let wait_ms = self.request.pop.timeout.unwrap_or_default().as_millis() as u64;
+        let life_ms = self.client().longest_once_ttl_ms().saturating_add(wait_ms);
+        let note =
+            blocking::note(&self.attempt, "began", &Reply::Int(self.since.0 as i64), life_ms);
+        let reply = final_reply(self.client().submit_sent_at(note, Sent::own_work()).await);
+        match reply.as_ref().map(Reply::decode) {
+            Some(Reply::Int(began_ms)) => Ok(began_ms as u64),
+            _ => Err(Interruption::Failed("the shard did not say when the wait began")),
         }
     }
 
-    /// Follows the key's leader until it has served the wait.
-    async fn wait_in_line(self: Arc<Self>, wait: Wait, has_lost_line: Arc<Notify>) -> Bytes {
-        let shard = wait.source.key.shard(self.node.client.map().shards());
-        loop {
-            let leader =
-                *self.leaders.lock().entry(shard).or_insert_with(|| self.node.owner(shard));
-            let line = self.node.line_to(leader);
-            let named = match line.ask(|number| Message::Wait(number, wait.clone())).await {
-                Some(Answer::Served(reply)) => return reply,
-                Some(Answer::Elsewhere(named)) => named,
-                None => {
-                    has_lost_line.notify_one();
-                    None
-                }
-            };
-            let map = self.node.client.map();
-            let next = named.or_else(|| map.owners(shard).choose(&mut rand::rng()).copied());
-            // Another waiter may have found the leader meanwhile.
-            if let Some(known) = self.leaders.lock().get_mut(&shard).filter(|it| **it == leader) {
-                *known = next.expect("a shard has owners");
-            }
+    /// Uses up the token, unless a try has. Either way it gives the one reply that counts.
+    async fn close(&self, spares_token: bool) -> Result<Bytes, Error> {
+        if !self.is_in_doubt() {
+            return Ok(blocking::ENDED.encode());
         }
+        let ask = async |command| {
+            insist(self.client(), command, Uptime::now()).await.ok_or(Error::Unknown(FORGOTTEN))
+        };
+        let closing = self.attempt.refused_with(&blocking::ENDED).expect("it has a token");
+        let reply = if spares_token { blocking::ENDED.encode() } else { ask(closing).await? };
+        if !has_ended(&reply) || !(spares_token || self.may_be_forgotten()) {
+            return Ok(reply);
+        }
+        let receipt = blocking::receipt(&self.attempt, self.since, &blocking::ENDED);
+        let reply = if self.open_tries > 0 { ask(receipt).await? } else { reply };
+        Some(reply).filter(|reply| !has_ended(reply)).ok_or(Error::Unknown(FORGOTTEN))
     }
 
-    /// A leader whose line is lost may have run the pop, and may yet until its deadline. So the pop
-    /// is repeated at once, and again after that time.
-    async fn find_lost_reply(&self, attempt: &Command, has_lost_line: &Notify) -> Bytes {
-        let mut is_in_doubt = false;
-        loop {
-            let quiet = self.node.client.request_timeout() + DEADLINE_MARGIN;
-            let quiet = if is_in_doubt { quiet } else { Duration::MAX };
-            is_in_doubt = timeout(quiet, has_lost_line.notified()).await.is_ok();
-            match self.insist(attempt.clone()).await {
-                Some(reply) if !blocking::found_nothing(&reply) => return reply,
-                reply => is_in_doubt |= reply.is_none(),
-            }
-        }
-    }
-
-    async fn answer(&self, call: Call, answer: Result<Bytes, Error>) {
-        let answer = answer.map(|it| if has_ended(&it) { Reply::NilArray.encode() } else { it });
-        if let Err(Ok(reply)) = call.caller.send(answer)
-            && !call.may_be_repeated
+    async fn answer(&self, answer: Result<Bytes, Error>) {
+        let told = answer.clone().map(|reply| blocking::answer_of(&reply));
+        if !self.caller.hand_over(told).await
+            && let Ok(reply) = answer
         {
-            self.put_back(&call.pop, &reply).await;
+            self.put_back(&reply).await;
         }
     }
 
-    /// Returns what a pop has taken for a caller that will never hear of it.
-    async fn put_back(&self, pop: &BlockingPop, reply: &Bytes) {
-        if let Some(undo) = pop.undo(Reply::decode(reply), &self.fresh_token(), moment())
-            && self.insist(undo).await.is_none_or(|reply| Reply::decode(&reply).is_error())
+    /// Returns what the pop has taken, unless a repeat may come for it.
+    async fn put_back(&self, reply: &Bytes) {
+        let (client, PopRequest { pop, token, .. }) = (self.client(), &self.request);
+        // Another send of a batch may have put it back, up to a token's life before this one came.
+        let from = token.shared().map_or_else(Uptime::now, |_| self.unused_at);
+        let life_ms = self.kept_ms.saturating_add(limits::LOAN_MS);
+        if !token.may_be_repeated()
+            && let Some(undo) = pop.undo(&self.attempt, reply, life_ms, client.date_ms())
+            && insist(client, undo, from).await.is_none_or(|it| Reply::decode(&it).is_error())
         {
             tracing::warn!("could not put back an element whose caller had gone");
-        }
-    }
-
-    /// Repeats a command that has a token, for as long as that token surely lasts.
-    async fn insist(&self, command: Command) -> Option<Bytes> {
-        let began = Uptime::now();
-        loop {
-            let sent =
-                Some(Uptime::now()).filter(|&it| it - began < self.node.client.once_ttl())?;
-            let outcome = self.node.client.submit_sent_at(command.clone(), Sent::after(sent)).await;
-            if let Some(reply) = final_reply(outcome) {
-                return Some(reply);
-            }
-            sleep(RETRY_AFTER).await;
         }
     }
 }

@@ -95,9 +95,9 @@ impl StaleReads {
         }
         let line = Some(self.node.line_to(owner));
         let line = line.filter(|line| line.is_responsive() && !line.is_congested())?;
-        match line.ask(|number| Message::Read(number, read)).await? {
+        match line.request(|number| Message::Read(number, read)).next().await? {
             Answer::Served(reply) => Some(reply),
-            Answer::Elsewhere(_) => None,
+            _ => None,
         }
     }
 

@@ -32,8 +32,10 @@ impl Slot<'_> {
     /// Makes the changes, which must have been worked out on this slot as it is now.
     pub fn save(&mut self, update: Update, meter: &Meter) -> Result<(), Reply> {
         let expire_at_ms = self.expire_at_ms().filter(|_| update.base == Base::Cleared);
-        if update.base != Base::Slot {
+        if update.base == Base::Replaced {
             self.delete(meter)?;
+        } else if update.base != Base::Slot {
+            self.empty(meter)?;
         }
         if update.fields.is_empty() {
             return Ok(());

@@ -262,7 +262,7 @@ impl<'s, 'a> List<'s, 'a> {
     /// Brings the header up to date. The key goes with its last element.
     fn save(&mut self) -> Result<(), Reply> {
         if self.len() == 0 {
-            return self.slot.delete(self.meter).map(drop);
+            return self.slot.empty(self.meter).map(drop);
         }
         if !self.slot.changed {
             self.meter.charge_write(self.slot.cell.len())?;

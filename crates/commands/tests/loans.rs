@@ -1,0 +1,98 @@
+//! A blocking pop's element goes back only if nothing has removed its key since.
+
+mod common;
+
+use common::Shard;
+use onetrip_commands::flush::Flush;
+use onetrip_commands::restore::{Gate, GateState};
+use onetrip_commands::{Command, Key, Reply, limits, tag_of_cell};
+
+/// Pops `a`, runs `meanwhile`, puts `a` back, and gives the shard.
+fn put_back_after(filling: &[&str], pop: &str, meanwhile: impl FnOnce(&mut Shard)) -> Shard {
+    let mut shard = Shard::default();
+    filling.iter().for_each(|line| assert!(!shard.run(line).is_error()));
+    let undo = shard.borrow(pop, "token");
+    meanwhile(&mut shard);
+    (0..2).for_each(|_| _ = shard.submit(&undo));
+    shard
+}
+
+fn list_after(meanwhile: impl FnOnce(&mut Shard)) -> Reply {
+    put_back_after(&["RPUSH k a"], "BLPOP k 0", meanwhile).run("LRANGE k 0 -1")
+}
+
+fn list(elements: &str) -> Reply {
+    Reply::Array(elements.split_whitespace().map(Reply::bulk).collect())
+}
+
+#[test]
+fn a_loan_outlasts_pushes_and_pops_but_no_deletion() {
+    for (lines, expected) in [
+        (&[][..], "a"),
+        (&["RPUSH k b"], "a b"),
+        (&["RPUSH k b", "LPOP k"], "a"),
+        (&["DEL k"], ""),
+        (&["UNLINK k", "RPUSH k b"], "b"),
+        (&["RPUSH k b", "RENAME k other"], ""),
+        (&["RPUSH other b", "RENAME other k"], "b"),
+        (&["HSET k f v", "HDEL k f"], ""),
+    ] {
+        let after = list_after(|shard| lines.iter().for_each(|line| _ = shard.run(line)));
+        assert_eq!(after, list(expected), "{lines:?}");
+    }
+    for (first, expected) in [("EXISTS k", "a"), ("DEL k", "")] {
+        let after = list_after(|shard| {
+            [first, "RPUSH k b"].into_iter().for_each(|line| _ = shard.run(line));
+            shard.borrow("BLPOP k 0", "later");
+        });
+        assert_eq!(after, list(expected));
+    }
+}
+
+#[test]
+fn a_loan_ends_with_a_flush_a_restore_or_a_deletion_across_shards() {
+    let endings: [fn(&mut Shard); 3] = [
+        |shard| {
+            shard.submit(&Flush::command(0, 1));
+            while let Some(flush) = Flush::under_way(&shard.cells) {
+                let (sweep, _) = flush.advance(&mut shard.executor, 100, &shard.cells);
+                shard.apply(sweep.effects);
+            }
+        },
+        |shard| {
+            let (backup, gate) = (std::mem::take(&mut shard.cells), Gate::new(0, 1));
+            shard.submit(
+                &gate.change(GateState::Unused, GateState::Loading { restore: 1, file: 1 }),
+            );
+            let cells = backup.iter().map(|(cell, value)| (&cell[..], &value[..]));
+            let cells = cells.filter(|(cell, _)| tag_of_cell(cell).is_some());
+            assert_eq!(shard.submit(&gate.write(1, cells.collect())), Reply::OK);
+        },
+        |shard| {
+            let deletion = Command::parse(&["DEL", "k", "near"], shard.moment()).unwrap();
+            let (reply, ..) = shard.submit_across(&deletion, |key| *key == Key::user(b"k"));
+            assert_eq!(reply, Reply::Int(0));
+        },
+    ];
+    assert_eq!(endings.map(list_after), [""; 3].map(list));
+}
+
+#[test]
+fn only_a_key_that_is_made_anew_gets_its_deadline_back() {
+    let filling = ["ZADD k 1.5 a", "PEXPIRE k 5000"];
+    for (line, ttl_ms) in [("EXISTS k", 5000), ("ZADD k 2 b", -1)] {
+        let mut shard = put_back_after(&filling, "BZPOPMIN k 0", |shard| _ = shard.run(line));
+        assert_eq!(shard.run("ZCOUNT k 1.5 1.5"), Reply::Int(1));
+        assert_eq!(shard.run("PTTL k"), Reply::Int(ttl_ms));
+    }
+}
+
+#[test]
+fn the_loan_of_an_empty_key_leaves_nothing_behind() {
+    let mut shard = Shard::default();
+    shard.run("RPUSH k a");
+    shard.borrow("BLPOP k 0", "token");
+    shard.now_ms += 2 * limits::LOAN_MS;
+    shard.sweep();
+    assert!(shard.cells.keys().all(|cell| tag_of_cell(cell).is_none()));
+}

@@ -1,0 +1,210 @@
+//! A blocking pop's element reaches one caller or stays in its key, however the wait is disturbed.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use onetrip_lab::resp::{Client, Value};
+use onetrip_lab::{Fault, Slowness, UpOptions};
+
+use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
+use crate::queues::{answer, block, wait_for_blocked};
+use crate::transactions::say;
+
+pub const LEADER: &str = "us-east-1";
+const WEST: &str = "us-west-1";
+pub const FAR: &str = "eu-1";
+
+/// Tokens are kept for 8 s.
+pub fn start() -> TestCluster {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        ..options.set("leader_regions", "us-east").set("once_ttl_s", 4)
+    });
+    cluster.wait_until("us-east leads all", |status| {
+        status.is_whole() && status.leaders().iter().all(|node| node.name == LEADER)
+    });
+    cluster
+}
+
+fn push(cluster: &TestCluster, key: &str, job: &str) {
+    cluster.insist(LEADER, &["ONCE", job, "PX", "600000", "RPUSH", key, job]);
+}
+
+fn jobs(cluster: &TestCluster, key: &str) -> String {
+    cluster.insist(LEADER, &["LRANGE", key, "0", "-1"]).to_string()
+}
+
+fn outlive_tokens(cluster: &TestCluster, tag: &str) {
+    cluster.insist(LEADER, &["ONCE", "probe", "SET", &format!("{{{tag}}}:probe"), "1"]);
+    eventually("the tokens have gone", || {
+        (cluster.insist(LEADER, &["ONCEUSED", "probe", tag]) == Value::Int(0)).then_some(())
+    });
+}
+
+fn send(client: &mut Client, lines: &[&str]) {
+    lines.iter().for_each(|line| client.send(&Vec::from_iter(line.split(' '))));
+    client.flush().unwrap();
+}
+
+#[track_caller]
+fn assert_served_or_kept(cluster: &TestCluster, waiter: &mut Client, key: &str, job: &str) {
+    let reply = waiter.receive().unwrap();
+    if reply == Value::Nil || is_unsettled(&reply) {
+        eventually(&format!("{key} has the job, since its waiter got {reply}"), || {
+            (jobs(cluster, key) == format!("[{job:?}]")).then_some(())
+        });
+    } else {
+        assert_eq!(reply.to_string(), format!("[{key:?}, {job:?}]"));
+        assert_eq!(jobs(cluster, key), "[]");
+    }
+}
+
+#[test]
+fn a_connection_that_has_ended_takes_nothing() {
+    let cluster = start();
+    let mut killed = cluster.client(FAR);
+    let id = say(&mut killed, &["CLIENT ID"]).remove(0);
+    send(&mut killed, &["BLPOP killed 0"]);
+    wait_for_blocked(&cluster, FAR, 1);
+    cluster.insist(FAR, &["CLIENT", "KILL", "ID", &id]);
+    killed.receive().unwrap_err();
+    push(&cluster, "killed", "a");
+
+    let mut buried = block(&cluster, FAR, "buried", "BLPOP buried 0");
+    (0..16).for_each(|_| buried.send(&["SET", "save", &"x".repeat(1 << 19)]));
+    buried.flush().unwrap();
+    drop(buried);
+    push(&cluster, "buried", "b");
+    wait_for_blocked(&cluster, FAR, 0);
+    assert_eq!(["killed", "buried"].map(|key| jobs(&cluster, key)), [r#"["a"]"#, r#"["b"]"#]);
+}
+
+#[test]
+fn a_paused_nodes_waiters_take_nothing_then_or_later() {
+    let cluster = start();
+    let mut timed = block(&cluster, FAR, "q", "BLPOP {q}timed 8");
+    let gone = ["BLMOVE {q}moved {q}mine LEFT LEFT 0", "ONCE gone BLPOP {q}kept 0"]
+        .map(|pop| block(&cluster, FAR, "q", pop));
+    let mut left = block(&cluster, FAR, "q", "ONCE pop BLPOP {q}left 0");
+    cluster.apply(Fault::Pause { nodes: vec![FAR.into()] });
+    drop(gone);
+    for job in ["timed", "moved", "kept", "left"] {
+        push(&cluster, &format!("{{q}}{job}"), job);
+    }
+    let repeat = cluster.insist(WEST, &["ONCE", "pop", "BLPOP", "{q}left", "0"]);
+    assert_eq!(repeat.to_string(), r#"["{q}left", "left"]"#);
+    outlive_tokens(&cluster, "q");
+    push(&cluster, "{q}left", "second");
+    cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
+    assert!(left.receive().unwrap().is_error("UNKNOWN"));
+    assert_served_or_kept(&cluster, &mut timed, "{q}timed", "timed");
+    wait_for_blocked(&cluster, FAR, 0);
+    assert_eq!(
+        ["{q}moved", "{q}kept", "{q}left"].map(|key| jobs(&cluster, key)),
+        [r#"["moved"]"#, r#"["kept"]"#, r#"["second"]"#]
+    );
+}
+
+#[test]
+fn an_element_outlasts_a_long_cut_that_begins_as_it_is_taken() {
+    let cluster = start();
+    let mut waiter = block(&cluster, FAR, "q", "BLPOP q 0");
+    // The waiter accepts at once, but the pop's reply waits for a follower's disk.
+    let slowness = Slowness { fsync: 700, ..Slowness::default() };
+    cluster.apply(Fault::Slow { nodes: vec![WEST.into(), FAR.into()], slowness });
+    let mut pusher = cluster.client(LEADER);
+    send(&mut pusher, &["ONCE first PX 600000 RPUSH q first"]);
+    sleep(Duration::from_millis(350));
+    cluster.apply(Fault::cut(["eu"], false));
+    push(&cluster, "q", "first");
+    outlive_tokens(&cluster, "q");
+    cluster.apply(Fault::Heal);
+    assert_served_or_kept(&cluster, &mut waiter, "q", "first");
+}
+
+#[test]
+fn a_repeat_that_waits_beside_its_first_send_gets_the_same_element() {
+    let cluster = TestCluster::on("three-regions");
+    let mut sends = [FAR, WEST].map(|node| block(&cluster, node, "q", "ONCE pop BLPOP q 0"));
+    push(&cluster, "q", "a");
+    assert_eq!(sends.each_mut().map(answer), [r#"["q", "a"]"#; 2]);
+}
+
+#[test]
+fn an_element_goes_back_with_its_time_to_live() {
+    let cluster = start();
+    push(&cluster, "q", "a");
+    cluster.insist(LEADER, &["EXPIRE", "q", "1000"]);
+    hang_up_behind(&cluster, &["BLPOP q 0"]);
+    assert!(cluster.insist(LEADER, &["TTL", "q"]).int().unwrap() > 0);
+}
+
+/// The node finds the commands and the hang-up in its socket together.
+fn hang_up_behind(cluster: &TestCluster, lines: &[&str]) {
+    let mut caller = cluster.client(FAR);
+    say(&mut caller, &["CLIENT SETNAME hasty"]);
+    cluster.apply(Fault::Pause { nodes: vec![FAR.into()] });
+    send(&mut caller, lines);
+    drop(caller);
+    cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
+    eventually("the connection has ended", || (!cluster.lists(FAR, "hasty")).then_some(()));
+    wait_for_blocked(cluster, FAR, 0);
+}
+
+#[test]
+fn a_batch_that_is_given_up_returns_its_element_once() {
+    let cluster = TestCluster::on("three-regions");
+    push(&cluster, "q", "a");
+    eventually("the first send has run", || {
+        say(&mut cluster.client(FAR), &["BATCH t 1", "BLPOP q 0"])[1]
+            .contains("\"a\"")
+            .then_some(())
+    });
+    hang_up_behind(&cluster, &["BATCH t 1 AGAIN 1 0", "BLPOP q 0", "QUIT"]);
+    assert_eq!(jobs(&cluster, "q"), "[]");
+    for _ in 0..2 {
+        hang_up_behind(&cluster, &["BATCH t 1 AGAIN 1 0", "BLPOP q 0", "QUIT t"]);
+        assert_eq!(jobs(&cluster, "q"), r#"["a"]"#);
+    }
+}
+
+#[test]
+fn a_pop_behind_another_in_a_batch_gets_its_whole_time() {
+    let cluster = TestCluster::on("single-node");
+    let client = &mut cluster.client(&cluster.names()[0]);
+    let began = Instant::now();
+    let replies = say(client, &["BATCH t 2 AGAIN 30000 1", "BLPOP a 30", "BLPOP b 1"]);
+    assert_eq!(replies[2], Value::Nil.to_string());
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
+fn a_waiter_is_served_although_another_of_its_keys_has_got_another_type() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    for [first, second] in [["{q}a", "{q}b"], ["a", "b"]] {
+        let mut waiter = block(&cluster, node, second, &format!("BLPOP {first} {second} 0"));
+        cluster.insist(node, &["SET", first, "text"]);
+        cluster.insist(node, &["ONCE", "job", "RPUSH", second, "job"]);
+        assert_eq!(answer(&mut waiter), format!(r#"[{second:?}, "job"]"#));
+    }
+}
+
+#[test]
+fn a_rollback_ends_every_wait_also_at_a_paused_node() {
+    let cluster = start();
+    let tool = |args: &[&str]| outcome(&mut cluster.tool(&[LEADER], args)).unwrap();
+    push(&cluster, "q", "a");
+    tool(&["backup", "--to", "backup"]);
+    cluster.insist(LEADER, &["DEL", "q"]);
+    let waiters = [WEST, FAR].map(|node| block(&cluster, node, "q", "BLPOP q 0"));
+    cluster.apply(Fault::Pause { nodes: vec![FAR.into()] });
+    // Its line closes, so the leader can tell it nothing.
+    sleep(Duration::from_secs(6));
+    tool(&["restore", "--from", "backup", "--replace"]);
+    cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
+    for mut waiter in waiters {
+        assert!(waiter.receive().unwrap().is_error("TRYAGAIN"));
+    }
+    assert_eq!(jobs(&cluster, "q"), r#"["a"]"#);
+}

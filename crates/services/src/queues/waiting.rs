@@ -1,0 +1,212 @@
+//! A pop's time in line: it follows each key's leader, and decides whether to accept an offer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use onetrip_commands::restore::{Gate, GateState, Inspection, RESTORING};
+use onetrip_commands::{Command, Reply, blocking};
+use onetrip_driver::Uptime;
+use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::version::Version;
+use rand::seq::IndexedRandom;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::caller::Caller;
+use super::waiters::{Call, Interruption, RETRY_AFTER, Waiters, final_reply};
+use crate::message::{Answer, Message, Wait};
+
+/// How often a waiter that is in doubt reads its token, at the least.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// A wait that ends sooner than this share of a timeout need not read its shard's gate.
+const FIRST_LOOK_IN_A_TIMEOUT: u32 = 20;
+const MAY_HAVE_MISSED_RESTORE: &str = "this node was out of touch as the wait began";
+
+/// What a pop hears from its place in one key's line.
+enum News {
+    /// An element has come. The place was taken at that time. Dropping the sender declines.
+    Offer(Uptime, oneshot::Sender<()>),
+    /// The try of an accepted offer has found nothing.
+    Missed,
+    /// The place is lost, and is being taken again.
+    Lost,
+}
+
+/// The gate of one of the pop's shards, and a time at which no restore had changed it yet.
+struct Sighting {
+    gate: Option<GateState>,
+    at: Uptime,
+}
+
+impl Call {
+    /// Gives the reply of the try that has served the pop.
+    pub(super) async fn wait_in_lines(&mut self) -> Result<Bytes, Interruption> {
+        let is_asked_first = self.client().version().has(Version::V0_5);
+        // Leaders of 0.4.0 may run a try at any time.
+        self.open_tries += usize::from(!is_asked_first);
+        let (mut places, (sender, news)) = (JoinSet::new(), mpsc::channel(1));
+        for source in self.request.pop.sources() {
+            let place = Place {
+                waiters: self.waiters.clone(),
+                wait: Wait { source, since: self.since, attempt: self.attempt.clone() },
+                request: if is_asked_first { Message::Join } else { Message::Wait },
+                caller: self.caller.clone(),
+                news: sender.clone(),
+            };
+            places.spawn(place.keep());
+        }
+        tokio::select! {
+            biased;
+            Some(Ok(reply)) = places.join_next() => {
+                let reply = Some(reply).filter(|reply| *reply != Gate::refusal());
+                reply.ok_or(Interruption::Failed(RESTORING))
+            }
+            Err(interruption) = self.follow(news) => Err(interruption),
+        }
+    }
+
+    async fn follow(&mut self, mut news: mpsc::Receiver<News>) -> Result<(), Interruption> {
+        let mut seen = Sighting { gate: None, at: self.request.sent.time() };
+        loop {
+            let (longest, look_every) = (self.client().request_timeout(), self.look_every());
+            let until_look = [
+                seen.gate.is_none().then(|| (longest / FIRST_LOOK_IN_A_TIMEOUT, seen.at)),
+                self.is_in_doubt().then_some((look_every, self.unused_at)),
+            ];
+            let [gate_in, token_in] = until_look.map(|due| {
+                due.map_or(Duration::MAX, |(after, last)| after.saturating_sub(last.elapsed()))
+            });
+            match timeout(gate_in.min(token_in), news.recv()).await.ok().flatten() {
+                None if gate_in < token_in => self.look_at_gate(&mut seen).await?,
+                None | Some(News::Lost) => self.look_at_token().await?,
+                Some(News::Missed) => self.open_tries -= 1,
+                Some(News::Offer(joined, acceptance)) => {
+                    // A restore keeps the gates shut for a timeout, and ends the waits in line.
+                    if joined >= seen.at + longest / 2 {
+                        self.look_at_gate(&mut seen).await?;
+                    }
+                    // The try's stamp must lie within the life of any use of the token.
+                    if !self.is_in_doubt() || self.unused_at.elapsed() >= 2 * look_every {
+                        self.look_at_token().await?;
+                    }
+                    if self.caller.may_take().await {
+                        self.open_tries += 1;
+                        _ = acceptance.send(());
+                    }
+                }
+            }
+        }
+    }
+
+    fn look_every(&self) -> Duration {
+        LOOK_EVERY.min(self.life() / 2)
+    }
+
+    /// Renews [`Call::unused_at`].
+    async fn look_at_token(&mut self) -> Result<(), Interruption> {
+        if !self.is_in_doubt() {
+            self.unused_at = Uptime::now();
+            return Ok(());
+        }
+        let (asked, is_used) = self.read(blocking::is_token_used(&self.attempt)).await;
+        if is_used != Reply::Int(0) {
+            return Err(Interruption::Served);
+        }
+        if self.may_be_forgotten() {
+            return Err(Interruption::Forgotten);
+        }
+        self.unused_at = asked;
+        Ok(())
+    }
+
+    /// Fails if a restore may have begun since the first try.
+    async fn look_at_gate(&self, seen: &mut Sighting) -> Result<(), Interruption> {
+        let shards = self.client().map().shards();
+        let gate = Gate::new(self.attempt.keys[0].shard(shards), shards);
+        let (asked, reply) = self.read(gate.state()).await;
+        let gate = Inspection::from_reply(&reply).map(|inspection| inspection.state);
+        if gate.is_none_or(GateState::is_incomplete) || seen.gate.is_some() && seen.gate != gate {
+            return Err(Interruption::Failed(RESTORING));
+        }
+        let is_late = seen.gate.is_none() && seen.at.elapsed() >= self.client().request_timeout();
+        if is_late && gate != Some(GateState::Unused) {
+            return Err(Interruption::Failed(MAY_HAVE_MISSED_RESTORE));
+        }
+        *seen = Sighting { gate, at: asked };
+        Ok(())
+    }
+
+    /// Also gives a time before the read.
+    async fn read(&self, command: Command) -> (Uptime, Reply) {
+        loop {
+            let asked = Uptime::now();
+            if let Some(reply) = final_reply(self.client().submit(command.clone()).await) {
+                return (asked, Reply::decode(&reply));
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+/// A pop's place in the line for one key.
+struct Place {
+    waiters: Arc<Waiters>,
+    wait: Wait,
+    request: fn(u64, Wait) -> Message,
+    caller: Caller,
+    news: mpsc::Sender<News>,
+}
+
+impl Place {
+    /// Follows the key's leader until it has served the wait.
+    async fn keep(self) -> Bytes {
+        let Waiters { node, leaders, .. } = &*self.waiters;
+        let shard = self.wait.source.key.shard(node.client.map().shards());
+        loop {
+            let leader = *leaders.lock().entry(shard).or_insert_with(|| node.owner(shard));
+            let named = match self.wait_at(leader).await {
+                Ok(reply) => return reply,
+                Err(named) => named,
+            };
+            let map = node.client.map();
+            let next = named.or_else(|| map.owners(shard).choose(&mut rand::rng()).copied());
+            // Another waiter may have found the leader meanwhile.
+            if let Some(known) = leaders.lock().get_mut(&shard).filter(|it| **it == leader) {
+                *known = next.expect("a shard has owners");
+            }
+            // If other news is waiting, the next regular look will do.
+            _ = self.news.try_send(News::Lost);
+        }
+    }
+
+    /// The error names the node to try next, if one is known.
+    async fn wait_at(&self, leader: NodeId) -> Result<Bytes, Option<NodeId>> {
+        let line = self.waiters.node.line_to(leader);
+        line.wait_for_room().await;
+        let joined = Uptime::now();
+        let mut place = line.request(|number| (self.request)(number, self.wait.clone()));
+        loop {
+            match place.next().await.ok_or(None)? {
+                Answer::Served(reply) => return Ok(reply),
+                Answer::Elsewhere(named) => return Err(named),
+                Answer::Missed => _ = self.news.send(News::Missed).await,
+                Answer::Offer => {
+                    let (acceptance, is_accepted) = oneshot::channel();
+                    _ = self.news.send(News::Offer(joined, acceptance)).await;
+                    if is_accepted.await.is_err() {
+                        break;
+                    }
+                    line.send(&Message::Accept(place.number));
+                }
+            }
+        }
+        // It would hold up the line with every offer that it declined.
+        drop(place);
+        while !self.caller.may_take().await {
+            sleep(RETRY_AFTER).await;
+        }
+        Err(Some(leader))
+    }
+}
