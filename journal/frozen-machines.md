@@ -27,20 +27,42 @@ third gap: service needs a majority of the regions, but the date needed a majori
 At first witnesses refused every old request, to keep them from parsing any. That took writes off
 the fast path for no reason in six scenarios and three tests, so we narrowed it.
 
+## A leader that has heard nobody
+
+We first held three cases to be beyond any fix: a woken leader that nobody has replaced, and a write
+that only a woken witness holds, with and without a restart. Until a message reaches it, a woken
+machine's state is that of one which was never frozen, so it must act alike. That is true, but it need
+not act at all. Its fast path has to wait for a round trip anyway, and its own replica is no distance
+away. So that replica can get the request at the end of the trip instead of the beginning.
+
+| Option | Result |
+|---|---|
+| A follower ends the term of a leader that has long been silent. | The leader of a bare majority is elected again, with the entries that it logged on waking. A follower that was merely cut off would depose a sound leader. Not built. |
+| Answers carry dates, and the client disbelieves a reply that is behind them. | That mends reads. A write is already logged, and its repeat gets the stored reply. Not built. |
+| The leader parks conflicts until a majority has answered, and logs corrections of the times to live that it gave. | Three rules on the path of writes, and two saves through its own gateway can still swap. Not built. |
+| Timestamps on links, and the client holds a request back from its own replica until another has answered. | Nothing is ever logged by the old time, so nothing needs correcting. No message of a shard changes. `crates/model/src/freezes.rs` needs each of its parts. Kept. |
+
+The simulator found two faults in the first version. A leader whose followers were all doubted never got
+its own gateway's requests, since those answered no probe. They now answer with term zero. And a freeze
+that was learnt of in small steps, from the heartbeats that had waited, let those old heartbeats confirm
+the old date. Steps within a quarter of a second now count as one sleep.
+
+Timestamps leave out the sender's own sleep. Otherwise a node that had caught up would seem to its peers
+to have run ahead, and they would set each other forward without end.
+
 ## What cannot be closed
 
-Until a message reaches it, a woken machine's state is exactly that of one which was never frozen,
-so it must act alike. That leaves three cases, each within that instant and with a second fault.
+A machine learns of its freeze only from a clock that has run, and that it can compare with its own.
 
-1. It leads, and too few were up to elect another. It logs the write with the old deadline, as it
-   must if writes are to take one round trip. The peer cannot refuse that entry for its date, nor
-   can the leader take it back: the silent replica may have acknowledged it just before the freeze.
-   A cluster of one node never hears anybody, and relies on its clock being set.
-2. Its witness alone lists a write from about the time of the freeze. The write may have completed
-   just before, or been made just after, and the witness's clocks read the same in both. We take it
-   for the second, so in the first the key ends late. That deletes nothing.
-3. It is that only witness and has restarted since, so that nobody remembers the freeze. The key
-   ends early, since the record looks exactly like that of a completed write.
+1. A read that it answers by itself involves no other machine. Asking one would make it an ordinary read.
+2. Machines that are frozen together are just as they would be if no time had passed. If they are a
+   majority, or the whole cluster, they must serve. Two regions of five could ask a third, but a request
+   from one to a leader in the other would then take more than one round trip.
+3. A peer that has restarted has only its wall clock to show. In a bare majority, nobody can tell which
+   of the two wall clocks is the wrong one.
+
+A cluster of one region with several nodes could ask a neighbour. That is not built, since a shard there
+serves without any other node.
 
 ## One clock for each region
 

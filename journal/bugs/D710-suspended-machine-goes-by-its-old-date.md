@@ -16,6 +16,4 @@ so one of them is right.
 
 **Cost.** The two nodes now wait for the third, as they did before H637's fix.
 
-**What still rests on the monotonic clock.** A node that hears fewer than half of the clocks cannot
-tell a suspension from a wrong step, and counts on from its earlier date. And until its first tick
-after it wakes, which is within 20 ms, it may tell that date to a peer that has none.
+The rest is [D1003](D1003-suspended-nodes-keep-their-old-date.md).

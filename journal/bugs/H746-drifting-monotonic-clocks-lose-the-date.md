@@ -24,7 +24,7 @@ applies only where a node would otherwise have no date, and only while it hears 
 `counts_that_drift_out_of_the_bounds_are_moved_back` in `crates/sim/tests/expiry/dates/` fail
 without the fix, and the five seeds pass with it. Its limits are guarded by
 `a_wrong_clock_that_creeps_does_not_take_its_own_count_along`, and by the scenario
-`suspended_machine_does_not_count_on` with the break `CountOutlivesSuspension`.
+`frozen_machine_does_not_count_on` with the break `CountOutlivesSuspension`.
 
 **Cost.** None. Heartbeats keep their form. Counts that both drift over a second out of the bounds
 while the nodes do not hear each other are still dropped. PROMISES.md assumes that monotonic clocks

@@ -33,13 +33,20 @@ pub struct Clock {
     awake_at_start: Duration,
     date_ms: AtomicI64,
     own_ms: AtomicI64,
+    slept_ms: AtomicI64,
 }
 
 impl Default for Clock {
     fn default() -> Clock {
-        let Calendar { date_ms, own_ms } = Calendar::UNSET;
+        let Calendar { date_ms, own_ms, slept_ms } = Calendar::UNSET;
         let (started, awake_at_start) = Uptime::with_time_awake();
-        Clock { started, awake_at_start, date_ms: date_ms.into(), own_ms: own_ms.into() }
+        Clock {
+            started,
+            awake_at_start,
+            date_ms: date_ms.into(),
+            own_ms: own_ms.into(),
+            slept_ms: slept_ms.into(),
+        }
     }
 }
 
@@ -75,9 +82,10 @@ impl Clock {
 
     /// What gives the cluster's date for a [reading](Clock::read).
     pub fn calendar(&self) -> Calendar {
-        // In this order, a step never looks confirmed beside the date from before it.
+        // In this order, no step or sleep looks confirmed beside the date from before it.
+        let slept_ms = self.slept_ms.load(Ordering::Acquire);
         let own_ms = self.own_ms.load(Ordering::Acquire);
-        Calendar { own_ms, date_ms: self.date_ms.load(Ordering::Relaxed) }
+        Calendar { slept_ms, own_ms, date_ms: self.date_ms.load(Ordering::Relaxed) }
     }
 
     /// Takes a calendar that counts the time awake from `later_us` on ours.
@@ -85,6 +93,7 @@ impl Clock {
         let later_ms = (later_us / 1000) as i64;
         self.date_ms.store(calendar.date_ms.saturating_sub(later_ms), Ordering::Relaxed);
         self.own_ms.store(calendar.own_ms.saturating_sub(later_ms), Ordering::Release);
+        self.slept_ms.store(calendar.slept_ms, Ordering::Release);
     }
 
     /// How far the wall clock is ahead of the date that this process goes by, which is zero if the

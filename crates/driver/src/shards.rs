@@ -89,6 +89,7 @@ impl Shards {
         refusals_bytes: usize,
     ) -> Arc<Shards> {
         let (id, region) = (host.client_id(), host.identity().region);
+        let settings = &ClientSettings { own_node: Some(host.identity().node), ..settings.clone() };
         let mut dispatcher = Dispatcher::new(id, region, &map, settings.clone());
         workers.give(&mut dispatcher.outbox().orders);
         let shards = Arc::new(Shards {

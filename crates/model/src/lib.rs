@@ -9,6 +9,7 @@ pub mod check;
 pub mod deadline;
 pub mod direct_acks;
 pub mod forwarding;
+pub mod freezes;
 pub mod local_reads;
 pub mod restarts;
 pub mod shard;
@@ -22,6 +23,7 @@ pub fn all_checks() -> Vec<check::Check> {
         restarts::checks(),
         deadline::checks(),
         forwarding::checks(),
+        freezes::checks(),
         local_reads::checks(),
         tokens::checks(),
         transaction::checks(),

@@ -2,7 +2,7 @@
 
 use onetrip_model::check::{Check, Size};
 use onetrip_model::{
-    deadline, direct_acks, forwarding, local_reads, restarts, shard, tokens, transaction,
+    deadline, direct_acks, forwarding, freezes, local_reads, restarts, shard, tokens, transaction,
 };
 
 fn assert_quick_ones_pass(checks: Vec<Check>) {
@@ -51,4 +51,9 @@ fn forwarding_is_safe_and_needs_each_of_its_rules() {
 #[test]
 fn local_reads_are_linearizable_and_need_each_of_their_rules() {
     assert_quick_ones_pass(local_reads::checks());
+}
+
+#[test]
+fn a_frozen_leader_is_safe_and_needs_each_of_its_rules() {
+    assert_quick_ones_pass(freezes::checks());
 }

@@ -5,8 +5,8 @@
 //! counts on from the cluster's date by its monotonic clock.
 //!
 //! When a wall clock steps, the host cannot tell whether that clock is wrong or the monotonic one
-//! has stood still, as it does in a machine that is suspended. So it knows no date until it has
-//! heard from the others again.
+//! has stood still, as it does in a machine that is frozen. So it knows no date until it has heard
+//! from the others again. Nor does it after a sleep, whose length may be wrong.
 
 use onetrip_commands::CommandRef;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,11 @@ impl Span {
         let low_ms = offset_ms(date_ms, arrived_us);
         Some(Span { low_ms, high_ms: low_ms + (round_trip_us / 1000) as i64 })
             .filter(|span| span.is_narrow())
+    }
+
+    /// The same clock's, after this host has slept for so long.
+    pub fn later_by(self, slept_ms: i64) -> Span {
+        Span { low_ms: self.low_ms + slept_ms, high_ms: self.high_ms + slept_ms }
     }
 
     /// Whether it is tight enough to go by.
@@ -124,16 +129,20 @@ pub struct Calendar {
     pub date_ms: OffsetMs,
     /// The offset of the host's own wall clock. It is the same if that clock is right.
     pub own_ms: OffsetMs,
+    /// For how long the host had slept by then.
+    pub slept_ms: i64,
 }
 
 impl Calendar {
     /// That of a host which has heard nothing. No clock has these offsets.
-    pub const UNSET: Calendar = Calendar { date_ms: i64::MIN, own_ms: i64::MIN };
+    pub const UNSET: Calendar = Calendar { date_ms: i64::MIN, own_ms: i64::MIN, slept_ms: 0 };
 
     /// The cluster's date, if it is known. `clocks` are the host's own, uncorrected.
     pub fn date_ms(self, clocks: Now) -> Option<u64> {
         let own_ms = offset_ms(clocks.wall_ms, clocks.awake_us());
-        if is_near(own_ms, self.date_ms) || broken(Break::OwnDateIsTrusted) {
+        if !is_near(self.slept_since_ms(clocks), 0) {
+            None
+        } else if is_near(own_ms, self.date_ms) || broken(Break::OwnDateIsTrusted) {
             Some(clocks.wall_ms)
         } else {
             is_near(own_ms, self.own_ms).then(|| self.guess_ms(clocks))
@@ -155,10 +164,15 @@ impl Calendar {
     }
 
     fn guess_ms(self, clocks: Now) -> u64 {
-        match self == Calendar::UNSET {
+        match self.date_ms == Calendar::UNSET.date_ms {
             true => clocks.wall_ms,
-            false => (clocks.awake_us() / 1000).saturating_add_signed(self.date_ms),
+            false => (clocks.awake_us() / 1000)
+                .saturating_add_signed(self.date_ms + self.slept_since_ms(clocks)),
         }
+    }
+
+    fn slept_since_ms(self, clocks: Now) -> i64 {
+        clocks.slept_us as i64 / 1000 - self.slept_ms
     }
 
     /// Takes it that the cluster's date lies in `span`, while the own wall clock has `own_ms`.

@@ -1,6 +1,6 @@
 //! Puts a [deadline](crate::deadline) in terms of another process's monotonic clock.
 //!
-//! A machine that is suspended or frozen counts no time meanwhile, so its writes wake up with as
+//! A machine that is frozen counts no time until a peer tells it, so its writes wake up with as
 //! much time left as they had. They are harmless while it goes by its old reading of the other
 //! clock, by which they are overdue. So a new reading must show what was lost, and comes with the
 //! date for that. The date can only bring deadlines forward, so a wrong one costs a `TRYAGAIN`.
@@ -11,9 +11,13 @@ use crate::sabotage::{Break, broken};
 
 /// A client asks for a new reading of another's clock this often.
 const READ_EVERY_US: u64 = 2_000_000;
-/// Two monotonic clocks are taken to differ in speed by at most one part in this many. NTP slews a
-/// clock by at most one in 2,000.
+/// Two monotonic clocks are taken to differ in speed by at most one part in this many.
 const DRIFT_DIVISOR: u64 = 1_000;
+
+/// The least that a monotonic clock counts while another counts `passed_us`.
+pub(crate) fn less_drift_us(passed_us: u64) -> u64 {
+    passed_us - passed_us / DRIFT_DIVISOR
+}
 
 /// What is known of another process's monotonic clock: a time that it has surely reached. A reading
 /// that was long on its way is still safe, and only brings deadlines forward.
@@ -47,7 +51,7 @@ impl Reading {
     fn reached_ms(self, by_us: u64) -> u64 {
         by_us
             .checked_sub(self.heard_us)
-            .map_or(0, |passed_us| self.ms + (passed_us - passed_us / DRIFT_DIVISOR) / 1000)
+            .map_or(0, |passed_us| self.ms + less_drift_us(passed_us) / 1000)
     }
 }
 

@@ -252,10 +252,14 @@ breaks! {
     PeersDateBearsOutClock,
     /// A clock that has just stepped counts beside what the others said before that.
     ClocksOfTwoMomentsAgree,
-    /// A node whose peers have no date counts on from its own, though it may have been suspended.
+    /// A node whose peers have no date counts on from its own, though it may have been frozen.
     CountOutlivesSuspension,
     /// A node keeps its date, though a peer's monotonic clock shows that its own have stood still.
     FreezeGoesUnnoticed,
+    /// A client sends a request to the leader on its own machine before any other has answered.
+    OwnLeaderRunsAtOnce,
+    /// It does so with the witness on its own machine.
+    OwnWitnessRecordsAtOnce,
     /// It keeps its date beside a peer's that is later.
     FrozenCountIsKept,
     /// A leader runs requests while it does not know the date.

@@ -7,7 +7,7 @@ use onetrip_commands::late;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
-use crate::ids::Regions;
+use crate::ids::{NodeId, Regions};
 use crate::lease::LEAST_REQUEST_TIMEOUT_US;
 use crate::raise::Raise;
 use crate::version::{ActiveVersion, Version};
@@ -252,6 +252,8 @@ impl ReplicaSettings {
 /// The settings of one client. Bounds are for one shard.
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
+    /// The node whose process the client is part of.
+    pub own_node: Option<NodeId>,
     /// Which forms may be sent and stored.
     pub version: ActiveVersion,
     /// How writes complete.
@@ -319,6 +321,7 @@ impl ClientSettings {
 impl Default for ClientSettings {
     fn default() -> ClientSettings {
         ClientSettings {
+            own_node: None,
             version: ActiveVersion::new(Version::NEWEST),
             write_path: WritePath::Best,
             local_reads: LocalReads::Off,

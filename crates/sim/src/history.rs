@@ -5,7 +5,7 @@
 //! is needed. *Leases* are overwritten, deleted and expired.
 
 use std::fmt;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 /// A position in [`History::operations`], and the value that the operation writes.
 pub type OpId = usize;
@@ -126,9 +126,6 @@ pub struct History {
     pub operations: Vec<Operation>,
     /// In the order sent.
     pub sends: Vec<Send>,
-    /// The freezes of leaders that nobody replaced, in order. They put off the deadlines of the
-    /// sends that were under way, which is a known issue.
-    pub uncounted_us: Vec<Range<u64>>,
     now: Moment,
 }
 
@@ -179,19 +176,9 @@ impl History {
     pub fn deadline(&self, operation: OpId) -> Option<Moment> {
         let writes = self.operations[operation].steps.iter().any(|step| step.action.writes());
         let sends = self.sends_of(operation).filter(|send| writes && !send.was_refused());
-        let deadline_us = sends.map(|send| self.deadline_us(send)).max()?;
+        let deadline_us = sends.map(|send| *send.valid_us.end()).max()?;
         let next = self.sends.partition_point(|send| *send.valid_us.start() <= deadline_us);
         Some(self.sends.get(next)?.at - 1)
-    }
-
-    fn deadline_us(&self, send: &Send) -> u64 {
-        let (sent_us, mut deadline_us) = send.valid_us.clone().into_inner();
-        for freeze in &self.uncounted_us {
-            if sent_us <= freeze.end && freeze.start <= deadline_us {
-                deadline_us = deadline_us.saturating_add(freeze.end - freeze.start);
-            }
-        }
-        deadline_us
     }
 
     /// Its first acknowledgement, and what that said.

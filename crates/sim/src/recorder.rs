@@ -107,10 +107,8 @@ impl Recorder {
         // A connection does not outlive its gateway.
         let life = u64::from(world.gateways[caller.gateway].life);
         let stream = life << 48 | (caller.gateway as u64) << 32 | caller.stream;
-        let deadline_us = match world.env.setup.clock_drift {
-            0 => world.env.now_us + world.gateways[caller.gateway].timeout_us,
-            _ => u64::MAX,
-        };
+        let timeout_us = world.gateways[caller.gateway].timeout_us;
+        let deadline_us = world.env.setup.deadline_us(world.env.now_us, timeout_us);
         let send = self.history.record_send(operation, stream, world.env.now_us..=deadline_us);
         let Caller { gateway, stream } = caller;
         world.env.coverage.add(Stat::Scripts, matches!(form, Form::Script { .. }).into());
@@ -211,10 +209,8 @@ impl Recorder {
             .env
             .note(format_args!("ANSWER {} {outcome:?} {how:?}", self.history.describe(operation)));
         world.env.coverage.add(Stat::WatchesFailed, (outcome == Outcome::Done(Vec::new())).into());
-        let since_us = world.oldest_date_us(self.manners[operation].first_sent_us);
-        let clocks_ms = world.clocks_since(since_us);
+        let clocks_ms = world.clocks_since(self.manners[operation].first_sent_us);
         self.history.record_answer(send, outcome, clocks_ms, world.clock_spread_ms());
-        self.history.uncounted_us = world.uncounted_us();
         Ok(())
     }
 

@@ -70,7 +70,7 @@ fn led_by_region(world: &World) -> [usize; 5] {
 
 fn health_seen_by(world: &World, node: NodeId) -> Health {
     let machine = &world.machines[usize::from(node)];
-    machine.process.as_ref().unwrap().node.health(machine.clock.read(world.env.now_us).mono_us)
+    machine.process.as_ref().unwrap().node.health(machine.clock.read(world.env.now_us).awake_us())
 }
 
 fn at_peak(story: impl FnOnce(&mut World)) {

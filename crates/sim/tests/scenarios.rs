@@ -47,23 +47,13 @@ fn a_region_that_returns_makes_up_for_one_that_was_stopped() {
     assert!(text.split_once("\nend\n").unwrap().0.contains("-> length 1"), "it waits");
 }
 
-/// A known issue. No other leader can be elected, so the term's clock loses the time of the freeze.
+/// A known issue. Both machines are just as they would be if no time had passed.
 #[test]
-#[should_panic(expected = "Deadline")]
-fn a_frozen_leader_of_a_bare_majority_runs_no_overdue_write() {
-    let script = "cluster regions=3 idle_cutoffs=yes\ncrash n2\nwait 3s\n\
-                  hold Execute from=c1\ndrop Record from=c1\nc1 append old to x\nwait 100ms\n\
-                  crash c1\nfreeze n0 12s\nwait 1500ms\nc0 append new to x\nwait 1500ms\n\
-                  allow Execute\nwait 1s\nend\n";
-    scenario::perform(script, false).verdict.unwrap();
-}
-
-/// The same known issue: until it hears another node's clock, it goes by its old date.
-#[test]
-#[should_panic(expected = "Serializable")]
-fn a_frozen_leader_of_a_bare_majority_shows_no_expired_key() {
-    let script = "cluster regions=3 idle_cutoffs=yes\ncrash n2\nwait 3s\n\
-                  c1 lease red for 2s in x\nwait 500ms\ndrop NodeHeartbeat to=n0\n\
-                  freeze n0 8s\nwait 300ms\nc1 read x\nwait 1s\nend\n";
-    scenario::perform(script, false).verdict.unwrap();
+#[should_panic(expected = "it is shown")]
+fn a_majority_that_is_frozen_together_shows_no_expired_key() {
+    let script = "cluster regions=3 idle_cutoffs=yes gateways_in_nodes=yes\ncrash n2\nwait 3s\n\
+                  c1 lease red for 2s in x\nwait 500ms\nfreeze n0,n1 8s\nc0 read x\nwait 1s\n\
+                  ---\n\nend\n";
+    let text = scenario::perform(script, false).text;
+    assert!(text.contains("c0 read x -> nil"), "it is shown");
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::node::Receipt;
+use onetrip_protocol::node::{Receipt, Timestamp};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
@@ -47,6 +47,7 @@ pub(crate) async fn run(
         output: Frames::default(),
         written: 0,
         shown: None,
+        stamped: None,
         looked_at: std::time::Instant::now(),
         looks_with_unsent: 0,
         read_bytes: MIN_READ_BYTES,
@@ -112,6 +113,8 @@ struct Connection {
     written: usize,
     /// The last receipt that this connection has carried.
     shown: Option<Receipt>,
+    /// The last timestamp.
+    stamped: Option<Timestamp>,
     /// When the kernel was last asked for unsent bytes, and how many times in a row it has had
     /// some.
     looked_at: std::time::Instant,
@@ -141,6 +144,10 @@ impl Connection {
                 let payload = self.decompressor.expand(payload)?;
                 if let Some(receipt) = receipts::parse(&payload)? {
                     peer.iter().for_each(|(node, receipts)| receipts.check(*node, receipt));
+                } else if let Some(stamp) = receipts::parse_timestamp(&payload)? {
+                    if let Some((node, receipts)) = peer {
+                        receipts.timekeeper().inspect(|it| it.hear(*node, stamp));
+                    }
                 } else if !payload.is_empty() {
                     self.owes_answer = true;
                     receive(Frame::parse(payload)?)?;
@@ -195,9 +202,20 @@ impl Connection {
                 writer.thread.is_short_of_cores() && self.looks_with_unsent < CONGESTED_AFTER_LOOKS;
             compressor.compress(&mut self.output.bytes);
         }
+        self.put_timestamp_first();
         self.put_receipt_first();
         self.write_output(cx)?;
         Ok(true)
+    }
+
+    fn put_timestamp_first(&mut self) {
+        if !self.output.bytes.is_empty()
+            && let Some((_, receipts)) = &self.stream.peer
+            && let Some(stamp) = receipts.timekeeper().and_then(|it| it.show())
+            && self.stamped.replace(stamp) != Some(stamp)
+        {
+            self.output.bytes.splice(..0, receipts::frame_of_timestamp(stamp));
+        }
     }
 
     /// A receipt changes with each heartbeat, so this moves the output some ten times a second.

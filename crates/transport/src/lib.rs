@@ -61,7 +61,7 @@ pub use io_pool::{IoPool, IoThread};
 pub use joining::listen_before_joining;
 pub use link::Link;
 pub use log_limiter::LogLimiter;
-pub use receipts::Receipts;
+pub use receipts::{Receipts, Timekeeper};
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User,

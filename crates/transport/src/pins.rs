@@ -33,5 +33,7 @@ fn pins_links() {
     pins.bytes("frame", "start-of-compressed", &frame[HEADER_BYTES..][..1 + HEADER_BYTES]);
     let receipt = onetrip_protocol::node::Receipt { boot: 1, lsn: 2, sent_us: Some(3) };
     pins.bytes("frame", "receipt", crate::receipts::frame_of(receipt));
+    let stamp = onetrip_protocol::node::Timestamp::new(7, 1_230_000);
+    pins.bytes("frame", "timestamp", crate::receipts::frame_of_timestamp(stamp));
     pins.check();
 }

@@ -3,20 +3,31 @@
 //! A welcome has the dialer's, so that a dialer hears an objection before it sends anything. That
 //! covers every connection that has carried data since a snapshot, since a revert breaks those. An
 //! idle one survives it. So a link also sends the receiver's receipt, whenever that has changed, in
-//! a frame of its own ahead of the next messages.
+//! a frame of its own ahead of the next messages. It sends its own node's [`Timestamp`] likewise.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use onetrip_protocol::codec::{self, Malformed};
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::Receipt;
+use onetrip_protocol::node::{Receipt, Timestamp};
 use parking_lot::RwLock;
+use serde::Serialize;
 
 use crate::frame::{self, HEADER_BYTES};
 
 /// The first byte of a payload that is a receipt. No item begins with it.
 const RECEIPT: u8 = 3;
+/// The same for a timestamp.
+const TIMESTAMP: u8 = 11;
+
+/// The clock of a node, as its links use it.
+pub trait Timekeeper: Send + Sync {
+    /// What is to go ahead of the messages that are sent now, if anything.
+    fn show(&self) -> Option<Timestamp>;
+    /// Takes a peer's timestamp. No message behind it is delivered until this returns.
+    fn hear(&self, from: NodeId, stamp: Timestamp);
+}
 
 type Check = Box<dyn Fn(NodeId, Receipt) + Send + Sync>;
 
@@ -25,6 +36,7 @@ type Check = Box<dyn Fn(NodeId, Receipt) + Send + Sync>;
 pub struct Receipts {
     for_peers: RwLock<HashMap<NodeId, Receipt>>,
     check: OnceLock<Check>,
+    timekeeper: OnceLock<Arc<dyn Timekeeper>>,
 }
 
 impl Receipts {
@@ -40,6 +52,16 @@ impl Receipts {
         assert!(self.check.set(Box::new(check)).is_ok(), "a node has one check");
     }
 
+    /// Has links carry timestamps from now on. Call this once.
+    pub fn keep_time_with(&self, timekeeper: Arc<dyn Timekeeper>) {
+        assert!(self.timekeeper.set(timekeeper).is_ok(), "a node has one clock");
+    }
+
+    /// `None` until the node has one.
+    pub fn timekeeper(&self) -> Option<&dyn Timekeeper> {
+        self.timekeeper.get().map(Arc::as_ref)
+    }
+
     pub(crate) fn for_peer(&self, node: NodeId) -> Option<Receipt> {
         self.for_peers.read().get(&node).copied()
     }
@@ -50,13 +72,26 @@ impl Receipts {
 }
 
 pub(crate) fn frame_of(receipt: Receipt) -> Vec<u8> {
-    let mut frame = [&[0; HEADER_BYTES][..], &[RECEIPT]].concat();
-    codec::encode_into(&receipt, &mut frame);
+    marked_frame(RECEIPT, &receipt)
+}
+
+pub(crate) fn frame_of_timestamp(stamp: Timestamp) -> Vec<u8> {
+    marked_frame(TIMESTAMP, &stamp)
+}
+
+fn marked_frame(first_byte: u8, content: &impl Serialize) -> Vec<u8> {
+    let mut frame = [&[0; HEADER_BYTES][..], &[first_byte]].concat();
+    codec::encode_into(content, &mut frame);
     frame::write_header(&mut frame);
     frame
 }
 
-/// `None` if the payload holds items.
+/// `None` if the payload is no timestamp.
+pub(crate) fn parse_timestamp(payload: &[u8]) -> Result<Option<Timestamp>, Malformed> {
+    payload.strip_prefix(&[TIMESTAMP]).map(codec::decode).transpose()
+}
+
+/// `None` if the payload is no receipt.
 pub(crate) fn parse(payload: &[u8]) -> Result<Option<Receipt>, Malformed> {
     payload.strip_prefix(&[RECEIPT]).map(codec::decode).transpose()
 }

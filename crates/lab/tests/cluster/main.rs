@@ -42,6 +42,7 @@ mod restore_points;
 mod s3;
 mod salvage;
 mod settings;
+mod sleep;
 mod snapshots;
 mod stale_reads;
 mod starting;

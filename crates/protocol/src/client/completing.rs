@@ -106,6 +106,9 @@ impl<T> ShardClient<T> {
                 }
             }
             ClientBody::Probed { ticket, term } => {
+                if Some(from.node()) != self.settings.own_node {
+                    self.release(ticket, out);
+                }
                 let term = if broken(Break::ProbeAnyTerm) { self.term() } else { term };
                 self.confirm_reads(ticket, from, term, out);
             }

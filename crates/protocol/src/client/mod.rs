@@ -24,6 +24,7 @@ mod deadlines;
 mod encoder;
 mod following;
 mod hints;
+mod holding;
 mod newest;
 mod outcome;
 mod owning;
@@ -58,6 +59,7 @@ use self::deadlines::WriteDeadline;
 use self::encoder::Encoder;
 use self::following::Footprint;
 use self::hints::Hints;
+use self::holding::{HeldRequests, Hold};
 use self::newest::Newest;
 pub(crate) use self::outcome::TOO_MANY_LONG_READS;
 pub use self::outcome::{Completion, Failure, Path, Refusal};
@@ -148,6 +150,7 @@ pub struct ShardClient<T> {
     /// pending read up to it has that voter in its `confirmed`.
     probed: ByVoter<u64>,
     reserve: Reserve,
+    held: HeldRequests,
     hints: Hints,
     admission: Admission,
     answers: Answers,
@@ -191,6 +194,7 @@ impl<T> ShardClient<T> {
             open_reads: Newest::default(),
             awaiting_order: VecDeque::new(),
             reserve: Reserve::default(),
+            held: HeldRequests::new(),
             progress: Progress::default(),
             probed: Default::default(),
             admission: Admission::default(),
@@ -327,7 +331,10 @@ impl<T> ShardClient<T> {
         let (id, kind) = (Id::Read(ticket), Kind::Read { logged_as: None });
         self.begin(now, id, (kind, request), (footprint, read.follows), waiter);
         self.send_request(now, id, out);
-        self.probe_for_new_read(out);
+        // A read that is held has had its probes.
+        if self.next_ticket == ticket + 1 {
+            self.probe_for_new_ticket(out);
+        }
     }
 
     fn begin_write(
@@ -412,6 +419,7 @@ impl<T> ShardClient<T> {
             waiter,
             follows,
             followers: SmallVec::new(),
+            hold: Hold::Unneeded,
             answer: None,
             confirmed: Default::default(),
             began_us: now.mono_us,
@@ -453,6 +461,7 @@ impl<T> ShardClient<T> {
     fn tidy(&mut self) {
         let is_complete = |&mut (_, id): &mut (Index, Id)| self.pending.get(id).is_none();
         while self.awaiting_order.pop_front_if(is_complete).is_some() {}
+        while self.held.pop_front_if(is_complete).is_some() {}
         // While the log is stalled, one request that waits for it keeps all those behind it.
         if self.awaiting_order.len() > 4 * self.pending.len() {
             self.awaiting_order.retain_mut(|it| !is_complete(it));

@@ -5,7 +5,9 @@ use smallvec::SmallVec;
 
 use super::deadlines::WriteDeadline;
 use super::hints::Hint;
+use super::holding::Hold;
 use super::voters::ByVoter;
+use crate::deadline::NEVER_US;
 use crate::forwarding::ForwardId;
 use crate::ids::{ClientId, Regions, Seq};
 use crate::message::{Position, RequestView, ViewVersion, WriteResult};
@@ -44,6 +46,7 @@ pub struct Pending<T> {
     pub follows: SmallVec<[Seq; 2]>,
     /// The requests that follow it. They may be waiting only for it to complete.
     pub followers: SmallVec<[Id; 1]>,
+    pub hold: Hold,
     /// The leader's reply. Invariant: it is of the current view's term.
     pub answer: Option<(WriteResult, Position)>,
     /// Who has recorded the write, or confirmed the read, in the current view's term.
@@ -61,6 +64,20 @@ pub struct Pending<T> {
 }
 
 impl<T> Pending<T> {
+    /// False for the steps that only prepare a transaction's decision, or carry it out.
+    pub fn goes_by_the_time(&self) -> bool {
+        match &self.kind {
+            Kind::Write { deadline, is_read, .. } => *is_read || deadline.at_us != NEVER_US,
+            Kind::Read { .. } => true,
+        }
+    }
+
+    /// Whether it is a write that witnesses may record, and that may give a time to live.
+    pub fn may_give_span(&self) -> bool {
+        matches!(self.kind, Kind::Write { is_read: false, is_unwitnessed: false, .. })
+            && self.write().command.may_give_span()
+    }
+
     /// The request of a write.
     pub fn write(&self) -> RequestView<'_> {
         RequestView::parse(&self.request).expect("the client has encoded it")

@@ -22,11 +22,12 @@ pub enum Reserve {
 }
 
 impl<T> ShardClient<T> {
-    /// Sends the probes of a new read. The leader's value serves as its confirmation.
-    pub(super) fn probe_for_new_read(&mut self, out: &mut Outbox<T>) {
+    /// Sends the probes of a new read, or of a request that is [held](super::holding). The leader's
+    /// value serves as a read's confirmation.
+    pub(super) fn probe_for_new_ticket(&mut self, out: &mut Outbox<T>) {
         if self.reserve == Reserve::Unprobed {
             self.reserve = Reserve::Probed;
-            return self.probe(out, |view, voter| voter != view.leader);
+            return self.probe(out, |view, voter| self.is_probed(view, voter));
         }
         self.reserve = Reserve::Owed;
         let Some(view) = &self.view else { return };
@@ -34,22 +35,31 @@ impl<T> ShardClient<T> {
         let named = view.counted().filter(|&it| it != view.leader && self.is_named(view, it));
         let slowest = named.map(answered).min();
         self.probe(out, |view, voter| {
-            voter != view.leader && (self.is_named(view, voter) || Some(answered(voter)) > slowest)
+            self.is_probed(view, voter)
+                && (self.is_named(view, voter) || Some(answered(voter)) > slowest)
         });
+    }
+
+    /// A leader on another machine may be the nearest that can release a held request.
+    fn is_probed(&self, view: &View, voter: ReplicaId) -> bool {
+        voter != view.leader
+            || !self.held.is_empty() && Some(voter.node()) != self.settings.own_node
     }
 
     /// Call this in each tick.
     pub(super) fn probe_reserve(&mut self, out: &mut Outbox<T>) {
-        if std::mem::take(&mut self.reserve) == Reserve::Owed && self.pending.read_count() > 0 {
+        if std::mem::take(&mut self.reserve) == Reserve::Owed
+            && (self.pending.read_count() > 0 || !self.held.is_empty())
+        {
             self.reserve = Reserve::Probed;
             self.probe(out, |view, voter| voter != view.leader && !self.is_named(view, voter));
         }
     }
 
-    /// Sends the probes of a read that may have lost some.
+    /// Sends the probes of a request that may have lost some.
     pub(super) fn probe_again(&self, id: Id, out: &mut Outbox<T>) {
         let has_value = self.pending.get(id).is_some_and(|read| read.answer.is_some());
-        self.probe(out, |view, voter| voter != view.leader || has_value);
+        self.probe(out, |view, voter| self.is_probed(view, voter) || has_value);
     }
 
     fn is_named(&self, view: &View, voter: ReplicaId) -> bool {

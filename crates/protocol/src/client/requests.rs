@@ -7,7 +7,7 @@ use std::slice::from_ref;
 use super::pending::{Id, Pending};
 use crate::prefetch::prefetch;
 
-/// Values under numbers that rise by one, so that a position in a queue finds each.
+/// Values under numbers that rise, with few gaps, so that a position in a queue finds each.
 ///
 /// Invariant: the queue starts with a value, if it has any.
 pub struct Numbered<V> {
@@ -29,12 +29,13 @@ impl<V> Numbered<V> {
         number.wrapping_sub(self.first) as usize
     }
 
-    /// `number` must be one more than the last.
+    /// `number` must be above the last.
     pub fn insert(&mut self, number: u64, value: V) {
         if self.places.is_empty() {
             self.first = number;
         }
-        assert_eq!(self.place(number), self.places.len());
+        assert!(number >= self.first + self.places.len() as u64);
+        self.places.resize_with(self.place(number), || None);
         let memory = std::mem::replace(&mut self.next, Box::new_uninit());
         self.places.push_back(Some(Box::write(memory, value)));
         self.len += 1;

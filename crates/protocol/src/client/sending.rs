@@ -7,6 +7,7 @@
 
 use super::encoder::unshare;
 use super::hints::Hint;
+use super::holding::Hold;
 use super::pending::{Id, Kind, Pending, Waiter};
 use super::readers::is_readers;
 use super::{Failure, Outbox, ShardClient};
@@ -25,6 +26,7 @@ impl<T> ShardClient<T> {
         if self.view.is_some() {
             pending.sent_us = now.mono_us;
         }
+        let is_held = pending.hold == Hold::Held;
         // Otherwise the leader has it. Asking for the view tells us how far the log has committed.
         if pending.answer.is_none() {
             let newest_hint = match id {
@@ -37,7 +39,7 @@ impl<T> ShardClient<T> {
             }
             self.send_request(now, id, out);
         }
-        if let Id::Read(_) = id {
+        if is_held || matches!(id, Id::Read(_)) {
             self.probe_again(id, out);
         }
     }
@@ -45,13 +47,28 @@ impl<T> ShardClient<T> {
     /// Sends a request to the leader, and a write to its witnesses too. With no view it waits for
     /// one.
     pub(super) fn send_request(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
-        let Some(view) = &self.view else { return self.ask_for_view(now, out) };
+        if self.view.is_none() {
+            return self.ask_for_view(now, out);
+        }
+        let held_from = self.hold(id, out);
+        self.send_request_to(id, |node| Some(node) != held_from, out);
+    }
+
+    pub(super) fn send_request_to(
+        &mut self,
+        id: Id,
+        is_wanted: impl Fn(NodeId) -> bool,
+        out: &mut Outbox<T>,
+    ) {
+        let Some(view) = &self.view else { return };
+        let mut send =
+            |node, message| out.to_nodes.extend(is_wanted(node).then_some((node, message)));
         let pending = self.pending.get_mut(id).expect("only pending requests are sent");
         let class = if is_readers(pending.stream) { Class::Readers } else { Class::Plain };
         let request = &pending.request;
         let Kind::Write { hint, deadline, is_unwitnessed, .. } = &pending.kind else {
             let read = ToReplica::Read { read: request.clone(), view: view.version };
-            return out.to_nodes.push((view.leader.node(), read.in_class(class)));
+            return send(view.leader.node(), read.in_class(class));
         };
         let witnesses = match (self.settings.write_path, hint) {
             _ if *is_unwitnessed || !deadline.sent.allows_fast_path(view.version.term) => {
@@ -74,9 +91,9 @@ impl<T> ShardClient<T> {
         let asked = view.counted().filter(|voter| witnesses.contains(voter.region()));
         let leader_records = asked.clone().any(|voter| voter == view.leader);
         let execute = Some(Execute { view: pending.first_view, witnesses });
-        out.to_nodes.push((view.leader.node(), write(leader_records, execute).in_class(class)));
+        send(view.leader.node(), write(leader_records, execute).in_class(class));
         let others = asked.filter(|&voter| voter != view.leader);
-        others.for_each(|voter| out.to_nodes.push((voter.node(), write(true, None))));
+        others.for_each(|voter| send(voter.node(), write(true, None)));
     }
 
     /// If our hint was wrong, the write's quorum names witnesses that we did not ask, so we ask
@@ -85,7 +102,7 @@ impl<T> ShardClient<T> {
         let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else { return };
         let (asked, everyone) = (pending.asked, Regions::all(view.voters.len()));
         if matches!(pending.kind, Kind::Write { is_unwitnessed: false, .. })
-            && ask_more_witnesses(view, pending, asked, everyone, out)
+            && ask_more_witnesses(view, pending, asked, everyone, self.settings.own_node, out)
         {
             pending.asked = everyone;
         }
@@ -102,9 +119,13 @@ impl<T> ShardClient<T> {
             return false;
         };
         let recorded = view.regions_that(pending.confirmed);
-        let lacks_witnesses = ask_more_witnesses(view, pending, recorded, pending.asked, out);
+        let lacks_witnesses =
+            ask_more_witnesses(view, pending, recorded, pending.asked, self.settings.own_node, out);
         if lacks_witnesses {
             pending.sent_us = now.mono_us;
+            if pending.hold == Hold::Held {
+                self.probe_again(id, out);
+            }
         }
         lacks_witnesses
     }
@@ -250,6 +271,7 @@ fn ask_more_witnesses<T>(
     pending: &Pending<T>,
     so_far: Regions,
     wanted: Regions,
+    own_node: Option<NodeId>,
     out: &mut Outbox<T>,
 ) -> bool {
     let Pending { request, answer: Some((_, position)), .. } = pending else { return false };
@@ -260,7 +282,9 @@ fn ask_more_witnesses<T>(
     if lacks_witnesses {
         let write = ToReplica::Write { request: request.clone(), record: true, execute: None };
         let voters = view.counted().filter(|voter| wanted.without(so_far).contains(voter.region()));
-        out.to_nodes.extend(voters.map(|voter| (voter.node(), write.clone())));
+        let held_from = own_node.filter(|_| pending.hold == Hold::Held);
+        let nodes = voters.map(|voter| voter.node()).filter(|&node| Some(node) != held_from);
+        out.to_nodes.extend(nodes.map(|node| (node, write.clone())));
     }
     lacks_witnesses
 }

@@ -78,7 +78,7 @@ pub enum ClientBody {
         /// This read had begun when the sender looked at its term, and so had the session's reads
         /// with lower tickets.
         ticket: u64,
-        /// The sender's current term.
+        /// The sender's current term, or zero if it is not sure of that.
         term: Term,
     },
     /// From the leader: its current view.

@@ -9,8 +9,8 @@
 //! that has just been put right must not make a majority together. So each reading says since when
 //! its clock has been steady, and counts only if all the others were taken after that.
 //!
-//! A machine whose two clocks have both stood still sees no step. Only its peers can show it that
-//! time has passed: by their monotonic clocks, or failing that by their later dates.
+//! All times here leave out the machine's [sleep](super::sleep). A freeze that no peer's timestamp
+//! has shown is still shown by that peer's later date.
 
 use std::collections::BTreeMap;
 
@@ -63,6 +63,10 @@ pub(super) struct Dates {
     pub freeze: Option<Freeze>,
     /// One that it has yet to learn the date after, with the offset of the date that it had.
     waking: Option<(Freeze, OffsetMs)>,
+    /// The date that it had before it slept, counted on through that sleep, until it has another.
+    after_sleep_ms: Option<OffsetMs>,
+    /// When it sent the last heartbeat that was answered promptly.
+    answered_us: u64,
     /// The own wall clock's offset. None until the host has shown it.
     own_ms: Option<OffsetMs>,
     /// When the host last did so.
@@ -71,8 +75,8 @@ pub(super) struct Dates {
     stepped_at_us: u64,
     /// Since when the own wall clock's offset has stayed near which.
     steady: (u64, OffsetMs),
-    /// The wall clock has not stepped since the date was last known, so the machine has not been
-    /// suspended, and its monotonic clock has gone on counting.
+    /// The wall clock has not stepped since the date was last known, as it does when it is set
+    /// right after a freeze.
     has_counted_on: bool,
     heard: BTreeMap<NodeId, Heard>,
     unknown_since_us: Option<u64>,
@@ -86,6 +90,8 @@ impl Dates {
             operator_ms: None,
             freeze: None,
             waking: None,
+            after_sleep_ms: None,
+            answered_us: 0,
             own_ms: None,
             read_at_us: 0,
             stepped_at_us: 0,
@@ -105,9 +111,16 @@ impl Dates {
         Some(Dated { wall_ms, steady_for_ms, date_ms })
     }
 
-    /// A peer has answered our heartbeat of `sent_us`, after holding it for `held_us`.
-    pub fn hear(&mut self, from: NodeId, dated: Dated, (sent_us, held_us): (u64, u64), at_us: u64) {
-        let round_trip_us = at_us.saturating_sub(sent_us.saturating_add(held_us));
+    /// A peer has answered our heartbeat of `sent_us`, after holding it for `held_us`. This machine
+    /// has slept for `slept_us` since.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        dated: Dated,
+        (sent_us, held_us): (u64, u64),
+        (at_us, slept_us): (u64, u64),
+    ) {
+        let round_trip_us = (at_us + slept_us).saturating_sub(sent_us.saturating_add(held_us));
         let span = |date_ms| Span::heard(date_ms, at_us, round_trip_us);
         if let Some(wall) = span(dated.wall_ms)
             && sent_us >= self.stepped_at_us
@@ -121,25 +134,35 @@ impl Dates {
                 date: dated.date_ms.and_then(span),
             };
             self.heard.insert(from, heard);
+            self.answered_us = self.answered_us.max(sent_us);
         }
     }
 
-    /// A peer has counted `passed_us` since our heartbeat of `sent_us` reached it. True if that
-    /// shows that our clocks have stood still, since no drift could explain it.
-    pub fn compare_elapsed(&mut self, sent_us: u64, passed_us: u64, at_us: u64) -> bool {
-        let explained_us = 2 * at_us.saturating_sub(sent_us) + SHORTEST_FREEZE_MS * 1000;
-        if passed_us <= explained_us
-            || sent_us < self.stepped_at_us
-            || self.calendar == Calendar::UNSET
-            || broken(Break::FreezeGoesUnnoticed)
-        {
+    /// The machine has just slept for `slept_ms`, which makes `lately_ms` within a moment. True if
+    /// it now has no date: a long sleep may be overstated, so other clocks must bear it out.
+    pub fn note_sleep(&mut self, clocks: Now, slept_ms: i64, lately_ms: i64) -> bool {
+        self.after_sleep_ms.iter_mut().for_each(|it| *it += slept_ms);
+        for heard in self.heard.values_mut() {
+            heard.wall = heard.wall.later_by(slept_ms);
+            heard.date = heard.date.map(|it| it.later_by(slept_ms));
+        }
+        if self.calendar != Calendar::UNSET {
+            self.calendar.date_ms += slept_ms;
+        }
+        if is_near(0, lately_ms) {
             return false;
         }
-        let old_ms = std::mem::replace(&mut self.calendar, Calendar::UNSET).date_ms;
-        let [before_ms, noticed_ms] =
-            [sent_us, at_us].map(|us| (us / 1000).saturating_add_signed(old_ms));
-        self.waking = Some((Freeze { before_ms, noticed_ms, lost_ms: 0 }, old_ms));
-        (self.stepped_at_us, self.has_counted_on) = (at_us, false);
+        let earlier = std::mem::replace(&mut self.calendar, Calendar::UNSET);
+        if earlier != Calendar::UNSET {
+            let old_ms = earlier.date_ms - lately_ms;
+            let [before_ms, noticed_ms] = [self.answered_us, clocks.mono_us]
+                .map(|us| (us / 1000).saturating_add_signed(old_ms));
+            let was_frozen = is_near(offset_ms(clocks.wall_ms, clocks.mono_us), earlier.own_ms);
+            self.waking =
+                was_frozen.then_some((Freeze { before_ms, noticed_ms, lost_ms: 0 }, old_ms));
+            self.after_sleep_ms = Some(earlier.date_ms);
+        }
+        (self.stepped_at_us, self.has_counted_on) = (clocks.mono_us, false);
         self.heard.clear();
         true
     }
@@ -158,25 +181,25 @@ impl Dates {
         map: Option<&ClusterMap>,
         is_running: bool,
     ) -> bool {
-        let own_ms = offset_ms(clocks.wall_ms, clocks.awake_us());
+        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let has_stepped = self.own_ms.replace(own_ms).is_some_and(|it| !is_near(it, own_ms));
-        self.read_at_us = clocks.awake_us();
+        self.read_at_us = clocks.mono_us;
         if has_stepped {
-            self.stepped_at_us = clocks.awake_us();
+            self.stepped_at_us = clocks.mono_us;
             self.has_counted_on &= broken(Break::CountOutlivesSuspension);
         }
         if has_stepped || !is_near(self.steady.1, own_ms) {
-            self.steady = (clocks.awake_us(), own_ms);
+            self.steady = (clocks.mono_us, own_ms);
         }
-        self.heard.retain(|_, heard| !has_stepped && clocks.awake_us() < heard.at_us + FRESH_US);
+        self.heard.retain(|_, heard| !has_stepped && clocks.mono_us < heard.at_us + FRESH_US);
         if let Some(map) = map {
             self.judge(clocks, own, map);
             let knows_date = self.calendar.date_ms(clocks).is_some();
             self.has_counted_on |= knows_date;
+            self.after_sleep_ms.take_if(|_| knows_date);
             // Until it runs it needs no date, and the right clocks may merely be starting later.
             let waits = is_running && !knows_date;
-            self.unknown_since_us =
-                waits.then(|| self.unknown_since_us.unwrap_or(clocks.awake_us()));
+            self.unknown_since_us = waits.then(|| self.unknown_since_us.unwrap_or(clocks.mono_us));
             if let Some((freeze, old_ms)) = self.waking.take_if(|_| knows_date) {
                 let lost_ms = self.calendar.date_ms.saturating_sub(old_ms).max(0) as u64;
                 self.freeze = Some(Freeze { lost_ms, ..freeze });
@@ -208,7 +231,7 @@ impl Dates {
     }
 
     fn judge(&mut self, clocks: Now, own: NodeId, map: &ClusterMap) {
-        let own_ms = offset_ms(clocks.wall_ms, clocks.awake_us());
+        let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let (mut walls, mut regions, mut nodes, mut missed) = (0, Regions::NONE, 0, 0);
         let (mut by_region, oldest) = (Vec::new(), self.oldest_readings());
         for node in map.present() {
@@ -246,7 +269,7 @@ impl Dates {
                 {
                     self.calendar.confirm(own_ms, span);
                 } else if let Some(date_ms) = self.later_date_ms().filter(|&it| is_possible(it)) {
-                    self.calendar = Calendar { date_ms, own_ms };
+                    self.calendar = Calendar { date_ms, own_ms, slept_ms: 0 };
                 }
                 return;
             }
@@ -260,8 +283,8 @@ impl Dates {
         {
             // Its clocks have only drifted apart, and so may every peer's have. The right date is
             // within the bounds, so no wrong clock can move the count away from it.
-            self.calendar = Calendar { date_ms, own_ms };
-        } else if self.is_lost(clocks.awake_us())
+            self.calendar = Calendar { date_ms, own_ms, slept_ms: 0 };
+        } else if self.is_lost(clocks.mono_us)
             && regions.len() >= majority(map.regions.len())
             && let Some(span) = self.last_resort(walls, &of_one_moment, missed)
         {
@@ -305,11 +328,14 @@ impl Dates {
         if walls < count {
             // Regions of unequal size can serve without most of the nodes. All that are left may
             // have stepped wrongly, so the date from before the step is the safer one.
-            return earlier_ms.map(Span::exact).or_else(|| {
-                shared_by(walls, of_one_moment)
-                    .filter(|all| all.is_narrow())
-                    .filter(|all| self.missing().next().is_none() || self.is_borne_out(*all))
-            });
+            let by_all = |it: &OffsetMs| of_one_moment.iter().all(|wall| wall.admits(*it));
+            return earlier_ms.or(self.after_sleep_ms.filter(by_all)).map(Span::exact).or_else(
+                || {
+                    shared_by(walls, of_one_moment)
+                        .filter(|all| all.is_narrow())
+                        .filter(|all| self.missing().next().is_none() || self.is_borne_out(*all))
+                },
+            );
         }
         let bounds = shared_by(count, of_one_moment)?;
         if bounds.is_narrow() {
@@ -319,7 +345,7 @@ impl Dates {
             Some(Span::exact(bounds.low_ms))
         } else {
             // It stepped while its peers were down or restarting, so none has kept the date. One
-            // of these clocks is right, and if none shows the earlier date, it was suspended.
+            // of these clocks is right, and if none shows the earlier date, it was frozen.
             let is_shown = |date_ms| of_one_moment.iter().any(|wall| wall.admits(date_ms));
             earlier_ms.filter(|&it| bounds.admits(it) && is_shown(it)).map(Span::exact)
         }

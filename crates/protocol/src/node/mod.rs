@@ -4,7 +4,7 @@
 //! - whether its empty disk is the start of a cluster or the loss of one copy (`bootstrap`);
 //! - whether its disk is an old copy that must not be used (`disks`), or its whole machine is
 //!   (`receipts`);
-//! - what date a majority's clocks show (`dates`);
+//! - what date a majority's clocks show (`dates`), and for how long it was frozen (`sleep`);
 //! - the newest [`ClusterMap`], and so which replicas to create (`reconcile`);
 //! - who is up, who can work and reach whom, and how far apart the regions are (`peer`, `monitor`,
 //!   `load`, `distances`).
@@ -35,3 +35,4 @@ pub use machine::{Bootstrap, Node};
 pub use map::{ClusterId, ClusterMap, ConfigText, MapChange, MapError, Member, MemberState};
 pub use receipts::{Receipt, Told};
 pub use released::RecordV4;
+pub use sleep::{PeerClock, Timestamp};

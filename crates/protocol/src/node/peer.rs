@@ -5,6 +5,7 @@ use super::disks::{Boot, Opinion};
 use super::io::{Echo, Heartbeat, Phase};
 use super::load::Lag;
 use super::map::ConfigText;
+use super::sleep::PeerClock;
 use crate::health::NodeHealth;
 use crate::ids::ShardId;
 
@@ -32,6 +33,8 @@ pub(super) struct Peer {
     pub heard_us: u64,
     /// By its clock.
     pub sent_us: u64,
+    /// `None` until it has answered.
+    pub clock: Option<PeerClock>,
 }
 
 impl Peer {
@@ -62,6 +65,7 @@ impl Peer {
             restarts: last.map_or(0, restarts),
             heard_us,
             sent_us: heartbeat.sent_us,
+            clock: last.and_then(|last| last.clock),
         }
     }
 

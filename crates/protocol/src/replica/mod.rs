@@ -357,10 +357,11 @@ impl Replica {
                     leader.handle_read(core, cx, read, view, class)
                 }
             }
-            // It may have forgotten a later term.
-            ToReplica::Probe { .. } if !core.is_sure() && !broken(Break::DoubtedConfirmsReads) => {}
             ToReplica::Probe { ticket } => {
-                core.tell_client(cx, from, ClientBody::Probed { ticket, term: core.term() });
+                // It may have forgotten a later term. Its answer then only releases held requests.
+                let is_sure = core.is_sure() || broken(Break::DoubtedConfirmsReads);
+                let term = if is_sure { core.term() } else { 0 };
+                core.tell_client(cx, from, ClientBody::Probed { ticket, term });
             }
             // The worker takes these, and passes on whole writes.
             ToReplica::Script { .. } | ToReplica::AbridgedWrite { .. } => {}

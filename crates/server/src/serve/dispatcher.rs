@@ -26,6 +26,8 @@ impl Handler for Dispatcher {
         let server = &self.server;
         match codec::decode(&message) {
             Ok(NodeMessage::Heartbeat(heartbeat)) => {
+                let timekeeper = server.endpoint.receipts().timekeeper();
+                timekeeper.inspect(|it| it.hear(from, heartbeat.timestamp()));
                 server.notify(Event::Heartbeat(heartbeat, server.shards.clock().read().awake_us()))
             }
             Ok(NodeMessage::Ask(id, question)) => {

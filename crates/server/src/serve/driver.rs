@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use onetrip_commands::restore::GateState;
 use onetrip_driver::Uptime;
-use onetrip_protocol::ids::Now;
 use onetrip_protocol::node::{
     Action, BootstrapRequest, Holding, Member, Node, Phase, Sample, Told,
 };
@@ -20,6 +19,7 @@ use parking_lot::Mutex;
 
 use super::fail_stop::FailStop;
 use super::folder::DataFolder;
+use super::node_clock::NodeClock;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
 use crate::config::ClusterConfig;
@@ -40,8 +40,7 @@ pub struct Driver {
     pub told: Arc<Mutex<Told>>,
     /// Asked for and not yet done.
     pub actions: Vec<Action>,
-    /// The process's time awake at which the state machine's is zero.
-    pub started_us: u64,
+    pub clock: Arc<NodeClock>,
 }
 
 impl Driver {
@@ -95,11 +94,7 @@ impl Driver {
                 self.server.follow_settings();
                 // Only now, since it vouches for the map that has just been published.
                 if let Some(at_us) = self.node.map_confirmed_us(now_us) {
-                    let since_start = Duration::from_micros(self.started_us + at_us);
-                    self.server
-                        .in_force
-                        .lease
-                        .renew(self.server.shards.clock().started() + since_start);
+                    self.server.in_force.lease.renew(self.clock.uptime(at_us));
                 }
             } else if let Ok(event) = events.recv_timeout(next_tick - now) {
                 self.handle(event);
@@ -108,26 +103,26 @@ impl Driver {
         }
     }
 
-    fn clocks(&self) -> Now {
-        let clocks = self.server.shards.clock().read();
-        Now { mono_us: clocks.mono_us - self.started_us, ..clocks }
-    }
-
     fn now_us(&self) -> u64 {
-        self.clocks().awake_us()
+        self.clock.read().awake_us()
     }
 
     /// Shows the node the machine's clocks, and the rest of the process what date it makes of them.
     fn read_clocks(&mut self) {
-        self.node.handle_clocks(self.clocks());
-        self.server.shards.clock().set_calendar(self.node.calendar(), self.started_us);
+        self.node.handle_clocks(self.clock.read());
+        self.clock.set_calendar(self.node.calendar());
+        self.clock.set_peers(self.node.peer_clocks());
     }
 
     fn handle(&mut self, event: Event) {
+        // No heartbeat may show the date from before a sleep.
+        if self.node.has_slept(self.clock.read()) {
+            self.read_clocks();
+        }
         let now_us = self.now_us();
         match event {
             Event::Heartbeat(heartbeat, awake_us) => {
-                let arrived_us = awake_us.saturating_sub(self.started_us);
+                let arrived_us = self.clock.since_start_us(awake_us);
                 self.node.handle_heartbeat(now_us, arrived_us, *heartbeat, &mut self.actions);
                 // Before its votes are counted, rather than at the next tick.
                 self.server.endpoint.set_refused(self.node.stale_peers().collect());

@@ -15,6 +15,7 @@ mod fail_stop;
 mod folder;
 pub(crate) mod heap;
 pub mod joining;
+mod node_clock;
 mod node_file;
 mod own_files;
 mod process;
@@ -224,7 +225,7 @@ async fn start_node(
         node,
         told,
         actions,
-        started_us: server.shards.clock().read().awake_us(),
+        clock: node_clock::NodeClock::start(&server),
     };
     std::thread::Builder::new().name("node".into()).spawn(move || driver.run(waiting_events))?;
     Ok((server, feed))

@@ -14,7 +14,7 @@ impl Faults {
     pub(super) fn freeze(&mut self, world: &mut World, victim: NodeId) {
         let wake_us = world.env.now_us + self.dice.between(300_000..=2_500_000);
         world.env.note(format_args!("FREEZE n{victim} until {wake_us}"));
-        world.freeze(victim);
+        world.freeze(Host::Node(victim));
         self.agenda.plan(wake_us, Plan::Resume(victim));
         let region = world.machines[usize::from(victim)].region;
         let abroad = world.hosts().filter(|&(_, it)| it != region).map(|(host, _)| host).collect();

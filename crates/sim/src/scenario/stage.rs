@@ -54,6 +54,7 @@ pub fn read_setup(mut words: Words) -> Setup {
                 setup.bootstrap_nodes.extend(vec![0; words.number(value) as usize])
             }
             ("version", "0.4") => setup.finalized_us = u64::MAX,
+            ("gateways_in_nodes", "yes") => setup.gateways_in_nodes = true,
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,
@@ -201,12 +202,11 @@ impl<'a> Stage<'a> {
                 let (hosts, time) = (words.word(), words.word());
                 let hosts = Vec::from_iter(hosts.split(',').map(|host| words.host(host)));
                 let time_us = words.duration_us(time);
-                hosts.iter().for_each(|&host| self.world.set_paused(host, true));
+                hosts.iter().for_each(|&host| self.world.freeze(host));
                 self.run(time_us, |_| false)?;
                 for host in hosts {
-                    self.world.clock_of(host).started_us += time_us;
-                    if verb == "freeze" {
-                        self.world.set_wall_error(host, -(time_us as i64 / 1000));
+                    if verb == "suspend" {
+                        self.world.end_suspend(host);
                     }
                     self.world.set_paused(host, false);
                 }

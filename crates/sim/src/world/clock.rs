@@ -12,6 +12,8 @@ pub struct Clock {
     pub speed: u64,
     /// The true time at which the process started. Its monotonic clock counts from then.
     pub started_us: u64,
+    /// The sleep that it knows of. All sleep, known or not, moves `started_us` on.
+    pub slept_us: u64,
     /// The error of its wall clock, which the others' clocks should correct.
     pub wall_error_ms: i64,
     /// An error of the date that it goes by, which nothing corrects. Wrong clocks on a majority
@@ -22,8 +24,8 @@ pub struct Clock {
 impl Clock {
     pub fn read(&self, true_us: u64) -> Now {
         Now {
-            mono_us: (true_us - self.started_us) * self.speed / 1000,
-            slept_us: 0,
+            mono_us: (true_us - self.started_us) * self.speed / 1000 + self.slept_us,
+            slept_us: self.slept_us,
             wall_ms: (EPOCH_MS + true_us / 1000).saturating_add_signed(self.wall_error_ms),
         }
     }
@@ -42,6 +44,6 @@ impl Clock {
 
     /// The true time by which the monotonic clock has reached `mono_us`.
     pub fn true_us(&self, mono_us: u64) -> u64 {
-        self.started_us + (mono_us * 1000).div_ceil(self.speed)
+        self.started_us + (mono_us.saturating_sub(self.slept_us) * 1000).div_ceil(self.speed)
     }
 }

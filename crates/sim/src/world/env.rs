@@ -162,7 +162,7 @@ impl<'a> Env<'a> {
                 self.executed_by[usize::from(*shard)] = node;
             }
         }
-        self.transmit(Box::new(Packet { from, to, message }));
+        self.transmit(Box::new(Packet { from, to, sent_us: self.now_us, message }));
     }
 
     pub fn transmit(&mut self, packet: Box<Packet>) {

@@ -1,37 +1,34 @@
-//! Machines that are frozen with both their clocks stopped.
-//!
-//! A frozen leader that nobody has replaced is a known issue, with tests of its own that are
-//! expected to fail. The checks excuse just its two effects, and only for the requests that it may
-//! have touched: it goes by its old date until it learns better, and deadlines pass late by the
-//! length of the freeze.
-
-use std::ops::Range;
+//! Machines that are frozen with all their clocks stopped, and the timestamps that tell them so.
 
 use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::node::Timestamp;
+use onetrip_protocol::version::Version;
 
-use super::{Host, World};
+use super::network::Packet;
+use super::{Host, Message, World};
 use crate::coverage::Stat;
 
-/// A freeze of a node that still led a shard when it woke.
-pub(super) struct LeadersFreeze {
-    node: NodeId,
-    span_us: Range<u64>,
-    /// When it was first seen to have given its old date up.
-    noticed_us: Option<u64>,
-}
-
 impl World<'_> {
-    /// Pauses a running node with both its clocks stopped, until it is resumed.
-    pub fn freeze(&mut self, node: NodeId) {
-        self.pause(node);
-        let started_us = self.clock_of(Host::Node(node)).started_us;
-        self.frozen.entry(node).or_insert((started_us, self.env.now_us));
+    /// Pauses a node or a gateway with all its clocks stopped, until it is let go on.
+    pub fn freeze(&mut self, host: Host) {
+        self.set_paused(host, true);
+        let started_us = self.clock_of(host).started_us;
+        self.frozen.entry(host).or_insert((started_us, self.env.now_us));
     }
 
-    pub(super) fn thaw(&mut self, node: NodeId) {
-        let (host, now_us) = (Host::Node(node), self.env.now_us);
+    /// Makes a suspend of the host's freeze: its clocks will have counted it when it goes on.
+    pub fn end_suspend(&mut self, host: Host) {
+        let (_, since_us) = self.frozen.remove(&host).expect("it sleeps");
+        let slept_us = self.env.now_us - since_us;
+        let clock = self.clock_of(host);
+        clock.started_us += slept_us;
+        clock.slept_us += slept_us;
+    }
+
+    pub(super) fn thaw(&mut self, host: Host) {
+        let now_us = self.env.now_us;
         // It may have been restarted meanwhile.
-        if let Some((started_us, since_us)) = self.frozen.remove(&node)
+        if let Some((started_us, since_us)) = self.frozen.remove(&host)
             && self.clock_of(host).started_us == started_us
         {
             self.env.coverage.count(Stat::Freezes);
@@ -39,30 +36,41 @@ impl World<'_> {
             clock.started_us += now_us - since_us;
             let error_ms = clock.wall_error_ms - (now_us - since_us) as i64 / 1000;
             self.set_wall_error(host, error_ms);
-            if (0..self.env.setup.shards).any(|it| self.leader(it).is_some_and(|it| it.0 == node)) {
-                let span_us = since_us..now_us;
-                self.leaders_freezes.push(LeadersFreeze { node, span_us, noticed_us: None });
-            }
         }
     }
 
-    /// The spans of true time that some leader's clock has not counted, in order.
-    pub fn uncounted_us(&self) -> Vec<Range<u64>> {
-        self.leaders_freezes.iter().map(|freeze| freeze.span_us.clone()).collect()
+    /// What a node does before it takes the packet.
+    pub(super) fn hear_timestamp(&mut self, packet: &Packet) {
+        let Host::Node(to) = packet.to else { return };
+        let machine = &self.machines[usize::from(to)];
+        let Some(process) = machine.process.as_ref().filter(|_| machine.backlog.is_none()) else {
+            return;
+        };
+        let now = machine.clock.read(self.env.now_us);
+        let heard = process
+            .node
+            .peer_clocks()
+            .find_map(|(id, peer)| Some((peer, self.timestamp(packet, id)?)));
+        if let Some(mono_us) = heard.and_then(|(peer, stamp)| peer.catch_up_us(stamp, now)) {
+            self.machines[usize::from(to)].clock.slept_us += mono_us - now.mono_us;
+        }
     }
 
-    /// The true time of the oldest date by which a leader may run what was sent at `sent_us`.
-    pub fn oldest_date_us(&mut self, sent_us: u64) -> u64 {
-        let now_us = self.env.now_us;
-        let least_ms = *self.clocks_since(now_us).start();
-        for freeze in self.leaders_freezes.iter_mut().filter(|it| it.noticed_us.is_none()) {
-            let machine = &self.machines[usize::from(freeze.node)];
-            let has_noticed = machine.backlog.is_none()
-                && machine.date_ms(now_us).is_none_or(|date_ms| date_ms >= least_ms);
-            freeze.noticed_us = has_noticed.then_some(now_us);
+    /// The timestamp of `node`, if the packet can carry it. A real gateway is part of a node. Here
+    /// any that runs may stand for that, unless the receiver is the first of the gateway's region.
+    fn timestamp(&self, packet: &Packet, node: NodeId) -> Option<Timestamp> {
+        let is_sender = match packet.from {
+            Host::Node(from) => from == node,
+            Host::Gateway(from) => Host::Node(self.gateways.get(from)?.region.into()) != packet.to,
+        };
+        let machine = self.machines.get(usize::from(node)).filter(|_| is_sender)?;
+        if let Message::Heartbeat(heartbeat, _) = &packet.message {
+            return Some(heartbeat.timestamp());
         }
-        let is_in_force = |it: &&LeadersFreeze| it.noticed_us.is_none_or(|us| us >= sent_us);
-        let freezes = self.leaders_freezes.iter().filter(is_in_force);
-        freezes.map(|it| it.span_us.start).fold(sent_us, u64::min)
+        let process = machine.process.as_ref().filter(|it| it.version.has(Version::V0_5))?;
+        let until_us = self.frozen.get(&Host::Node(node)).map_or(u64::MAX, |it| it.1);
+        (machine.clock.started_us..=until_us).contains(&packet.sent_us).then(|| {
+            Timestamp::new(process.node.boot().id, machine.clock.read(packet.sent_us).awake_us())
+        })
     }
 }

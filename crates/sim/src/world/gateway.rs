@@ -79,13 +79,14 @@ impl Gateway {
 
     pub fn restart(&mut self, env: &mut Env, map: &ClusterMap) {
         self.life += 1;
-        self.clock.started_us = env.now_us;
+        (self.clock.started_us, self.clock.slept_us) = (env.now_us, 0);
         self.calendar = Calendar::UNSET;
         self.hear_date(env.now_us, Some(EPOCH_MS + env.now_us / 1000));
         self.client = env.dice.bits() / Host::MAX as u64 * Host::MAX as u64 + self.number as u64;
         self.map_version = map.version;
         let mut settings = env.setup.client_settings(&mut env.dice);
         settings.version = self.version.clone();
+        settings.own_node = env.setup.node_of(self.number);
         self.timeout_us = settings.give_up_after_us;
         self.dispatcher = Dispatcher::new(self.client, self.region, map, settings);
         let thread = |_| {
@@ -139,9 +140,10 @@ impl Gateway {
     /// Takes the date from a node, without delay, as the gateway inside a node does.
     pub fn hear_date(&mut self, now_us: u64, date_ms: Option<u64>) {
         let clocks = self.clock.read(now_us);
-        let offset_of = |date_ms| offset_ms(date_ms, clocks.mono_us);
+        let offset_of = |date_ms| offset_ms(date_ms, clocks.awake_us());
         if let Some(date_ms) = date_ms {
             self.calendar.confirm(offset_of(clocks.wall_ms), Span::exact(offset_of(date_ms)));
+            self.calendar.slept_ms = clocks.slept_us as i64 / 1000;
         }
     }
 

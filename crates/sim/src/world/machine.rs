@@ -135,7 +135,7 @@ impl Machine {
         }
         env.note(format_args!("n{} starts", self.id));
         (self.life, self.has_stopped_cleanly) = (self.life + 1, false);
-        self.clock.started_us = env.now_us;
+        (self.clock.started_us, self.clock.slept_us) = (env.now_us, 0);
         let mut actions = Vec::new();
         let version = ActiveVersion::new(Version::OLDEST);
         let settings = NodeSettings {
@@ -213,7 +213,11 @@ impl Machine {
             return;
         };
         let mut actions = Vec::new();
-        call(&mut process.node, self.clock.read(env.now_us).mono_us, &mut actions);
+        let clocks = self.clock.read(env.now_us);
+        if process.node.has_slept(clocks) {
+            process.node.handle_clocks(clocks);
+        }
+        call(&mut process.node, clocks.awake_us(), &mut actions);
         self.act(env, actions);
     }
 
@@ -316,7 +320,7 @@ impl Machine {
         }
         let vitals = Vitals { stuck_us: env.now_us - process.disk_worked_us };
         process.node.handle_clocks(self.clock.read(env.now_us));
-        process.node.handle_vitals(self.clock.read(env.now_us).mono_us, vitals);
+        process.node.handle_vitals(self.clock.read(env.now_us).awake_us(), vitals);
         let is_due = process.ticks % HOLDINGS_EVERY == 0;
         if is_due || process.stop_by_us.is_some() {
             let holding =
@@ -347,7 +351,7 @@ impl Machine {
         };
         if self.process.as_ref().is_some_and(|process| {
             process.stop_by_us.is_some_and(|by_us| env.now_us >= by_us || !leads(process))
-                && process.node.may_stop(self.clock.read(env.now_us).mono_us)
+                && process.node.may_stop(self.clock.read(env.now_us).awake_us())
         }) {
             self.stop_cleanly(env);
         }
@@ -381,7 +385,7 @@ impl Machine {
             sync_us: slowness.sync_us,
             is_behind: statuses.iter().any(|status| status.is_behind),
         };
-        let now_us = self.clock.read(env.now_us).mono_us;
+        let now_us = self.clock.read(env.now_us).awake_us();
         process.node.handle_sample(now_us, sample);
         let is_slow = process.node.health(now_us).condition(self.id) == Condition::Slow;
         env.coverage.add(Stat::SlowSamples, is_slow.into());
@@ -392,7 +396,7 @@ impl Machine {
             return;
         };
         let Some(map) = node.map() else { return };
-        let mut health = node.health(self.clock.read(now_us).mono_us);
+        let mut health = node.health(self.clock.read(now_us).awake_us());
         if now_us < self.unwilling_until_us {
             health.set_condition(self.id, Condition::Leaving);
         }

@@ -64,9 +64,8 @@ pub struct World<'a> {
     wall_errors_ms: BTreeMap<Host, (i64, i64)>,
     /// The most nodes whose wall clocks have been wrong at one time.
     most_wrong_nodes: usize,
-    /// The nodes whose clocks stand still, each with when its process began, and when they stopped.
-    frozen: BTreeMap<NodeId, (u64, u64)>,
-    leaders_freezes: Vec<freezes::LeadersFreeze>,
+    /// The hosts whose clocks stand still, each with when its process began, and when they stopped.
+    frozen: BTreeMap<Host, (u64, u64)>,
 }
 
 impl<'a> World<'a> {
@@ -90,7 +89,6 @@ impl<'a> World<'a> {
             wall_errors_ms: BTreeMap::new(),
             most_wrong_nodes: 0,
             frozen: BTreeMap::new(),
-            leaders_freezes: Vec::new(),
         };
         world.start_new_machines();
         for (number, &region) in setup.gateways.iter().enumerate() {
@@ -121,7 +119,10 @@ impl<'a> World<'a> {
     fn dispatch(&mut self, event: Event) {
         let host = match &event {
             Event::Arrival(packet) if !self.exchange_receipts(packet) => return,
-            Event::Arrival(packet) => packet.to,
+            Event::Arrival(packet) => {
+                self.hear_timestamp(packet);
+                packet.to
+            }
             Event::Node { node, .. } => Host::Node(*node),
             Event::Gateway { gateway, .. } => Host::Gateway(*gateway),
         };
@@ -170,7 +171,12 @@ impl<'a> World<'a> {
         match host {
             Host::Node(node) if is_paused => self.pause(node),
             Host::Node(node) => self.resume(node),
-            Host::Gateway(gateway) => self.gateways[gateway].is_frozen = is_paused,
+            Host::Gateway(gateway) => {
+                if !is_paused {
+                    self.thaw(host);
+                }
+                self.gateways[gateway].is_frozen = is_paused
+            }
         }
     }
 
@@ -214,7 +220,7 @@ impl<'a> World<'a> {
     }
 
     pub fn resume(&mut self, node: NodeId) {
-        self.thaw(node);
+        self.thaw(Host::Node(node));
         for event in self.machines[usize::from(node)].backlog.take().unwrap_or_default() {
             self.env.agenda.plan(self.env.now_us, event);
         }
@@ -494,7 +500,7 @@ impl<'a> World<'a> {
         let speed = self.env.dice.between(1000 - clock_drift..=1000 + clock_drift);
         let date_error_ms =
             self.env.dice.between(0..=2 * clock_skew_ms) as i64 - clock_skew_ms as i64;
-        Clock { speed, started_us: 0, wall_error_ms: 0, date_error_ms }
+        Clock { speed, started_us: 0, slept_us: 0, wall_error_ms: 0, date_error_ms }
     }
 
     fn start_new_machines(&mut self) {

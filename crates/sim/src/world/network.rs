@@ -11,6 +11,7 @@ use crate::setup::Weather;
 pub struct Packet {
     pub from: Host,
     pub to: Host,
+    pub sent_us: u64,
     pub message: Message,
 }
 

@@ -9,6 +9,14 @@ use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
 use crate::node::io::{Action, Echo, Formed, Heartbeat, Phase};
 use crate::node::peer::Peer;
+use crate::node::sleep::{PeerClock, Timestamp};
+
+impl Heartbeat {
+    /// When it was sent. Until an upgrade to 0.5 is finalized, links carry no other timestamps.
+    pub fn timestamp(&self) -> Timestamp {
+        Timestamp::new(self.boot.id, self.sent_us)
+    }
+}
 
 impl Node {
     /// `arrived_us` is when it came off the network: time spent in the host's queue is not
@@ -35,18 +43,13 @@ impl Node {
             return self.handle_stranger(from, out);
         }
         let echo = heartbeat.echo.filter(|echo| echo.boot == self.boot.id);
-        if let Some(last) = self.peers.get(&from).filter(|last| last.boot.id == heartbeat.boot.id)
-            && let Some(Echo { sent_us, held_us, .. }) = last.answer
-        {
-            let passed_us = held_us.saturating_add(heartbeat.sent_us.saturating_sub(last.sent_us));
-            self.has_news |= self.dates.compare_elapsed(sent_us, passed_us, arrived_us);
-        }
         let is_new_boot = self.note_peer(arrived_us, &heartbeat, echo);
         self.distances.hear(now_us, region, &heartbeat.rtts_us);
         if let Some(echo) = echo {
             self.monitor.note_echo(arrived_us, from, heartbeat.boot.id, echo.held_us);
             if let Some(dated) = heartbeat.dated {
-                self.dates.hear(from, dated, (echo.sent_us, echo.held_us), arrived_us);
+                let slept_us = self.sleeps.since_us(echo.sent_us);
+                self.dates.hear(from, dated, (echo.sent_us, echo.held_us), (arrived_us, slept_us));
             }
             match echo.opinion {
                 // Peers that object take no more notes of this run, so all may come to object. We
@@ -115,6 +118,11 @@ impl Node {
         by_region[majority(self.regions()) - 1].map(|at_us| self.sleeps.least_mono_us(at_us))
     }
 
+    /// What the host must judge each peer's timestamps by, before it takes that peer's messages.
+    pub fn peer_clocks(&self) -> impl Iterator<Item = (NodeId, PeerClock)> {
+        self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.clock?)))
+    }
+
     /// True if that boot was not the one last heard.
     fn note_peer(&mut self, arrived_us: u64, heartbeat: &Heartbeat, answer: Option<Echo>) -> bool {
         let Heartbeat { from, boot, .. } = *heartbeat;
@@ -127,7 +135,11 @@ impl Node {
         if self.phase != Phase::Unformed {
             self.marks_unsaved |= self.record.marks.merge(&heartbeat.marks, self.settings.id);
         }
-        let peer = Peer::new(heartbeat, self.peers.get(&from), opinion, answer, arrived_us);
+        let mut peer = Peer::new(heartbeat, self.peers.get(&from), opinion, answer, arrived_us);
+        if let Some(Echo { sent_us, held_us, .. }) = answer {
+            let times = (self.sleeps.least_mono_us(sent_us), peer.sent_us.saturating_sub(held_us));
+            peer.clock = Some(PeerClock::new(boot.id, times, peer.clock));
+        }
         let last = self.peers.insert(from, peer);
         if from == BootstrapConfig::FIRST
             && last.as_ref().is_none_or(|last| last.boot.disk != boot.disk)

@@ -25,6 +25,7 @@ use crate::calendar::Calendar;
 use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
 use crate::ids::{NodeId, Now, Regions, ShardId};
+use crate::version::Version;
 
 /// How long a joining replica may hear no leader before others go ahead of it. That is far longer
 /// than an election, or a wait for its turn to be admitted.
@@ -203,7 +204,8 @@ impl Node {
 
     fn judge_health(&mut self, now_us: u64) {
         let mut health = self.monitor.judge(now_us, self.targets());
-        health.freeze = self.dates.freeze;
+        // Where links carry timestamps, its witness takes no request by an old date.
+        health.freeze = self.dates.freeze.filter(|_| !self.settings.version.has(Version::V0_5));
         // Its leaders run no request without the date, so they must make way.
         if self.dates.is_lost(now_us) {
             health.condition = health.condition.max(Condition::Stalled);
@@ -221,13 +223,24 @@ impl Node {
         // A node runs once the voters of its own shards have answered, and those may be few.
         self.dates.expected = self.active_peers();
         let (map, is_running) = (self.record.map(), self.phase == Phase::Running);
-        self.sleeps.note(clocks);
+        let slept_us = self.sleeps.note(clocks);
+        let clocks = Now { mono_us: clocks.awake_us(), slept_us: 0, ..clocks };
+        if slept_us > 0 {
+            let [slept_ms, lately_ms] =
+                [slept_us, self.sleeps.lately_us(clocks.mono_us)].map(|us| us as i64 / 1000);
+            self.has_news |= self.dates.note_sleep(clocks, slept_ms, lately_ms);
+        }
         self.has_news |= self.dates.note_clocks(clocks, self.settings.id, map, is_running);
+    }
+
+    /// Whether the machine has slept since the last reading. If so, take another before any event.
+    pub fn has_slept(&self, clocks: Now) -> bool {
+        clocks.slept_us > self.sleeps.total_us()
     }
 
     /// What gives the cluster's date. The host must date its replicas and its gateway by this.
     pub fn calendar(&self) -> Calendar {
-        self.dates.calendar
+        Calendar { slept_ms: self.sleeps.total_us() as i64 / 1000, ..self.dates.calendar }
     }
 
     /// Takes what the host has just measured. Call this before each tick.

@@ -20,7 +20,7 @@ fn start_clients(nodes: &[Arc<Shards>], peers: Vec<Peer>) {
     for shards in nodes {
         let clocks = shards.clock().read();
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
-        shards.clock().set_calendar(Calendar { date_ms: own_ms, own_ms }, 0);
+        shards.clock().set_calendar(Calendar { date_ms: own_ms, own_ms, slept_ms: 0 }, 0);
         let settings = ClientSettings { give_up_after_us: 60_000_000, ..ClientSettings::default() };
         shards.start_client(&map, settings);
     }

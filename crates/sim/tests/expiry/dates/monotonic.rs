@@ -87,6 +87,13 @@ fn hold_heartbeats(world: &mut World, to: NodeId) {
     world.env.network.add_filter(Filter { holds: true, ..filter });
 }
 
+/// Loses all that other machines send to the node and its gateway.
+fn deafen(world: &mut World, node: NodeId) {
+    let own = [Host::Node(node), Host::Gateway(node.into())];
+    let others = world.hosts().map(|(host, _)| host).filter(|it| !own.contains(it)).collect();
+    world.env.network.add_filter(Filter::losing(&[], others, Hosts::from_iter(own)));
+}
+
 fn stall_log(world: &mut World) {
     world.env.network.add_filter(Filter::losing(&[Kind::Append], Hosts::ALL, Hosts::ALL));
 }
@@ -118,37 +125,69 @@ fn a_replay_ends_no_time_to_live_from_a_frozen_machine_early() {
 /// witness of the tag's home is the leader.
 #[test]
 fn a_replay_from_the_frozen_machines_own_witness_ends_no_time_to_live_early() {
-    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+    for finalized_us in [0, u64::MAX] {
+        in_cluster(Setup { finalized_us, gateways_in_nodes: true, ..Setup::calm(3) }, |world| {
+            call(world, 2, "SET pass 1");
+            wait(world, 1_000);
+            hold_heartbeats(world, 2);
+            // A gateway that is frozen with it does not hear that other witnesses have been named.
+            world.env.network.add_filter(Filter::losing(&[Kind::View], Hosts::ALL, Hosts::ALL));
+            stall_log(world);
+            freeze(world, 2, 20_000);
+            // Neither it nor its gateway has heard the others yet.
+            world.gateways[2].clock.date_error_ms = -20_000;
+            send(world, 2, 0, "EXPIRE pass 30");
+            let left_ms = time_left_after_failover_ms(world);
+            assert!((25_000..=30_000).contains(&left_ms), "it has {left_ms} ms left");
+        });
+    }
+}
+
+/// Nobody remembers the freeze after the restart, so the record must not exist.
+#[test]
+fn a_replay_from_a_frozen_witness_that_has_restarted_ends_no_time_to_live_early() {
+    in_cluster(Setup { gateways_in_nodes: true, ..Setup::calm(3) }, |world| {
         call(world, 2, "SET pass 1");
         wait(world, 1_000);
-        hold_heartbeats(world, 2);
-        // A gateway that is frozen with it does not hear that other witnesses have been named.
-        world.env.network.add_filter(Filter::losing(&[Kind::View], Hosts::ALL, Hosts::ALL));
+        deafen(world, 2);
         stall_log(world);
-        freeze(world, 2, 20_000);
-        // Neither it nor its gateway has heard the others yet.
-        world.gateways[2].clock.date_error_ms = -20_000;
-        send(world, 2, 0, "EXPIRE pass 30");
-        let left_ms = time_left_after_failover_ms(world);
-        assert!((25_000..=30_000).contains(&left_ms), "it has {left_ms} ms left");
+        freeze(world, 2, 6_000);
+        world.gateways[2].clock.date_error_ms = -6_000;
+        let end_ms = world.gateway_date_ms(0) as i64 + 100_000;
+        send(world, 2, 0, "EXPIRE pass 100");
+        wait(world, 20);
+        [0, 2].into_iter().for_each(|node| world.cut_power(node));
+        world.restart_gateway(2);
+        wait(world, 200);
+        world.heal();
+        world.start(2);
+        wait(world, 2_000);
+        world.trust_disk(2);
+        wait(world, 10_000);
+        let Reply::Int(ends_ms) = call(world, 1, "PEXPIRETIME pass") else { panic!("it failed") };
+        assert!(ends_ms == -1 || ends_ms >= end_ms - 2_000, "{} ms early", end_ms - ends_ms);
     });
 }
 
 #[test]
-fn a_write_that_completed_well_before_its_witness_froze_keeps_its_deadline_in_a_replay() {
-    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
-        call(world, 2, "SET pass 1");
-        wait(world, 1_000);
-        stall_log(world);
-        send(world, 2, 0, "EXPIRE pass 100; PEXPIRETIME pass");
-        let (Reply::Array(replies), Path::Fast) = answer(world, 0) else { panic!("it was slow") };
-        wait(world, 1_000);
-        freeze(world, 2, 20_000);
-        wait(world, 1_000);
-        world.cut_power(world.leader(0).unwrap().0);
-        world.heal();
-        assert_eq!(call(world, 0, "PEXPIRETIME pass"), replies[1]);
-    });
+fn a_write_that_completed_before_its_witness_froze_keeps_its_deadline_in_a_replay() {
+    for before_ms in [0, 1_000] {
+        in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+            call(world, 2, "SET pass 1");
+            wait(world, 1_000);
+            stall_log(world);
+            send(world, 2, 0, "EXPIRE pass 100; PEXPIRETIME pass");
+            let (Reply::Array(replies), Path::Fast) = answer(world, 0) else {
+                panic!("it was slow")
+            };
+            wait(world, before_ms);
+            freeze(world, 2, 20_000);
+            wait(world, 1_000);
+            world.cut_power(world.leader(0).unwrap().0);
+            world.heal();
+            assert_eq!(call(world, 0, "PEXPIRETIME pass"), replies[1]);
+        });
+    }
 }
 
 /// Its date lies between the two clocks, so only its peer's count can tell it that it is old.
@@ -163,20 +202,52 @@ fn a_frozen_machine_learns_the_date_from_its_only_peer() {
     });
 }
 
-/// A known issue. Nothing that it has seen yet differs from a run in which it was never frozen.
+/// Nothing that it has seen yet differs from a run in which it was never frozen.
 #[test]
-#[should_panic(expected = "the key is gone")]
 fn a_frozen_leader_that_has_heard_nobody_yet_ends_no_time_to_live_early() {
-    in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+    in_cluster(Setup { gateways_in_nodes: true, ..Setup::calm(3) }, |world| {
         call(world, 0, "SET pass 1");
         world.crash(2);
         hold_heartbeats(world, 0);
+        deafen(world, 0);
         freeze(world, 0, 6_000);
         world.gateways[0].clock.date_error_ms = -6_000;
-        assert_eq!(call(world, 0, "EXPIRE pass 5"), Reply::Int(1));
+        send(world, 0, 0, "EXPIRE pass 5");
+        wait(world, 20);
         world.heal();
+        assert_eq!(answer(world, 0).0, Reply::Int(1));
         wait(world, 1_000);
         assert_eq!(call(world, 1, "EXISTS pass"), Reply::Int(1), "the key is gone");
+    });
+}
+
+/// Both wall clocks are right when they wake, and they are under half of the nodes.
+#[test]
+fn suspended_machines_that_hear_few_clocks_count_their_sleep() {
+    in_cluster(with_more_nodes(&[0, 0]), |world| {
+        [0, 3, 4].into_iter().for_each(|node| world.crash(node));
+        wait(world, 5_000);
+        [1, 2].into_iter().for_each(|node| world.freeze(Host::Node(node)));
+        wait(world, 30_000);
+        for node in [1, 2] {
+            world.end_suspend(Host::Node(node));
+            world.resume(node);
+        }
+        wait_with_right_dates(world, 10_000);
+        assert!(world.machines[1].date_ms(world.env.now_us).is_some());
+    });
+}
+
+/// The kernel measures a suspend by the hardware clock, and sets the wall clock by that too.
+#[test]
+fn a_suspend_that_is_overstated_expires_nothing_and_does_not_spread() {
+    in_cluster(Setup::calm(3), |world| {
+        call(world, 1, "SET pass 1 EX 100");
+        world.machines[0].clock.slept_us += DAY_MS as u64 * 1000;
+        world.set_wall_error(Host::Node(0), DAY_MS);
+        wait_with_right_dates(world, 5_000);
+        assert_eq!(call(world, 1, "EXISTS pass"), Reply::Int(1));
+        assert_eq!(world.machines[1].clock.slept_us, 0);
     });
 }
 

@@ -1,0 +1,128 @@
+//! Machines that are suspended, or frozen with all their clocks.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME, clockid_t};
+use onetrip_lab::check::health::PATIENCE;
+use onetrip_lab::resp::Client;
+use onetrip_lab::{Fault, UpOptions};
+use tempfile::TempDir;
+
+use crate::harness::{TestCluster, eventually, is_unsettled, preload};
+
+const SUSPEND: &[clockid_t] = &[CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW];
+const FREEZE: &[clockid_t] =
+    &[CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_BOOTTIME, CLOCK_REALTIME];
+/// A time daemon slows all clocks but the raw one. This one slows them to a halt.
+const SLEW: &[clockid_t] = &[CLOCK_MONOTONIC, CLOCK_BOOTTIME, CLOCK_REALTIME];
+const LEADER: &str = "us-east-1";
+
+struct Machines {
+    cluster: TestCluster,
+    clocks: TempDir,
+}
+
+impl Machines {
+    fn start(timeout_ms: u64) -> Machines {
+        let clocks = tempfile::tempdir().unwrap();
+        let env = vec![
+            preload("stopped_clocks", clocks.path()),
+            format!("STOPPED_CLOCKS={}", clocks.path().display()),
+        ];
+        let topology = Some("three-regions".into());
+        let cluster = TestCluster::with(|options| {
+            UpOptions { env, topology, ..options }
+                .set("leader_regions", "us-east")
+                .set("request_timeout_ms", timeout_ms)
+        });
+        Machines { cluster, clocks }
+    }
+
+    /// Stops the node and those of its clocks during `meanwhile`. A node can sleep only once.
+    fn sleep(&self, node: &str, clocks: &[clockid_t], meanwhile: impl FnOnce()) {
+        let path = self.clocks.path().join(self.cluster.node(node).pid.unwrap().to_string());
+        self.cluster.apply(Fault::pause([node]));
+        let began = Instant::now();
+        meanwhile();
+        let lost_ns = (began.elapsed().as_nanos() as i64).to_ne_bytes();
+        let file = File::options().write(true).open(path).unwrap();
+        clocks.iter().for_each(|&id| file.write_all_at(&lost_ns, 8 * id as u64).unwrap());
+        self.cluster.apply(Fault::resume([node]));
+    }
+}
+
+fn send(line: &mut Client, command: &[&str]) {
+    line.send(command);
+    line.flush().unwrap();
+    line.set_timeout(PATIENCE).unwrap();
+}
+
+#[test]
+fn a_frozen_leader_that_nobody_replaces_runs_nothing_by_its_old_time() {
+    let machines = Machines::start(10_000);
+    let cluster = &machines.cluster;
+    cluster.insist(LEADER, &["SET", "pass", "paid"]);
+    cluster.assert_settles();
+    cluster.apply(Fault::pause(["eu-1"]));
+    let [mut reader, mut writer] = [LEADER; 2].map(|node| cluster.client(node));
+    cluster.insist(LEADER, &["SET", "seat", "held", "EX", "2"]);
+    let mut sent = Instant::now();
+    machines.sleep(LEADER, FREEZE, || {
+        sleep(Duration::from_secs(7));
+        sent = Instant::now();
+        send(&mut reader, &["GET", "seat"]);
+        send(&mut writer, &["EXPIRE", "pass", "1000"]);
+    });
+    assert_eq!(reader.receive().unwrap().bytes(), None, "an expired key is shown");
+    writer.receive().unwrap();
+    cluster.apply(Fault::resume(["eu-1"]));
+    let left_s = cluster.insist("us-west-1", &["TTL", "pass"]).int().unwrap();
+    let early_s = 1000 - left_s - sent.elapsed().as_secs() as i64;
+    assert!(left_s == -1 || early_s <= 4, "the key ends {early_s} s early");
+}
+
+#[test]
+fn a_suspended_node_counts_its_sleep_against_the_age_of_a_stale_read() {
+    let machines = Machines::start(10_000);
+    let cluster = &machines.cluster;
+    cluster.insist(LEADER, &["SET", "gold", "old"]);
+    let mut line = cluster.client("eu-1");
+    line.set_timeout(PATIENCE).unwrap();
+    assert!(line.call(&["READONLY", "2000"]).unwrap().is_ok());
+    // The node keeps a checkpoint only while it is asked for one.
+    for _ in 0..10 {
+        eventually("a read is answered", || {
+            line.call(&["GET", "gold"]).ok().filter(|reply| !is_unsettled(reply))
+        });
+        sleep(Duration::from_millis(100));
+    }
+    machines.sleep("eu-1", SUSPEND, || {
+        cluster.apply(Fault::cut(["eu"], false));
+        cluster.insist(LEADER, &["SET", "gold", "new"]);
+        sleep(Duration::from_millis(2_500));
+        send(&mut line, &["GET", "gold"]);
+    });
+    sleep(Duration::from_millis(200));
+    cluster.apply(Fault::Heal);
+    assert_ne!(line.receive().unwrap().bytes(), Some("old".as_bytes()));
+}
+
+#[test]
+fn a_slewed_clock_puts_no_deadline_off() {
+    let machines = Machines::start(2_000);
+    let cluster = &machines.cluster;
+    cluster.insist(LEADER, &["SET", "save", "first"]);
+    cluster.assert_settles();
+    cluster.apply(Fault::pause(["eu-1"]));
+    let mut line = cluster.client(LEADER);
+    machines.sleep(LEADER, SLEW, || {
+        send(&mut line, &["SET", "save", "overdue"]);
+        sleep(Duration::from_secs(3));
+    });
+    assert!(is_unsettled(&line.receive().unwrap()));
+    cluster.apply(Fault::resume(["eu-1"]));
+    assert_eq!(cluster.insist(LEADER, &["GET", "save"]).bytes(), Some("first".as_bytes()));
+}
