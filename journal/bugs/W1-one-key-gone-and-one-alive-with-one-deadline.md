@@ -10,8 +10,8 @@ old time in its request, after the old leader had expired one of its two keys.
 and a read without locks checks them against the date of its last peek. If one is past its time, the
 command starts again. A decision says so by the ordered path, since that depends on its clock.
 For replays, the log notes the
-date of each expiry, and no replay goes by an earlier one. Two leaders' dates can differ, so this
-holds for deadlines that are further apart than they do.
+date of each expiry, and no replay goes by an earlier one. Two leaders' dates can differ, which is
+[W1006](W1006-skewed-leaders-show-a-state-that-never-was.md).
 
 **Test.** `keys_of_two_shards_with_one_deadline_go_together` in `crates/sim/tests/expiry/`, and the
 scenario `replay_is_not_dated_before_an_expiry` with the break `ReplayBeforeLastExpiry`. The

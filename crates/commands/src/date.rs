@@ -25,11 +25,23 @@ const MAX_AHEAD_MS: u64 = 600_000;
 /// A time to live counts from no earlier than this before the leader's date.
 const MAX_BEHIND_MS: u64 = 2_000;
 
+/// How far apart two nodes' dates can be while a majority's clocks are right.
+const MAX_APART_MS: u64 = 4_000;
+
+/// The date by which keys are judged at `now_ms`, if another leader has expired some by
+/// `expired_by_ms`. Otherwise one of those could be found gone beside one that ends before it. A
+/// date that no right clock could have given must not stick.
+pub fn expiry_date_ms(now_ms: u64, expired_by_ms: u64) -> u64 {
+    if expired_by_ms.abs_diff(now_ms) <= MAX_APART_MS { now_ms.max(expired_by_ms) } else { now_ms }
+}
+
 /// The date of one run of a command.
 pub struct Date<'a> {
     pub now_ms: u64,
     /// No time to live counts from before this.
     pub earliest_span_ms: u64,
+    /// The latest date by which the shard has expired a key, or zero if that is not to be told.
+    pub expired_by_ms: u64,
     /// The shard, unless the date is not its leader's.
     cells: Option<&'a dyn Cells>,
     has_mattered: Cell<bool>,
@@ -73,11 +85,16 @@ fn cell_of(key: &Key) -> Option<[u8; 3]> {
 impl<'a> Date<'a> {
     pub fn new(now_ms: u64, cells: Option<&'a dyn Cells>) -> Date<'a> {
         let (has_mattered, told_ms) = Default::default();
-        Date { now_ms, earliest_span_ms: 0, cells, has_mattered, told_ms }
+        Date { now_ms, earliest_span_ms: 0, expired_by_ms: 0, cells, has_mattered, told_ms }
     }
 
     pub fn dating(&self) -> Dating {
         Dating { has_mattered: self.has_mattered.get(), told_time: self.take_told_time() }
+    }
+
+    /// The date of the shard's last expiry, unless every other shard's has surely passed it.
+    pub fn recent_expiry_ms(&self) -> Option<u64> {
+        Some(self.expired_by_ms).filter(|&ms| ms > 0 && ms.abs_diff(self.now_ms) <= MAX_APART_MS)
     }
 
     /// Whether `at_ms` has come, for a command that was sent at `sent_ms`.

@@ -262,6 +262,10 @@ breaks! {
     OwnWitnessRecordsAtOnce,
     /// It keeps its date beside a peer's that is later.
     FrozenCountIsKept,
+    /// A lock does not tell by which date its absent keys may have been expired.
+    LockHidesExpiry,
+    /// A leader shows keys that end before the date by which its predecessor has expired others.
+    ExpiryDateGoesBack,
     /// A leader runs requests while it does not know the date.
     ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.

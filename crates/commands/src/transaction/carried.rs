@@ -34,6 +34,8 @@ pub struct Carried {
     pub(super) whole: bool,
     /// The least that TIME may answer on the key, if that was wanted.
     pub(super) told_ms: Option<u64>,
+    /// The key is absent, and may have been expired by this date.
+    pub(super) gone_by_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -83,6 +85,7 @@ impl Carried {
                 fields,
                 whole,
                 told_ms: None,
+                gone_by_ms: None,
             })
         };
         if wanted.parts == Parts::Headers && slot.exists() && slot.key.user_name().is_some() {
@@ -125,8 +128,16 @@ impl Carried {
         carry(header, fields, whole)
     }
 
-    pub(super) fn with_time(self, wanted: &Wanted, date: &Date) -> Carried {
-        Carried { told_ms: wanted.has_times().then(|| date.floor_ms([(&self.key, 0)])), ..self }
+    pub(super) fn with_times(self, slot: &Slot, wanted: &Wanted, date: &Date) -> Carried {
+        let told_ms = wanted.has_times().then(|| date.floor_ms([(&self.key, 0)]));
+        let gone_by_ms =
+            date.recent_expiry_ms().filter(|_| !slot.exists() && self.key.user_name().is_some());
+        Carried { told_ms, gone_by_ms, ..self }
+    }
+
+    /// The value alone. A replay may come before other keys' expiries, and so give an earlier date.
+    pub fn undated(self) -> Carried {
+        Carried { gone_by_ms: None, ..self }
     }
 
     pub fn key(&self) -> &Key {

@@ -129,8 +129,13 @@ impl<'a> Run<'a> {
         let stand_ins: Vec<_> =
             carried.iter().map(StandIn::new).collect::<Option<_>>().ok_or(Stop::Malformed)?;
         slots.extend(stand_ins.iter().map(StandIn::slot));
-        // Every key must be seen as of now. One that was gone when it was locked still is.
-        if slots.iter().any(|slot| slot.header.is_overdue(self.date.now_ms)) {
+        // Every key must be seen as of now. One that was gone when it was locked still is, but
+        // its leader's date may be ahead of ours.
+        let expiries_ms = carried.iter().filter_map(|it| it.gone_by_ms);
+        let now_ms = self.date.now_ms;
+        let date_ms =
+            expiries_ms.map(|ms| crate::expiry_date_ms(now_ms, ms)).fold(now_ms, u64::max);
+        if slots.iter().any(|slot| slot.header.is_overdue(date_ms)) {
             return Err(Stop::Lapsed);
         }
         slots.sort_by_key(|slot| slot.key);

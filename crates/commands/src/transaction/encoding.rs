@@ -18,6 +18,7 @@ enum Extent {
     Part,
     Whole,
     Told { told_ms: u64, whole: bool },
+    Gone { gone_by_ms: u64, told_ms: Option<u64> },
 }
 
 /// What follows the key of a [`Change`].
@@ -31,6 +32,9 @@ enum Update<U> {
 impl Serialize for Carried {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let extent = match (self.told_ms, self.whole) {
+            (told_ms, _) if let Some(gone_by_ms) = self.gone_by_ms => {
+                Extent::Gone { gone_by_ms, told_ms }
+            }
             (None, false) => Extent::Part,
             (None, true) => Extent::Whole,
             (Some(told_ms), whole) => Extent::Told { told_ms, whole },
@@ -42,12 +46,13 @@ impl Serialize for Carried {
 impl<'de> Deserialize<'de> for Carried {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Carried, D::Error> {
         let (key, header, fields, extent): (_, _, Pairs, _) = Deserialize::deserialize(from)?;
-        let (told_ms, whole) = match extent {
-            Extent::Part => (None, false),
-            Extent::Whole => (None, true),
-            Extent::Told { told_ms, whole } => (Some(told_ms), whole),
+        let (told_ms, whole, gone_by_ms) = match extent {
+            Extent::Part => (None, false, None),
+            Extent::Whole => (None, true, None),
+            Extent::Told { told_ms, whole } => (Some(told_ms), whole, None),
+            Extent::Gone { gone_by_ms, told_ms } => (told_ms, true, Some(gone_by_ms)),
         };
-        Ok(Carried { key, header, fields: Fields::from_iter(fields), whole, told_ms })
+        Ok(Carried { key, header, fields: Fields::from_iter(fields), whole, told_ms, gone_by_ms })
     }
 }
 

@@ -68,7 +68,7 @@ impl Run<'_> {
                     return Ok(StepReply::TooLarge);
                 };
                 bytes += value.size();
-                carried.push(value.with_time(wanted, self.date));
+                carried.push(value.with_times(&slot, wanted, self.date));
             }
             // The header is written again, with any short string that is in it.
             let is_written = meter.charge_write(slot.header.value.string_bytes()).is_ok();

@@ -112,7 +112,7 @@ impl Run<'_> {
                     .and_then(|()| Carried::read(&slot, wanted, &mut rehearser, bytes, &meter));
                 let Ok(value) = value else { return Ok(StepReply::TooLarge) };
                 bytes += value.size();
-                seen.values.push(value.with_time(wanted, self.date));
+                seen.values.push(value.with_times(&slot, wanted, self.date));
                 seen.locks.extend(slot.header.holder.map(|holder| (key.clone(), holder)));
             }
             if bytes > limits::TRANSACTION_BYTES {

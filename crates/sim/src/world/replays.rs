@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use onetrip_commands::token::{Keep, TokenId};
-use onetrip_commands::transaction::{Step, is_ledger, without_locks};
+use onetrip_commands::transaction::{Carried, Step, StepReply, is_ledger, without_locks};
 use onetrip_commands::{GARBAGE_INDEX, Reply};
 use onetrip_protocol::ids::{ClientId, Index, Regions, ReplicaId, RequestId, ShardId, Term};
 use onetrip_protocol::message::{ClientBody, CommitRule, FastPath, ToClient};
@@ -97,7 +97,7 @@ impl Replays {
                     }
                     effects
                 };
-                if first.reply != replay.reply || own(first) != own(replay) {
+                if undated(&first.reply) != undated(&replay.reply) || own(first) != own(replay) {
                     let [first, replay] = [(first, replay), (replay, first)].map(|(run, other)| {
                         let (mut effects, others) = (own(run), own(other));
                         effects.retain(|effect| !others.contains(effect));
@@ -167,4 +167,14 @@ impl Replays {
 fn writes_a_claimed_token(run: &Run) -> bool {
     let mut tokens = run.effects.iter().filter(|(cell, _)| TokenId::of_loose_cell(cell).is_some());
     tokens.any(|(cell, header)| without_locks(cell, header.clone()) != *header)
+}
+
+/// A lock's reply also bounds when its absent keys expired. Each run's bound holds.
+fn undated(reply: &Bytes) -> Bytes {
+    match StepReply::decode(reply) {
+        Some(StepReply::Granted(values)) if !values.is_empty() => {
+            StepReply::Granted(values.into_iter().map(Carried::undated).collect()).encode()
+        }
+        _ => reply.clone(),
+    }
 }

@@ -66,7 +66,8 @@ impl Pipeline<'_, '_> {
         }
         // A write is first tried by the latest date that its replay might go by.
         let replay_ms = writer.map_or(0, |_| self.shard.tail.replay_date_ms(command));
-        let mut now_ms = now.wall_ms.max(replay_ms);
+        let expiry_ms = self.shard.tail.expiry_date_ms(now);
+        let mut now_ms = expiry_ms.max(replay_ms);
         let own_ms = if broken(Break::DatedByRequest) { command.clock_ms() } else { now.wall_ms };
         let mut passable = self.transactions.passable_locks(command);
         let mut depends_on_our_clock = false;
@@ -99,11 +100,11 @@ impl Pipeline<'_, '_> {
                     passable.clear();
                     continue;
                 }
-                Outcome::Overdue(_) | Outcome::Lapsed if now_ms > now.wall_ms => {
-                    // Only our own date expires keys. But a replay may go by the later one, so this
-                    // request must not complete by the fast path.
+                Outcome::Overdue(_) | Outcome::Lapsed if now_ms > expiry_ms => {
+                    // Only a leader's date expires keys. But a replay may go by the later one, so
+                    // this request must not complete by the fast path.
                     depends_on_our_clock = !broken(Break::KeptKeyIsFast);
-                    now_ms = now.wall_ms;
+                    now_ms = expiry_ms;
                     continue;
                 }
                 Outcome::Lapsed => {
@@ -179,10 +180,14 @@ impl Pipeline<'_, '_> {
                 }
                 false => executor.execute_briefly(command, version, now_ms, cells),
             };
-            let mut outcome = match self.shard.job.as_ref().filter(|it| Some(it.writer) == writer) {
-                Some(running) => self.cx.executor.finish_job(&running.job, run),
-                None => run(self.cx.executor),
-            };
+            let expired_by_ms = self.shard.tail.told_expiry_ms(self.core);
+            let mut outcome =
+                self.cx.executor.with_last_expiry(expired_by_ms, |executor| {
+                    match self.shard.job.as_ref().filter(|it| Some(it.writer) == writer) {
+                        Some(running) => executor.finish_job(&running.job, run),
+                        None => run(executor),
+                    }
+                });
             if let Ok(Outcome::Done { effects, .. }) = &mut outcome {
                 beneath.restore_locks(effects);
             }

@@ -363,7 +363,9 @@ fn run_again(
     while matches!(flusher.delete_flushed(core, cx, shard, &command.keys), Ok(false)) {}
     let cells = tokens::unpacked(core, &shard.tail, cx.store);
     let outcome = cx.executor.with_spans_from(spans_from_ms, |executor| {
-        executor.replay(command, request.id.version(), now_ms, &cells)
+        executor.with_last_expiry(shard.tail.told_expiry_ms(core), |executor| {
+            executor.replay(command, request.id.version(), now_ms, &cells)
+        })
     });
     drop(cells);
     match outcome {

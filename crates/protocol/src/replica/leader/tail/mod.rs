@@ -51,6 +51,7 @@ use crate::replica::{Core, Store};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
 use crate::tokens::{Packs, TokenOp};
+use crate::version::Version;
 
 /// What a write in a lagging log is charged beyond its entry, for its places in the maps of cells,
 /// conflicts and replies. For a small write that is most of its cost.
@@ -310,6 +311,20 @@ impl Tail {
     pub fn log_expiring(&mut self, core: &Core, now: Now) {
         if now.wall_ms > self.state.expired_by_ms {
             self.log(core, Op::Expiring(now.wall_ms));
+        }
+    }
+
+    /// The date of the last expiry, as locks are to tell it. Nodes of 0.4.0 could not read that.
+    pub fn told_expiry_ms(&self, core: &Core) -> u64 {
+        let is_told = core.settings.version.has(Version::V0_5) && !broken(Break::LockHidesExpiry);
+        if is_told { self.state.expired_by_ms } else { 0 }
+    }
+
+    /// The date by which keys expire. An earlier leader's may have been ahead of ours.
+    pub fn expiry_date_ms(&self, now: Now) -> u64 {
+        match broken(Break::ExpiryDateGoesBack) {
+            true => now.wall_ms,
+            false => onetrip_commands::expiry_date_ms(now.wall_ms, self.state.expired_by_ms),
         }
     }
 
