@@ -16,6 +16,8 @@ They go by `Uptime`. After a freeze, that catches up with the first message from
 that a frozen node answers by itself before then are [a known
 issue](../frozen-machines.md#what-cannot-be-closed).
 
+A read that was under way when the node learnt of a sleep gets `TRYAGAIN`.
+
 ## The test
 
 `a_suspended_node_counts_its_sleep_against_the_age_of_a_stale_read`.

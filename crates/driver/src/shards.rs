@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use onetrip_commands::Command;
 use onetrip_protocol::assignment;
-use onetrip_protocol::calendar::ClusterTime;
+use onetrip_protocol::calendar::{ClusterTime, SHORTEST_FREEZE_MS};
 use onetrip_protocol::client::Failure;
 use onetrip_protocol::dispatcher::{Dispatcher, Submission};
 use onetrip_protocol::ids::{NodeId, ShardId};
@@ -46,6 +46,8 @@ pub struct Waiter {
     recipient: Arc<dyn Recipient>,
     ticket: u64,
     began_us: u64,
+    /// For how long the machine was known to have slept by then.
+    slept_us: u64,
     stream: StreamId,
     shard: Option<ShardId>,
     read_only: bool,
@@ -186,7 +188,8 @@ impl Shards {
         }
         self.admission.begin(shard, stream);
         let read_only = command.read_only;
-        let token = Waiter { recipient, ticket, began_us: 0, stream, shard, read_only };
+        let token =
+            Waiter { recipient, ticket, began_us: 0, slept_us: 0, stream, shard, read_only };
         Submission {
             shard,
             stream: stream.0,
@@ -202,6 +205,7 @@ impl Shards {
         self.dispatch(time, |dispatcher| {
             for mut submission in submissions {
                 submission.token.began_us = time.now.mono_us;
+                submission.token.slept_us = time.now.slept_us;
                 dispatcher.submit(time, submission);
             }
         });
@@ -239,7 +243,11 @@ impl Shards {
     fn answer(&self, time: ClusterTime, done: &mut Vec<(Waiter, Result<Completion, Failure>)>) {
         // Their network threads had them last.
         done.iter().for_each(|(waiter, _)| prefetch_value(&*waiter.recipient));
-        for (waiter, result) in done.drain(..) {
+        for (waiter, mut result) in done.drain(..) {
+            // It may have been let in on waking from a freeze, under a lease that was long over.
+            if waiter.read_only && time.now.slept_us > waiter.slept_us + SHORTEST_FREEZE_MS * 1000 {
+                result = Err(Failure::TryAgain("this node's machine was suspended or frozen"));
+            }
             let outcome = result.map_err(Into::into);
             let took_us = time.now.mono_us.saturating_sub(waiter.began_us);
             self.stats.record(waiter.read_only, took_us, &outcome);

@@ -93,15 +93,24 @@ impl Freeze {
     }
 }
 
-/// Whether a command may give a time to live, and is or may be too old for a witness.
+/// Whether a command is or may be too old for a witness.
 ///
 /// A replay counts times to live from the request's date, since it may have completed by that. So a
 /// request from a machine that was frozen must not be found in the witnesses. The limit allows for
 /// two nodes whose dates are each 2 s out.
-pub fn is_too_old_to_record(command: &CommandRef, now: Now) -> bool {
+///
+/// Any other such request is overdue, and the log's cutoff keeps it from a replay. But that has
+/// stood still too if the request is from the leader's own machine.
+pub fn is_too_old_to_record(
+    command: &CommandRef,
+    is_beside_leader: impl FnOnce() -> bool,
+    now: Now,
+) -> bool {
     const OLDEST_MS: u64 = 4_000;
-    let is_old = !now.knows_date() || now.wall_ms.saturating_sub(command.clock_ms()) > OLDEST_MS;
-    is_old && command.may_give_span()
+    let is_old = now.wall_ms.saturating_sub(command.clock_ms()) > OLDEST_MS;
+    // A node's own upkeep has no date.
+    is_old && command.clock_ms() > 0 && is_beside_leader()
+        || (is_old || !now.knows_date()) && command.may_give_span()
 }
 
 /// One reading of a host's clocks, with the cluster's date in place of its own.

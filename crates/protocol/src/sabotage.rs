@@ -260,6 +260,11 @@ breaks! {
     OwnLeaderRunsAtOnce,
     /// It does so with the witness on its own machine.
     OwnWitnessRecordsAtOnce,
+    /// A witness records a write from the leader's region, though its date shows a freeze.
+    OldWriteBesideLeaderIsRecorded,
+    /// A leader runs a write up to its very deadline, though its clock may have stood still
+    /// briefly.
+    DeadlineHasNoMargin,
     /// It keeps its date beside a peer's that is later.
     FrozenCountIsKept,
     /// A lock does not tell by which date its absent keys may have been expired.

@@ -126,3 +126,23 @@ fn a_slewed_clock_puts_no_deadline_off() {
     cluster.apply(Fault::resume(["eu-1"]));
     assert_eq!(cluster.insist(LEADER, &["GET", "save"]).bytes(), Some("first".as_bytes()));
 }
+
+/// Its user may have been removed meanwhile.
+#[test]
+fn a_read_that_a_frozen_node_lets_in_under_its_old_lease_gets_no_data() {
+    let machines = Machines::start(60_000);
+    let cluster = &machines.cluster;
+    cluster.insist("eu-1", &["SET", "card", "private"]);
+    let mut line = cluster.client("eu-1");
+    // The read is let in before the freeze, which is all the same to the node.
+    cluster.apply(Fault::cut(["eu"], false));
+    send(&mut line, &["GET", "card"]);
+    eventually("the read is under way", || {
+        let clients = cluster.client("eu-1").call(&["CLIENT", "LIST"]).unwrap();
+        let has_lease = clients.bytes().is_some();
+        (!has_lease || String::from_utf8_lossy(clients.bytes()?).contains("cmd=get")).then_some(())
+    });
+    machines.sleep("eu-1", FREEZE, || sleep(Duration::from_secs(6)));
+    cluster.apply(Fault::Heal);
+    assert!(is_unsettled(&line.receive().unwrap()));
+}

@@ -75,7 +75,7 @@ pub use self::witness::{
 use self::witness::{Refused, Witness};
 use crate::calendar::is_too_old_to_record;
 use crate::codec;
-use crate::deadline::TermTime;
+use crate::deadline::{self, TermTime};
 use crate::entry::Marker;
 use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, ShardId, Term};
 use crate::lease;
@@ -158,7 +158,7 @@ impl Core {
     fn deadline_clock(&self, now: Now) -> TermTime {
         match self.raft.has_holders() && !broken(Break::DeadlineIgnoresLeases) {
             true => lease::unseen_until(self.clock(now)),
-            false => self.clock(now),
+            false => deadline::with_margin(self.clock(now), self.settings.request_timeout_us),
         }
     }
 
@@ -402,7 +402,11 @@ impl Replica {
             }
             return;
         }
-        if is_too_old_to_record(&request.command, cx.now) {
+        let is_beside_leader = || {
+            core.known_leader().is_none_or(|it| it.region() == request.region)
+                && !broken(Break::OldWriteBesideLeaderIsRecorded)
+        };
+        if is_too_old_to_record(&request.command, is_beside_leader, cx.now) {
             return;
         }
         // Its client would count this record for the write with another deadline.
