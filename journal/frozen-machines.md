@@ -75,7 +75,8 @@ ms.
 So the regions' clocks only confirm a date that a node has already. Drift is caught within half a
 second, and a step is ignored as before. The price is one narrow case: while most nodes are silent,
 wrong clocks that creep alike in a majority of the regions take the date along. No node could tell
-that from monotonic clocks that are slow.
+that from monotonic clocks that are slow. [D1007](bugs/D1007-creeping-minority-takes-the-date-along.md)
+bounds it by the drift that is assumed.
 
 That alone did not pass the seed, which we ran on 063d21b with only this change. The serving side
 now kept its date, but node 6 drifted by 0.9 s on the other side of the cut, where half of the nodes

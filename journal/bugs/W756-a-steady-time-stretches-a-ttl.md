@@ -30,7 +30,8 @@ asked `TIME` as well, it is run once more, so that the two answers add up to the
 
 The number sits in a prefix that 0.1.0 skips, so the stored form is the same. It costs two to six
 bytes on a key with a time to live, and five for a day. A key that 0.1.0 gave its deadline has no
-such number, and behaves as before until it gets a new one.
+such number, and needs none. The fault takes a deadline that is given after the script was sent, and
+no node of 0.1.0 runs beside this release.
 
 Taking the latest such moment of all the script's keys would have been simpler. But one key whose
 life is extended all the time would then move the time in every try.

@@ -17,8 +17,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::map::{ClusterMap, MemberState};
-use crate::calendar::{Calendar, Freeze, OffsetMs, SHORTEST_FREEZE_MS, Span, is_near, offset_ms};
+use crate::calendar::{
+    Calendar, Freeze, OffsetMs, SHORTEST_FREEZE_MS, Span, TOLERANCE_MS, is_near, offset_ms,
+};
 use crate::ids::{NodeId, Now, Region, Regions, majority};
+use crate::remote_clock::less_drift_us;
 use crate::sabotage::{Break, broken};
 
 /// For how long a peer's clock is taken to be as it was heard. One heartbeat may be lost.
@@ -30,6 +33,8 @@ const PATIENCE_US: u64 = 2_500_000;
 /// How far the operator's date may be from the clocks that it bears out, its time on the way
 /// included.
 const OPERATOR_TOLERANCE_MS: u64 = 2_000;
+/// The middle of bounds that are no further apart is within the promised 2 s of the right date.
+const WIDEST_SPLIT_MS: i64 = 3_500;
 
 /// What a heartbeat says of the time at which it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +70,8 @@ pub(super) struct Dates {
     waking: Option<(Freeze, OffsetMs)>,
     /// The date that it had before it slept, counted on through that sleep, until it has another.
     after_sleep_ms: Option<OffsetMs>,
+    /// Since when only under half of the nodes' clocks have confirmed its date, and that date then.
+    unconfirmed_from: Option<(u64, OffsetMs)>,
     /// When it sent the last heartbeat that was answered promptly.
     answered_us: u64,
     /// The own wall clock's offset. None until the host has shown it.
@@ -91,6 +98,7 @@ impl Dates {
             freeze: None,
             waking: None,
             after_sleep_ms: None,
+            unconfirmed_from: None,
             answered_us: 0,
             own_ms: None,
             read_at_us: 0,
@@ -142,6 +150,7 @@ impl Dates {
     /// it now has no date: a long sleep may be overstated, so other clocks must bear it out.
     pub fn note_sleep(&mut self, clocks: Now, slept_ms: i64, lately_ms: i64) -> bool {
         self.after_sleep_ms.iter_mut().for_each(|it| *it += slept_ms);
+        self.unconfirmed_from.iter_mut().for_each(|it| it.1 += slept_ms);
         for heard in self.heard.values_mut() {
             heard.wall = heard.wall.later_by(slept_ms);
             heard.date = heard.date.map(|it| it.later_by(slept_ms));
@@ -193,7 +202,11 @@ impl Dates {
         }
         self.heard.retain(|_, heard| !has_stepped && clocks.mono_us < heard.at_us + FRESH_US);
         if let Some(map) = map {
+            let earlier_ms = self.calendar.date_ms;
             self.judge(clocks, own, map);
+            // A date that it has taken anew, as from a peer, begins a new count.
+            self.unconfirmed_from
+                .take_if(|_| earlier_ms.abs_diff(self.calendar.date_ms) > 2 * TOLERANCE_MS as u64);
             let knows_date = self.calendar.date_ms(clocks).is_some();
             self.has_counted_on |= knows_date;
             self.after_sleep_ms.take_if(|_| knows_date);
@@ -252,7 +265,7 @@ impl Dates {
         let of_one_moment = Vec::from_iter(by_region.iter().map(|&(_, wall)| wall));
         let bounds = shared_by(majority(nodes), &of_one_moment);
         if let Some(bounds) = bounds.filter(|bounds| bounds.is_narrow()) {
-            return self.calendar.confirm(own_ms, bounds);
+            return self.confirm_by_a_right_clock(own_ms, bounds);
         }
         let is_possible = |date_ms| bounds.is_none_or(|bounds| bounds.admits(date_ms));
         let count_ms = self.calendar.date_ms;
@@ -264,12 +277,16 @@ impl Dates {
                 let by_regions = || shared_by_regions(&by_region, map.regions.len());
                 let by_half = || shared_by(nodes.div_ceil(2), &of_one_moment);
                 let agrees = |span: &Span| span.is_narrow() && span.admits(count_ms);
-                if walls < majority(nodes)
-                    && let Some(span) = by_regions().filter(agrees).or(by_half().filter(agrees))
-                {
-                    self.calendar.confirm(own_ms, span);
+                let are_few = walls < majority(nodes);
+                if are_few && let Some(span) = by_half().filter(agrees) {
+                    self.confirm_by_a_right_clock(own_ms, span);
+                } else if are_few && let Some(span) = by_regions().filter(agrees) {
+                    self.follow_within_drift(clocks, span);
                 } else if let Some(date_ms) = self.later_date_ms().filter(|&it| is_possible(it)) {
                     self.calendar = Calendar { date_ms, own_ms, slept_ms: 0 };
+                } else if self.unconfirmed_from.is_some() {
+                    // Its wall clock is creeping away with the others, which is no step.
+                    self.calendar.own_ms = own_ms;
                 }
                 return;
             }
@@ -290,6 +307,22 @@ impl Dates {
         {
             self.calendar.confirm(own_ms, span);
         }
+    }
+
+    fn confirm_by_a_right_clock(&mut self, own_ms: OffsetMs, span: Span) {
+        self.calendar.confirm(own_ms, span);
+        self.unconfirmed_from = None;
+    }
+
+    /// Goes by clocks that may all be wrong, but no further than the monotonic clock may have
+    /// drifted.
+    fn follow_within_drift(&mut self, clocks: Now, span: Span) {
+        let (since_us, first_ms) =
+            *self.unconfirmed_from.get_or_insert((clocks.mono_us, self.calendar.date_ms));
+        let passed_us = clocks.mono_us - since_us;
+        let most_ms = (passed_us - less_drift_us(passed_us)) as i64 / 1000 + TOLERANCE_MS;
+        self.calendar.confirm(offset_ms(clocks.wall_ms, clocks.mono_us), span);
+        self.calendar.date_ms = self.calendar.date_ms.clamp(first_ms - most_ms, first_ms + most_ms);
     }
 
     /// A peer's date that is well ahead of ours, and that its own wall clock bears out. A freeze
@@ -347,7 +380,12 @@ impl Dates {
             // It stepped while its peers were down or restarting, so none has kept the date. One
             // of these clocks is right, and if none shows the earlier date, it was frozen.
             let is_shown = |date_ms| of_one_moment.iter().any(|wall| wall.admits(date_ms));
-            earlier_ms.filter(|&it| bounds.admits(it) && is_shown(it)).map(Span::exact)
+            let middle_ms = (bounds.high_ms - bounds.low_ms <= WIDEST_SPLIT_MS)
+                .then(|| bounds.low_ms.midpoint(bounds.high_ms));
+            earlier_ms
+                .filter(|&it| bounds.admits(it) && is_shown(it))
+                .or(middle_ms)
+                .map(Span::exact)
         }
     }
 

@@ -254,8 +254,11 @@ fn a_suspend_that_is_overstated_expires_nothing_and_does_not_spread() {
 /// Two regions of three serve, but have only two of five nodes. Or one region has two of four.
 #[test]
 fn a_minority_of_the_nodes_keeps_the_date_though_their_monotonic_clocks_are_off() {
-    let cases: [(&[Region], [NodeId; 2]); 2] = [(&[0, 0], [1, 2]), (&[1], [1, 3])];
-    for ((more, left), speed) in cases.into_iter().flat_map(|it| [(it, 810), (it, 1_190)]) {
+    // Under half of the nodes follow their wall clocks only as far as the promised drift goes.
+    let cases: [(&[Region], [NodeId; 2], u64); 2] = [(&[0, 0], [1, 2], 1), (&[1], [1, 3], 190)];
+    for ((more, left, drift), speed) in
+        cases.into_iter().flat_map(|it| [(it, 1000 - it.2), (it, 1000 + it.2)])
+    {
         in_cluster(with_more_nodes(more), |world| {
             for node in left {
                 world.crash(node);
@@ -266,7 +269,7 @@ fn a_minority_of_the_nodes_keeps_the_date_though_their_monotonic_clocks_are_off(
             (0..world.machines.len() as NodeId)
                 .filter(|it| !left.contains(it))
                 .for_each(|node| world.crash(node));
-            wait_with_right_dates(world, 60_000);
+            wait_with_right_dates(world, (2_400_000 / drift).max(60_000));
             let date_ms = world.machines[1].date_ms(world.env.now_us);
             assert_eq!(date_ms, Some(world.gateway_date_ms(0)));
         });
@@ -331,6 +334,23 @@ fn a_wrong_clock_that_creeps_does_not_take_its_own_count_along() {
                     _ => {}
                 }
                 wait_with_right_dates(world, 100);
+            }
+        });
+    }
+}
+
+/// They are a majority of the regions, but only two nodes of five.
+#[test]
+fn wrong_clocks_that_creep_together_do_not_take_the_date_along_while_most_are_silent() {
+    for step_ms in [-8, 8] {
+        in_cluster(with_more_nodes(&[0, 0]), |world| {
+            [0, 3, 4].into_iter().for_each(|node| world.crash(node));
+            for step in 1..=900 {
+                [1, 2]
+                    .into_iter()
+                    .for_each(|it| world.set_wall_error(Host::Node(it), step * step_ms));
+                wait_with_right_dates(world, 100);
+                assert!(world.machines[1].date_ms(world.env.now_us).is_some());
             }
         });
     }

@@ -203,3 +203,19 @@ fn a_few_nodes_that_share_their_shards_take_their_own_date_once_the_operator_say
         assert_eq!(call(world, 2, "GET pass"), Reply::bulk("1"));
     });
 }
+
+#[test]
+fn a_bare_majority_that_restarts_with_clocks_a_few_seconds_apart_goes_by_their_middle() {
+    for error_ms in [-3_000, 1_500, 3_000] {
+        in_cluster(Setup::calm(3), |world| {
+            (0..3).for_each(|node| world.crash(node));
+            world.set_wall_error(Host::Node(1), error_ms);
+            for node in [0, 1] {
+                world.start(node);
+                world.trust_disk(node);
+            }
+            super::wait_with_right_dates(world, 10_000);
+            assert_eq!(call(world, 0, "SET gold 1"), Reply::OK);
+        });
+    }
+}
