@@ -17,8 +17,8 @@ gateway holds a request back from its own machine's leader until another machine
 journal](../frozen-machines.md#a-leader-that-has-heard-nobody) has the other designs. It needs a
 finalized upgrade.
 
-A freeze that is shorter than a round trip cannot be noticed, so the leader keeps a margin of a
-twentieth of the timeout (`brief_freeze_lets_no_overdue_write_run`). Witnesses refuse old requests
+A freeze that is shorter than a round trip cannot be noticed, so deadlines have a margin of a
+fortieth of the timeout (`brief_freeze_lets_no_overdue_write_run`). Witnesses refuse old requests
 from the leader's region, in case it dies on waking
 (`frozen_leaders_write_is_not_replayed_by_its_old_date`).
 

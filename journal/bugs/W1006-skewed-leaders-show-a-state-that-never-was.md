@@ -18,6 +18,9 @@ value ends before it. A date over 4 s ahead comes from a majority of wrong clock
 that it cannot stick. Carrying the leader's own date would have been simpler, but would hold up
 commands where nothing has expired.
 
+One case is left. A write whose own deadline is already past by its gateway's date deletes the key
+at once, though its leader may still show another key that ends sooner.
+
 ## The test
 
 The scenarios `shards_with_dates_apart_are_seen_as_of_one` and

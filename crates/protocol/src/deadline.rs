@@ -53,18 +53,6 @@ impl TermTime {
     }
 }
 
-/// The time that a leader's clock may really have reached. A [freeze](crate::node::Timestamp) is
-/// made up for only to within a round trip, and a shorter one looks just like a slow message.
-pub(crate) fn with_margin(now: TermTime, timeout_us: u64) -> TermTime {
-    const LONGEST_ROUND_TRIP_MS: u64 = 500;
-    let margin_ms = LONGEST_ROUND_TRIP_MS.min(timeout_us / 1000 / 20);
-    if broken(Break::DeadlineHasNoMargin) {
-        now
-    } else {
-        TermTime { ms: now.ms + margin_ms, ..now }
-    }
-}
-
 /// Until when a write may run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deadline {

@@ -19,6 +19,7 @@ fn pins_links() {
     pins.bytes("lanes", "all", [&lanes.map(|lane| lane as u8)[..], &[ADMIN_LANE]].concat());
     pins.sent::<Hello>("Hello");
     pins.sent::<Answer>("Answer");
+    pins.sent::<onetrip_protocol::node::Timestamp>("Timestamp");
 
     let mut batch = Batch::of(NODE_CHANNEL, "node");
     batch.push_for(Addressee::Client, 300, "client");

@@ -11,6 +11,10 @@ use crate::deadline::{Deadline, NEVER_US, TermTime};
 use crate::ids::Now;
 use crate::message::{Request, ToReplica};
 use crate::remote_clock::RemoteClock;
+use crate::sabotage::{Break, broken};
+
+/// Longer than a one-way trip between two regions.
+const LONGEST_MARGIN_US: u64 = 250_000;
 
 /// One write's deadline, by our clock and by the leader's.
 pub struct WriteDeadline {
@@ -42,16 +46,25 @@ impl WriteDeadline {
         }
     }
 
+    /// A leader's [freeze](crate::node::Timestamp) is made up for only to within a one-way trip,
+    /// and a shorter one looks just like a slow message.
+    fn margin_us(&self) -> u64 {
+        let margin_us = LONGEST_MARGIN_US.min(self.at_us.saturating_sub(self.since_us) / 40);
+        if broken(Break::DeadlineHasNoMargin) { 0 } else { margin_us }
+    }
+
     fn update(&mut self, now: Now, leader_clock: &RemoteClock) {
         let at_us = leader_clock.corrected_us(self.since_us, self.at_us);
+        let early_us = at_us.saturating_sub(self.margin_us());
         let by_leader =
             |at_us| leader_clock.reached_by(at_us).map(|(term, ms)| TermTime { term, ms });
-        let (Some(leaders_now), Some(latest)) = (by_leader(now.mono_us), by_leader(at_us)) else {
+        let (Some(leaders_now), Some(latest)) = (by_leader(now.mono_us), by_leader(early_us))
+        else {
             return;
         };
         self.sent = match self.sent {
             _ if self.at_us == NEVER_US => Deadline::None,
-            _ if at_us <= now.mono_us => Deadline::Passed,
+            _ if early_us <= now.mono_us => Deadline::Passed,
             Deadline::First(at) | Deadline::Extended(at) if at.term == latest.term => {
                 if at.is_reached_by(leaders_now) { Deadline::Extended(latest) } else { self.sent }
             }

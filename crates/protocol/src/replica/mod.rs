@@ -75,7 +75,7 @@ pub use self::witness::{
 use self::witness::{Refused, Witness};
 use crate::calendar::is_too_old_to_record;
 use crate::codec;
-use crate::deadline::{self, TermTime};
+use crate::deadline::TermTime;
 use crate::entry::Marker;
 use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, ShardId, Term};
 use crate::lease;
@@ -158,7 +158,7 @@ impl Core {
     fn deadline_clock(&self, now: Now) -> TermTime {
         match self.raft.has_holders() && !broken(Break::DeadlineIgnoresLeases) {
             true => lease::unseen_until(self.clock(now)),
-            false => deadline::with_margin(self.clock(now), self.settings.request_timeout_us),
+            false => self.clock(now),
         }
     }
 

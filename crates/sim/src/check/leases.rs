@@ -18,6 +18,8 @@ type Set = u128;
 pub const MAX_USES: usize = Set::BITS as usize;
 /// A search that gets this long fails the schedule.
 const MAX_POSITIONS: usize = 1_000_000;
+/// Dates that are further apart come from a majority of wrong clocks.
+const MAX_APART_MS: u64 = 4_000;
 
 #[derive(Clone, Copy)]
 struct Use {
@@ -37,6 +39,10 @@ struct Reply {
     holder: Option<OpId>,
     earliest_clock_ms: u64,
     latest_clock_ms: u64,
+    /// It cannot have found a value expired that ends after this.
+    instant_ms: u64,
+    /// A deadline up to this may have been past by its gateway's date, and so have been a deletion.
+    past_ms: u64,
 }
 
 pub fn check(history: &History, key: KeyId) -> Result<(), Violation> {
@@ -78,6 +84,11 @@ fn uses_of(history: &History, key: KeyId) -> Vec<Use> {
                 Some((answer, Some(&Seen::Holder(holder)))) => Some(Reply {
                     at: answer.at,
                     holder,
+                    instant_ms: match answer.clock_spread_ms {
+                        ..=MAX_APART_MS => first_end_ms(history, operation),
+                        _ => u64::MAX,
+                    },
+                    past_ms: *answer.clocks_ms.end(),
                     earliest_clock_ms: *answer.clocks_ms.start(),
                     latest_clock_ms: first_end_ms(history, operation)
                         .saturating_add(answer.clock_spread_ms)
@@ -139,6 +150,8 @@ struct Run {
     start: Option<Reply>,
     /// From when the key may be absent again.
     until_ms: u64,
+    /// Its last value was surely stored, so that it went only by expiring.
+    was_stored: bool,
     /// The runs that must come before it.
     after: Set,
 }
@@ -171,7 +184,9 @@ fn runs_of(uses: &[Use]) -> Option<Vec<Run>> {
             let Some(next) = replaced_by else { break };
             (last, rank) = (next, rank + 2);
         }
-        runs.push(Run { start: uses[first].reply, until_ms: uses[last].until_ms(), after: 0 });
+        let until_ms = uses[last].until_ms();
+        let was_stored = uses[last].reply.is_some_and(|reply| reply.past_ms < until_ms);
+        runs.push(Run { start: uses[first].reply, until_ms, was_stored, after: 0 });
     }
     let places: Vec<_> = places.into_iter().collect::<Option<_>>()?;
     for (earlier, &(earlier_run, earlier_rank)) in uses.iter().zip(&places) {
@@ -214,10 +229,12 @@ impl Search {
         assert!(self.dead_ends.len() < MAX_POSITIONS, "the search for a lease's order gave up");
         let mut moves = Vec::new();
         for &next in open.iter().filter(|&&run| self.runs[run].after & !from.placed == 0) {
-            let Run { start, until_ms, .. } = self.runs[next];
+            let Run { start, until_ms, was_stored, .. } = self.runs[next];
             let mut later_starts =
                 open.iter().filter(|&&run| run != next).filter_map(|&run| self.runs[run].start);
-            let is_occupied = later_starts.any(|start| start.latest_clock_ms < until_ms);
+            let is_occupied = later_starts.any(|start| {
+                start.latest_clock_ms < until_ms || was_stored && start.instant_ms < until_ms
+            });
             let mut to = Position { placed: from.placed | 1 << next, is_occupied, ..from };
             match start {
                 Some(start) if from.is_occupied => {

@@ -473,12 +473,10 @@ impl<'a> World<'a> {
         read(behind_ms, since_us)..=read(ahead_ms, self.env.now_us)
     }
 
-    /// How far apart two hosts' dates may have been, if that is more than a majority of right
-    /// clocks allows. Only then may a command see its keys as of two dates.
+    /// How far apart any two hosts' dates may have been.
     pub fn clock_spread_ms(&self) -> u64 {
         let dates_ms = self.clocks_since(self.env.now_us);
-        let spread_ms = dates_ms.end() - dates_ms.start();
-        if spread_ms > 2 * CORRECTED_WITHIN_MS as u64 { spread_ms } else { 0 }
+        dates_ms.end() - dates_ms.start()
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = (Host, Region)> + '_ {
