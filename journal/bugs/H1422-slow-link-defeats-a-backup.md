@@ -9,7 +9,6 @@
 **Fix.** A download is given up only after 15 s of silence. An upload shows no progress, so it gets
 the time that it needs at 64 kB/s. Each repeat waits twice as long.
 
-**Test.** None in the repository, since showing it takes over 30 s of a throttled link. It was
-checked against a mock of S3.
+**Test.** `a_slow_upload_is_not_given_up`.
 
 **Cost.** An upload of 8 MB whose connection goes silent is repeated after 143 s.

@@ -8,7 +8,6 @@
 
 **Fix.** It is passed over.
 
-**Test.** None in the repository, since SeaweedFS keeps no such object. It was checked against a
-mock of S3.
+**Test.** `a_folder_that_the_console_made_counts_as_empty`.
 
 **Cost.** None.

@@ -116,6 +116,25 @@ fn a_bad_deploy_is_undone_from_a_follower_that_outlived_its_node() {
 }
 
 #[test]
+fn following_outlasts_a_rolling_restart() {
+    let cluster = TestCluster::on("three-regions");
+    let follower = Follower::start(&cluster);
+    for node in cluster.names() {
+        cluster.insist(&node, &["ONCE", &node, "INCR", "gold"]);
+        cluster.apply(Fault::kill([&node]));
+        cluster.apply(Fault::start([&node]));
+        cluster.wait_until("the node is back", |status| status.is_whole());
+    }
+    // The next point may have been marked before the last write.
+    let points = files(&cluster, "points").len();
+    eventually("more points come", || (files(&cluster, "points").len() > points + 1).then_some(()));
+    follower.stop();
+    let restored = TestCluster::on("single-node");
+    restore(&cluster, &restored, &[]).unwrap();
+    assert_eq!(run(&restored, &["GET gold"]), [r#""3""#]);
+}
+
+#[test]
 fn a_point_in_the_middle_of_a_flush_has_only_the_keys_written_since() {
     let cluster = TestCluster::on("single-node");
     let fill = |batch| (0..2_000).map(|at| format!(" {{t{batch}}}{at} 1")).collect::<String>();

@@ -6,9 +6,10 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command};
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use onetrip_lab::local::Claim;
 use onetrip_lab::process::spawn_tied;
@@ -19,6 +20,9 @@ use crate::harness::{TestCluster, eventually, outcome};
 const SECRET: &str = "a-secret-for-tests";
 /// Ends the head of a request or a reply.
 const CLOSE: &str = "connection: close\r\n\r\n";
+/// How S3 lists an empty folder that was made in its console. SeaweedFS keeps no such object.
+const CONSOLE_FOLDER: &str = "<ListBucketResult><Contents><Key>console/</Key><Size>0</Size>\
+    <LastModified>2027-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
 const SERVICES: [&str; 4] = ["s3", "filer", "master", "volume"];
 
 struct Seaweed {
@@ -86,6 +90,8 @@ fn tool(cluster: &TestCluster, port: u16, secret: &str, line: &str) -> Command {
 struct FailingProxy {
     /// How many more requests get 503.
     refusals: AtomicUsize,
+    /// Uploads of parts take longer than the S3 library allows by itself, and none fails.
+    is_slow: AtomicBool,
     uploaded: Mutex<BTreeSet<String>>,
 }
 
@@ -113,12 +119,26 @@ impl FailingProxy {
         if self.refusals.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok() {
             return client.write_all(error(503).as_bytes());
         }
+        if head.contains("delimiter=") && head.contains("prefix=console") {
+            let length = CONSOLE_FOLDER.len();
+            return write!(
+                client,
+                "HTTP/1.1 200 OK\r\ncontent-length: {length}\r\n{CLOSE}{CONSOLE_FOLDER}"
+            );
+        }
+        let is_slow = self.is_slow.load(SeqCst);
+        if is_slow && head.starts_with("PUT ") && head.contains("/parts/") {
+            thread::sleep(Duration::from_secs(32));
+        }
         let (mut s3, mut reply) = (TcpStream::connect(("127.0.0.1", s3_port))?, Vec::new());
         s3.write_all(&[format!("{}\r\n{CLOSE}", head.trim_end()).as_bytes(), &body].concat())?;
         s3.read_to_end(&mut reply)?;
         let mut uploaded = self.uploaded.lock().unwrap();
         let name = head.strip_prefix("PUT ").and_then(|rest| rest.split(' ').next());
-        match name.is_some_and(|name| uploaded.insert(name.into())).then(|| uploaded.len() % 2) {
+        match name
+            .is_some_and(|name| !is_slow && uploaded.insert(name.into()))
+            .then(|| uploaded.len() % 2)
+        {
             Some(0) => reply = error(500).into(),
             Some(_) => reply.clear(),
             None => {}
@@ -190,4 +210,33 @@ fn following_and_restoring_ride_out_errors_and_lost_replies() {
     restore.finish().unwrap();
     assert_eq!(new.insist(node, &["GET", "gold"]).int(), Some(1));
     assert_has_bulk(&new);
+}
+
+/// Backs up two megabytes that do not compress.
+fn back_up_through_proxy(to: &str, is_slow: bool) {
+    let cluster = TestCluster::with(|options| onetrip_lab::UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("shards", 1)
+    });
+    let mut client = cluster.client(&cluster.names()[0]);
+    for key in [b"a", b"b"] {
+        let value = Vec::from_iter(rand::random_iter::<u8>().take(1_000_000));
+        assert!(client.call(&[&b"SET"[..], key, &value]).unwrap().is_ok());
+    }
+    let s3 = Seaweed::start(&cluster.dir().join("seaweed"));
+    let (proxy, port) = FailingProxy::start(s3.ports.base);
+    proxy.is_slow.store(is_slow, SeqCst);
+    outcome(&mut tool(&cluster, port, SECRET, &format!("backup --to s3://games/{to}/"))).unwrap();
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; run ./test s3"]
+fn a_slow_upload_is_not_given_up() {
+    back_up_through_proxy("slow", true);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; run ./test s3"]
+fn a_folder_that_the_console_made_counts_as_empty() {
+    back_up_through_proxy("console", false);
 }

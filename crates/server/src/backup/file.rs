@@ -59,6 +59,10 @@ impl Summary {
         if is_finalized { VERSION } else { VERSION_OF_0_4 }
     }
 
+    pub fn is_salvaged(&self) -> bool {
+        self.indexes.is_empty() && !self.config.0.is_empty()
+    }
+
     /// Where the change feed goes on from this backup.
     pub fn cursor(&self) -> Option<Cursor> {
         let histories = self.histories.iter().copied().chain(std::iter::repeat(0));

@@ -64,6 +64,9 @@ pub fn run(args: Args) -> Result<()> {
         format!("nothing was changed, because {} cannot be restored", from.display())
     })?;
     eprintln!("this is the cluster as it was at {}", times::show(backup.summary.taken_ms));
+    if backup.summary.is_salvaged() {
+        eprintln!("it was salvaged, so some shards may be older; see the salvage's report");
+    }
     if !patterns.is_empty() {
         backup.reopen()?;
         let matches = Matches::find(&backup, &patterns).context("nothing was changed")?;
