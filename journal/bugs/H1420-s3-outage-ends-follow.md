@@ -9,6 +9,9 @@
 **Fix.** All requests go through `Objects`, which repeats them for a minute once S3 has served any.
 `--follow` repeats those for as long as it runs.
 
+Before that, each gets four tries. At first it got one, and a soak then met a server that left the
+very first listing unanswered for 15 s.
+
 **Test.** `following_and_restoring_ride_out_errors_and_lost_replies`, against SeaweedFS behind a
 failing proxy.
 

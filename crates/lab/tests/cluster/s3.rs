@@ -193,6 +193,7 @@ fn following_and_restoring_ride_out_errors_and_lost_replies() {
     let (s3, node) = (Seaweed::start(&old.dir().join("seaweed")), &old.names()[0]);
     let (proxy, port) = FailingProxy::start(s3.ports.base);
     add_bulk(&old);
+    proxy.refusals.store(OUTAGE, SeqCst);
     let mut follower =
         Running::of(tool(&old, port, SECRET, "backup --to s3://games/now/ --follow"));
     follower.wait_until_it_says("until SIGINT");

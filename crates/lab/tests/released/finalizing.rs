@@ -109,3 +109,24 @@ fn a_batch_that_0_3_0_may_have_grouped_otherwise_does_not_run_again() {
     assert!(replies[0].is_ok() && replies[1].is_error("UNKNOWN"), "{replies:?}");
     assert_eq!(session.call(&["GET", "{p}:gold"]), "100");
 }
+
+#[test]
+fn a_backup_is_a_way_back_until_finalizing_and_is_then_refused_by_older_clusters() {
+    let [finalized, older] = [(); 2].map(|()| {
+        let (dir, expected) = unpack("0.2.0/stopped");
+        let nodes = Nodes::start(dir, &expected.members);
+        nodes.wait_until_whole();
+        nodes
+    });
+    let back_up = |name: &str, format: u32| {
+        let folder = format!("{}/{name}/", finalized.dir().display());
+        assert_says(&finalized, &["backup", "--to", &folder], true, "backed up");
+        let manifest = std::fs::read_to_string(format!("{folder}manifest")).unwrap();
+        assert!(manifest.starts_with(&format!("onetrip backup folder {format} ")));
+        folder
+    };
+    back_up("before", 6);
+    assert_says(&finalized, &["upgrade", "--finalize"], true, "active version: 0.5");
+    let restore = ["restore", "--replace", "--from", &back_up("after", 7)];
+    assert_says(&older, &restore, false, "no key was changed");
+}

@@ -54,9 +54,13 @@ pub struct Summary {
 impl Summary {
     /// The format to write. Until an upgrade is finalized, a backup is a way back to 0.4.0.
     pub fn format(&self) -> u32 {
+        if self.version() >= Version::V0_5 { VERSION } else { VERSION_OF_0_4 }
+    }
+
+    /// The cluster's active version.
+    pub fn version(&self) -> Version {
         let config = serde_json::from_str::<ClusterConfig>(&self.config.0);
-        let is_finalized = config.is_ok_and(|config| config.versions.active >= Version::V0_5);
-        if is_finalized { VERSION } else { VERSION_OF_0_4 }
+        config.map_or(Version::OLDEST, |config| config.versions.active)
     }
 
     pub fn is_salvaged(&self) -> bool {

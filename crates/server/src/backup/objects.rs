@@ -23,9 +23,11 @@ use tokio::sync::Semaphore;
 
 /// More would only share the same link.
 pub const REQUESTS_AT_ONCE: usize = 32;
-/// A request is repeated for this long after its first failure.
+/// The root of a file system has this, and only the superuser may read it.
+const FOREIGN_FOLDER: &str = "lost+found";
+/// Once S3 has served any request, each is repeated for this long after its first failure.
 const KEEP_TRYING: Duration = Duration::from_secs(60);
-/// And at least this often, however long each try takes.
+/// Every request is tried this often, however long each try takes.
 const LEAST_TRIES: u32 = 4;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A first try is given up after this long without a sign of life. Each repeat waits twice as long.
@@ -121,8 +123,8 @@ impl Objects {
                 tries += 1;
                 let is_early = failed_at.get_or_insert_with(Instant::now).elapsed() < KEEP_TRYING;
                 let has_served = self.has_served.fetch_or(outcome.is_ok(), Relaxed);
-                let may_pass = has_served && matches!(outcome, Err(Error::Generic { .. }));
-                if !may_pass || !is_early && tries >= LEAST_TRIES {
+                let may_go_on = tries < LEAST_TRIES || has_served && is_early;
+                if !may_go_on || !matches!(outcome, Err(Error::Generic { .. })) {
                     return outcome;
                 }
                 tokio::time::sleep(RETRY_AFTER).await;
@@ -167,7 +169,7 @@ impl Objects {
         let listed = self.ask(async |it| it.wait(self.store.list_with_delimiter(None)).await)?;
         let is_the_folder = |file: &ObjectMeta| file.size == 0 && file.location.as_ref().is_empty();
         Ok(listed.objects.iter().all(is_the_folder)
-            && listed.common_prefixes.iter().all(|name| name.as_ref() == "lost+found"))
+            && listed.common_prefixes.iter().all(|name| name.as_ref() == FOREIGN_FOLDER))
     }
 
     /// Of all the files under `prefix`, by name.
@@ -196,7 +198,7 @@ impl Objects {
         let mut paths = Vec::from_iter(self.on_disk.iter().map(|root| root.join(prefix)));
         while let Some(path) = paths.pop() {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            if name != FOREIGN_FOLDER && path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
                 path.read_dir()?.try_for_each(|entry| entry.map(|it| paths.push(it.path())))?;
             } else if name.rsplit_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok()) {
                 std::fs::remove_file(&path)?;

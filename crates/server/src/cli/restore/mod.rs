@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
 use onetrip_commands::restore::GateState;
+use onetrip_protocol::version::Version;
 
 use self::matching::Matches;
 use super::choosing::{KEEP_TRYING, for_up_to};
 use super::connection::{Rejection, Target};
 use super::progress::Notice;
 use super::stored::{Checked, READ_TWICE, Wanted};
+use super::upgrade::active_version;
 use super::{signals, starting, times};
 use crate::backup::{Begun, Readiness, Request};
 
@@ -91,6 +93,7 @@ pub fn run(args: Args) -> Result<()> {
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
     starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
+    check_version(&target, backup.summary.version())?;
     let ready: Readiness =
         target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
     load(&target, &ready, replace, backup.checksum, |restore| {
@@ -106,6 +109,21 @@ pub fn run(args: Args) -> Result<()> {
         std::thread::sleep(RETRY_AFTER);
     }
     println!("restored {contents}");
+    Ok(())
+}
+
+/// A backup may have cells that the nodes of an earlier version would misread.
+fn check_version(target: &Target, needed: Version) -> Result<()> {
+    // A node hears of a new cluster's version, or of a raised one, a moment late.
+    let may_wait = for_up_to(READY_WITHIN);
+    while active_version(target)? < needed {
+        ensure!(
+            may_wait(),
+            "the backup is of a cluster at version {needed}, and this one is older; no key was \
+             changed. Upgrade its nodes, and run `onetrip upgrade --finalize` first"
+        );
+        std::thread::sleep(RETRY_AFTER);
+    }
     Ok(())
 }
 
