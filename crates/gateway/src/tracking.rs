@@ -7,11 +7,11 @@
 //! earlier place in the logs. A write that the read does not see commits after that, so it is never
 //! missed. If the node loses its place, every tracking connection is closed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::Key;
+use onetrip_commands::{Key, Reply, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -21,6 +21,8 @@ use crate::roster::Card;
 const KEY_OVERHEAD_BYTES: usize = 192;
 /// Beyond this much in all, the connection that has the most is told to drop its cache.
 const MOST_BYTES: usize = 64 << 20;
+/// Each is tried on every key that changes.
+const MOST_PREFIXES: usize = 256;
 
 /// One node's table of tracked keys.
 #[derive(Default)]
@@ -45,7 +47,8 @@ struct Table {
 
 struct Tracker {
     card: Arc<Card>,
-    keys: HashSet<Bytes>,
+    /// Each behind its tag.
+    keys: BTreeSet<(Bytes, Bytes)>,
     /// Those that it has yet to be told of. `None` stands for all keys.
     invalid: Option<HashSet<Bytes>>,
     /// Of both sets.
@@ -56,11 +59,15 @@ fn cost(key: &[u8]) -> usize {
     key.len() + KEY_OVERHEAD_BYTES
 }
 
+fn tagged(key: &[u8]) -> (Bytes, Bytes) {
+    (Bytes::copy_from_slice(Key::user(key).tag()), Bytes::copy_from_slice(key))
+}
+
 impl Tracker {
     /// Has the connection told of `key`. `total_bytes` are the table's.
     fn tell(&mut self, key: &[u8], total_bytes: &mut usize) {
         let key_cost = |is: bool| if is { cost(key) } else { 0 };
-        let freed = key_cost(self.keys.remove(key));
+        let freed = key_cost(!self.keys.is_empty() && self.keys.remove(&tagged(key)));
         let invalid = self.invalid.as_mut();
         let taken = key_cost(invalid.is_some_and(|keys| keys.insert(Bytes::copy_from_slice(key))));
         (self.bytes, *total_bytes) = (self.bytes + taken - freed, *total_bytes + taken - freed);
@@ -72,13 +79,12 @@ impl Table {
     /// Forgets all that the connection has read, and has it told so.
     fn drop_cache_of(&mut self, id: u64) {
         let Some(tracker) = self.trackers.get_mut(&id) else { return };
-        for key in std::mem::take(&mut tracker.keys) {
+        for (tag, key) in std::mem::take(&mut tracker.keys) {
             if self.readers.get_mut(&key).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
                 self.readers.remove(&key);
-                let tagged = Key::user(&key);
-                let declared = self.declared.get_mut(tagged.tag());
+                let declared = self.declared.get_mut(&tag);
                 if declared.is_some_and(|keys| keys.remove(&key) && keys.is_empty()) {
-                    self.declared.remove(tagged.tag());
+                    self.declared.remove(&tag);
                 }
             }
         }
@@ -155,27 +161,26 @@ impl Tracking {
         _ = self.is_followed.subscribe().wait_for(|&is_followed| is_followed).await;
     }
 
-    pub(crate) fn prefix_count(&self) -> usize {
-        self.table.lock().prefixes.len()
-    }
-
-    /// False if the logs are not followed.
-    pub(crate) fn enter(&self, card: &Arc<Card>, prefixes: Vec<Bytes>) -> bool {
+    pub(crate) fn enter(&self, card: &Arc<Card>, prefixes: Vec<Bytes>) -> Result<(), Reply> {
         let mut table = self.table.lock();
-        let is_followed = *self.is_followed.borrow();
-        if is_followed {
-            let (keys, invalid) = (HashSet::new(), Some(HashSet::new()));
-            table.trackers.entry(card.id).or_insert(Tracker {
-                card: card.clone(),
-                keys,
-                invalid,
-                bytes: 0,
-            });
-            for prefix in prefixes {
-                table.prefixes.entry(prefix).or_default().insert(card.id);
-            }
+        let new: HashSet<_> =
+            prefixes.iter().filter(|it| !table.prefixes.contains_key(*it)).collect();
+        let count = table.prefixes.len() + new.len();
+        limits::check("the number of this node's prefixes", count, MOST_PREFIXES)?;
+        if !*self.is_followed.borrow() {
+            return Err(Reply::error("TRYAGAIN this node cannot follow every shard's changes"));
         }
-        is_followed
+        let (keys, invalid) = (BTreeSet::new(), Some(HashSet::new()));
+        table.trackers.entry(card.id).or_insert(Tracker {
+            card: card.clone(),
+            keys,
+            invalid,
+            bytes: 0,
+        });
+        for prefix in prefixes {
+            table.prefixes.entry(prefix).or_default().insert(card.id);
+        }
+        Ok(())
     }
 
     pub(crate) fn leave(&self, id: u64) {
@@ -186,26 +191,45 @@ impl Tracking {
     }
 
     pub(crate) fn note_read(&self, id: u64, key: &[u8], is_by_script: bool) {
-        let (table, key) = (&mut *self.table.lock(), Bytes::copy_from_slice(key));
+        let (table, (tag, key)) = (&mut *self.table.lock(), tagged(key));
         if is_by_script {
-            let tag = Bytes::copy_from_slice(Key::user(&key).tag());
-            table.declared.entry(tag).or_default().insert(key.clone());
+            table.declared.entry(tag.clone()).or_default().insert(key.clone());
         }
         let tracker = table.trackers.get_mut(&id).expect("it has entered");
-        if tracker.keys.insert(key.clone()) {
+        if tracker.keys.insert((tag, key.clone())) {
             (tracker.bytes, table.bytes) = (tracker.bytes + cost(&key), table.bytes + cost(&key));
             table.readers.entry(key).or_default().insert(id);
             table.make_room();
         }
     }
 
-    pub(crate) fn may_have_cached(&self, id: u64, key: &[u8]) -> bool {
+    /// What the connection may have cached, of all that a write of these keys may change.
+    pub(crate) fn cached_among<'k>(
+        &self,
+        id: u64,
+        keys: impl Iterator<Item = &'k [u8]>,
+        is_by_script: bool,
+    ) -> Vec<Bytes> {
         let table = self.table.lock();
-        table.trackers[&id].keys.contains(key)
-            || table
-                .prefixes
-                .iter()
-                .any(|(prefix, ids)| key.starts_with(prefix) && ids.contains(&id))
+        let (read, mut cached, mut tags) =
+            (&table.trackers[&id].keys, BTreeSet::new(), HashMap::new());
+        for (tag, key) in keys.map(tagged) {
+            let has_read = |key: &Bytes| read.contains(&(tag.clone(), key.clone()));
+            let may_have_built = *tags.entry(tag.clone()).or_insert_with(|| {
+                let of_tag = read.range((tag.clone(), Bytes::new())..);
+                let of_tag = of_tag.take_while(|(other, _)| is_by_script && *other == tag);
+                cached.extend(of_tag.map(|(_, key)| key.clone()));
+                let mut declared =
+                    table.declared.get(&tag).into_iter().flatten().filter(|it| has_read(it));
+                cached.extend(declared.clone().cloned());
+                declared.next().is_some()
+            });
+            let mut prefixes = table.prefixes.iter().filter(|(prefix, _)| key.starts_with(prefix));
+            if may_have_built || has_read(&key) || prefixes.any(|(_, ids)| ids.contains(&id)) {
+                cached.insert(key);
+            }
+        }
+        Vec::from_iter(cached)
     }
 
     /// The keys that the connection has yet to be told of. `None` stands for all keys.
@@ -229,7 +253,7 @@ mod tests {
         let (tracking, roster) = (Tracking::default(), Roster::default());
         tracking.begin_following();
         for id in [1, 2] {
-            assert!(tracking.enter(&roster.enter(id, ([127, 0, 0, 1], 1).into()), Vec::new()));
+            tracking.enter(&roster.enter(id, ([127, 0, 0, 1], 1).into()), Vec::new()).unwrap();
             tracking.note_read(id, b"shared", false);
         }
         (0..MOST_BYTES / 4000)

@@ -88,6 +88,10 @@ impl Session {
             return self.after(wait, |session, ()| session.admit(words));
         }
         if need == Need::Lease && self.is_logged_in() {
+            // Libraries subscribe again only on a new connection.
+            let verb = Verb::named(&words[0]);
+            self.closing |=
+                matches!(verb, Some(Verb::Subscribe | Verb::PSubscribe | Verb::SSubscribe));
             return Err(Reply::error(format!("TRYAGAIN {OUT_OF_TOUCH}")));
         }
         self.dispatch(words)

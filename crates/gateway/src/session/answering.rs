@@ -120,6 +120,9 @@ impl Session {
                 Purpose::Withheld(answer) => answer.map(|answer| *answer),
                 Purpose::Confirm(_) if reply.is_error() => Some(reply),
                 Purpose::Confirm(confirmation) => {
+                    // All the messages that have come go ahead of it.
+                    let held_bytes = self.subscriber.as_ref().map_or(0, |it| it.held_bytes());
+                    self.write_messages(cx, output, output.len() + held_bytes);
                     self.confirm(*confirmation, version, output);
                     self.write_messages(cx, output, end_bytes);
                     None

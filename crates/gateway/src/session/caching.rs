@@ -11,9 +11,6 @@ use super::state::{Handled, Session};
 use crate::resp::{self, Version};
 use crate::tracking::Tracking;
 
-/// Each is tried on every key that changes.
-const MOST_PREFIXES: usize = 256;
-
 /// A connection's tracking, which ends when this is dropped.
 pub(super) struct Caching {
     tracking: Arc<Tracking>,
@@ -21,11 +18,13 @@ pub(super) struct Caching {
     mode: Mode,
     /// CLIENT CACHING has made an exception of the next command or block.
     has_exception: bool,
+    /// If the present command or block is not to be tracked: the ticket of its first reply.
+    untracked_from: Option<u64>,
     /// Keys, or `None` for all. A read that was under way when they changed may still bring an
     /// old value, so they are sent only once the replies before this ticket have been.
     due: Option<(u64, Option<HashSet<Bytes>>)>,
     /// Cached keys that the connection itself is writing, each with that write's ticket.
-    written: VecDeque<(u64, Bytes)>,
+    written: VecDeque<(u64, Option<Vec<Bytes>>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,27 +45,35 @@ impl Drop for Caching {
 }
 
 impl Caching {
-    /// Call for a command that ends without being sent. If the next one got its exemption, nothing
-    /// would ever invalidate what that one reads.
-    pub fn note_refusal(&mut self) {
-        self.has_exception &= self.mode != Mode::OptOut;
+    /// Call for each of the client's commands, with the ticket of the next reply. A block is
+    /// tracked if any part of it is.
+    pub fn begin_command(&mut self, is_in_block: bool, ticket: u64) {
+        match (self.mode, std::mem::take(&mut self.has_exception)) {
+            (Mode::OptIn, true) => self.untracked_from = None,
+            _ if is_in_block => {}
+            (Mode::OptIn, false) | (Mode::OptOut, true) => self.untracked_from = Some(ticket),
+            _ => self.untracked_from = None,
+        }
     }
 
-    /// Call before the command is sent.
-    pub fn note_command(&mut self, command: &Command, ticket: u64) {
-        let is_tracked = match (self.mode, std::mem::take(&mut self.has_exception)) {
-            (Mode::Reads, _) | (Mode::OptIn, true) | (Mode::OptOut, false) => command.may_read(),
-            _ => false,
-        };
-        let has_script = is_tracked && command.has_script();
-        for key in command.keys.iter().filter_map(Key::user_name) {
-            // A client expects its own write to end what it has cached before that write commits.
-            if !command.read_only && self.tracking.may_have_cached(self.id, key) {
-                self.written.push_back((ticket, Bytes::copy_from_slice(key)));
+    /// Call before a request is sent. One of a batch stands for several commands, so it is tracked
+    /// in any mode.
+    pub fn note_request(&mut self, command: &Command, ticket: u64, is_in_batch: bool) {
+        let is_exempt = !is_in_batch && self.untracked_from.is_some_and(|first| ticket >= first);
+        let is_tracked = self.mode != Mode::Broadcast && !is_exempt && command.may_read();
+        let has_script = command.has_script();
+        let keys = || command.keys.iter().filter_map(Key::user_name);
+        // A client expects its own write to end what it has cached before that write commits.
+        if !command.read_only {
+            let cached = self.tracking.cached_among(self.id, keys(), has_script);
+            self.written.extend((!cached.is_empty()).then_some((ticket, Some(cached))));
+            // Nobody knows what such a client has read, or which keys the script will build.
+            if has_script && self.mode == Mode::Broadcast {
+                self.written.push_back((ticket, None));
             }
-            if is_tracked {
-                self.tracking.note_read(self.id, key, has_script);
-            }
+        }
+        for key in keys().filter(|_| is_tracked) {
+            self.tracking.note_read(self.id, key, has_script);
         }
     }
 }
@@ -123,16 +130,12 @@ impl Session {
         }
         let (tracking, longest) =
             (self.shared.admin.tracking(), self.shared.client.request_timeout());
-        let prefix_count = tracking.prefix_count() + prefixes.len();
-        limits::check("the number of this node's prefixes", prefix_count, MOST_PREFIXES)?;
         let followed = async move {
             _ = timeout(longest, tracking.ask_to_follow()).await;
             tracking
         };
         self.after(followed, move |session, tracking| {
-            if !tracking.enter(&session.card, prefixes) {
-                return Err(Reply::error("TRYAGAIN this node cannot follow every shard's changes"));
-            }
+            tracking.enter(&session.card, prefixes)?;
             let id = session.card.id;
             let new = || {
                 Box::new(Caching {
@@ -140,6 +143,7 @@ impl Session {
                     id,
                     mode,
                     has_exception: false,
+                    untracked_from: None,
                     due: None,
                     written: VecDeque::new(),
                 })
@@ -147,6 +151,13 @@ impl Session {
             session.caching.get_or_insert_with(new);
             session.answer(Reply::OK)
         })
+    }
+
+    /// Each of the client's commands uses up the exception that CLIENT CACHING has made.
+    pub(super) fn begin_tracked_command(&mut self) {
+        if let Some(caching) = &mut self.caching {
+            caching.begin_command(self.block.is_some(), self.replies.next_ticket());
+        }
     }
 
     /// CLIENT CACHING.
@@ -186,8 +197,8 @@ impl Session {
             });
             resp::encode_push(&[Reply::bulk("invalidate"), keys], Version::Resp3, out);
         };
-        while let Some((_, key)) = caching.written.pop_front_if(|write| write.0 <= answered) {
-            push(Some(vec![key]));
+        while let Some((_, keys)) = caching.written.pop_front_if(|write| write.0 <= answered) {
+            push(keys);
         }
         loop {
             let take = || (self.replies.next_ticket(), caching.tracking.take_invalid(caching.id));

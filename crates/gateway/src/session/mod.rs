@@ -90,6 +90,9 @@ impl Session {
     }
 
     pub fn handle(&mut self, request: Parsed) {
+        if !matches!(request, Parsed::Nothing) {
+            self.begin_tracked_command();
+        }
         let handled = match request {
             Parsed::Nothing => return,
             Parsed::SkippedWatch => return self.watches.broken = true,
@@ -118,7 +121,6 @@ impl Session {
         if let Err(error) = handled {
             let error = self.allow_for_demotion(error);
             self.block.iter_mut().for_each(|block| block.doom(&error));
-            self.caching.iter_mut().for_each(|caching| caching.note_refusal());
             self.end_round_at(&error);
             self.replies.push(error, self.version);
         }

@@ -38,6 +38,8 @@ pub(super) struct Subscriber {
     wanted_bytes: usize,
     /// As of the latest reply. The client is given only these topics' messages.
     confirmed: HashSet<Topic>,
+    /// Those whose end has yet to be confirmed.
+    leaving: HashSet<Topic>,
 }
 
 impl Subscriber {
@@ -47,7 +49,11 @@ impl Subscriber {
 
     /// PUBLISH counts a subscription before it is confirmed, so its messages are kept until then.
     fn awaits_confirmation(&self, topic: &Topic) -> bool {
-        !self.confirmed.contains(topic) && self.wanted[topic.kind as usize].contains(&topic.name)
+        !self.confirmed.contains(topic) && (self.wants(topic) || self.leaving.contains(topic))
+    }
+
+    fn wants(&self, topic: &Topic) -> bool {
+        self.wanted[topic.kind as usize].contains(&topic.name)
     }
 
     fn topics(&self, kind: TopicKind) -> Vec<Topic> {
@@ -74,8 +80,9 @@ impl Subscriber {
 impl Drop for Subscriber {
     fn drop(&mut self) {
         for kind in TopicKind::ALL {
-            self.pubsub.unsubscribe(&self.mailbox, &self.topics(kind));
+            self.pubsub.end(&self.mailbox, &self.topics(kind));
         }
+        self.pubsub.end(&self.mailbox, &Vec::from_iter(self.leaving.drain()));
     }
 }
 
@@ -125,6 +132,7 @@ impl Session {
                 wanted: Default::default(),
                 wanted_bytes: 0,
                 confirmed: HashSet::new(),
+                leaving: HashSet::new(),
             })
         }))
     }
@@ -163,6 +171,7 @@ impl Session {
         Ok(())
     }
 
+    /// It is confirmed once no node counts it, and so behind every message that did.
     pub(super) fn unsubscribe(&mut self, kind: TopicKind, names: &[Bytes]) -> Handled {
         let subscriber = self.subscriber()?;
         let topic = |name: &Bytes| Topic { kind, name: Bytes::copy_from_slice(name) };
@@ -171,15 +180,17 @@ impl Session {
         } else {
             names.iter().map(topic).collect()
         };
-        let held = topics.iter().filter(|it| subscriber.wanted[kind as usize].contains(&it.name));
-        subscriber.pubsub.unsubscribe(&subscriber.mailbox, &Vec::from_iter(held.cloned()));
+        let held = Vec::from_iter(topics.iter().filter(|it| subscriber.wants(it)).cloned());
+        subscriber.leaving.extend(held.iter().cloned());
+        let mailbox = subscriber.mailbox.clone();
         let change = |it: &Topic| (Some(it.name.clone()), subscriber.set_wanted(it, false));
         let mut changes: Vec<_> = topics.iter().map(change).collect();
         if changes.is_empty() {
             changes.push((None, subscriber.count(kind)));
         }
         let purpose = Purpose::Confirm(Box::new(Confirmation { kind, is_on: false, changes }));
-        self.replies.push_for(purpose, Reply::OK, self.version);
+        let signal = self.replies.expect_signal(purpose, self.version);
+        self.shared.services.pubsub.unsubscribe(&mailbox, &held, move || signal.give());
         Ok(())
     }
 
@@ -193,10 +204,15 @@ impl Session {
         let word = word_for(kind, if is_on { "subscribe" } else { "unsubscribe" });
         for (name, count) in changes {
             if let (Some(subscriber), Some(name)) = (&mut self.subscriber, name.clone()) {
-                match is_on {
-                    true => subscriber.confirmed.insert(Topic { kind, name }),
-                    false => subscriber.confirmed.remove(&Topic { kind, name }),
-                };
+                let topic = Topic { kind, name };
+                if is_on {
+                    subscriber.confirmed.insert(topic);
+                } else {
+                    subscriber.confirmed.remove(&topic);
+                    if subscriber.leaving.remove(&topic) && !subscriber.wants(&topic) {
+                        subscriber.pubsub.end(&subscriber.mailbox, &[topic]);
+                    }
+                }
             }
             resp::encode_push(&[word.clone(), name.into(), Reply::Int(count as i64)], version, out);
         }

@@ -36,7 +36,7 @@ impl Session {
         if count > 0 {
             let error = if self.is_shedding { GATEWAY_OVERLOADED } else { Intake::OVERLOADED };
             self.shared.client.note_refused(count as u64);
-            self.caching.iter_mut().for_each(|caching| caching.note_refusal());
+            self.begin_tracked_command();
             self.replies.push_refusals(error.into(), count, self.version);
         }
         end

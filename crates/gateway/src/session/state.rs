@@ -245,7 +245,9 @@ impl Session {
     }
 
     pub(super) fn send(&mut self, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
-        self.caching.iter_mut().for_each(|caching| caching.note_command(&command, ticket));
+        if let Some(caching) = &mut self.caching {
+            caching.note_request(&command, ticket, self.batch.is_some());
+        }
         match self.time_of_sending(command.read_only) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),
             Ok(_) if !command.read_only && self.shared.admin.lacks_room_for(&command) => {

@@ -112,3 +112,41 @@ fn a_write_that_a_stalled_log_holds_back_closes_the_tracking_connections() {
         Wire::open(&cluster.node(0).resp).call(&["SET", "gold", "1"]);
     });
 }
+
+#[test]
+fn an_exception_is_for_the_clients_next_command_whatever_is_sent_for_it() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut readers = ["OPTIN", "OPTOUT", "OPTOUT"].map(|mode| tracking(&cluster, mode));
+    let script = "EVAL_RO return(redis.call('GET',KEYS[1])) 1 k";
+    readers[0].expect(&[("CLIENT CACHING YES", "+OK"), (script, "_")]);
+    readers[1].expect(&[("CLIENT CACHING NO", "+OK"), ("PING", "+PONG"), ("GET k", "_")]);
+    readers[2].write(b"BATCH t 4\r\nCLIENT CACHING NO\r\nGET {k}2\r\nGET k\r\nPING\r\n").unwrap();
+    while readers[2].read().unwrap().text != "+PONG" {}
+    Wire::open(&cluster.node(0).resp).expect(&[("SET k 1", "+OK")]);
+    for reader in &mut readers {
+        assert_eq!(invalidated(&reader.read().expect("the key stayed cached")), "k");
+    }
+}
+
+#[test]
+fn a_connections_own_write_to_a_built_key_is_invalidated_before_its_reply() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut own = tracking(&cluster, "");
+    own.expect(&[
+        ("GET {a}:gold", "_"),
+        ("EVAL_RO return(redis.call('GET','{b}:gold')) 1 {b}", "_"),
+    ]);
+    let script = "return redis.call('INCR', KEYS[1] .. ':gold')";
+    assert_eq!(invalidated(&own.call(&["EVAL", script, "1", "{a}"])), "{a}:gold");
+    own.write(b"SET {b}:gold 1\r\n").unwrap();
+    let before = std::iter::from_fn(|| own.read()).take_while(|reply| reply.text != "+OK");
+    assert!(format!("{:?}", Vec::from_iter(before)).contains("\"${b}\""));
+}
+
+#[test]
+fn prefixes_that_connections_share_count_once() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let prefixes = String::from_iter((0..256).map(|number| format!(" PREFIX {number}:")));
+    let mut both = [(); 2].map(|()| tracking(&cluster, &format!("BCAST{prefixes}")));
+    both[0].expect(&[("CLIENT TRACKING ON BCAST PREFIX more", "-ERR the number of")]);
+}

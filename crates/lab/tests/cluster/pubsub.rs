@@ -153,3 +153,26 @@ fn a_scripts_message_does_not_depend_on_its_senders_connection() {
     cluster.insist("eu-1", &["CLIENT", "KILL", "ID", &id]);
     assert_eq!(next_payload(&mut listener), "sword");
 }
+
+#[test]
+fn a_message_that_was_counted_comes_before_the_subscription_ends() {
+    let cluster = TestCluster::on("three-regions");
+    let mut listener = subscriber(&cluster, "eu-1", "SUBSCRIBE mail");
+    wait_for_subscribers(&cluster, "us-west-1", "NUMSUB mail", r#"["mail", 1]"#);
+    let sender = &mut cluster.client("us-west-1");
+    assert_eq!(say(sender, &["PUBLISH mail gift"]), ["1"]);
+    assert_eq!(say(&mut listener, &["UNSUBSCRIBE"]), [r#"["message", "mail", "gift"]"#]);
+    listener.receive().unwrap();
+    assert_eq!(say(sender, &["PUBLISH mail late"]), ["0"]);
+}
+
+#[test]
+fn a_node_that_refuses_a_subscription_hangs_up() {
+    let cluster = TestCluster::on("three-regions");
+    cluster.apply(Fault::cut(["eu"], false));
+    let mut refused = eventually("the node has lost its lease", || {
+        let mut client = cluster.client("eu-1");
+        client.call(&["SUBSCRIBE", "news"]).unwrap().is_error("TRYAGAIN").then_some(client)
+    });
+    refused.call(&["PING"]).unwrap_err();
+}

@@ -10,12 +10,14 @@ use onetrip_driver::Client;
 use onetrip_gateway::Tracking;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ShardId, Term};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cursor, Feed, Form, gather, now};
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// For so long it keeps its thread from the thread's connections.
+const SLICE: Duration = Duration::from_millis(2);
 /// No cache is left unchecked for much longer than this.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 /// So that a client which connects again and again need not wait each time.
@@ -46,6 +48,7 @@ async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
         let page = gather::gather(feed, &mut cursor, None, (Form::Keys, u32::MAX as usize));
         let page =
             timeout(GIVE_UP_AFTER.checked_sub(current_at.elapsed())?, page).await.ok()?.ok()?;
+        let mut rested_at = Instant::now();
         for mut names in page.changes.iter().map(|names| &names[..]) {
             while !names.is_empty() {
                 let key;
@@ -53,6 +56,12 @@ async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
                 match key {
                     Some(key) => tracking.invalidate(key),
                     None => tracking.invalidate_all(),
+                }
+                // With thousands of listeners, one page can take minutes.
+                if rested_at.elapsed() > SLICE {
+                    GIVE_UP_AFTER.checked_sub(current_at.elapsed())?;
+                    yield_now().await;
+                    rested_at = Instant::now();
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Who subscribes to what, on this node and on the others.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,18 +11,42 @@ use onetrip_protocol::ids::NodeId;
 use super::mailbox::Mailbox;
 use crate::{Topic, TopicKind};
 
+/// What one of this node's connections is to a topic.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Membership {
+    In,
+    /// It is no longer counted, but gets the messages of nodes that have yet to hear of that.
+    Leaving,
+    Out,
+}
+
 /// The subscribers of one topic.
 #[derive(Default)]
 pub struct Audience {
     /// In the order of their connections' ids.
     pub here: Vec<Arc<Mailbox>>,
+    /// The ids of those that are leaving.
+    leaving: BTreeSet<u64>,
     /// The other nodes that have any, and how many.
     pub elsewhere: Vec<(NodeId, u32)>,
 }
 
 impl Audience {
     pub fn size(&self) -> usize {
-        self.here.len() + self.elsewhere.iter().map(|&(_, count)| count as usize).sum::<usize>()
+        self.count_here() as usize
+            + self.elsewhere.iter().map(|&(_, count)| count as usize).sum::<usize>()
+    }
+
+    pub fn count_here(&self) -> u32 {
+        (self.here.len() - self.leaving.len()) as u32
+    }
+
+    pub fn counted_here(&self) -> impl Iterator<Item = &Arc<Mailbox>> {
+        self.here.iter().filter(|mailbox| !self.leaving.contains(&mailbox.connection))
+    }
+
+    fn is_empty(&self) -> bool {
+        self.here.is_empty() && self.elsewhere.is_empty()
     }
 
     fn set_count(&mut self, node: NodeId, count: u32) {
@@ -48,14 +72,17 @@ pub struct Audiences {
 
 impl Audiences {
     /// Adds or removes one of this node's connections. Returns how many of those the topic now has.
-    pub fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, is_member: bool) -> u32 {
-        self.change(topic, |Audience { here, .. }| {
-            match here.binary_search_by_key(&mailbox.connection, |other| other.connection) {
-                Err(position) if is_member => here.insert(position, mailbox.clone()),
-                Ok(position) if !is_member => drop(here.remove(position)),
+    pub fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership) -> u32 {
+        self.change(topic, |audience| {
+            let Audience { here, leaving, .. } = audience;
+            leaving.remove(&mailbox.connection);
+            match (here.binary_search_by_key(&mailbox.connection, |other| other.connection), to) {
+                (Err(position), Membership::In) => here.insert(position, mailbox.clone()),
+                (Ok(_), Membership::Leaving) => _ = leaving.insert(mailbox.connection),
+                (Ok(position), Membership::Out) => drop(here.remove(position)),
                 _ => {}
             }
-            here.len() as u32
+            audience.count_here()
         })
     }
 
@@ -67,7 +94,7 @@ impl Audiences {
         for by_name in &mut self.by_kind {
             by_name.retain(|_, audience| {
                 audience.set_count(node, 0);
-                audience.size() > 0
+                !audience.is_empty()
             });
         }
         self.weight_of_patterns = self.of_kind(TopicKind::Pattern).keys().map(weight).sum();
@@ -86,7 +113,7 @@ impl Audiences {
             Audience::default()
         });
         let result = change(audience);
-        if audience.size() == 0 {
+        if audience.is_empty() {
             by_name.remove(&topic.name);
             self.weight_of_patterns -= weight;
         }
@@ -97,11 +124,11 @@ impl Audiences {
         &self.by_kind[kind as usize]
     }
 
-    /// The topics that this node's connections subscribe to, each with their number.
-    pub fn own(&self) -> impl Iterator<Item = (Topic, u32)> {
+    /// The topics that this node's connections subscribe to.
+    pub fn own(&self) -> impl Iterator<Item = Topic> {
         TopicKind::ALL.into_iter().flat_map(|kind| {
             let own = self.of_kind(kind).iter().filter(|(_, audience)| !audience.here.is_empty());
-            own.map(move |(name, it)| (Topic { kind, name: name.clone() }, it.here.len() as u32))
+            own.map(move |(name, _)| Topic { kind, name: name.clone() })
         })
     }
 

@@ -19,7 +19,7 @@ use onetrip_protocol::ids::NodeId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use self::audiences::Audiences;
+use self::audiences::{Audience, Audiences, Membership};
 pub use self::mailbox::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox};
 use crate::line::Line;
 use crate::message::{Envelope, Message};
@@ -42,8 +42,7 @@ struct State {
     audiences: Audiences,
     /// The lines on which other nodes have told us their interests.
     listeners: BTreeMap<NodeId, Arc<Line>>,
-    /// The lines on which we have told ours, each with the last `Sync` that it has answered.
-    informed: BTreeMap<NodeId, (Arc<Line>, u64)>,
+    informed: BTreeMap<NodeId, Informed>,
     /// Zero until this node first has a subscriber.
     last_sync: u64,
     syncs: VecDeque<Sync>,
@@ -52,7 +51,16 @@ struct State {
     last_delivered: BTreeMap<NodeId, (u64, u64)>,
 }
 
-/// A subscription that not every node is known to have heard of.
+/// A line on which we tell our interests.
+struct Informed {
+    line: Arc<Line>,
+    /// Those from before the line that it has had no room for yet.
+    untold: Vec<Topic>,
+    /// The last `Sync` that it has answered since it had them all.
+    synced: u64,
+}
+
+/// A change of subscriptions that not every node is known to have heard of.
 struct Sync {
     number: u64,
     since: Instant,
@@ -71,20 +79,44 @@ impl PubSub {
         topics: &[Topic],
         then: impl FnOnce() + Send + 'static,
     ) {
+        self.change_and_sync(mailbox, topics, Membership::In, Box::new(then));
+    }
+
+    /// Calls `then` once no node that is up counts the subscriptions. They get messages until they
+    /// are [ended](PubSub::end).
+    pub fn unsubscribe(
+        &self,
+        mailbox: &Arc<Mailbox>,
+        topics: &[Topic],
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        self.change_and_sync(mailbox, topics, Membership::Leaving, Box::new(then));
+    }
+
+    fn change_and_sync(
+        &self,
+        mailbox: &Arc<Mailbox>,
+        topics: &[Topic],
+        to: Membership,
+        then: Box<dyn FnOnce() + Send>,
+    ) {
+        if topics.is_empty() {
+            return then();
+        }
         let state = &mut *self.state.lock();
-        topics.iter().for_each(|topic| state.set_member(topic, mailbox, true));
+        topics.iter().for_each(|topic| state.set_member(topic, mailbox, to));
         state.last_sync += 1;
         let number = state.last_sync;
-        state.syncs.push_back(Sync { number, since: Instant::now(), then: Box::new(then) });
+        state.syncs.push_back(Sync { number, since: Instant::now(), then });
         state.tell_all(&Message::Sync(number));
         self.inform_peers(state);
         self.confirm(state);
     }
 
     /// Messages that are in the mailbox already stay there.
-    pub fn unsubscribe(&self, mailbox: &Arc<Mailbox>, topics: &[Topic]) {
+    pub fn end(&self, mailbox: &Arc<Mailbox>, topics: &[Topic]) {
         let mut state = self.state.lock();
-        topics.iter().for_each(|topic| state.set_member(topic, mailbox, false));
+        topics.iter().for_each(|topic| state.set_member(topic, mailbox, Membership::Out));
     }
 
     /// Returns the number of subscriptions in the cluster that the message was sent to.
@@ -93,7 +125,7 @@ impl PubSub {
         let (mut receivers, mut to) = (0, Vec::new());
         for (topic, audience) in state.audiences.of(&publication) {
             receivers += audience.size();
-            audience.here.iter().for_each(|mailbox| mailbox.push(topic.clone(), &publication));
+            audience.counted_here().for_each(|mailbox| mailbox.push(topic.clone(), &publication));
             for (node, _) in &audience.elsewhere {
                 to.extend((!to.contains(node)).then_some(node));
             }
@@ -109,7 +141,7 @@ impl PubSub {
     pub fn is_congested(&self) -> bool {
         let state = self.state.lock();
         state.listeners.values().any(|line| line.is_congested())
-            || state.informed.values().any(|(line, synced)| *synced > 0 && line.is_congested())
+            || state.informed.values().any(|it| it.synced > 0 && it.line.is_congested())
     }
 
     /// A line that makes no progress closes, so this ends.
@@ -127,7 +159,7 @@ impl PubSub {
 
     /// How many topics of that kind have subscribers in the cluster.
     pub fn count(&self, kind: TopicKind) -> usize {
-        self.state.lock().audiences.of_kind(kind).len()
+        self.state.lock().audiences.of_kind(kind).values().filter(|it| it.size() > 0).count()
     }
 
     /// What the cluster's patterns would weigh with these among them. Each is tried on every
@@ -138,7 +170,9 @@ impl PubSub {
 
     /// The names of the topics of that kind that have subscribers in the cluster.
     pub fn names(&self, kind: TopicKind) -> Vec<Bytes> {
-        self.state.lock().audiences.of_kind(kind).keys().cloned().collect()
+        let state = self.state.lock();
+        let counted = state.audiences.of_kind(kind).iter().filter(|(_, it)| it.size() > 0);
+        counted.map(|(name, _)| name.clone()).collect()
     }
 
     pub(crate) async fn keep_peers_informed(self: Arc<Self>) {
@@ -152,26 +186,36 @@ impl PubSub {
         }
     }
 
-    /// Tells all our interests to each node that has no open line with them.
+    /// Tells all our interests to each node that has no open line with them, as far as there is
+    /// room.
     fn inform_peers(&self, state: &mut State) {
-        state.informed.retain(|_, (line, _)| !line.is_closed());
+        state.informed.retain(|_, it| !it.line.is_closed());
         let map = self.node.client.map();
         for peer in map.present().map(|member| member.id) {
             if peer == self.node.identity.node || state.informed.contains_key(&peer) {
                 continue;
             }
-            let line = self.node.line_to(peer);
-            for (topic, count) in state.audiences.own() {
-                line.send(&Message::Interest(topic, count));
+            let (line, untold) = (self.node.line_to(peer), Vec::from_iter(state.audiences.own()));
+            if untold.is_empty() {
+                line.send(&Message::Sync(state.last_sync));
             }
-            line.send(&Message::Sync(state.last_sync));
-            state.informed.insert(peer, (line, 0));
+            state.informed.insert(peer, Informed { line, untold, synced: 0 });
+        }
+        for Informed { line, untold, .. } in state.informed.values_mut() {
+            while let Some(topic) = untold.pop_if(|_| !line.is_congested()) {
+                let audience = state.audiences.of_kind(topic.kind).get(&topic.name);
+                line.send(&Message::Interest(topic, audience.map_or(0, Audience::count_here)));
+                if untold.is_empty() {
+                    untold.shrink_to_fit();
+                    line.send(&Message::Sync(state.last_sync));
+                }
+            }
         }
     }
 
     fn confirm(&self, state: &mut State) {
         let up = self.node.host.nodes_up();
-        let synced = up.iter().filter_map(|node| Some(state.informed.get(node)?.1)).min();
+        let synced = up.iter().filter_map(|node| Some(state.informed.get(node)?.synced)).min();
         let is_due = |sync: &mut Sync| {
             synced.is_none_or(|synced| sync.number <= synced) || sync.since.elapsed() > LONGEST_SYNC
         };
@@ -182,10 +226,11 @@ impl PubSub {
 
     pub(crate) fn handle_synced(&self, line: &Line, number: u64) {
         let state = &mut *self.state.lock();
-        if let Some((_, synced)) =
-            state.informed.get_mut(&line.peer).filter(|it| it.0.id == line.id)
+        if let Some(informed) = state.informed.get_mut(&line.peer)
+            && informed.line.id == line.id
+            && informed.untold.is_empty()
         {
-            *synced = number;
+            informed.synced = number;
             self.confirm(state);
         }
     }
@@ -226,13 +271,13 @@ impl PubSub {
 }
 
 impl State {
-    fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, is_member: bool) {
-        let count = self.audiences.set_member(topic, mailbox, is_member);
+    fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership) {
+        let count = self.audiences.set_member(topic, mailbox, to);
         self.tell_all(&Message::Interest(topic.clone(), count));
     }
 
     fn tell_all(&self, message: &Message) {
-        self.informed.values().for_each(|(line, _)| line.send(message));
+        self.informed.values().for_each(|informed| informed.line.send(message));
     }
 
     fn forget(&mut self, node: NodeId) {
