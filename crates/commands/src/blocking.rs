@@ -38,13 +38,16 @@ pub struct BlockingPop {
 pub struct Source {
     pub key: Key,
     /// Otherwise a list is waited for.
-    is_sorted_set: bool,
+    pub(crate) is_sorted_set: bool,
 }
 
 /// Whether this is the encoded reply of a try that found no element.
 pub fn found_nothing(reply: &Bytes) -> bool {
     reply.len() == 1 && matches!(Reply::decode(reply), Reply::Nil | Reply::NilArray)
 }
+
+/// What a leader answers to a first try that it has not run, since others wait for the elements.
+pub const DEFERRED: Reply = Reply::Int(0);
 
 /// What a token keeps once its wait has ended with no element. It differs from [`found_nothing`],
 /// since a pop that is answered so has not looked at its keys.
@@ -194,6 +197,15 @@ impl BlockingPop {
     }
 }
 
+/// How many elements the value has as a list, and as a sorted set.
+pub(crate) fn lengths_of(value: &Value) -> [usize; 2] {
+    match value {
+        Value::List(ids) => [ids.len(), 0],
+        Value::Collection(summary) if summary.kind == Kind::Sorted => [0, summary.members],
+        _ => [0, 0],
+    }
+}
+
 fn flatten(reply: Reply, words: &mut Vec<Bytes>) {
     match reply {
         Reply::Array(items) => items.into_iter().for_each(|item| flatten(item, words)),
@@ -221,11 +233,7 @@ impl Source {
         let key = layout::owner_of(cell).filter(|&(_, header_bytes)| header_bytes == cell.len());
         let lengths = key.map(|(key, _)| {
             let header = value.and_then(|value| Header::decode(&Bytes::copy_from_slice(value)));
-            let (listed, sorted) = match header.unwrap_or_default().value {
-                Value::List(ids) => (ids.len(), 0),
-                Value::Collection(summary) if summary.kind == Kind::Sorted => (0, summary.members),
-                _ => (0, 0),
-            };
+            let [listed, sorted] = lengths_of(&header.unwrap_or_default().value);
             let source = |is_sorted_set| Source { key: key.clone(), is_sorted_set };
             [(source(false), listed), (source(true), sorted)]
         });

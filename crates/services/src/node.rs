@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use onetrip_commands::awaited::Awaited;
 use onetrip_commands::{Cells, Executor};
 use onetrip_driver::Client;
 use onetrip_protocol::ids::{Index, NodeId, ShardId, Term};
@@ -18,6 +19,9 @@ pub type ReadJob = Box<dyn FnOnce(&mut Executor) + Send>;
 
 /// The server around the services. No call may block.
 pub trait Host: Send + Sync + 'static {
+    /// Where the leaders of this node look for waiters.
+    fn awaited(&self) -> &Awaited;
+
     /// The nodes that are heard from, this one included.
     fn nodes_up(&self) -> Vec<NodeId>;
 

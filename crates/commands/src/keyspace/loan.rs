@@ -10,6 +10,9 @@ use super::timer::Timer;
 use super::{Header, Value};
 use crate::limits;
 
+/// Without a fault, an element is back within a few round trips.
+const FRESH_MS: u64 = 2_000;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Loan {
     /// A hash of the token of the pop that began it. Later pops share it.
@@ -24,6 +27,11 @@ impl Header {
         let id = self.loan.map_or(pop, |loan| loan.id);
         self.loan = Some(Loan { id, latest_ms: now_ms });
         id
+    }
+
+    /// Whether an element was lent so lately that it may be on its way back.
+    pub fn has_fresh_loan(&self, now_ms: u64) -> bool {
+        self.loan.is_some_and(|loan| now_ms < loan.latest_ms + FRESH_MS)
     }
 
     /// Called before the header is stored. An empty key keeps its loan only for a while.

@@ -73,6 +73,11 @@ impl<'a> Slot<'a> {
         (self.key, self.told_elsewhere_ms.unwrap_or(0))
     }
 
+    /// The header as it was read.
+    pub fn stored(&self) -> &Header {
+        &self.stored
+    }
+
     pub fn exists(&self) -> bool {
         self.header.value != Value::Absent
     }

@@ -208,3 +208,19 @@ fn a_rollback_ends_every_wait_also_at_a_paused_node() {
     }
     assert_eq!(jobs(&cluster, "q"), r#"["a"]"#);
 }
+
+#[test]
+fn a_key_gets_no_other_type_while_its_element_is_on_its_way_back() {
+    let cluster = start();
+    push(&cluster, "q", "a");
+    let began = Instant::now();
+    assert_eq!(say(&mut cluster.client(FAR), &["BATCH t 1", "BLPOP q 0"])[1], r#"["q", "a"]"#);
+    let mut rival = cluster.client(LEADER);
+    send(&mut rival, &["SET q closed NX"]);
+    hang_up_behind(&cluster, &["BATCH t 1 AGAIN 1 0", "BLPOP q 0", "QUIT t"]);
+    match rival.receive().unwrap() {
+        Value::Nil => assert_eq!(jobs(&cluster, "q"), r#"["a"]"#),
+        // The leader waits for 2 s, which a crowded machine may need.
+        reply => assert!(began.elapsed() > Duration::from_millis(1900), "SET got {reply} at once"),
+    }
+}

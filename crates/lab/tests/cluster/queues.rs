@@ -8,6 +8,7 @@ use onetrip_lab::Fault;
 use onetrip_lab::resp::{Client, Value};
 
 use crate::harness::{TestCluster, eventually, info_number, is_unsettled};
+use crate::lost_waiters::{self, FAR, LEADER};
 use crate::transactions::say;
 
 /// No command shows that a waiter has reached its leader. So this lets some round trips pass.
@@ -178,4 +179,16 @@ fn a_waiter_outlives_its_leader() {
     cluster.apply(Fault::Kill { nodes: vec!["us-east-1".into()] });
     cluster.insist("asia-1", &["ONCE", "job", "RPUSH", "q", "a"]);
     assert_eq!(answer(&mut waiter), r#"["q", "a"]"#);
+}
+
+#[test]
+fn a_waiter_is_served_before_the_command_behind_the_push() {
+    let cluster = lost_waiters::start();
+    for producer in [LEADER, FAR] {
+        for rival in ["LTRIM q 1 0", "DEL q", "LPOP q", "BLPOP q 0.01"] {
+            let mut waiter = block(&cluster, FAR, "q", "BLPOP q 20");
+            say(&mut cluster.client(producer), &["RPUSH q job", rival]);
+            assert_eq!(answer(&mut waiter), r#"["q", "job"]"#, "{rival} at {producer}");
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onetrip_commands::Executor;
+use onetrip_commands::awaited::Awaited;
 use onetrip_driver::Client;
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use onetrip_services::{Checkpoint, Host, ReadJob, Services};
@@ -41,6 +42,10 @@ impl Default for Reader {
 }
 
 impl Host for ServerHost {
+    fn awaited(&self) -> &Awaited {
+        self.server.shards.awaited()
+    }
+
     fn nodes_up(&self) -> Vec<NodeId> {
         self.server.node_state().up.clone()
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use onetrip_commands::activity::Activity;
+use onetrip_commands::awaited::Awaited;
 use onetrip_driver::{Client, Clock, Waiter, Workers};
 use onetrip_protocol::assignment;
 use onetrip_protocol::ids::{NodeId, Now, Region, ReplicaId, ShardId};
@@ -99,6 +100,7 @@ pub struct Host {
     pub hosted: AtomicUsize,
     pub digests: Arc<Digests>,
     pub activity: Arc<Activity>,
+    pub awaited: Arc<Awaited>,
     pub backups: Backups,
     pub backup_readers: Pool<Background>,
     pub feed_use: FeedUse,

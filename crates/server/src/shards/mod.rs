@@ -149,6 +149,7 @@ impl Shards {
             activity: Arc::new(Activity::new(settings.shards)),
             backups: Backups::default(),
             backup_readers: Pool::new("backup", READS_A_NODE),
+            awaited: Arc::default(),
             services: Default::default(),
             feed_use: FeedUse::default(),
             history: History::default(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use onetrip_commands::awaited::Awaited;
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::replica::Replica;
 use onetrip_services::{Checkpoint, Services};
@@ -14,6 +15,10 @@ use super::event::{Event, FeedQuery};
 impl Shards {
     pub fn set_services(&self, services: Arc<Services>) {
         assert!(self.host.services.set(services).is_ok(), "they start once");
+    }
+
+    pub fn awaited(&self) -> &Awaited {
+        &self.host.awaited
     }
 
     pub fn services(&self) -> Option<&Arc<Services>> {

@@ -46,7 +46,8 @@ pub fn start(host: &Arc<Host>) -> Arc<Crew> {
 
 fn run(host: &Arc<Host>, workers: &[Mutex<Worker>], mut member: Member) {
     let pacer = host.endpoint.pool().pacer();
-    let executor = Executor::paced().sampled_into(host.activity.clone());
+    let executor =
+        Executor::paced().sampled_into(host.activity.clone()).heeding(host.awaited.clone());
     let mut thread = ThreadState::new(host.clone(), executor);
     let (mut jobs, mut held, mut began) = (Vec::new(), Vec::<Held>::new(), Instant::now());
     while member.take_jobs(&mut jobs) {

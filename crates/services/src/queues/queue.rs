@@ -29,8 +29,8 @@ impl<P: Copy + Ord> Queue<P> {
         self.idle.remove(place)
     }
 
-    pub fn is_unused(&self) -> bool {
-        self.idle.is_empty() && self.popping == 0
+    pub fn waiters(&self) -> usize {
+        self.idle.len() + self.popping
     }
 
     pub fn changes(&self) -> u64 {

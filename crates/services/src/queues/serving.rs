@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use onetrip_commands::awaited::WaiterId;
 use onetrip_commands::blocking::{self, Source};
 use onetrip_commands::restore::{GATE_CELL, Gate, GateState};
-use onetrip_commands::{Key, Reply};
+use onetrip_commands::{Key, Placement, Reply};
 use onetrip_driver::{Pending, Sent, StreamId, Uptime};
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::ShardId;
@@ -24,9 +25,8 @@ use crate::node::Node;
 
 const TICK: Duration = Duration::from_millis(100);
 
-/// A line's id, and the number of a request on it.
-type WaiterId = (u64, u64);
-/// [`Wait::since`] comes first, so this sorts by turn.
+/// [`Wait::since`] comes first, so this sorts by turn. The id is that of the waiter's line, and the
+/// number of its request there.
 type Place = ((u64, u64), WaiterId);
 
 pub struct Queues {
@@ -224,10 +224,11 @@ impl Queues {
         while let Some(&(id, offered)) = counter.offers.front() {
             match state.waiters.get(&id) {
                 Some(Waiter { line, wait, has_accepted: true, .. }) => {
+                    let is_shown = self.show_to_leader(id, wait, offered);
                     let pending = self.submit(counter.stream, wait, offered);
                     let (waiter, changes) =
                         ((id, line.clone(), wait.clone()), counter.queue.changes());
-                    tokio::spawn(self.clone().finish_pop(waiter, changes, pending));
+                    tokio::spawn(self.clone().finish_pop(waiter, changes, pending, is_shown));
                 }
                 Some(_) if offered.elapsed() < SUSPECT_AFTER => break,
                 _ => {
@@ -247,6 +248,21 @@ impl Queues {
         }
     }
 
+    /// Lets the leader run the try ahead of a write that waits for it, unless it spans shards.
+    fn show_to_leader(&self, id: WaiterId, wait: &Wait, offered: Uptime) -> bool {
+        let (client, shards) = (&self.node.client, self.watches.len() as u16);
+        let is_shown = client.version().has(Version::V0_5)
+            && wait.attempt.placement(shards) != Placement::Several;
+        if is_shown {
+            let left =
+                SUSPECT_AFTER.min(client.request_timeout()).saturating_sub(offered.elapsed());
+            let until_ms = client.date_ms() + left.as_millis() as u64;
+            let attempt = blocking::narrowed(&wait.attempt, &wait.source);
+            self.node.host.awaited().add_try(&wait.source, id, attempt, until_ms);
+        }
+        is_shown
+    }
+
     /// Its deadline counts from a time after which the caller was still waiting.
     fn submit(&self, stream: StreamId, wait: &Wait, offered: Uptime) -> Pending {
         let attempt = match self.node.client.version().has(Version::V0_5) {
@@ -261,6 +277,7 @@ impl Queues {
         (id, line, wait): (WaiterId, Arc<Line>, Wait),
         changes: u64,
         mut pending: Pending,
+        is_shown: bool,
     ) {
         // A pop that has failed may have taken an element. A gateway of 0.4 must be told.
         let reply: Option<Bytes> = loop {
@@ -274,6 +291,9 @@ impl Queues {
             }
             pending = self.submit(state.counters[&wait.source].stream, &wait, line.heard_until());
         };
+        // The leader's own run may have come after the one that has found nothing.
+        let was_run = is_shown && !self.node.host.awaited().remove_try(&wait.source, id);
+        let reply = reply.filter(|reply| !(was_run && blocking::found_nothing(reply)));
         self.end_pop(id, &wait, changes, reply.as_ref());
         // The waiter's node may stay out of reach for longer than the token is kept.
         if let Some(reply) = reply.filter(|reply| !blocking::found_nothing(reply))
@@ -353,7 +373,11 @@ impl Queues {
     /// Called after each change of a queue.
     fn review(&self, state: &mut State, source: &Source) {
         let Some(Counter { queue, offers, .. }) = state.counters.get(source) else { return };
-        if queue.is_unused() {
+        // A gateway of 0.4.0 would not understand a try that is deferred.
+        if self.node.client.version().has(Version::V0_5) {
+            self.node.host.awaited().set_waiters(source, queue.waiters());
+        }
+        if queue.waiters() == 0 {
             state.counters.remove(source);
             let mut watch = self.watch_of(source).lock();
             watch.sources.remove(source);

@@ -200,27 +200,53 @@ impl Call {
         self.since.0 = self.since.0.saturating_sub(waited_ms);
         let longest = self.request.pop.timeout.unwrap_or(Duration::MAX);
         let time_is_up = sleep(longest.saturating_sub(Duration::from_millis(waited_ms)));
-        match self.client().submit_sent_at(self.attempt.clone(), self.request.sent).await {
-            Ok(done) if blocking::found_nothing(&done.reply) => {}
-            Err(Error::Unknown(why)) => {
-                self.open_tries += 1;
-                return Err(Interruption::Failed(why));
-            }
-            outcome => return Ok(outcome.map(|done| done.reply)),
-        }
+        let is_deferred = match self.try_now(self.request.sent).await? {
+            Ok(reply) if blocking::found_nothing(&reply) => false,
+            Ok(reply) if reply == blocking::DEFERRED.encode() => true,
+            answer => return Ok(answer),
+        };
         let (caller, mut is_stopping) = (self.caller.clone(), self.waiters.is_stopping.subscribe());
         let why = tokio::select! {
             biased;
             served = self.wait_in_lines() => return served.map(Ok),
             why = caller.gives_up() => why,
-            _ = is_stopping.wait_for(|&is| is) => STOPPING,
-            () = time_is_up => return Err(Interruption::TimedOut),
+            () = async { _ = is_stopping.wait_for(|&is| is).await } => STOPPING,
+            () = time_is_up => match is_deferred {
+                true => return self.try_at_last().await,
+                false => return Err(Interruption::TimedOut),
+            },
             () = time_to_repeat => STILL_WAITING,
         };
         if why == STILL_WAITING && self.request.follows_a_pop {
             _ = timeout(LONGEST_WAIT_IN_BATCH / 5, self.began_ms()).await;
         }
         Err(Interruption::Failed(why))
+    }
+
+    async fn try_now(&mut self, sent: Sent) -> Result<Result<Bytes, Error>, Interruption> {
+        let outcome = self.client().submit_sent_at(self.attempt.clone(), sent).await;
+        if let Err(Error::Unknown(why)) = outcome {
+            self.open_tries += 1;
+            return Err(Interruption::Failed(why));
+        }
+        Ok(outcome.map(|done| done.reply))
+    }
+
+    /// A pop may be answered with nil only if it has found its keys empty.
+    async fn try_at_last(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
+        let sent = Sent::after(Uptime::now());
+        while self.client().check_deadline(sent).is_ok()
+            && !(self.is_in_doubt() && self.unused_at.elapsed() >= self.life())
+            && self.caller.may_take().await
+        {
+            match self.try_now(sent).await? {
+                Ok(reply) if blocking::found_nothing(&reply) => return Err(Interruption::TimedOut),
+                Ok(reply) if reply == blocking::DEFERRED.encode() => sleep(RETRY_AFTER).await,
+                Ok(reply) => return Ok(Ok(reply)),
+                Err(_) => break,
+            }
+        }
+        Err(Interruption::Failed("the waiters ahead of this pop were not served in time"))
     }
 
     /// When the pop began to wait, according to the first of its sends that has asked this.

@@ -62,7 +62,12 @@ pub struct Wait {
 impl Wait {
     /// Whether it has lasted for as long as callers wait by default.
     pub fn is_overdue(self, settings: &ReplicaSettings, now: Now) -> bool {
-        self.since_us.is_some_and(|since_us| now.mono_us >= since_us + 2 * settings.hold_timeout_us)
+        self.has_lasted(2 * settings.hold_timeout_us, now)
+    }
+
+    /// Whether it began so long ago.
+    pub fn has_lasted(self, span_us: u64, now: Now) -> bool {
+        self.since_us.is_some_and(|since_us| now.mono_us >= since_us + span_us)
     }
 }
 
@@ -257,6 +262,8 @@ pub enum Blocker {
     Lock(Key),
     /// A read of several shards has pinned this key.
     Pin(Key),
+    /// It would get ahead of a blocking pop. Each tick tries it again.
+    Waiters,
     /// It is this step of a transaction, and waits for other shards or in the lock queue.
     Shards(RequestId),
     /// Its job is building its result.
@@ -291,6 +298,7 @@ impl Blocker {
     /// Whether the wait ends without any further request.
     pub(super) fn ends_by_itself(&self) -> bool {
         matches!(self, Blocker::Follower | Blocker::FlushTick | Blocker::Room | Blocker::OwnJob)
+            || *self == Blocker::Waiters
             || Blocker::RATE_LIMITS.contains(self)
     }
 

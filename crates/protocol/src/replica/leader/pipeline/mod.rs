@@ -21,6 +21,7 @@ mod resume;
 #[cfg(test)]
 mod tests;
 mod throttles;
+mod waiters;
 pub mod write;
 
 use onetrip_commands::transaction::Step;

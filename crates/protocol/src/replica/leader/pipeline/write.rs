@@ -88,7 +88,7 @@ impl Pipeline<'_, '_> {
                 Output::reply_only(Reply::error(format!("TRYAGAIN {}", deadline::REFUSAL)).encode())
             }
             true => Output::reply_only(logged_reads::cut_short()),
-            false => self.execute(command, Some(request.id), mode)?,
+            false => self.execute_behind_waiters(write, mode)?,
         };
         let depends_on_our_clock = output.depends_on_our_clock;
         let is_long_read = is_cut_short

@@ -32,6 +32,7 @@ impl Throttles {
             parked.wake(&Blocker::Follower);
         }
         parked.wake(&Blocker::Room);
+        parked.wake(&Blocker::Waiters);
         parked.give_up_readers_decisions(&core.settings, now);
     }
 

@@ -1,0 +1,23 @@
+# D1225: an element was dropped if its key got another type before it was put back
+
+## How it showed
+
+An outside review found it. A SET NX succeeded between the pop and the put-back, six times of six.
+
+## The cause
+
+The key does not exist between those two writes.
+
+## The fix
+
+For 2 s after the pop, the leader parks a write that would give the key another type. The element of
+a caller that is lost with its reply on the way is still dropped if a fault delays it for longer, or
+if that write came through the same session and is ahead of it.
+
+## The test
+
+`a_key_gets_no_other_type_while_its_element_is_on_its_way_back`.
+
+## The cost
+
+Such a write waits for up to 2 s, unless the key was deleted first.
