@@ -107,6 +107,17 @@ impl Session {
         self.shared.lease.holds_at(Uptime::now()) && !self.is_revoked()
     }
 
+    /// As [`Session::answer_in_turn`], for a reply that shows keys, and may have taken long.
+    pub(super) fn answer_with_keys(
+        &mut self,
+        work: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
+    ) -> Handled {
+        self.in_turn(work, |session, reply| match session.may_get_data() {
+            true => session.answer(reply),
+            false => Err(Reply::error(format!("TRYAGAIN {OUT_OF_TOUCH}"))),
+        })
+    }
+
     /// Has the connection woken when the lease is renewed. False once no reply should wait longer.
     pub(super) fn await_lease(&mut self, cx: &mut Context) -> bool {
         let lapse = self.lapse.get_or_insert_with(|| {

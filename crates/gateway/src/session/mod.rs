@@ -196,7 +196,7 @@ impl Session {
             Verb::Config => self.config(&args)?,
             Verb::Scan => {
                 let (shared, client) = (self.shared.clone(), self.client_of_user());
-                return self.answer_in_turn(scan::scan(shared, client, self.account(), args));
+                return self.answer_with_keys(scan::scan(shared, client, self.account(), args));
             }
             Verb::DbSize => {
                 return self.answer_in_turn(crate::key_count::dbsize(
@@ -206,10 +206,10 @@ impl Session {
             }
             Verb::RandomKey => {
                 let (shared, client) = (self.shared.clone(), self.client_of_user());
-                return self.answer_in_turn(scan::random_key(shared, client, self.account()));
+                return self.answer_with_keys(scan::random_key(shared, client, self.account()));
             }
             Verb::Keys => {
-                return self.answer_in_turn(scan::keys(self.client_of_user(), args[0].clone()));
+                return self.answer_with_keys(scan::keys(self.client_of_user(), args[0].clone()));
             }
             Verb::FlushDb | Verb::FlushAll => return self.flush(&args),
             Verb::Info if self.block.is_none() => return self.info(args),

@@ -117,7 +117,7 @@ fn a_write_that_a_stalled_log_holds_back_closes_the_tracking_connections() {
 fn an_exception_is_for_the_clients_next_command_whatever_is_sent_for_it() {
     let cluster = Cluster::start("three-regions", |options| options);
     let mut readers = ["OPTIN", "OPTOUT", "OPTOUT"].map(|mode| tracking(&cluster, mode));
-    let script = "EVAL_RO return(redis.call('GET',KEYS[1])) 1 k";
+    let script = "EVAL_RO return(redis.call([[GET]],KEYS[1])) 1 k";
     readers[0].expect(&[("CLIENT CACHING YES", "+OK"), (script, "_")]);
     readers[1].expect(&[("CLIENT CACHING NO", "+OK"), ("PING", "+PONG"), ("GET k", "_")]);
     readers[2].write(b"BATCH t 4\r\nCLIENT CACHING NO\r\nGET {k}2\r\nGET k\r\nPING\r\n").unwrap();
@@ -134,7 +134,7 @@ fn a_connections_own_write_to_a_built_key_is_invalidated_before_its_reply() {
     let mut own = tracking(&cluster, "");
     own.expect(&[
         ("GET {a}:gold", "_"),
-        ("EVAL_RO return(redis.call('GET','{b}:gold')) 1 {b}", "_"),
+        ("EVAL_RO return(redis.call([[GET]],[[{b}:gold]])) 1 {b}", "_"),
     ]);
     let script = "return redis.call('INCR', KEYS[1] .. ':gold')";
     assert_eq!(invalidated(&own.call(&["EVAL", script, "1", "{a}"])), "{a}:gold");
