@@ -286,6 +286,8 @@ def pop_that_is_given_up_leaves_its_element(do, stage):
     until(lambda: stage.relay.last_words is not None)
     words = stage.relay.last_words.split()
     assert words[-3::2] == [b"QUIT", words[4]]
+    until(lambda: stage.ask(f"ONCEUSED {words[4].decode()}:1 @"))
+    until(lambda: stage.ask("LRANGE @ 0 -1") == ["job"])
 
 
 @case()
