@@ -16,9 +16,8 @@ All four packages write `QUIT token` before they close a connection whose whole 
 and the node puts the element back. Jedis closes with a reset, at which our relay lost the QUIT, so
 that close is now an orderly one.
 
-A node of 0.4.0 still loses the element. So does a call that is given up while it has no connection.
-To mend that, a package would have to connect in the background, and send the batch again with its
-QUIT.
+A node of 0.4.0 still loses the element. So does a call that is given up while it has no
+connection, which is [D1338](D1338-pop-is-given-up-with-no-connection.md).
 
 ## The test
 
