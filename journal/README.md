@@ -108,6 +108,7 @@ repository.
 - [big-data](big-data.md): more data than memory, at light load and at the peak.
 - [six-times-the-memory](six-times-the-memory.md): why forty full machines failed at the peak rate.
 - [warm-leaders](warm-leaders.md): followers that keep a cache, and what still waits for the disk.
+- [full-disks](full-disks.md): one account of a disk's room, and what it does not cover yet.
 - [garbage](garbage.md): the space of overwritten values.
 - [many-nodes](many-nodes.md): heartbeats among a hundred nodes.
 - [cache-misses](cache-misses.md): what the leaders' caches keep, and where their memory comes from.

@@ -306,7 +306,8 @@ impl Spec {
         self.is_among(Verb::BLPop, Verb::BZMPop)
     }
 
-    pub(crate) fn may_grow(&self) -> bool {
+    /// A token is stored with its whole reply, so under one a read stores a copy of what it finds.
+    pub(crate) fn may_grow(&self, has_token: bool) -> bool {
         use Verb::*;
         let only_removes = matches!(
             self.verb,
@@ -326,7 +327,15 @@ impl Spec {
         ) || self.is_among(Expire, PExpireAt)
             || self.is_among(ZRemRangeByRank, ZMPop)
             || self.is_among(BLMPop, BZMPop);
-        self.writes && !only_removes && !self.publishes()
+        let has_short_reply = matches!(self.verb, Exists | Type | Touch | Ping | Time | StrLen)
+            || matches!(self.verb, HExists | HLen | HStrLen | GetBit | BitCount | BitPos)
+            || matches!(self.verb, SIsMember | SCard | SInterCard | ZScore | ZInterCard | LLen)
+            || self.is_among(Ttl, PExpireTime)
+            || self.is_among(ZCard, ZLexCount);
+        match self.writes {
+            true => !only_removes && !self.publishes(),
+            false => has_token && !has_short_reply,
+        }
     }
 
     pub(crate) fn publishes(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The handle that callers share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -69,6 +70,16 @@ impl Client {
     /// Has a node's client forward nothing to these nodes, and run their shards' commands itself.
     pub fn avoid(&self, nodes: Vec<NodeId>) {
         self.shards.avoid(nodes);
+    }
+
+    /// From now on, refuses the writes that may grow these shards.
+    pub fn set_full_shards(&self, shards: BTreeSet<ShardId>) {
+        self.shards.full.set(shards);
+    }
+
+    /// Whether it is one of those.
+    pub fn is_full(&self, shard: ShardId) -> bool {
+        self.shards.full.contains(shard)
     }
 
     /// The newest cluster map that the client has seen.
@@ -157,6 +168,15 @@ impl Client {
         self.submit_on_at(self.user.fresh_stream(), command, sent)
     }
 
+    /// As [`Client::submit_sent_at`], for a write whose refusal would lose data, such as one that
+    /// puts a popped element back.
+    pub fn submit_despite_full_disks(&self, command: Command, sent: Sent) -> Pending {
+        let ((pending, recipient), stream) = (Pending::new(&self.shards), self.user.fresh_stream());
+        let shard = shard_of(&command, stream.0, self.shards.count());
+        self.shards.submit([self.shards.submission(shard, stream, command, sent, recipient, 0)]);
+        pending
+    }
+
     /// Sends a command, without waiting for the stream's earlier ones.
     pub fn submit_on_at(&self, stream: StreamId, command: Command, sent: Sent) -> Pending {
         let (pending, recipient) = Pending::new(&self.shards);
@@ -173,6 +193,9 @@ impl Client {
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
+        if let Err(refusal) = self.shards.check_room(&command) {
+            return recipient.complete(ticket, Err(refusal));
+        }
         let shard = shard_of(&command, stream.0, self.shards.count());
         self.shards
             .submit([self.shards.submission(shard, stream, command, sent, recipient, ticket)]);

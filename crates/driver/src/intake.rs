@@ -76,6 +76,9 @@ impl Intake {
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
+        if let Err(refusal) = self.shards.check_room(&command) {
+            return recipient.complete(ticket, Err(refusal));
+        }
         let shard = shard_of(&command, stream.0, self.shards.count());
         if !self.admits(shard, stream, &command) {
             self.shards.note_refused(1);

@@ -11,6 +11,7 @@ mod admission;
 mod client;
 mod clock;
 mod error;
+mod full_shards;
 mod intake;
 mod links;
 mod live;

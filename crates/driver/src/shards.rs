@@ -22,10 +22,11 @@ use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
 use parking_lot::Mutex;
 
 use crate::admission::Admission;
+use crate::full_shards::{DISKS_ARE_FULL, FullShards};
 use crate::links::Links;
 use crate::live::Live;
 use crate::stats::LiveStats;
-use crate::{Clock, Completion, Recipient, Sent, Stats, StreamId};
+use crate::{Clock, Completion, Error, Recipient, Sent, Stats, StreamId};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
@@ -73,6 +74,7 @@ pub(crate) struct Shards {
     stats: LiveStats,
     pub live: Live,
     pub admission: Admission,
+    pub full: FullShards,
 }
 
 /// What decides where each shard's commands go.
@@ -104,6 +106,7 @@ impl Shards {
             stats: LiveStats::default(),
             live: Live::new(settings),
             admission: Admission::new(map.shards(), refusals_bytes),
+            full: FullShards::default(),
         });
         shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));
         shards.links.host.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
@@ -218,6 +221,16 @@ impl Shards {
                 news.drain(..).for_each(|(shard, news)| dispatcher.handle(time, shard, news))
             });
         }
+    }
+
+    /// Refuses a write that may grow a full shard. That is no sign of an overload, so it comes
+    /// before the command counts as under way.
+    pub fn check_room(&self, command: &Command) -> Result<(), Error> {
+        if self.full.refuses(command, self.count) {
+            self.note_refused(1);
+            return Err(Error::TryAgain(DISKS_ARE_FULL));
+        }
+        Ok(())
     }
 
     pub fn note_refused(&self, count: u64) {

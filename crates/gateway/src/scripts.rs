@@ -128,14 +128,12 @@ async fn store(shared: Arc<Shared>, client: Client, sha: Sha, source: Bytes) {
     let has_failed = loop {
         let now_ms = client.date_ms();
         let command = Command::keep_script(&source, now_ms).expect("its size has been checked");
-        if !shared.admin.lacks_room_for(&command) {
-            let reply = reply_of(client.submit_sent_at(command, Sent::own_work()).await);
-            if !reply.is_error() {
-                scripts.insert(sha, &source, Some(now_ms + limits::EVAL_SCRIPT_MS / 2));
-            }
-            if !invites_repeat(&reply) {
-                break reply.is_error();
-            }
+        let reply = reply_of(client.submit_sent_at(command, Sent::own_work()).await);
+        if !reply.is_error() {
+            scripts.insert(sha, &source, Some(now_ms + limits::EVAL_SCRIPT_MS / 2));
+        }
+        if !invites_repeat(&reply) {
+            break reply.is_error();
         }
         if scripts.keeping.lock().bytes > MAX_CACHED_BYTES {
             break true;

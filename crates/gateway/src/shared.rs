@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
-use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Client, Sent, Uptime};
 use onetrip_services::Services;
 use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
@@ -69,9 +69,6 @@ pub trait Admin: Send + Sync + 'static {
 
     /// What each node's leaders have been running.
     fn activity(&self) -> BoxFuture<Vec<Report>>;
-
-    /// Whether the write must be refused, since it may add to disks that are nearly full.
-    fn lacks_room_for(&self, command: &Command) -> bool;
 
     /// The cursors that this node has given out.
     fn cursors(&self) -> &Cursors;

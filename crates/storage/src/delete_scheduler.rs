@@ -10,10 +10,12 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::background::{BackgroundThread, Sleeper};
 use crate::durable;
+use crate::space::Space;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STEP_BYTES: u64 = 1 << 20;
@@ -24,11 +26,16 @@ const HURRY_BYTES: u64 = 1 << 30;
 const LARGE_KINDS: [&str; 5] = ["sst", "blob", "raftlog", "rewrite", "spare"];
 
 /// Watches one folder. Whatever fails here only means that a file's space is freed all at once.
-pub fn start(dir: PathBuf) -> BackgroundThread {
+pub fn start(dir: PathBuf, space: Arc<Space>) -> BackgroundThread {
     BackgroundThread::start("delete-files", move |sleeper| {
         let mut scheduler = DeleteScheduler::default();
         loop {
-            let _ = scheduler.look(&dir);
+            // RocksDB counts a deleted file as free at once, and starts compactions in its room.
+            let ample_bytes = space.reserve_bytes() + space.reserve_bytes().min(HURRY_BYTES);
+            match space.free_bytes().is_some_and(|free| free < ample_bytes) {
+                true => scheduler = DeleteScheduler::default(),
+                false => _ = scheduler.look(&dir),
+            }
             let next_look = Instant::now() + LOOK_EVERY;
             scheduler.truncate_until(next_look, sleeper)?;
             sleeper.sleep(next_look.saturating_duration_since(Instant::now()))?;

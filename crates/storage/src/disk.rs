@@ -23,7 +23,7 @@ use crate::alarm::Alarm;
 use crate::background::BackgroundThread;
 use crate::log::{Change, Log};
 use crate::originals::Originals;
-use crate::space::{Fullness, Space};
+use crate::space::{Fullness, Purpose, Space, Usage};
 use crate::store::{Store, Threads};
 use crate::watchdog::Probe;
 use crate::{
@@ -40,7 +40,8 @@ pub struct Disk {
     store: Arc<Store>,
     alarm: Arc<Alarm>,
     probe: Probe,
-    space: Space,
+    space: Arc<Space>,
+    _space_watcher: BackgroundThread,
     _store_threads: Threads,
     _delete_schedulers: [BackgroundThread; 2],
 }
@@ -103,11 +104,12 @@ impl Disk {
     ) -> Result<Arc<Disk>, StorageError> {
         let made = format.is_some();
         let alarm = Arc::new(Alarm::new(dir.to_owned(), on_failure));
-        let log = Log::open(&dir.join("log"), made, settings, alarm.clone())?;
+        let space = Space::new(dir, settings);
+        let log = Log::open(&dir.join("log"), made, settings, alarm.clone(), space.clone())?;
         if !made && log.lsn() > 0 {
             return Err(StorageError::Corrupt("the format file is missing".into()));
         }
-        let store = Store::open(&dir.join("store"), made, settings, alarm.clone())?;
+        let store = Store::open(&dir.join("store"), made, settings, alarm.clone(), space.clone())?;
         // RocksDB takes a manifest that was cut short for an older one, and forgets the later
         // files. Or the store may be another log's, so nothing in it is deleted before this.
         for (shard, record) in log.replicas() {
@@ -123,13 +125,14 @@ impl Disk {
         // the earlier program can still use.
         folder::require(dir, settings.version.get())?;
         let _delete_schedulers =
-            ["log", "store"].map(|part| delete_scheduler::start(dir.join(part)));
+            ["log", "store"].map(|part| delete_scheduler::start(dir.join(part), space.clone()));
         let (log_bytes, measured) = (log.gauge(), store.clone());
-        let space = Space::watch(dir, settings, move |free_bytes| {
-            measured.headroom.set(free_bytes);
+        let _space_watcher = space.watch(move || {
+            measured.update_headroom();
             let mut stats = DiskStats::default();
             measured.report(&mut stats);
-            (log_bytes(), stats.store_bytes)
+            let unflushed_bytes = measured.unflushed_bytes();
+            Usage { log_bytes: log_bytes(), store_bytes: stats.store_bytes, unflushed_bytes }
         });
         Ok(Arc::new(Disk {
             dir: dir.into(),
@@ -139,6 +142,7 @@ impl Disk {
             alarm,
             probe: Probe::start(dir),
             space,
+            _space_watcher,
             _store_threads,
             _delete_schedulers,
         }))
@@ -376,9 +380,10 @@ impl Disk {
         self.space.has_room()
     }
 
-    /// Whether more cells may be [staged](Disk::stage) for a copy of a shard.
-    pub fn has_room_for_copy(&self) -> bool {
-        self.space.has_room_for_copy()
+    /// Takes the room for so many more bytes of a copy of a shard, if the disk can spare it. It may
+    /// block.
+    pub fn claim_for_copy(&self, bytes: usize) -> bool {
+        self.space.claim(bytes as u64, Purpose::Copy)
     }
 
     /// How near the disk was to full a moment ago. It never waits for the disk itself.
@@ -401,7 +406,8 @@ impl Disk {
         self.store.compact();
     }
 
-    /// While this is set, the log writes nothing, just as if the disk hung.
+    /// While this is set, the log writes nothing, just as if the disk hung. Only for a
+    /// [removal](Disk::remove) does it write what is queued, since that gives space back.
     pub fn hold_writes(&self, is_held: bool) {
         self.log.hold_writes(is_held);
     }

@@ -1,6 +1,5 @@
 //! How much memory and disk the log and the store may use.
 
-use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
@@ -78,7 +77,7 @@ impl DiskSettings {
     /// On a small disk, the log and the write buffers must leave most of the room to the data.
     /// `dir` need not exist yet.
     pub fn fitted_to(self, dir: &Path) -> DiskSettings {
-        let existing = dir.ancestors().find_map(|dir| File::open(dir.join(".")).ok());
+        let existing = crate::space::nearest_existing(dir);
         let sizes = existing.as_ref().and_then(crate::space::free_and_total_bytes);
         let disk_bytes = sizes.map_or(u64::MAX, |(_, total)| total);
         let log_bytes = self.log_bytes.min((disk_bytes / 8).max(16 * MIB as u64));

@@ -1,8 +1,9 @@
-//! Watches how much of the disk is free.
+//! The one account of a disk's room, which all that writes to the disk asks first.
 //!
 //! A disk has a *reserve*, which is what its log and its store may need for their own work. As that
 //! is used up, the node first stops keeping its log for others, and then becomes [nearly
-//! full](Fullness).
+//! full](Fullness). Next it takes no more copies of shards, and at last its log waits, whoever
+//! needs the node. What is left then is for the work that gives space back.
 
 use std::fs::File;
 use std::path::Path;
@@ -14,6 +15,8 @@ use crate::DiskSettings;
 use crate::background::BackgroundThread;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How often a writer that waits for room asks again.
+pub const RECHECK_ROOM: Duration = Duration::from_millis(10);
 /// One compaction merges eight or more flushed files with as much again.
 const COMPACTED_WRITE_BUFFERS: u64 = 32;
 /// A sweep of the store copies a tenth of it at a time, which must fit in a disk that is nearly
@@ -21,6 +24,8 @@ const COMPACTED_WRITE_BUFFERS: u64 = 32;
 const SWEPT_SHARE: u64 = 7;
 /// A node that holds little needs no more than this beyond its own size, whatever its settings.
 const SMALL_RESERVE_BYTES: u64 = 256 << 20;
+/// The log leaves at most this much to the writers that are under way when it stops.
+const LAST_STOP_BYTES: u64 = 256 << 20;
 const UNKNOWN: u64 = u64::MAX;
 
 /// How much of a disk's reserve is left.
@@ -34,40 +39,124 @@ pub enum Fullness {
     RunningOut,
 }
 
+/// What adds to the data on a disk.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// A disk that replaces a nearly full one must be able to take the same data, but no copy of a
+    /// shard may bring the node's other shards to a stop.
+    Copy,
+    Log,
+    /// The log, if it then gives up entries or a replica. That cannot overtake the earlier saves.
+    Release,
+}
+
+/// What a node has on its disk, or will have.
+pub struct Usage {
+    pub log_bytes: u64,
+    pub store_bytes: u64,
+    pub unflushed_bytes: u64,
+}
+
 pub struct Space {
+    dir: Option<File>,
     pub total_bytes: Option<u64>,
-    /// The free bytes or [`UNKNOWN`], those of the log, and those of the store.
-    found: Arc<[AtomicU64; 3]>,
+    /// At the last look: the free bytes or [`UNKNOWN`], those of the log, and those of the store.
+    found: [AtomicU64; 3],
+    /// What the store has yet to write: its buffers at the last look, and all claims since.
+    owed_bytes: AtomicU64,
+    /// The sum of all [`Reservation`]s.
+    working_bytes: AtomicU64,
     least_reserved_bytes: u64,
     compaction_bytes: u64,
-    _thread: BackgroundThread,
+}
+
+/// The room of some work that is under way, which no claim gets until this is dropped.
+pub struct Reservation {
+    space: Arc<Space>,
+    pub bytes: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.space.working_bytes.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 impl Space {
-    /// `used_bytes` is told the free bytes at each look, and tells the sizes of log and store.
+    /// `dir` need not exist yet.
+    pub fn new(dir: &Path, settings: &DiskSettings) -> Arc<Space> {
+        let dir = nearest_existing(dir);
+        let sizes = dir.as_ref().and_then(free_and_total_bytes);
+        Arc::new(Space {
+            dir,
+            total_bytes: sizes.map(|(_, total)| total),
+            found: [sizes.map_or(UNKNOWN, |(free, _)| free), 0, 0].map(AtomicU64::new),
+            owed_bytes: AtomicU64::new(0),
+            working_bytes: AtomicU64::new(0),
+            least_reserved_bytes: settings.least_reserved_bytes(),
+            compaction_bytes: COMPACTED_WRITE_BUFFERS * settings.write_buffer_bytes() as u64,
+        })
+    }
+
+    /// Keeps the account current for as long as the result lives.
     pub fn watch(
-        dir: &Path,
-        settings: &DiskSettings,
-        used_bytes: impl Fn(Option<u64>) -> (u64, u64) + Send + 'static,
-    ) -> Space {
-        let dir = File::open(dir).ok();
-        let total_bytes = dir.as_ref().and_then(free_and_total_bytes).map(|(_, total)| total);
-        let look = move || {
-            let free = dir.as_ref().and_then(free_and_total_bytes).map(|(free, _)| free);
-            let (log, store) = used_bytes(free);
-            [free.unwrap_or(UNKNOWN), log, store]
-        };
-        let found = Arc::new(look().map(AtomicU64::new));
-        let shared = found.clone();
-        let _thread = BackgroundThread::start("disk-space", move |sleeper| {
+        self: &Arc<Space>,
+        measure: impl Fn() -> Usage + Send + 'static,
+    ) -> BackgroundThread {
+        self.note(measure());
+        let space = self.clone();
+        BackgroundThread::start("disk-space", move |sleeper| {
             loop {
                 sleeper.sleep(LOOK_EVERY)?;
-                shared.iter().zip(look()).for_each(|(found, bytes)| found.store(bytes, Relaxed));
+                space.note(measure());
             }
-        });
-        let compaction_bytes = COMPACTED_WRITE_BUFFERS * settings.write_buffer_bytes() as u64;
-        let least_reserved_bytes = settings.least_reserved_bytes();
-        Space { total_bytes, found, least_reserved_bytes, compaction_bytes, _thread }
+        })
+    }
+
+    fn note(&self, usage: Usage) {
+        self.owed_bytes.store(usage.unflushed_bytes, Relaxed);
+        let found = [self.free_bytes_now().unwrap_or(UNKNOWN), usage.log_bytes, usage.store_bytes];
+        self.found.iter().zip(found).for_each(|(noted, bytes)| noted.store(bytes, Relaxed));
+    }
+
+    /// Asks the file system, since other programs may share it. It may block.
+    pub fn free_bytes_now(&self) -> Option<u64> {
+        self.dir.as_ref().and_then(free_and_total_bytes).map(|(free, _)| free)
+    }
+
+    /// What is free and promised to nobody, if that is known. It may block.
+    pub fn unclaimed_bytes(&self) -> Option<u64> {
+        let promised_bytes = self.owed_bytes.load(Relaxed) + self.working_bytes.load(Relaxed);
+        Some(self.free_bytes_now()?.saturating_sub(promised_bytes))
+    }
+
+    /// For work that was sized by [`Space::unclaimed_bytes`], or whose data the log has claimed.
+    pub fn reserve(self: &Arc<Space>, bytes: u64) -> Reservation {
+        self.working_bytes.fetch_add(bytes, Relaxed);
+        Reservation { space: self.clone(), bytes }
+    }
+
+    /// For work that gives space back, and so may use all the room that is left. It may block.
+    pub fn try_reserve(self: &Arc<Space>, bytes: u64) -> Option<Reservation> {
+        self.unclaimed_bytes().is_none_or(|room| room >= bytes).then(|| self.reserve(bytes))
+    }
+
+    /// Takes the room for so many bytes of new data, unless too little would be left. It may block.
+    pub fn claim(&self, bytes: u64, purpose: Purpose) -> bool {
+        let Some(free_bytes) = self.free_bytes_now() else { return true };
+        self.claim_from(free_bytes.saturating_sub(self.working_bytes.load(Relaxed)), bytes, purpose)
+    }
+
+    fn claim_from(&self, free_bytes: u64, bytes: u64, purpose: Purpose) -> bool {
+        let last_stop_bytes = (self.least_free_bytes() / 4).min(LAST_STOP_BYTES);
+        let kept_bytes = match purpose {
+            Purpose::Copy => self.least_free_bytes() / 4 * 3,
+            // Its data is written twice: now to the log, and later to the store.
+            Purpose::Log => bytes + last_stop_bytes,
+            Purpose::Release => bytes + last_stop_bytes / 2,
+        };
+        let add = |owed: u64| Some(owed + bytes).filter(|owed| owed + kept_bytes <= free_bytes);
+        self.owed_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
     }
 
     pub fn free_bytes(&self) -> Option<u64> {
@@ -75,7 +164,7 @@ impl Space {
     }
 
     /// No compaction needs more than the store's own size, so a small store has a small reserve.
-    fn reserve_bytes(&self) -> u64 {
+    pub fn reserve_bytes(&self) -> u64 {
         let store_bytes = self.found[2].load(Relaxed);
         let for_compactions = store_bytes.min(self.compaction_bytes).max(store_bytes / SWEPT_SHARE);
         self.least_reserved_bytes.max(for_compactions)
@@ -86,10 +175,9 @@ impl Space {
         self.free_bytes() > Some(self.reserve_bytes())
     }
 
-    /// Whether a copy of a shard may grow. A disk that replaces a nearly full one must be able to
-    /// take the same data, but no copy may bring the node's other shards to a stop.
-    pub fn has_room_for_copy(&self) -> bool {
-        self.free_bytes().is_none_or(|free| free >= self.least_free_bytes() / 4 * 3)
+    /// Whether the reserve is known to be in use.
+    pub fn is_within_reserve(&self) -> bool {
+        self.free_bytes().is_some() && !self.has_room()
     }
 
     /// The disk is nearly full while less than this is free.
@@ -105,6 +193,10 @@ impl Space {
             _ => Fullness::HasRoom,
         }
     }
+}
+
+pub fn nearest_existing(dir: &Path) -> Option<File> {
+    dir.ancestors().find_map(|dir| File::open(dir.join(".")).ok())
 }
 
 pub fn free_and_total_bytes(dir: &File) -> Option<(u64, u64)> {
@@ -124,16 +216,27 @@ mod tests {
     }
 
     fn space(sizes_gib: [u64; 3]) -> Space {
-        let found = Arc::new(sizes_gib.map(|gib| AtomicU64::new(gib << 30)));
-        let watched = Space::watch(Path::new("."), &DiskSettings::new(512 << 20), |_| (0, 0));
-        Space { found, ..watched }
+        let found = sizes_gib.map(|gib| AtomicU64::new(gib << 30));
+        let real = Space::new(Path::new("."), &DiskSettings::new(512 << 20));
+        Space { found, ..Arc::into_inner(real).unwrap() }
     }
 
     #[test]
-    fn a_copy_may_make_a_disk_nearly_full_but_not_make_it_run_out() {
-        let spaces = [90, 60].map(|free_gib| space([free_gib, 2, 918]));
-        assert_eq!(spaces.each_ref().map(Space::fullness), [Fullness::NearlyFull; 2]);
-        assert_eq!(spaces.each_ref().map(Space::has_room_for_copy), [true, false]);
+    fn claims_add_up_and_copies_stop_before_the_disk_runs_out_and_the_log_before_it_is_full() {
+        let space = space([90, 2, 918]);
+        assert_eq!(space.fullness(), Fullness::NearlyFull);
+        let granted_gib =
+            |purpose| (0..90).filter(|_| space.claim_from(90 << 30, 1 << 30, purpose)).count();
+        assert_eq!([Purpose::Copy, Purpose::Log].map(granted_gib), [16, 72]);
+    }
+
+    #[test]
+    fn the_log_does_not_get_the_room_of_work_that_is_under_way() {
+        let space = Space::new(Path::new("."), &DiskSettings::new(8 << 20));
+        let compaction = space.reserve(space.total_bytes.unwrap());
+        assert!(!space.claim(1, Purpose::Log));
+        drop(compaction);
+        assert!(space.claim(1, Purpose::Log));
     }
 
     #[test]

@@ -16,6 +16,7 @@ use onetrip_protocol::state::STATE_CELL;
 
 use crate::alarm::Alarm;
 use crate::log::Log;
+use crate::space::Space;
 use crate::store::ReadOnlyStore;
 use crate::temporary::TemporaryDir;
 use crate::{CellsId, DiskSettings, LogPage, StorageError, folder};
@@ -40,7 +41,13 @@ impl StoppedDisk {
         let purge_every = Duration::from_secs(u32::MAX.into());
         let settings = DiskSettings { purge_every, ..DiskSettings::new(256 << 20) };
         Ok(StoppedDisk {
-            log: Log::open(&copy.path().join("log"), true, &settings, alarm)?,
+            log: Log::open(
+                &copy.path().join("log"),
+                true,
+                &settings,
+                alarm,
+                Space::new(copy.path(), &settings),
+            )?,
             store: ReadOnlyStore::open(&copy.path().join("store"))?,
             _copy: copy,
         })

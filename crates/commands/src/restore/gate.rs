@@ -213,6 +213,10 @@ impl Gate {
             && matches!(&command.keys[..], [key] if key.is_system())
     }
 
+    pub(crate) fn is_write(command: &Command) -> bool {
+        command.program.starts_with(&[kind::RESTORE, WRITE])
+    }
+
     /// Whether it carries many cells. A shut gate allows no fast path, so sending it to the
     /// witnesses would only double what a restore puts on the links and the disks.
     pub fn is_bulk(command: &Command) -> bool {

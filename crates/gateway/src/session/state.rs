@@ -33,9 +33,6 @@ const COMMANDS_BEFORE_LOGIN: usize = 16;
 
 pub(super) const SHUTTING_DOWN: &str = "this node is shutting down; use another";
 
-const DISKS_ARE_FULL: &str =
-    "this shard's disks are nearly full, so only reads and deletions are served; free some space";
-
 /// The bytes bound the words too.
 const USERS_LIMIT: RequestLimit = RequestLimit { bytes: limits::REQUEST_BYTES, words: usize::MAX };
 
@@ -250,10 +247,6 @@ impl Session {
         }
         match self.time_of_sending(command.read_only) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),
-            Ok(_) if !command.read_only && self.shared.admin.lacks_room_for(&command) => {
-                self.shared.client.note_refused(1);
-                recipient.complete(ticket, Err(Error::TryAgain(DISKS_ARE_FULL)))
-            }
             // A stale read could miss a write whose invalidation has gone by.
             Ok(sent) if self.stale_mode.is_some() && self.caching.is_none() => {
                 self.send_in_stale_mode(command, sent, (recipient, ticket))

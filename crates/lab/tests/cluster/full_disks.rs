@@ -1,38 +1,81 @@
 //! Disks that fill up.
 
 use std::fs;
-use std::path::Path;
 
 use onetrip_lab::UpOptions;
 use rand::distr::{Alphanumeric, SampleString};
+use tempfile::TempDir;
 
 use crate::harness::{TestCluster, eventually, outcome, preload};
+use crate::membership::get;
 
-/// A node has as many bytes free as the file in `dir` that is named after its pid is long.
-fn with_small_disks(topology: &str, dir: &Path) -> TestCluster {
-    TestCluster::with(|options| UpOptions {
+/// Shares of the free space below which a disk is nearly full.
+const NEARLY_FULL: f64 = 0.9;
+const RUNNING_OUT: f64 = 0.45;
+const REFUSAL: &str = "TRYAGAIN this shard's disks are nearly full";
+
+/// A node has as many bytes free as the file in this folder that is named after its pid is long.
+struct Disks(TempDir);
+
+impl Disks {
+    fn leave_free(&self, cluster: &TestCluster, node: &str, share: f64) {
+        let file = tempfile::NamedTempFile::new_in(&self.0).unwrap();
+        let bytes = gauge(cluster, node, "disk_least_free_bytes") * share;
+        file.as_file().set_len(bytes as u64).unwrap();
+        file.persist(self.file_of(cluster, node)).unwrap();
+        eventually("the node has noticed", || {
+            (gauge(cluster, node, "disk_free_bytes") <= bytes).then_some(())
+        });
+    }
+
+    fn give_room(&self, cluster: &TestCluster, node: &str) {
+        fs::remove_file(self.file_of(cluster, node)).unwrap();
+    }
+
+    fn file_of(&self, cluster: &TestCluster, node: &str) -> std::path::PathBuf {
+        self.0.path().join(cluster.node(node).pid.unwrap().to_string())
+    }
+}
+
+fn with_small_disks(topology: &str, nodes_per_region: u16) -> (Disks, TestCluster) {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = TestCluster::with(|options| UpOptions {
         topology: Some(topology.into()),
-        env: vec![preload("small_disk", dir), format!("SMALL_DISK={}", dir.display())],
-        ..options
-    })
+        nodes_per_region: Some(nodes_per_region),
+        env: vec![
+            preload("small_disk", dir.path()),
+            format!("SMALL_DISK={}", dir.path().display()),
+        ],
+        ..options.set("shards", 8)
+    });
+    (Disks(dir), cluster)
+}
+
+/// The sum over all its labels.
+fn gauge(cluster: &TestCluster, node: &str, name: &str) -> f64 {
+    let metrics = get(cluster, node, "/metrics");
+    let lines = metrics.lines().filter(|line| line.starts_with(&format!("onetrip_{name}")));
+    lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
+}
+
+fn wait_for_full_shards(cluster: &TestCluster, node: &str) {
+    eventually("a shard is full", || (gauge(cluster, node, "full_shards") > 0.0).then_some(()));
 }
 
 #[test]
 fn a_full_minority_waits_and_a_full_majority_takes_only_reads_and_deletions() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = with_small_disks("three-regions", dir.path());
+    let (disks, cluster) = with_small_disks("three-regions", 1);
     let nodes = cluster.names();
-    let flag = |node: &str| dir.path().join(cluster.node(node).pid.unwrap().to_string());
     let status = || outcome(&mut cluster.tool(&nodes[2..], &["status"])).unwrap_or_default();
     cluster.insist(&nodes[2], &["ONCE", "1", "MSET", "{a}gold", "1", "{a}junk", "1"]);
 
-    fs::write(flag(&nodes[0]), "").unwrap();
+    disks.leave_free(&cluster, &nodes[0], RUNNING_OUT);
     eventually("the node is stalled", || {
         assert!(cluster.insist(&nodes[2], &["SET", "{a}gold", "2"]).is_ok());
         Some(status()).filter(|it| it.contains("stalled") && it.contains("nearly full"))
     });
 
-    fs::write(flag(&nodes[1]), "").unwrap();
+    disks.leave_free(&cluster, &nodes[1], RUNNING_OUT);
     let is_refused = |command: &[&str]| {
         let reply = cluster.client(&nodes[2]).call(command).unwrap();
         reply.is_error("TRYAGAIN this shard's disks are nearly full").then_some(())
@@ -42,15 +85,14 @@ fn a_full_minority_waits_and_a_full_majority_takes_only_reads_and_deletions() {
     assert_eq!(cluster.insist(&nodes[2], &["GET", "{a}gold"]).int(), Some(2));
     assert_eq!(cluster.insist(&nodes[2], &["ONCE", "2", "DEL", "{a}junk"]).int(), Some(1));
 
-    nodes[..2].iter().for_each(|node| fs::remove_file(flag(node)).unwrap());
+    nodes[..2].iter().for_each(|node| disks.give_room(&cluster, node));
     assert_eq!(cluster.insist(&nodes[2], &["ONCE", "3", "INCR", "{a}gold"]).int(), Some(3));
     cluster.assert_settles();
 }
 
 #[test]
 fn deletions_make_room_though_nothing_else_is_written() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = with_small_disks("single-node", dir.path());
+    let (disks, cluster) = with_small_disks("single-node", 1);
     let node = cluster.node(&cluster.names()[0]);
     let store_bytes = || {
         let files = node.data.join("store").read_dir().unwrap().flatten();
@@ -61,9 +103,88 @@ fn deletions_make_room_though_nothing_else_is_written() {
         let value = Alphanumeric.sample_string(&mut rand::rng(), 1 << 20);
         assert!(cluster.insist(&node.name, &["SET", key, &value]).is_ok());
     }
-    let free = fs::File::create(dir.path().join(node.pid.unwrap().to_string())).unwrap();
-    free.set_len(5 << 20).unwrap();
+    disks.leave_free(&cluster, &node.name, RUNNING_OUT);
     eventually("the values are in the store's files", || (store_bytes() > 2 << 20).then_some(()));
     keys.iter().for_each(|key| _ = cluster.insist(&node.name, &["DEL", key]));
     eventually("their space is given back", || (store_bytes() < 1 << 20).then_some(()));
+}
+
+#[test]
+fn a_full_shard_stores_no_script_no_copy_of_a_value_and_no_result_of_a_job() {
+    let (disks, cluster) = with_small_disks("single-node", 1);
+    let node = &cluster.names()[0];
+    for first in (0..20_000).step_by(1000) {
+        let numbers = Vec::from_iter((first..first + 1000).map(|number| number.to_string()));
+        let members = numbers.iter().flat_map(|number| [number.as_str(); 2]);
+        cluster.insist(node, &Vec::from_iter(["ZADD", "board"].into_iter().chain(members)));
+    }
+    cluster.insist(node, &["SET", "save", "large"]);
+    disks.leave_free(&cluster, node, NEARLY_FULL);
+    wait_for_full_shards(&cluster, node);
+
+    let mut client = cluster.client(node);
+    assert!(client.call(&["SCRIPT", "LOAD", "return 1"]).unwrap().is_error(REFUSAL));
+    let mut read_and_prolong = |verb| {
+        client.send(&["BATCH", verb, "2"]);
+        client.send(&[verb, "save"]);
+        client.send(&["EXPIRE", "save", "3600"]);
+        client.flush().unwrap();
+        let [_, read, _] = [(); 3].map(|()| client.receive().unwrap());
+        read
+    };
+    assert!(read_and_prolong("GET").is_error(REFUSAL));
+    assert!(!read_and_prolong("STRLEN").is_error(REFUSAL));
+
+    let trim = ["ONCE", "1", "ZREMRANGEBYRANK", "board", "0", "999"];
+    assert_eq!(cluster.insist(node, &trim).int(), Some(1000));
+    let refusal = eventually("a large trim is answered", || {
+        let reply = client.call(&["ZREMRANGEBYRANK", "board", "0", "8999"]).unwrap();
+        (reply.int().is_some() || reply.is_error(REFUSAL)).then_some(reply)
+    });
+    assert!(refusal.is_error(REFUSAL));
+    assert_eq!(cluster.insist(node, &["ZCARD", "board"]).int(), Some(19_000));
+
+    cluster.insist(node, &["ONCE", "2", "BZPOPMIN", "board", "0"]);
+    assert_eq!(cluster.insist(node, &["ZCARD", "board"]).int(), Some(18_999));
+    assert!(cluster.insist(node, &["FLUSHDB"]).is_ok());
+}
+
+#[test]
+fn a_node_with_no_room_left_waits_for_some_though_its_shards_need_it() {
+    let (disks, cluster) = with_small_disks("single-node", 1);
+    let node = &cluster.names()[0];
+    cluster.insist(node, &["SET", "junk", "1"]);
+    disks.leave_free(&cluster, node, 0.0);
+    let (mut client, deletion) = (cluster.client(node), ["ONCE", "1", "DEL", "junk"]);
+    client.set_timeout(std::time::Duration::from_secs(1)).unwrap();
+    assert_eq!(client.call(&deletion).ok().and_then(|reply| reply.int()), None);
+    disks.give_room(&cluster, node);
+    assert_eq!(cluster.insist(node, &deletion).int(), Some(1));
+}
+
+#[test]
+fn no_node_may_be_stopped_beside_a_nearly_full_disk() {
+    let (disks, cluster) = with_small_disks("three-regions", 1);
+    let nodes = cluster.names();
+    let status = |args: &[&str]| outcome(&mut cluster.tool(&nodes[..1], args));
+    disks.leave_free(&cluster, &nodes[0], NEARLY_FULL);
+    for args in [&["status", "--wait", "0"][..], &["status", "--restartable"]] {
+        eventually("status fails for the disk", || {
+            status(args).err().filter(|error| error.contains("a disk is nearly full"))
+        });
+    }
+    disks.give_room(&cluster, &nodes[0]);
+    eventually("status succeeds", || status(&["status", "--wait", "0"]).ok());
+}
+
+#[test]
+fn two_nodes_that_are_running_out_go_on_serving_the_shards_that_they_share() {
+    let (disks, cluster) = with_small_disks("three-regions", 2);
+    for share in [NEARLY_FULL, RUNNING_OUT] {
+        ["us-west-1", "eu-1"].iter().for_each(|node| disks.leave_free(&cluster, node, share));
+        wait_for_full_shards(&cluster, "us-east-1");
+    }
+    for key in 0..40 {
+        assert_eq!(cluster.insist("us-east-1", &["DEL", &key.to_string()]).int(), Some(0));
+    }
 }

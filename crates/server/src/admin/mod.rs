@@ -39,8 +39,8 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 pub use cluster_config::{Change, ChangeRequest, MAP_HAS_CHANGED, change_for_node};
 pub use membership::TOO_EARLY;
+use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
-use onetrip_commands::{Command, Reply};
 use onetrip_driver::Sent;
 use onetrip_gateway::{Tracking, WatchClaim, WatchTurns};
 use onetrip_protocol::node::MapChange;
@@ -91,10 +91,6 @@ impl onetrip_gateway::Admin for AdminCommands {
     fn activity(&self) -> BoxFuture<Vec<Report>> {
         let server = self.server.clone();
         Box::pin(async move { top::activity(&server).await.into_iter().map(|it| it.1).collect() })
-    }
-
-    fn lacks_room_for(&self, command: &Command) -> bool {
-        self.server.full_disks.refuses(command, self.server.config.shards())
     }
 
     fn cursors(&self) -> &onetrip_gateway::Cursors {

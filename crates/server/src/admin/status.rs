@@ -14,7 +14,7 @@ use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::node::recent::{self, Requests};
-use crate::node::{Answer, NodeReport, Question, Server, ask_all};
+use crate::node::{Answer, FullDisks, NodeReport, Question, Server, ask_all};
 use crate::shards::ReplicaStatus;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -148,8 +148,12 @@ pub struct ShardStatus {
     /// If it serves: the nodes of its voters, and of the replicas that are coming or going.
     pub needs: Vec<String>,
     /// It would go on serving after the loss of any minority of regions: it needs only its voters,
-    /// and they are working, caught up, and on the nodes that the map gives it to.
+    /// and they are working, caught up, not short of room, and on the nodes that the map gives it
+    /// to.
     pub whole: bool,
+    /// That of some voter is.
+    #[serde(default)]
+    pub disk_nearly_full: bool,
     /// It would serve again by itself after a restart of any one voter, and none is restarting.
     #[serde(default)]
     pub restartable: bool,
@@ -231,7 +235,9 @@ impl ClusterStatus {
         }
         let shards: Vec<_> = (0..)
             .zip(by_shard)
-            .map(|(shard, all)| ShardStatus::new(map, &node_state.up, shard, &all))
+            .map(|(shard, all)| {
+                ShardStatus::new(map, &node_state.up, shard, &all).given_disks(&server.full_disks)
+            })
             .collect();
         let config = server.cluster_config();
         let describe = |node: &Member| NodeStatus {
@@ -458,6 +464,17 @@ fn is_running_voter(replica: &ReplicaStatus) -> bool {
 }
 
 impl ShardStatus {
+    /// A voter whose disk is nearly full does not count towards the majority that writes need.
+    fn given_disks(mut self, disks: &FullDisks) -> ShardStatus {
+        let has_room = |voter: &VoterStatus| !disks.is_nearly_full(voter.replica.node());
+        if !self.voters.iter().all(has_room) {
+            let able = self.voters.iter().filter(|it| it.committed.is_some() && has_room(it));
+            self.restartable &= able.count() > majority(self.voters.len());
+            (self.whole, self.disk_nearly_full) = (false, true);
+        }
+        self
+    }
+
     fn may_need(&self, node: &str) -> bool {
         !self.serving || self.needs.iter().any(|needed| needed == node)
     }
@@ -504,6 +521,7 @@ impl ShardStatus {
             owners,
             needs: status.needed.iter().copied().map(name).collect(),
             whole,
+            disk_nearly_full: false,
             restartable: whole || status.bears_restart && !voters.iter().any(is_restarting),
             settled: status.settled,
             lag: status.last_index.saturating_sub(status.committed),

@@ -54,6 +54,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     println!("{}", text.trim_end());
     if (args.wait.is_some() || args.restartable) && !is_awaited(&status) {
         anyhow::ensure!(!status.restoring, RESTORING);
+        let has_room = !status.shards.iter().any(|shard| shard.disk_nearly_full);
+        anyhow::ensure!(
+            has_room,
+            "a disk is nearly full; give it room before you stop another node"
+        );
         anyhow::ensure!(args.restartable, "some shards still lack a replica");
         anyhow::bail!("restart no node yet: some shards could not let it back in");
     }
@@ -171,6 +176,7 @@ fn shard_row(shard: &ShardStatus) -> Vec<String> {
         None => "no leader".into(),
         Some(_) if !shard.serving => "recovering".into(),
         Some(_) if !absent.is_empty() => format!("serving without {}", absent.join(", ")),
+        Some(_) if shard.disk_nearly_full => "has a nearly full disk".into(),
         Some(_) if !shard.whole => "moving or catching up".into(),
         Some(_) => "serving".to_string(),
     };

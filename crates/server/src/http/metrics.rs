@@ -1,5 +1,6 @@
 //! `/metrics`. The parts of the node keep their own counts; this only reads them when asked.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ pub fn render(server: &Server, feed: &Feed) -> String {
         network_threads: server.endpoint.pool().busy_threads(),
         id: server.id,
         limits: limits(server),
+        nearly_full: server.full_disks.nearly_full(),
         feed_reach: feed.retention.reach(),
         witness_bytes_per_shard: server.shards.witness_bytes_per_shard(),
     }));
@@ -71,6 +73,7 @@ struct Reading {
     node_state: Arc<NodeState>,
     network_threads: usize,
     id: u16,
+    nearly_full: BTreeSet<u16>,
     limits: Vec<(&'static str, &'static str, Option<u64>)>,
     feed_reach: std::time::Duration,
     witness_bytes_per_shard: usize,
@@ -143,49 +146,49 @@ impl Reading {
 
     fn replicas(&self, out: &mut Out) -> fmt::Result {
         let replicas = &self.report.replicas;
-        let mut by_shard = |name, help, value: fn(&Status) -> u64| {
+        let mut by_shard = |name, help, value: &dyn Fn(&Status) -> u64| {
             let values = replicas
                 .iter()
                 .map(|replica| (replica.shard.to_string(), value(&replica.status) as f64));
             out.gauges(name, help, "shard", values)
         };
-        by_shard("shard_serving", "1 if this node leads the shard and has recovered it.", |s| {
+        by_shard("shard_serving", "1 if this node leads the shard and has recovered it.", &|s| {
             s.serving.into()
         })?;
-        by_shard("shard_recovering", "1 if it leads and is still recovering.", |s| {
+        by_shard("shard_recovering", "1 if it leads and is still recovering.", &|s| {
             (s.is_leader && !s.serving).into()
         })?;
-        by_shard("shard_voter", "1 if this replica votes. Its joining may not be over.", |s| {
+        by_shard("shard_voter", "1 if this replica votes. Its joining may not be over.", &|s| {
             s.is_voter.into()
         })?;
-        by_shard("shard_whole", "1 if this node leads, and any minority could be lost.", |s| {
-            s.is_whole.into()
+        by_shard("shard_whole", "1 if this node leads, and any minority could be lost.", &|s| {
+            (s.is_whole && !s.voters.iter().any(|it| self.nearly_full.contains(&it.node()))).into()
         })?;
-        by_shard("shard_has_leader", "1 if this replica knows of a leader.", |s| {
+        by_shard("shard_has_leader", "1 if this replica knows of a leader.", &|s| {
             s.leader.is_some().into()
         })?;
-        by_shard("shard_hot_key", "1 while one key is being written from many places.", |s| {
+        by_shard("shard_hot_key", "1 while one key is being written from many places.", &|s| {
             s.hot_key.is_some().into()
         })?;
-        by_shard("log_lag_entries", "Entries logged and not committed.", |s| {
+        by_shard("log_lag_entries", "Entries logged and not committed.", &|s| {
             s.last_index.saturating_sub(s.committed)
         })?;
-        by_shard("unordered_writes", "Writes that this leader has yet to commit.", |s| {
+        by_shard("unordered_writes", "Writes that this leader has yet to commit.", &|s| {
             s.unordered_writes as u64
         })?;
-        by_shard("log_tail_bytes", "Entries logged and not yet in the store.", |s| {
+        by_shard("log_tail_bytes", "Entries logged and not yet in the store.", &|s| {
             s.tail_bytes as u64
         })?;
-        by_shard("token_index_bytes", "Memory of the index of ONCE tokens.", |s| {
+        by_shard("token_index_bytes", "Memory of the index of ONCE tokens.", &|s| {
             s.token_index_bytes as u64
         })?;
-        by_shard("cache_bytes", "Memory of this replica's cache of keys and values.", |s| {
+        by_shard("cache_bytes", "Memory of this replica's cache of keys and values.", &|s| {
             s.cache_bytes as u64
         })?;
-        by_shard("witness_records", "Records that the witness holds.", |s| {
+        by_shard("witness_records", "Records that the witness holds.", &|s| {
             s.witness_records as u64
         })?;
-        by_shard("witness_bytes", "Memory of the witness's records.", |s| s.witness_bytes as u64)?;
+        by_shard("witness_bytes", "Memory of the witness's records.", &|s| s.witness_bytes as u64)?;
         out.gauge(
             "witness_limit_bytes",
             "A shard's witness refuses records beyond this.",

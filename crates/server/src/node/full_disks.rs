@@ -3,17 +3,17 @@
 //! A node whose disk is nearly full keeps telling all the others. Once no majority of a shard's
 //! nodes is up and has room, every gateway refuses the writes that may grow that shard. Until then
 //! the shard must go on without such a node, so one that is about to run out holds its log, and is
-//! stalled like a node whose disk hangs.
+//! stalled like a node whose disk hangs. All of a node's shards share that log. So it is not held
+//! while any of them needs the node, and then none of them may grow. The disk itself has the last
+//! word: it writes nothing that it has no room for, whoever needs the node.
 //!
 //! It is writes that make a store compact. So while they are refused, we have it compact from time
 //! to time, or deleting keys would never make room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use onetrip_commands::Command;
 use onetrip_protocol::ids::{NodeId, ShardId, majority};
 use onetrip_storage::Fullness;
 use parking_lot::{Mutex, RwLock};
@@ -28,8 +28,6 @@ const COMPACT_EVERY: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct FullDisks {
     heard_at: Mutex<BTreeMap<NodeId, Instant>>,
-    /// Spares each write the lock.
-    is_any_shard_full: AtomicBool,
     full_shards: RwLock<BTreeSet<ShardId>>,
 }
 
@@ -39,19 +37,17 @@ impl FullDisks {
     }
 
     pub fn is_nearly_full(&self, node: NodeId) -> bool {
-        self.heard_at.lock().get(&node).is_some_and(|heard_at| heard_at.elapsed() < HEARD_FOR)
+        self.nearly_full().contains(&node)
+    }
+
+    pub fn nearly_full(&self) -> BTreeSet<NodeId> {
+        let mut heard_at = self.heard_at.lock();
+        heard_at.retain(|_, heard_at| heard_at.elapsed() < HEARD_FOR);
+        heard_at.keys().copied().collect()
     }
 
     pub fn full_shard_count(&self) -> usize {
         self.full_shards.read().len()
-    }
-
-    pub fn refuses(&self, command: &Command, shards: u16) -> bool {
-        let is_in_full_shard = || {
-            let full = self.full_shards.read();
-            command.keys.iter().any(|key| full.contains(&key.shard(shards)))
-        };
-        self.is_any_shard_full.load(Relaxed) && is_in_full_shard() && command.may_grow()
     }
 
     /// Runs for ever.
@@ -84,20 +80,31 @@ impl FullDisks {
             self.hear(server.id);
             server.tell_others(&NodeMessage::DiskNearlyFull);
         }
-        let mut heard_at = self.heard_at.lock();
-        heard_at.retain(|_, heard_at| heard_at.elapsed() < HEARD_FOR);
+        let nearly_full = self.nearly_full();
         let (mut full, mut must_hold) = (BTreeSet::new(), false);
-        if let Some(map) = node_state.map.as_ref().filter(|_| !heard_at.is_empty()) {
-            full.extend((0..map.shards()).filter(|&shard| {
-                let up = map.owners(shard).iter().filter(|node| node_state.up.contains(node));
-                let with_room = up.clone().filter(|node| !heard_at.contains_key(node)).count();
-                with_room < up.count().min(majority(map.regions.len()))
-            }));
+        if let Some(map) = node_state.map.as_ref().filter(|_| !nearly_full.is_empty()) {
+            let needed_by =
+                |shard| needed_despite_disks(map.owners(shard), &node_state.up, &nearly_full);
+            let needed: BTreeSet<NodeId> = (0..map.shards()).flat_map(needed_by).collect();
+            let is_full = |&shard: &ShardId| map.owners(shard).iter().any(|it| needed.contains(it));
+            full.extend((0..map.shards()).filter(is_full));
             must_hold = fullness == Fullness::RunningOut
-                && map.shards_of(server.id).any(|shard| !full.contains(&shard));
+                && !needed.contains(&server.id)
+                && map.shards_of(server.id).next().is_some();
         }
         server.disk.hold_writes(must_hold);
-        self.is_any_shard_full.store(!full.is_empty(), Relaxed);
+        server.client().inspect(|client| client.set_full_shards(full.clone()));
         *self.full_shards.write() = full;
     }
+}
+
+/// The owners of a shard that are nearly full, if it has no majority without them.
+fn needed_despite_disks(
+    owners: &[NodeId],
+    up: &[NodeId],
+    nearly_full: &BTreeSet<NodeId>,
+) -> Vec<NodeId> {
+    let running = owners.iter().filter(|node| up.contains(node));
+    let (full, with_room): (Vec<NodeId>, _) = running.partition(|node| nearly_full.contains(node));
+    if with_room.len() < majority(owners.len()) { full } else { Vec::new() }
 }

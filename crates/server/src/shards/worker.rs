@@ -198,9 +198,10 @@ impl Worker {
         if is_ticking {
             let cache_bytes = Some(round.host.cache_budget.per_leader_bytes());
             let memory = Some(round.host.shard_memory());
-            machine
-                .surroundings_mut()
-                .for_each(|(_, it)| (it.cache_bytes, it.memory) = (cache_bytes, memory));
+            machine.surroundings_mut().for_each(|(shard, it)| {
+                (it.cache_bytes, it.memory) = (cache_bytes, memory);
+                it.has_full_disks = host.client.get().is_some_and(|client| client.is_full(shard));
+            });
             machine.tick(round);
         }
         machine.end_round(round);
@@ -414,5 +415,6 @@ fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {
         // Each tick sets these.
         cache_bytes: None,
         memory: None,
+        has_full_disks: false,
     }
 }

@@ -37,7 +37,9 @@ pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
 pub(super) async fn insist(client: &Client, command: Command, from: Uptime) -> Option<Bytes> {
     loop {
         let sent = Some(Sent::own_work()).filter(|now| now.time() - from < PERSISTENCE)?;
-        if let Some(reply) = final_reply(client.submit_sent_at(command.clone(), sent).await) {
+        if let Some(reply) =
+            final_reply(client.submit_despite_full_disks(command.clone(), sent).await)
+        {
             return Some(reply);
         }
         sleep(RETRY_AFTER).await;

@@ -99,6 +99,7 @@ impl Log {
         must_exist: bool,
         settings: &DiskSettings,
         alarm: Arc<Alarm>,
+        disk_space: Arc<crate::space::Space>,
     ) -> Result<Log, StorageError> {
         let file_bytes = settings.log_bytes / purging::FILES;
         let space = Arc::new(Space::new(file_bytes));
@@ -139,6 +140,7 @@ impl Log {
             has_work: Condvar::new(),
             has_room: Condvar::new(),
             lsn: AtomicU64::new(catalog.lsn()),
+            disk_space,
             is_held: false.into(),
             counters: SyncCounters::default(),
             totals: purging::Totals::default(),
@@ -268,6 +270,7 @@ impl Log {
             self.shared.has_room.wait(&mut queue);
         }
         if !queue.closed {
+            queue.release = changes.iter().map(Change::release).fold(queue.release, Ord::max);
             queue.changes.extend(changes);
             queue.waiters.push(synced);
             queue.bytes += bytes;

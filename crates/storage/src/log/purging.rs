@@ -18,7 +18,7 @@ use onetrip_protocol::replica::raft::Entry;
 
 use super::shared::Shared;
 use crate::background::Sleeper;
-use crate::{DiskSettings, StorageError};
+use crate::{DiskSettings, Fullness, StorageError};
 
 /// The bound is this many files.
 pub const FILES: u64 = 32;
@@ -92,10 +92,13 @@ impl Copies {
     /// whether it still is.
     const PAUSE_FACTOR: u32 = 100;
 
-    fn rewrite_if_too_large(&mut self, Shared { engine, space, .. }: &Shared, most_bytes: u64) {
+    fn rewrite_if_too_large(&mut self, shared: &Shared, most_bytes: u64, live_bytes: u64) {
+        let Shared { engine, space, disk_space, .. } = shared;
         let began = Instant::now();
         let live = self.left.filter(|(_, until)| began < *until).map_or(0, |(bytes, _)| bytes);
-        if space.copies_bytes() > most_bytes.max(2 * live) {
+        if space.copies_bytes() > most_bytes.max(2 * live)
+            && let Some(_room) = disk_space.try_reserve(space.copies_bytes().min(live_bytes))
+        {
             // It panics on an error: see `StorageError::of_panic`.
             engine.purge_manager().must_rewrite_rewrite_queue();
             let until = Instant::now() + began.elapsed() * Self::PAUSE_FACTOR;
@@ -108,9 +111,13 @@ impl Copies {
 pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Option<()> {
     let (Shared { engine, space, totals, alarm, .. }, most_bytes) = (shared, settings.log_bytes);
     let (mut released_by_last_purge, mut copies) = (0, Copies::default());
-    loop {
+    let trim_spares = || {
         let failed = |error| alarm.raise(StorageError::io("deleting a spare log file", &error));
-        space.trim_spares(most_bytes / 8 * 9).map_err(failed).ok()?;
+        let is_running_out = shared.disk_space.fullness() == Fullness::RunningOut;
+        space.trim_spares(if is_running_out { 0 } else { most_bytes / 8 * 9 }).map_err(failed).ok()
+    };
+    loop {
+        trim_spares()?;
         sleeper.sleep(settings.purge_every)?;
         let used_bytes = space.used_bytes();
         if used_bytes <= most_bytes {
@@ -125,12 +132,21 @@ pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Optio
         // raft-engine copies a group that it has found in the oldest fifth of the files nine times
         // in a row. Giving up a quarter takes every busy group out of that fifth.
         if is_mostly_dead || released.saturating_sub(released_by_last_purge) >= live / 3 {
+            // A purge copies live entries before it frees their files. It spares the newest three
+            // tenths of the files, where most of them are.
+            let spared_bytes = used_bytes.saturating_sub(space.copies_bytes()) / 10 * 3;
+            let copied_bytes = live.saturating_sub(spared_bytes).clamp(most_bytes / 4, most_bytes);
+            let Some(room) = shared.disk_space.try_reserve(copied_bytes.min(live)) else {
+                continue;
+            };
             released_by_last_purge = released;
             // If it is the copies that are over their part, a purge would only add to them.
             if used_bytes.saturating_sub(space.copies_bytes()) > most_bytes / 4 * 3 {
                 engine.purge_expired_files().map_err(|error| alarm.raise(error)).ok()?;
             }
-            copies.rewrite_if_too_large(shared, most_bytes / 4);
+            drop(room);
+            trim_spares()?;
+            copies.rewrite_if_too_large(shared, most_bytes / 4, live);
         }
     }
 }

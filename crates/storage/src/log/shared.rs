@@ -1,7 +1,7 @@
 //! What the log's threads share: the engine, and the queue of changes that wait for the writer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::raft::Entry;
@@ -14,6 +14,7 @@ use super::purging;
 use super::space::Space;
 use crate::CellsId;
 use crate::alarm::Alarm;
+use crate::space::{Purpose, RECHECK_ROOM};
 use crate::stats::SyncCounters;
 use crate::watchdog::Stopwatch;
 
@@ -40,7 +41,24 @@ pub(crate) enum Change {
     DropBackfill { cells: CellsId },
 }
 
+/// What a change gives up, and so gives the space of back.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Release {
+    #[default]
+    Nothing,
+    Entries,
+    Replica,
+}
+
 impl Change {
+    pub fn release(&self) -> Release {
+        match self {
+            Change::Remove { .. } => Release::Replica,
+            Change::Save(it) if it.save.compact_log_below.is_some() => Release::Entries,
+            _ => Release::Nothing,
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         let save = match self {
             Change::Save(ShardSave { save, .. }) => save,
@@ -57,6 +75,8 @@ pub struct Queue {
     pub changes: Vec<Change>,
     pub waiters: Vec<Synced>,
     pub bytes: usize,
+    /// The most that any of the changes gives up.
+    pub release: Release,
     /// The log is being dropped or has failed. Nothing more is accepted.
     pub closed: bool,
 }
@@ -64,6 +84,7 @@ pub struct Queue {
 pub struct Shared {
     pub engine: Engine,
     pub space: Arc<Space>,
+    pub disk_space: Arc<crate::space::Space>,
     pub queue: Mutex<Queue>,
     pub has_work: Condvar,
     pub has_room: Condvar,
@@ -75,4 +96,20 @@ pub struct Shared {
     /// Times each batch.
     pub stopwatch: Stopwatch,
     pub alarm: Arc<Alarm>,
+}
+
+impl Shared {
+    /// Blocks until a batch of this size may be written. A removal cannot overtake the saves before
+    /// it, so it lifts a hold for them too. Only closing the log ends the wait for room.
+    pub fn wait_for_room(&self, bytes: usize, release: Release) {
+        let must_wait = || {
+            let release = release.max(self.queue.lock().release);
+            let purpose = if release == Release::Nothing { Purpose::Log } else { Purpose::Release };
+            self.is_held.load(Ordering::Relaxed) && release < Release::Replica
+                || !self.disk_space.claim(bytes as u64, purpose)
+        };
+        while must_wait() && !self.queue.lock().closed {
+            std::thread::sleep(RECHECK_ROOM);
+        }
+    }
 }

@@ -21,7 +21,7 @@ use super::engine::RaftEntry;
 use super::history::{History, Holds};
 use super::purging::GroupSizes;
 use super::segments::{Segments, Span};
-use super::shared::{Change, Queue, ShardSave, Shared, Synced};
+use super::shared::{Change, Queue, Release, ShardSave, Shared, Synced};
 use super::watermarks::LsnWatermark;
 use crate::{CellsId, StorageError};
 
@@ -49,6 +49,8 @@ pub struct Writer {
     sizes: GroupSizes,
     history: History,
     stream: StreamIndex,
+    /// The most that any of the changes which are being written gives up.
+    release: Release,
 }
 
 impl Writer {
@@ -58,7 +60,17 @@ impl Writer {
         let stream =
             StreamIndex::open((catalog.stream.next - catalog.stream.first) as usize, shards);
         let last_sync = Duration::ZERO;
-        Writer { shared, catalog, watermark, batch, last_sync, sizes, history, stream }
+        Writer {
+            shared,
+            catalog,
+            watermark,
+            batch,
+            last_sync,
+            sizes,
+            history,
+            stream,
+            release: Release::Nothing,
+        }
     }
 
     pub fn run(mut self) {
@@ -74,7 +86,7 @@ impl Writer {
         }
     }
 
-    fn take_work(&self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>) -> bool {
+    fn take_work(&mut self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>) -> bool {
         let mut queue = self.shared.queue.lock();
         self.shared
             .has_work
@@ -82,6 +94,7 @@ impl Writer {
         mem::swap(changes, &mut queue.changes);
         mem::swap(waiters, &mut queue.waiters);
         queue.bytes = 0;
+        self.release = mem::take(&mut queue.release);
         self.shared.has_room.notify_all();
         !waiters.is_empty()
     }
@@ -115,9 +128,7 @@ impl Writer {
         let (started, lsn) =
             (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark)?);
         self.shared.stopwatch.time(|| {
-            while self.shared.is_held.load(Ordering::Relaxed) {
-                std::thread::sleep(Duration::from_millis(10));
-            }
+            self.shared.wait_for_room(self.batch.approximate_size(), self.release);
             self.shared.engine.write(&mut self.batch, true)?;
             self.shared.counters.record(started.elapsed());
             self.watermark.raise(lsn)
@@ -371,7 +382,9 @@ mod tests {
         const ENTRIES: u64 = 50_000;
         let dir = tempfile::tempdir().unwrap();
         let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
-        let log = Log::open(dir.path(), false, &DiskSettings::new(8 << 20), alarm).unwrap();
+        let settings = DiskSettings::new(8 << 20);
+        let space = crate::space::Space::new(dir.path(), &settings);
+        let log = Log::open(dir.path(), false, &settings, alarm, space).unwrap();
         let save = |save| Change::Save(ShardSave { shard: 0, save, snapshot_cells: None });
         let create = Change::Create {
             shard: 0,

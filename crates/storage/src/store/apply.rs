@@ -13,6 +13,7 @@ use super::id::CellsId;
 use super::queue::{Job, Queue};
 use super::sorting::{Sorter, Write};
 use crate::StorageError;
+use crate::space::RECHECK_ROOM;
 
 /// A third of a share: applying is about a sixth of a follower's work.
 const NICER_BY: i32 = 5;
@@ -28,12 +29,15 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
         for (cells, job) in jobs {
             batch.clear();
             match job {
-                Job::ApplyBatch(apply_batch, watcher) => {
+                Job::ApplyBatch(apply_batch, watcher, room) => {
                     // Overwritten values count too: what matters is how much log waits for the
                     // flush.
-                    let logged: usize = apply_batch.entries.iter().map(|entry| entry.len()).sum();
+                    let logged = room.bytes as usize;
                     fill(&mut batch, store, cells, sorter.newest_in_order(apply_batch.writes()));
-                    queue.stopwatch.time(|| store.db.write(&batch))?;
+                    queue.stopwatch.time(|| {
+                        wait_for_room(store, queue);
+                        store.db.write(&batch)
+                    })?;
                     watcher(Progress::Stored(apply_batch.index));
                     let bytes = logged.max(batch.size_in_bytes());
                     store.flusher.note(&store.db, bytes, Some((cells, apply_batch.index, watcher)));
@@ -47,6 +51,13 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
                 }
             }
         }
+    }
+}
+
+/// RocksDB flushes a full write buffer by itself, whether or not there is room.
+fn wait_for_room(Store { db, .. }: &Store, queue: &Queue) {
+    while db.space.is_within_reserve() && !db.has_room_to_flush() && !queue.is_closed() {
+        thread::sleep(RECHECK_ROOM);
     }
 }
 

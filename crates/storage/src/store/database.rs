@@ -10,6 +10,7 @@ use super::io_priority::IoPriority;
 use super::write_limit::WriteLimit;
 use crate::StorageError;
 use crate::alarm::Alarm;
+use crate::space::Space;
 
 pub struct Database {
     pub rocks: DB,
@@ -17,6 +18,7 @@ pub struct Database {
     pub io_priority: Arc<IoPriority>,
     pub write_limit: WriteLimit,
     pub alarm: Arc<Alarm>,
+    pub space: Arc<Space>,
     pub compression: Compression,
 }
 
@@ -29,6 +31,15 @@ impl Database {
 
     pub fn property(&self, name: &str) -> u64 {
         self.rocks.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.property("rocksdb.cur-size-all-mem-tables")
+    }
+
+    /// That room was claimed with the data, but another program may have taken it since.
+    pub fn has_room_to_flush(&self) -> bool {
+        self.space.free_bytes_now().is_none_or(|free| free >= self.unflushed_bytes())
     }
 
     pub fn set_option(&self, name: &str, value: &str) -> Result<(), StorageError> {

@@ -16,6 +16,7 @@ use super::database::Database;
 use super::garbage::Collector;
 use super::id::CellsId;
 use super::tuning::{FLUSHES_AT_ONCE, MANY_NEW_FILES, WRITE_BUFFERS};
+use crate::space::RECHECK_ROOM;
 use crate::{DiskSettings, StorageError};
 
 /// What became of the apply batch with this index, and so of all before it.
@@ -144,6 +145,9 @@ impl Flusher {
         let mut flushed = self.flushed.lock();
         if *flushed > earlier {
             return Ok(());
+        }
+        while !db.has_room_to_flush() && !self.unflushed.lock().closed {
+            std::thread::sleep(RECHECK_ROOM);
         }
         let (newest, number) = {
             let mut unflushed = self.unflushed.lock();

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use super::database::Database;
 use super::tuning::MIN_BLOB_BYTES;
+use crate::space::Reservation;
 use crate::{DiskSettings, StorageError};
 
 /// Each of these is a part of the live data. With this much garbage, a store counts as overwritten.
@@ -25,20 +26,26 @@ const TOLERATED_PARTS: u64 = 5;
 /// A sweep copies this much at a time. The old files stay until all of it has been copied.
 const STEP_PARTS: u64 = 10;
 
-/// One blob file for this much is never too many.
-pub const BYTES_PER_FILE: u64 = 64 << 20;
 /// A sweep goes table by table, so each of its steps leaves a file for each.
 const FILES_PER_TABLE: u64 = 2 * STEP_PARTS;
 const LEVELS: u32 = 7;
 /// More than a pack of tokens. Those live just long enough to reach the last level, and all die.
 const VERY_LARGE_BYTES: usize = 32 << 10;
 
+/// One blob file for this much is never too many. A sweep needs the room for a whole one.
+pub fn bytes_per_file(settings: &DiskSettings) -> u64 {
+    settings.most_file_bytes().min(64 << 20)
+}
+
 pub struct Collector {
     /// In a small store, amounts go by this instead.
     buffer_bytes: u64,
+    file_bytes: u64,
     spare_files: u64,
     /// The share of the blob files, from the oldest on, that is being swept.
     cutoff: Mutex<f64>,
+    /// For the copies of their values, which RocksDB does not count against its headroom.
+    room: Mutex<Option<Reservation>>,
     /// The first level whose large values go to blob files.
     blob_level: Mutex<u32>,
 }
@@ -47,8 +54,10 @@ impl Collector {
     pub fn new(settings: &DiskSettings) -> Collector {
         Collector {
             buffer_bytes: settings.write_buffer_bytes() as u64,
+            file_bytes: bytes_per_file(settings),
             spare_files: settings.spare_blob_files,
             cutoff: Mutex::new(0.0),
+            room: Mutex::default(),
             blob_level: Mutex::new(0),
         }
     }
@@ -58,8 +67,11 @@ impl Collector {
     pub fn place_values(&self, db: &Database, is_being_filled: bool) -> Result<(), StorageError> {
         let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
         let is_overwritten = garbage_bytes > self.buffer_bytes.max(live_bytes / OVERWRITTEN_PARTS);
-        let level = if is_overwritten && !is_being_filled { LEVELS - 1 } else { 0 };
-        if std::mem::replace(&mut *self.blob_level.lock(), level) == level {
+        // This also places the values that a sweep copies, and tables compress them less well.
+        let prefers_tables = is_overwritten && !is_being_filled && !db.space.is_within_reserve();
+        let level = if prefers_tables { LEVELS - 1 } else { 0 };
+        let mut blob_level = self.blob_level.lock();
+        if std::mem::replace(&mut *blob_level, level) == level {
             return Ok(());
         }
         let least_bytes = if level == 0 { MIN_BLOB_BYTES } else { VERY_LARGE_BYTES };
@@ -69,17 +81,28 @@ impl Collector {
 
     /// Begins, steers or ends a sweep. Call it about once a second, since none ends by itself.
     pub fn steer_sweep(&self, db: &Database) -> Result<(), StorageError> {
+        if db.space.is_within_reserve() {
+            self.place_values(db, false)?;
+        }
         let mut cutoff = self.cutoff.lock();
         let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
         // A sweep that has begun goes on to well below the bounds.
         let bound = |most: u64| if *cutoff > 0.0 { most * 3 / 4 } else { most };
         let tolerated_bytes = u64::max(2 * self.buffer_bytes, live_bytes / TOLERATED_PARTS);
         // No sweep lowers the number of files that the data itself needs.
-        let full_files = db.property("rocksdb.live-blob-file-size") / BYTES_PER_FILE;
+        let full_files = db.property("rocksdb.live-blob-file-size") / self.file_bytes;
         let is_due = garbage_bytes > bound(tolerated_bytes)
             || db.property("rocksdb.num-blob-files")
                 > full_files + bound(self.most_small_files(db));
-        let wanted = if is_due { share_of_oldest_files(db, live_bytes / STEP_PARTS) } else { 0.0 };
+        let mut room = self.room.lock();
+        let own_bytes = room.as_ref().map_or(0, |it| it.bytes);
+        // The copies count twice until the step ends: as written, and as reserved.
+        let most_bytes = db.space.unclaimed_bytes().map_or(u64::MAX, |it| (it + own_bytes) / 3);
+        let (wanted, bytes) = match is_due {
+            true => oldest_files(db, live_bytes / STEP_PARTS, most_bytes),
+            false => (0.0, 0),
+        };
+        *room = Some(db.space.reserve(bytes));
         if std::mem::replace(&mut *cutoff, wanted) == wanted {
             return Ok(());
         }
@@ -99,9 +122,9 @@ fn garbage_and_live_bytes(db: &Database) -> (u64, u64) {
     (garbage_bytes, all_bytes.saturating_sub(garbage_bytes))
 }
 
-/// What share of the blob files, from the oldest on, it takes to hold more than `bytes`. RocksDB
-/// goes by their number, and their sizes differ a hundredfold.
-fn share_of_oldest_files(db: &Database, bytes: u64) -> f64 {
+/// The share and the size of the oldest blob files that hold more than `bytes`, or of as many as
+/// fit in `most_bytes`. RocksDB goes by their number, and their sizes differ a hundredfold.
+fn oldest_files(db: &Database, bytes: u64, most_bytes: u64) -> (f64, u64) {
     let size_by_number = |file: fs::DirEntry| {
         let number: u64 = file.file_name().to_str()?.strip_suffix(".blob")?.parse().ok()?;
         Some((number, file.metadata().ok()?.len()))
@@ -111,10 +134,14 @@ fn share_of_oldest_files(db: &Database, bytes: u64) -> f64 {
     files.sort_unstable();
     let mut held_bytes = 0;
     let within = files.iter().take_while(|(_, size)| {
-        held_bytes += size;
-        held_bytes <= bytes
+        let is_within = held_bytes <= bytes && held_bytes + size <= most_bytes;
+        held_bytes += if is_within { *size } else { 0 };
+        is_within
     });
-    // RocksDB rounds down.
-    let count = within.count() as f64 + 1.5;
-    (count / db.property("rocksdb.num-blob-files") as f64).min(1.0)
+    let share = match within.count() {
+        0 => 0.0,
+        // RocksDB rounds down.
+        count => (count as f64 + 0.5) / db.property("rocksdb.num-blob-files") as f64,
+    };
+    (share.min(1.0), held_bytes)
 }

@@ -2,12 +2,17 @@
 //!
 //! A compaction writes all its files before it deletes any, and a write that fails ends the node.
 
-use std::fs::File;
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{Options, SstFileManager};
 
-use crate::space::free_and_total_bytes;
+use crate::space::{Reservation, Space};
 
 /// RocksDB fails for good once its files reach their limit. So we set the limit this much too high,
 /// and have compactions stay as far below it.
@@ -16,11 +21,10 @@ const SLACK_BYTES: u64 = 1 << 60;
 pub struct Headroom(SstFileManager);
 
 impl Headroom {
-    pub fn install(options: &mut Options, dir: &Path) -> Headroom {
+    pub fn install(options: &mut Options, free_bytes: Option<u64>) -> Headroom {
         let headroom = Headroom(SstFileManager::new());
         headroom.0.set_compaction_buffer_size(SLACK_BYTES);
-        let sizes = File::open(dir).ok().as_ref().and_then(free_and_total_bytes);
-        headroom.set(sizes.map(|(free, _)| free));
+        headroom.set(free_bytes);
         options.set_sst_file_manager(&headroom.0);
         headroom
     }
@@ -30,6 +34,30 @@ impl Headroom {
         const NO_LIMIT: u64 = 0;
         let limit = free_bytes.map(|free| SLACK_BYTES + self.0.get_total_size() + free / 4 * 3);
         self.0.set_max_allowed_space_usage(limit.unwrap_or(NO_LIMIT));
+    }
+}
+
+/// Keeps new data out of the room that a compaction found when it began.
+pub struct Compactions {
+    space: Arc<Space>,
+    running: Mutex<BTreeMap<i32, Reservation>>,
+}
+
+impl Compactions {
+    pub fn new(space: Arc<Space>) -> Compactions {
+        Compactions { space, running: Mutex::default() }
+    }
+}
+
+impl EventListener for Compactions {
+    fn on_compaction_begin(&self, job: &CompactionJobInfo) {
+        let inputs = job.input_files().flat_map(|path| fs::metadata(OsStr::from_bytes(path)));
+        let room = self.space.reserve(inputs.map(|file| file.len()).sum());
+        self.running.lock().insert(job.job_id(), room);
+    }
+
+    fn on_compaction_completed(&self, job: &CompactionJobInfo) {
+        self.running.lock().remove(&job.job_id());
     }
 }
 
@@ -43,7 +71,7 @@ mod tests {
     fn a_compaction_waits_for_room_while_flushes_go_on() {
         let (dir, mut options) = (tempfile::tempdir().unwrap(), Options::default());
         options.create_if_missing(true);
-        let headroom = Headroom::install(&mut options, dir.path());
+        let headroom = Headroom::install(&mut options, None);
         let db = DB::open(&options, dir.path()).unwrap();
         let uncompacted_files = |free_bytes| {
             headroom.set(free_bytes);

@@ -66,7 +66,7 @@ use self::flush::Flusher;
 pub use self::flush::{Progress, Watcher};
 pub use self::frozen::Frozen;
 use self::garbage::Collector;
-use self::headroom::Headroom;
+use self::headroom::{Compactions, Headroom};
 pub use self::id::CellsId;
 use self::io_priority::IoPriority;
 use self::page_cache::PageCache;
@@ -77,6 +77,7 @@ pub use self::staged::Staged;
 pub use self::view::CellsView;
 use self::write_limit::WriteLimit;
 use crate::alarm::Alarm;
+use crate::space::Space;
 use crate::{DiskSettings, DiskStats, StorageError};
 
 pub(crate) struct Store {
@@ -87,7 +88,7 @@ pub(crate) struct Store {
     flusher: Flusher,
     reclaimer: Reclaimer,
     collector: Collector,
-    pub headroom: Headroom,
+    headroom: Headroom,
     unused: AtomicU64,
     /// The staged cells that an earlier process left, with their notes.
     unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
@@ -100,6 +101,7 @@ impl Store {
         must_exist: bool,
         settings: &DiskSettings,
         alarm: Arc<Alarm>,
+        space: Arc<Space>,
     ) -> Result<Arc<Store>, StorageError> {
         // It takes no locks, so a compaction thread that is off the processor holds up no shard.
         let cache = Cache::new_hyper_clock_cache(settings.memory_bytes, 0);
@@ -114,7 +116,8 @@ impl Store {
         } else {
             clear(dir).map_err(|error| StorageError::io("making the store", &error))?;
         }
-        let headroom = Headroom::install(&mut options, dir);
+        let headroom = Headroom::install(&mut options, space.unclaimed_bytes());
+        options.add_event_listener(Compactions::new(space.clone()));
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
         let compression = Compression::default();
         Ok(Arc::new(Store {
@@ -124,6 +127,7 @@ impl Store {
                 io_priority,
                 write_limit,
                 alarm,
+                space,
                 compression,
             }),
             page_cache: match settings.tries_page_cache {
@@ -179,7 +183,9 @@ impl Store {
     }
 
     pub fn apply_batch(&self, cells: CellsId, apply_batch: ApplyBatch, watcher: Watcher) {
-        self.enqueue(cells, Job::ApplyBatch(apply_batch, watcher));
+        let room =
+            self.db.space.reserve(apply_batch.entries.iter().map(|it| it.len() as u64).sum());
+        self.enqueue(cells, Job::ApplyBatch(apply_batch, watcher, room));
     }
 
     pub fn freeze(&self, cells: CellsId, then: Box<dyn FnOnce(Frozen) + Send>) {
@@ -210,6 +216,14 @@ impl Store {
     pub fn stuck_for(&self) -> Duration {
         let waits = self.queues.iter().map(|queue| queue.stopwatch.running_for());
         waits.max().unwrap_or_default().min(self.db.write_limit.idle_for())
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.db.unflushed_bytes()
+    }
+
+    pub fn update_headroom(&self) {
+        self.headroom.set(self.db.space.unclaimed_bytes());
     }
 
     pub fn report(&self, stats: &mut DiskStats) {

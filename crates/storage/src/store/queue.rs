@@ -8,10 +8,11 @@ use parking_lot::{Condvar, Mutex};
 use super::flush::Watcher;
 use super::frozen::Frozen;
 use super::id::CellsId;
+use crate::space::Reservation;
 use crate::watchdog::Stopwatch;
 
 pub enum Job {
-    ApplyBatch(ApplyBatch, Watcher),
+    ApplyBatch(ApplyBatch, Watcher, Reservation),
     Freeze(Box<dyn FnOnce(Frozen) + Send>),
     Discard,
 }
@@ -46,6 +47,10 @@ impl Queue {
     pub fn close(&self) {
         self.state.lock().closed = true;
         self.changed.notify_one();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closed
     }
 
     /// Waits for jobs, and takes them all. Empty once closed and drained.

@@ -128,8 +128,14 @@ impl Reclaimer {
 
     /// None once closed.
     fn wait_for_enough(&self, db: &Database) -> Option<Due> {
+        // A compaction of a range begins with a flush.
+        let may_compact = db.has_room_to_flush();
         let mut state = self.state.lock();
         while !state.closed {
+            if !may_compact {
+                self.changed.wait_for(&mut state, RECHECK);
+                return Some(Due::Recheck);
+            }
             let frozen_at = db.property("rocksdb.oldest-snapshot-sequence");
             let is_free = |it: &Discarded| frozen_at == 0 || it.sequence <= frozen_at;
             let free = state.waiting.iter().filter(|it| is_free(it));

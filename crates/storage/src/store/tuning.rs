@@ -110,7 +110,9 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
 fn set_blobs(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(MIN_BLOB_BYTES as u64);
-    options.set_blob_file_size(garbage::BYTES_PER_FILE.max(settings.write_buffer_bytes() as u64));
+    options.set_blob_file_size(
+        garbage::bytes_per_file(settings).max(settings.write_buffer_bytes() as u64),
+    );
     // Whatever the collector puts within the cutoff is copied at once.
     options.set_enable_blob_gc(true);
     options.set_blob_gc_age_cutoff(0.0);

@@ -254,3 +254,21 @@ fn after_a_restart_the_replicas_fetch_the_batches_that_they_share_only_once() {
     let (fetched, log_bytes) = (bytes_fetched() - before, disk.stats().log_bytes);
     assert!(fetched <= 2 * log_bytes, "{fetched} bytes were fetched for a log of {log_bytes}");
 }
+
+#[test]
+fn a_removal_gets_through_a_log_that_is_held() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let cells = found(&disk, 0);
+    disk.hold_writes(true);
+    let save = Save { entries: entries(1..=3, 1), ..Save::default() };
+    disk.save(vec![ShardSave { shard: 0, save, snapshot_cells: None }], || {});
+    disk.remove(0, cells);
+    let began = Instant::now();
+    while !disk.replicas().is_empty() && began.elapsed() < Duration::from_secs(60) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let left = disk.replicas();
+    disk.hold_writes(false);
+    assert_eq!(left, []);
+}

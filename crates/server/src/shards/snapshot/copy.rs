@@ -1,6 +1,7 @@
 //! A receiver's copy of one shard: it pulls the cells from one source after another until it has
 //! them all, and then hands them to its replica.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -28,6 +29,9 @@ const SHORT_SILENCE: Duration = Duration::from_secs(1);
 /// After this long it is left in any case.
 const LONG_SILENCE: Duration = Duration::from_secs(20);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+/// The store needs time to reclaim what was given up. Copies that were refused together come back
+/// one by one, since some of them may fit.
+const PAUSE_WITHOUT_ROOM: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(15);
 
 /// The offers' handle on a copy.
 #[derive(Clone)]
@@ -65,6 +69,7 @@ impl Copy {
             filling,
             turn,
             failed: Vec::new(),
+            lacks_room: false,
         };
         run_apart("snapshot-fill", receiver.run())?;
         Ok(Copy { progress, mandate })
@@ -106,6 +111,7 @@ struct Receiver {
     turn: Option<OwnedSemaphorePermit>,
     /// The sources that have been tried.
     failed: Vec<ReplicaId>,
+    lacks_room: bool,
 }
 
 impl Receiver {
@@ -117,7 +123,14 @@ impl Receiver {
         };
         match outcome {
             Err(error) if !self.is_needless() => {
-                tracing::warn!(shard = self.offer().shard, "a snapshot was not received: {error:#}")
+                tracing::warn!(
+                    shard = self.offer().shard,
+                    "a snapshot was not received: {error:#}"
+                );
+                if self.lacks_room {
+                    (self.filling, self.turn) = (None, None);
+                    sleep(rand::random_range(PAUSE_WITHOUT_ROOM)).await;
+                }
             }
             _ => self.tell(CopyProgress::Done),
         }
@@ -150,12 +163,14 @@ impl Receiver {
     fn check_is_wanted(&self) -> Result<()> {
         ensure!(self.committed().is_some(), "the replica has stopped");
         ensure!(!self.is_needless(), "it is no longer needed");
-        ensure!(
-            self.host.disk.has_room_for_copy(),
-            "this disk has no room for it; free some space"
-        );
         ensure!(self.mandate.borrow().at.elapsed() < PATIENCE, "no leader offers it any more");
         ensure!(self.progress.borrow().1.elapsed() < PATIENCE, "it has stood still for a minute");
+        Ok(())
+    }
+
+    fn claim_room(&mut self, bytes: usize) -> Result<()> {
+        self.lacks_room = self.lacks_room || !self.host.disk.claim_for_copy(bytes);
+        ensure!(!self.lacks_room, "this disk has no room for it; free some space");
         Ok(())
     }
 
@@ -163,6 +178,7 @@ impl Receiver {
     async fn fetch(&mut self) -> Result<Box<StagedSnapshot>> {
         loop {
             self.check_is_wanted()?;
+            self.claim_room(0)?;
             let sources = self.mandate.borrow().grant.sources.clone();
             match sources.into_iter().find(|source| !self.failed.contains(source)) {
                 None => self.failed.clear(),
@@ -197,6 +213,7 @@ impl Receiver {
         let mut hasher = Box::new(Xxh3::new());
         let hash = loop {
             let message = self.next_message(&mut stream, source).await?;
+            self.claim_room(message.len())?;
             self.transfers.received_bytes.fetch_add(message.len() as u64, Relaxed);
             match codec::decode_prefix(&message)? {
                 (Part::End(hash), _) => break hash,

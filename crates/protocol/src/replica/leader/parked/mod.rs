@@ -85,9 +85,9 @@ impl Parked {
     }
 
     /// Has this write refused when it is next taken up.
-    pub fn note_out_of_time(&mut self, id: RequestId) {
+    pub fn note_refusal(&mut self, id: RequestId, why: &'static str) {
         if let Some(Work::Write(write)) = self.work.get_mut(&WorkId::Write(id)) {
-            write.is_out_of_time = true;
+            write.refusal = Some(why);
         }
     }
 

@@ -46,8 +46,8 @@ pub struct Write {
     pub wait: Wait,
     /// It is a [reader's decision](Write::is_readers_decision) that may wait no longer.
     pub is_given_up: bool,
-    /// Its job has been dropped for want of time, so it is refused as if it were overdue.
-    pub is_out_of_time: bool,
+    /// Its job has been dropped for want of time or room, so it is refused for this reason.
+    pub refusal: Option<&'static str>,
 }
 
 /// What a request keeps from one of its tries to the next.
@@ -111,7 +111,7 @@ impl Write {
             class,
             wait,
             is_given_up: false,
-            is_out_of_time: false,
+            refusal: None,
         }
     }
 

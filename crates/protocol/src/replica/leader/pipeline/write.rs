@@ -81,11 +81,12 @@ impl Pipeline<'_, '_> {
     ) -> Result<Executed<'w>, Blocker> {
         let (request, command) = (&write.request, write.command());
         let is_cut_short = self.is_cut_short(write);
-        let is_overdue = write.is_out_of_time
+        let is_overdue = write.refusal.is_some()
             || request.deadline.is_overdue(self.core.deadline_clock(self.cx.now));
         let mut output = match is_cut_short {
             _ if is_overdue => {
-                Output::reply_only(Reply::error(format!("TRYAGAIN {}", deadline::REFUSAL)).encode())
+                let why = write.refusal.unwrap_or(deadline::REFUSAL);
+                Output::reply_only(Reply::error(format!("TRYAGAIN {why}")).encode())
             }
             true => Output::reply_only(logged_reads::cut_short()),
             false => self.execute_behind_waiters(write, mode)?,

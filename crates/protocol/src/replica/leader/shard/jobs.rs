@@ -23,6 +23,9 @@ const STEP_GAP_US: u64 = 1_000;
 /// An unfinished job is dropped this long before its deadline. Its caller stops waiting at the
 /// deadline, and believes the refusal only once it is committed.
 const REFUSAL_US: u64 = 500_000;
+/// Even a trim needs room, since its job writes all the members that stay once more.
+const NO_ROOM: &str = "this shard's disks are nearly full, and so large a change needs room; \
+                       remove 1000 members at a time, or free some space";
 
 /// The one job that a shard has under way.
 pub struct RunningJob {
@@ -89,7 +92,11 @@ impl Shard {
             soon.ms += REFUSAL_US.min(core.settings.request_timeout_us / 4) / 1000;
         }
         if self.parked.deadline_of(running.writer).is_none_or(|it| it.is_overdue(soon)) {
-            self.parked.note_out_of_time(running.writer);
+            self.parked.note_refusal(running.writer, crate::deadline::REFUSAL);
+            return self.drop_job();
+        }
+        if cx.surroundings.has_full_disks && !running.job.is_done() {
+            self.parked.note_refusal(running.writer, NO_ROOM);
             return self.drop_job();
         }
         running.step_at_us = now.mono_us + STEP_GAP_US;
