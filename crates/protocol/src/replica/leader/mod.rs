@@ -124,7 +124,8 @@ impl Leader {
         let epoch = LeaderEpoch { term: core.term(), first_index: core.raft.last_index() };
         let mut shard = Shard::inherit(core, cx.now);
         shard.gate.refresh(cx, &shard.tail, epoch.first_index);
-        shard.lock = LockState::load(cx, &shard.tail, epoch.first_index);
+        // An inherited release is committed before the barrier, which opens the fast path.
+        shard.lock = LockState::load(cx, &shard.tail, 0);
         let state = shard.tail.state();
         // A handoff keeps the term, so a transferee's log has a barrier of this term already. It
         // also has every write of the term, so there is nothing to recover.
