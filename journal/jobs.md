@@ -52,3 +52,15 @@ took 5.2, 5.3, 7.8, 3.2, 6.6 and 3.4 s. The other writes had a p99 of 12 to 18 m
 - A removal rewrites all that stays.
 - Keys in different shards, blocks and scripts are refused.
 - A step waits for the disk on the shard's thread. We have not timed a cold collection.
+
+## Writes that wait for a job can crowd out other keys
+This is open. Thousands of writes on a job's keys use up the leader's room for parked work, the
+gateway's room for the shard, or its patience with a silent leader, and other keys then get
+`TRYAGAIN`.
+
+We had the leader refuse those writes through its log once they took half of its room. That changed
+nothing for the job's own gateway, where 59 of 101 requests succeeded either way in the simulator.
+Its writes follow the job's write in their session, so they never get as far as that refusal. Logging
+them out of turn would let a read that follows one of them overtake the job. So the gateway needs a
+half of its own. It should keep a part of its room, and some places during a silence, for requests
+that follow no unanswered write.

@@ -101,3 +101,15 @@ fn locked_keys(cells: &dyn Cells) -> Vec<Key> {
     let decode = |value: Bytes| postcard::from_bytes(&value).expect("a stored lock is well formed");
     cells.get(SHARD_LOCK_CELL).map(decode).unwrap_or_default()
 }
+
+#[test]
+fn pins_shard_lock() {
+    use onetrip_pins::{BACKUP, DATA, Pins, WIRE};
+
+    let mut pins = Pins::new("shard-lock", &[BACKUP, DATA, WIRE]);
+    pins.bytes("key", "first", ShardLock::flush_all(2, 258).keys[0].as_bytes());
+    pins.reads("key", |released| ShardLock::is_key(&Key::from_parts(&[released])));
+    pins.bytes("cell", "name", SHARD_LOCK_CELL);
+    pins.reads("cell", |released| released == SHARD_LOCK_CELL);
+    pins.check();
+}

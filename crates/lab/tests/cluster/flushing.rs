@@ -168,9 +168,9 @@ fn a_flush_changes_nothing_while_some_shard_does_not_serve() {
 #[test]
 fn flushes_leave_no_half_of_a_trade() {
     const WRITERS: usize = 40;
-    let cluster = &TestCluster::start();
+    let cluster = &TestCluster::with(|options| options.set("shards", 8));
     let nodes = &cluster.names();
-    for round in 0..4 {
+    for round in 0..10 {
         let (trades, stop) = (&AtomicUsize::new(0), &AtomicBool::new(false));
         let pair = move |number: usize| ["paid", "got"].map(|it| format!("{it}{round}.{number}"));
         std::thread::scope(|scope| {

@@ -24,6 +24,7 @@
 //!   [stamped](onetrip_commands::late).
 
 mod attempt;
+mod chase;
 mod cleanup;
 mod crowds;
 mod hot_keys;

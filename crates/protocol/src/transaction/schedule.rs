@@ -93,6 +93,9 @@ impl<T> Coordinator<T> {
         if job.open_checks > 0 {
             return;
         }
+        if let Some(error) = job.chase.refusal(self.settings.give_up_after_us) {
+            return self.refuse(cx, id, &error);
+        }
         if self.reads_without_locks(id) {
             return self.try_read(cx, id);
         }

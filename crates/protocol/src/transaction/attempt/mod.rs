@@ -390,7 +390,7 @@ impl<T> Coordinator<T> {
             later.iter().for_each(|&job| self.queue[job].wanted.share_times(missing));
         }
         match (rest, missing) {
-            ([job, later @ ..], Some(missing)) if !self.widen(*job, &missing) => {
+            ([job, later @ ..], Some(missing)) if !self.widen(cx.now, *job, &missing) => {
                 self.refuse(cx, *job, &transaction::too_large());
                 self.requeue(cx, later);
             }

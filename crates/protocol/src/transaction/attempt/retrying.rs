@@ -5,7 +5,7 @@ use onetrip_commands::transaction::{self, AttemptId, Wanted};
 
 use super::{Attempt, Phase};
 use crate::client::{Completion, Failure, Path};
-use crate::ids::ShardId;
+use crate::ids::{Now, ShardId};
 use crate::transaction::queue::JobId;
 use crate::transaction::{Context, Coordinator, Purpose, Serial};
 
@@ -140,9 +140,10 @@ impl<T> Coordinator<T> {
 
     /// Adds what a job turned out to need to what its locks will carry. True if another try could
     /// get further.
-    pub(super) fn widen(&mut self, id: JobId, missing: &Wanted) -> bool {
+    pub(super) fn widen(&mut self, now: Now, id: JobId, missing: &Wanted) -> bool {
         let job = &mut self.queue[id];
         job.is_misfit = true;
+        job.chase.note_try(job.arrived_us, now);
         // What it lacked away from its usual home is no reason to refuse it.
         if job.stubborn_key().is_some() {
             job.tries_away_left = if job.wanted.add(missing) { job.tries_away_left - 1 } else { 0 };
@@ -170,7 +171,7 @@ impl<T> Coordinator<T> {
     /// One with a ONCE token may have run under another send, so its token decides the answer. The
     /// job keeps its place meanwhile, so that what its stream sends next sees whatever that answer
     /// tells of.
-    pub(super) fn refuse(&mut self, cx: &mut Context<T>, id: JobId, error: &Reply) {
+    pub(in crate::transaction) fn refuse(&mut self, cx: &mut Context<T>, id: JobId, error: &Reply) {
         let job = &mut self.queue[id];
         match job.command.refused_with(error).filter(|_| job.token.is_some()) {
             Some(command) => {

@@ -1,0 +1,29 @@
+# H1901: A script that followed a long chain across shards was told to try again for ever
+
+## How it showed
+
+An outside test had a script make 400 HGETs in four large hashes, each of the field that the last
+one named. Every send got TRYAGAIN after 6 to 10 s, on an idle cluster.
+
+## The cause
+
+A large hash does not travel with its lock, so each link costs a try, and a repeat begins again from
+nothing.
+
+## The fix
+
+A job with more than eight such tries gets a final error once they have left no time for three more.
+The error says to give the keys one tag. No try counts for more than a second, so that an election
+does not turn a short chain into a refusal.
+
+The script still does not run. Hashes already travel whole if they fit in the 4 MiB that a
+transaction may carry, and these do not. Keeping the names for the repeat would need a dozen
+timeouts for this script, with its keys locked throughout.
+
+## The test
+
+`a_chain_across_shards_is_followed_or_else_refused_for_good`, for writes and for reads.
+
+## The cost
+
+A chain that would have ended within the last three tries of its timeout is now refused.
