@@ -15,7 +15,7 @@ They are sent as the line has room.
 
 ## The test
 
-Only the reproducer, which needs 80 MB of channel names.
+`a_restarted_node_learns_more_subscriptions_than_a_line_holds`.
 
 ## The cost
 

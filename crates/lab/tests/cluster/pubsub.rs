@@ -176,3 +176,23 @@ fn a_node_that_refuses_a_subscription_hangs_up() {
     });
     refused.call(&["PING"]).unwrap_err();
 }
+
+#[test]
+fn a_restarted_node_learns_more_subscriptions_than_a_line_holds() {
+    let cluster = TestCluster::on("three-regions");
+    let name = |number: usize| format!("{number:04000}");
+    let _subscribers = Vec::from_iter((0..36).map(|connection| {
+        let mut client = subscriber(&cluster, "eu-1", "SUBSCRIBE all");
+        let names = (0..500).map(|number| name(500 * connection + number));
+        client.call(&Vec::from_iter(["SUBSCRIBE".into()].into_iter().chain(names))).unwrap();
+        (1..500).for_each(|_| _ = client.receive().unwrap());
+        client
+    }));
+    cluster.apply(Fault::kill(["us-east-1"]));
+    cluster.apply(Fault::start(["us-east-1"]));
+    for name in (0..18_000).step_by(250).map(name) {
+        eventually("the restarted node counts the subscriber", || {
+            (cluster.insist("us-east-1", &["PUBLISH", &name, "hi"]) == Value::Int(1)).then_some(())
+        });
+    }
+}
