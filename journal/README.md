@@ -54,6 +54,7 @@ repository.
   machines.
 - [frozen-machines](frozen-machines.md): clocks that stood still, and the date in small regions.
 - [old-disks](old-disks.md): empty and old disks. **Partly replaced** by the next entry.
+- [waits-after-restarts](waits-after-restarts.md): the waits that remain, with designs for them.
 - [fence](fence.md): serving without a dead region after restarts, and readmission without an election.
 - [resumed-copies](resumed-copies.md): why a copy of a shard names the history that it is of.
 - [members-note](members-note.md): which emptied nodes may answer for their lost voters.

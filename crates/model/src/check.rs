@@ -63,14 +63,20 @@ pub trait Checkable:
 {
     /// Maps states that differ only in the names of like replicas to one.
     const SYMMETRY: fn(&Self::State) -> Self::State = Clone::clone;
+
+    /// Whether its counterexamples are so long that a search by breadth would run out of memory.
+    fn is_deep(&self) -> bool {
+        false
+    }
 }
 
 fn explore<M: Checkable>(model: M, is_broken: bool, threads: usize) -> Report {
     let started = Instant::now();
+    let is_deep = model.is_deep();
     let search = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     // Breadth first finds a short counterexample. Depth first needs less memory, and can use
     // symmetry.
-    if is_broken {
+    if is_broken && !is_deep {
         judge(search.spawn_bfs().join(), is_broken, started)
     } else {
         judge(search.symmetry_fn(M::SYMMETRY).spawn_dfs().join(), is_broken, started)

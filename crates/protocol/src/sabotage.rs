@@ -325,6 +325,8 @@ breaks! {
     UnnotedCountsAsLost,
     /// A process goes on although a peer has heard more from it than it remembers.
     ReceiptsUnchecked,
+    /// A reverted process goes on although a peer has heard a later process of its node.
+    LaterProcessUnnoticed,
     /// A barred voter is sent the log.
     SendToBarred,
     /// A barred voter's vote counts towards a majority.
@@ -341,6 +343,28 @@ breaks! {
     OverruleForTheSilent,
     /// The operator's word lifts a fence though the voters that it names as lost are barred.
     OverruleForTheBarred,
+    /// A node leaves the note of a clean stop though a replica of it is doubted.
+    DoubtedLeavesNote,
+    /// That note counts although the log beside it is of another age.
+    NoteFitsAnyLog,
+    /// It counts although its custodians have heard the node run since.
+    NoteServesTwice,
+    /// It counts although a custodian has restarted, and so forgotten whom it has heard.
+    RestartedCustodianConfirms,
+    /// It counts although a custodian is silent.
+    SilentCustodianConfirms,
+    /// The operator's word lets a node in that no custodian has heard since its clean stop.
+    TrustBehindCustodians,
+    /// A replica resumes after a clean stop although its shard has held an election.
+    ResumeAfterElection,
+    /// It resumes although a later run of it has been readmitted.
+    ResumeAfterReadmission,
+    /// It resumes although the voters have changed.
+    ResumeAfterChange,
+    /// It resumes by the word of a voter that its log bars.
+    ResumeByBarred,
+    /// It resumes by the word of a voter that may have an old disk itself.
+    ResumeByDoubted,
     /// A restarted replica is readmitted before the entry for that is committed.
     ReadmitBeforeCommit,
     /// A readmitted replica is sure before it has that entry.

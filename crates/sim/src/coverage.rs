@@ -32,6 +32,7 @@ stats! {
     RollBacksHidden OldDisksFoundOut DisksTrusted MapChanges Ambushes
     ForwardedToOwners CopiesNotRun LastingFaults Resignations SlowSamples
     RollBacksUnseen RestartsInOutages TermsForRestarts VotersFenced Readmissions StoppedDisksPutBack
+    StartsAsLeft
     Elections RecoveryQuestions RecoveredWrites ReplaysCompared RepeatedWrites OrphanOffers
     PreVoteCatchUps HandoffsAccepted Forwarded
     TermsReturned ServedDuringReplay IncomingVotersCounted AbortsExpired DecisionsTooOld

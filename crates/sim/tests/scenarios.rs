@@ -37,9 +37,7 @@ fn four_regions_that_serve_without_the_fifth_can_lose_a_write() {
     assert_eq!(verdict("trust-disk n1 n2 n3 n4"), Err(Promise::Durable));
 }
 
-/// A known issue. n2 is fenced so that n1 could restart without it.
 #[test]
-#[should_panic(expected = "it waits")]
 fn a_region_that_returns_makes_up_for_one_that_was_stopped() {
     let script = "cluster regions=3\nwait 1s\ncut n2,c2\nwait 3s\nstop n1\nwait 5s\nheal\nwait 5s\n\
                   c0 append red to x\nwait 3s\n---\n\nend\n";

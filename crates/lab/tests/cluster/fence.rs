@@ -52,3 +52,13 @@ fn trust_disks_lifts_a_fence_only_for_a_node_that_is_named_as_lost() {
     });
     assert_eq!(cluster.insist(EU, &["GET", "gold"]).int(), Some(1));
 }
+
+#[test]
+fn a_majority_that_was_stopped_together_serves_as_soon_as_one_of_it_is_back() {
+    let cluster = three_regions();
+    cluster.apply(Fault::term([EAST, WEST]));
+    cluster.apply(Fault::start([EAST]));
+    assert_eq!(cluster.insist(EU, &["ONCE", "2", "INCR", "gold"]).int(), Some(2));
+    cluster.apply(Fault::start([WEST]));
+    cluster.assert_settles();
+}

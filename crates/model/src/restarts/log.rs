@@ -437,6 +437,10 @@ impl Checkable for Restarts {
         sorted.campaign = state.campaign.map(|(at, votes)| (place(at), rename(votes)));
         sorted
     };
+
+    fn is_deep(&self) -> bool {
+        self.replicas > 3
+    }
 }
 
 impl Model for Restarts {
@@ -699,9 +703,17 @@ pub fn checks() -> Vec<Check> {
             Restarts { has_loss: true, excused: 0b11000, ..prompt },
             &[Break::OverruleForTheBarred],
         ),
-        family(Size::Large, Restarts { has_loss: true, excused: 0b100, ..change }, &[]),
-        family(Size::Large, Restarts { has_stop: true, has_slow_votes: true, ..loss }, &[]),
-        family(Size::Large, Restarts { has_stop: true, ..three }, &[]),
+        family(
+            Size::Large,
+            Restarts { has_loss: true, has_stop: false, entries: 1, excused: 0b100, ..change },
+            &[],
+        ),
+        family(
+            Size::Large,
+            Restarts { has_stop: true, has_slow_votes: true, entries: 1, ..loss },
+            &[],
+        ),
+        family(Size::Large, Restarts { has_stop: true, entries: 1, ..three }, &[]),
         family(Size::Quick, three, &doubt),
         family(Size::Quick, Restarts { excused: 0b100, ..three }, &fence),
         family(Size::Large, Restarts { entries: 3, ..three }, &[]),

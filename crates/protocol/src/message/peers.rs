@@ -64,7 +64,7 @@ pub enum PeerBody {
         /// The run of the receiver that is meant.
         boot: BootId,
     },
-    /// From a voter of 0.3.0 whose node has stopped cleanly: has the shard held an election since?
+    /// No longer sent or answered. It keeps the numbers of the later variants.
     Resume {
         /// Its present run.
         boot: BootId,
@@ -73,7 +73,7 @@ pub enum PeerBody {
         /// The voters, for all it knows.
         voters: Vec<ReplicaId>,
     },
-    /// Answers `Resume`: the sender is sure, is in no later term, and knows of no other voters.
+    /// Answers `ResumeAt`: the sender is sure, and knows of nothing that could have done that.
     Unchanged {
         /// The run that asked.
         boot: BootId,
@@ -181,6 +181,15 @@ pub enum PeerBody {
         question: ListRecords,
         /// The entry that readmitted it. A disk without that has only records of earlier runs.
         index: Index,
+    },
+    /// From a voter whose node has stopped cleanly: has the shard let a later run of it in?
+    ResumeAt {
+        /// Its present run.
+        boot: BootId,
+        /// The term and index of its last entry at the stop.
+        log_end: (Term, Index),
+        /// The voters, for all it knows.
+        voters: Vec<ReplicaId>,
     },
 }
 

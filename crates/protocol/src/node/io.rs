@@ -6,6 +6,7 @@ use super::bootstrap::{BootstrapConfig, BootstrapRecord, BootstrapRequest};
 use super::dates::Dated;
 use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
 use super::load::Lag;
+use super::machine::StopNote;
 use super::map::{ClusterId, ClusterMap, ConfigText};
 use crate::health::NodeHealth;
 use crate::ids::{NodeId, Region, ReplicaId, ShardId};
@@ -32,6 +33,8 @@ pub struct NodeSettings {
     pub bootstrap_before_ms: u64,
     /// The shards of which the disk had a replica when the process started.
     pub shards_on_disk: Vec<ShardId>,
+    /// What the disk held of [a clean stop](super::Node::stop_note) when the process started.
+    pub stop_note: Option<StopNote>,
     /// Between heartbeats when there is no news.
     pub heartbeat_us: u64,
     /// The least time between two heartbeats that are sent because the log advanced, and between
@@ -62,6 +65,7 @@ impl NodeSettings {
             has_lost_data: false,
             bootstrap_before_ms: 0,
             shards_on_disk: Vec::new(),
+            stop_note: None,
             heartbeat_us: 500_000,
             news_gap_us: 100_000,
             down_after_us: 2_500_000,
@@ -122,6 +126,8 @@ pub struct Holding {
     pub has_leader: bool,
     /// See [`Status::excused`].
     pub excused: usize,
+    /// See [`Status::could_resume`].
+    pub could_resume: bool,
 }
 
 impl Holding {
@@ -135,6 +141,7 @@ impl Holding {
             barred: status.barred.clone(),
             has_leader: status.leader.is_some(),
             excused: status.excused,
+            could_resume: status.could_resume,
         }
     }
 }
@@ -192,6 +199,10 @@ pub enum Action {
     Run,
     /// Call [`Replica::stop_waiting`](crate::replica::Replica::stop_waiting) on every replica.
     TrustReplicas(Vec<NodeId>),
+    /// Delete the note of the last clean stop. That need not be durable.
+    DropStopNote,
+    /// Call [`Replica::resume`](crate::replica::Replica::resume) on every replica.
+    ResumeReplicas,
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
     /// region. Either none of them survives a crash and the LSN is still zero, or all do. Their
     /// gates are shut if [`Node::awaits_restore`](super::Node::awaits_restore).
@@ -276,7 +287,6 @@ pub(super) struct Echo {
     pub sent_us: u64,
     pub held_us: u64,
     pub opinion: Opinion,
-    /// How often the process that the sender hears from the receiver has changed. Only a
-    /// receiver of 0.3.0 needs that, after a clean stop.
+    /// How often the process that the sender hears from the receiver has changed.
     pub restarts: u64,
 }

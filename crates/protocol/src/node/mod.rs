@@ -31,7 +31,7 @@ mod tests;
 pub use bootstrap::{BootstrapConfig, BootstrapRequest};
 pub use disks::{Boot, BootId, DiskId};
 pub use io::{Action, Heartbeat, Holding, NodeSettings, Phase, Record, Sample, Vitals};
-pub use machine::{Bootstrap, Node};
+pub use machine::{Bootstrap, Node, StopNote};
 pub use map::{ClusterId, ClusterMap, ConfigText, MapChange, MapError, Member, MemberState};
 pub use receipts::{Receipt, Told};
 pub use released::RecordV4;

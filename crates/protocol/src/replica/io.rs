@@ -298,6 +298,9 @@ pub struct Status {
     /// How many voters its committed log excuses. Only its own node needs to know.
     #[serde(skip)]
     pub excused: usize,
+    /// It could resume if its node stopped cleanly now. Only its own node needs to know.
+    #[serde(skip)]
+    pub could_resume: bool,
     /// It votes, and is doubted or lacks entries that its leader has said are committed.
     pub is_behind: bool,
     /// It leads, but may still be recovering.

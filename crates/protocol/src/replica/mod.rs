@@ -60,6 +60,7 @@ pub use self::lost::Site;
 pub use self::members_note::{LastChange, MembersNote};
 use self::raft::{Log, Raft, Role};
 use self::references::Held;
+use self::resuming::Resuming;
 use self::retention::Retention;
 use self::roll_call::RollCall;
 use self::saving::Saves;
@@ -98,6 +99,7 @@ pub struct Replica {
     election: Election,
     tally: Tally,
     roll_call: RollCall,
+    resuming: Resuming,
     vote_piggyback: VotePiggyback,
     handoff: Handoff,
     held: Held,
@@ -128,6 +130,8 @@ struct Core {
     /// sure, the witness has no later records, however far the log is caught up.
     records_as_of: (Term, Index),
     given_up: Option<GivenUp>,
+    /// When this replica last [resumed](resuming), or helped another to.
+    resumed_us: Option<u64>,
     /// The state as of the last committed entry that is on our disk.
     committed: State,
     witness: Witness,
@@ -257,6 +261,7 @@ impl Replica {
             lost_voters: BTreeSet::new(),
             ended: Ended::default(),
             given_up: None,
+            resumed_us: None,
             committed,
             witness,
             refused: Refused::default(),
@@ -270,6 +275,7 @@ impl Replica {
             election: Election::new(&core, seed, now),
             tally: Tally::default(),
             roll_call: RollCall::default(),
+            resuming: Resuming::open(&core, now),
             vote_piggyback: VotePiggyback::default(),
             handoff: Handoff::open(&core),
             held: Held::default(),
@@ -465,6 +471,7 @@ impl Replica {
             self.core.raft.step_down();
         }
         self.tick_roll_call(cx);
+        self.tick_resuming(cx);
         self.offer_orphans(cx);
         self.tick_holder(cx);
         self.saves.is_release_due = true;
@@ -543,6 +550,7 @@ impl Replica {
             is_doubted: !core.is_sure(),
             barred: core.known_leader().map_or_else(|| core.last_fence().barred, |_| Vec::new()),
             excused: core.committed.fence.excused.len(),
+            could_resume: resuming::could_resume(core),
             is_behind: core.raft.is_voter()
                 && (core.raft.last_index() < self.leader_commit || !core.is_sure()),
             voters: core.committed.members.voters.clone(),

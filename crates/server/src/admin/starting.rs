@@ -94,7 +94,8 @@ pub async fn trust_disks(
     let up = || map.present().filter(|node| node_state.up.contains(&node.id));
     let mut lost = Vec::new();
     while let ["LOST", name, rest @ ..] = names {
-        let node = map.present().find(|node| node.name == *name);
+        // A node that has been removed may still be the custodian of a clean stop.
+        let node = map.nodes.iter().rfind(|node| node.name == *name);
         let node = node.with_context(|| format!("no node is named {name}; nothing was changed"))?;
         ensure!(
             !node_state.up.contains(&node.id),

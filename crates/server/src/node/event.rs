@@ -21,4 +21,6 @@ pub enum Event {
     Leave,
     /// Answers whether the peers that stay have heard of that.
     MayStop(mpsc::Sender<bool>),
+    /// The replicas have stopped for good. Answers once the note of that is saved.
+    Stopped(mpsc::Sender<()>),
 }

@@ -5,7 +5,7 @@
 //! gives it ticks and events, carries out its actions in order, and publishes what it knows.
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use onetrip_commands::restore::GateState;
@@ -147,6 +147,10 @@ impl Driver {
                 self.publish();
                 _ = answer.try_send(was_waiting);
             }
+            Event::Stopped(answer) => {
+                self.leave_note(now_us);
+                _ = answer.try_send(());
+            }
             Event::Leave => self.node.leave(now_us, &mut self.actions),
             Event::MayStop(answer) => {
                 if self.node.phase() == Phase::Running {
@@ -155,6 +159,22 @@ impl Driver {
                 }
                 _ = answer.try_send(self.node.may_stop(now_us));
             }
+        }
+    }
+
+    fn leave_note(&self, now_us: u64) {
+        let disk = &self.server.disk;
+        if self.node.stop_note(now_us, disk.lsn()).is_none() {
+            return;
+        }
+        // An empty save is synced after all that the replicas have left in the log's queue.
+        let (done, synced) = mpsc::channel();
+        disk.save(Vec::new(), move || _ = done.send(()));
+        if synced.recv().is_ok()
+            && let Some(note) = self.node.stop_note(now_us, disk.lsn())
+            && let Err(error) = self.folder.save_stop_note(&note)
+        {
+            tracing::warn!(%error, "cannot save the note of a clean stop");
         }
     }
 
@@ -189,6 +209,12 @@ impl Driver {
                 let replicas = self.server.disk.replicas().len();
                 tracing::info!(replicas, "running");
             }
+            Action::DropStopNote => {
+                if let Err(error) = self.folder.drop_stop_note() {
+                    tracing::warn!(%error, "cannot delete the note of the last clean stop");
+                }
+            }
+            Action::ResumeReplicas => self.server.shards.resume_replicas(),
             Action::TrustReplicas(lost) => self.server.shards.trust_replicas(&lost),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");

@@ -3,6 +3,7 @@
 //! ```text
 //! node               whose folder this is, the cluster map, and how far the peers' logs have got
 //! repair.password    that of the user `@node`, for as long as the process lives
+//! stopped            the note of a clean stop, until the next start has used it up
 //! set-aside/<time>/  earlier contents that could not be trusted, and a file WHY
 //! set-aside/next/    exists while contents are being moved there
 //! ```
@@ -16,7 +17,7 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{Record, RecordV4};
+use onetrip_protocol::node::{Record, RecordV4, StopNote};
 use onetrip_protocol::version::Version;
 use onetrip_storage::durable::{replace_file, seal, sync_dir, unseal};
 use serde::{Deserialize, Serialize};
@@ -228,13 +229,23 @@ impl DataFolder {
         password
     }
 
-    /// Deletes what 0.3.0 leaves at a clean stop. If that release is gone back to, the note must
-    /// not tell it that nothing has run since.
-    pub fn drop_stop_note(&self) -> anyhow::Result<()> {
-        match fs::remove_file(self.path.join(STOP_NOTE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome.with_context(|| format!("cannot delete `{STOP_NOTE}` in {self}")),
-        }
+    /// A note that is torn counts as none, so the stop counts as a crash.
+    pub fn load_stop_note(&self) -> anyhow::Result<Option<StopNote>> {
+        let bytes = match fs::read(self.path.join(STOP_NOTE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.with_context(|| format!("cannot read `{STOP_NOTE}` in {self}"))?,
+        };
+        Ok(unseal(&bytes).and_then(|body| codec::decode(body).ok()))
+    }
+
+    pub fn save_stop_note(&self, note: &StopNote) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        codec::encode_into(note, &mut bytes);
+        replace_file(&self.path.join(STOP_NOTE), &seal(bytes))
+    }
+
+    pub fn drop_stop_note(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(STOP_NOTE))
     }
 
     /// Makes the next [`DataFolder::open`] set the contents aside. By then no thread is writing to
@@ -343,12 +354,13 @@ mod tests {
             fs::write(&file, bytes).unwrap();
             matches!(folder.load().unwrap(), Found::Saved(1, record) if record.map().is_some())
         });
-        for start in ["bytes stopped ", "type Custodian ", "type StopNote ", "type root StopNote"] {
-            pins.keep_released(start);
+        for (label, stop_note) in pins.samples() {
+            folder.save_stop_note(&stop_note).unwrap();
+            pins.bytes(STOP_NOTE, &label, fs::read(&note).unwrap());
         }
         pins.reads(STOP_NOTE, |bytes| {
             fs::write(&note, bytes).unwrap();
-            folder.drop_stop_note().is_ok() && !note.exists()
+            folder.load_stop_note().unwrap().is_some()
         });
         pins.check();
     }

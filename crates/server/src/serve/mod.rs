@@ -177,12 +177,12 @@ async fn start_node(
         }
     };
 
-    folder.drop_stop_note()?;
     let disk = open_disk(&resources, &folder, &fail_stop);
     let settings = NodeSettings {
         version: disk.version().clone(),
         has_lost_data: !folder.copies_aside()?.is_empty(),
         shards_on_disk: disk.replicas().into_iter().map(|(shard, _)| shard).collect(),
+        stop_note: folder.load_stop_note()?,
         ..config.node_settings(id)
     };
     let mut actions = Vec::new();

@@ -33,13 +33,13 @@ pub fn heed_peers(
     disk: Arc<Disk>,
     fail_stop: Arc<FailStop>,
 ) -> Arc<Mutex<Told>> {
-    let told = Arc::new(Mutex::new(Told::new(endpoint.identity().boot)));
+    let told = Arc::new(Mutex::new(Told::new(endpoint.identity().boot, disk.lsn())));
     let checked = told.clone();
     endpoint.receipts().check_with(move |from, receipt| {
-        if checked.lock().is_contradicted_by(receipt, disk.lsn()) {
+        if checked.lock().is_contradicted_by(from, receipt, disk.lsn()) {
             fail_stop.set_aside(format_args!(
                 "this machine was reverted with its memory: node {from} has heard more from this \
-                 very process than it remembers"
+                 node than its process remembers"
             ));
         }
     });

@@ -91,13 +91,16 @@ pub fn may_yet_answer(server: &Server, told_at: Instant) -> bool {
             >= majority(server.config.regions.len())
 }
 
-/// Stops the replicas, once the nodes that stay could let them back in.
+/// Stops the replicas, once the nodes that stay could let them back in, and leaves a note.
 pub async fn stop_replicas(server: &Server) {
     let heard = async {
         while !server.ask_driver(Event::MayStop).await {
             tokio::time::sleep(POLL).await;
         }
     };
-    _ = tokio::time::timeout(CONSENT_TIMEOUT, heard).await;
+    let is_heard = tokio::time::timeout(CONSENT_TIMEOUT, heard).await.is_ok();
     server.shards.stop();
+    if is_heard {
+        _ = tokio::time::timeout(CONSENT_TIMEOUT, server.ask_driver(Event::Stopped)).await;
+    }
 }

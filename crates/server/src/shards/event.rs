@@ -32,6 +32,8 @@ pub enum Event {
     Trust {
         lost: Vec<NodeId>,
     },
+    /// The disk has turned out to be as a clean stop left it.
+    Resume,
     RequestDigest {
         shard: ShardId,
         id: u64,

@@ -242,6 +242,11 @@ impl Shards {
         self.tell_all(|| Event::Trust { lost: lost.to_vec() });
     }
 
+    /// The disk has turned out to be as a clean stop left it.
+    pub fn resume_replicas(&self) {
+        self.tell_all(|| Event::Resume);
+    }
+
     /// Has every replica take up the cluster's settings, also those that are opened later.
     pub fn follow(&self, live: LiveSettings) {
         self.tell_all(|| Event::Settings(live));

@@ -295,6 +295,13 @@ impl<'a> Stage<'a> {
             "backup" => _ = self.backups.insert(node, machine.disk.copy(None)),
             "restore" => world.replace_disk(node, Some(self.backups.remove(&node)?)),
             "restore-unseen" => world.roll_back_unseen(node, self.backups.remove(&node)?),
+            "restore-beside-note" => {
+                let stop_note = machine.disk.stop_note.take();
+                world.roll_back_unseen(node, self.backups.remove(&node)?);
+                // Peers cannot tell, but the note still can.
+                world.machines[usize::from(node)].disk.lsn += 1;
+                world.machines[usize::from(node)].disk.stop_note = stop_note;
+            }
             "restore-folder" => {
                 let note = machine.disk.members_note.clone();
                 world.roll_back_unseen(node, self.backups.remove(&node)?);

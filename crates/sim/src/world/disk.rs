@@ -9,7 +9,7 @@ use onetrip_commands::{Key, key_of_cell};
 use onetrip_protocol::codec;
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::{Index, NodeId, ReplicaId, ShardId, Term};
-use onetrip_protocol::node::{DiskId, Record};
+use onetrip_protocol::node::{DiskId, Record, StopNote};
 use onetrip_protocol::replica::raft::{Entry, HardState};
 use onetrip_protocol::replica::{
     Accepted, LogReader, MembersNote, Save, Saved, StreamBatch, StreamIndex, split_stream,
@@ -27,6 +27,7 @@ pub type Progress = (DiskId, u64);
 #[derive(Default)]
 pub struct Disk {
     pub record: Option<Record>,
+    pub stop_note: Option<StopNote>,
     /// Beside the folder, so emptying that leaves it. A copy has it too, as one of a machine does.
     pub members_note: MembersNote,
     /// What the node had heard of its peers' disks when it saved `record`. The simulator's own
@@ -139,6 +140,7 @@ impl Disk {
     pub fn copy(&self, mut luck: Option<&mut Dice>) -> Disk {
         Disk {
             record: self.record.clone(),
+            stop_note: self.stop_note.clone(),
             members_note: self.members_note.clone(),
             heard: self.heard.clone(),
             lsn: self.lsn,

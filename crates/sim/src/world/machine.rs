@@ -141,6 +141,7 @@ impl Machine {
         let settings = NodeSettings {
             version: version.clone(),
             shards_on_disk: self.disk.replicas.keys().copied().collect(),
+            stop_note: self.disk.stop_note.clone(),
             ..env.setup.node_settings(self.id, self.region)
         };
         let random = [self.next_disk_id.take().unwrap_or(env.dice.bits()), env.dice.bits()];
@@ -160,7 +161,7 @@ impl Machine {
                 0,
                 &mut actions,
             ),
-            told: Told::new(random[1]),
+            told: Told::new(random[1], self.disk.lsn),
             version,
             worker,
             hosted: BTreeMap::new(),
@@ -359,6 +360,15 @@ impl Machine {
 
     fn stop_cleanly(&mut self, env: &mut Env) {
         env.coverage.count(Stat::GracefulStops);
+        if let Some(process) = &self.process
+            && env.now_us >= self.log_stalled_until_us
+        {
+            self.disk.sync(self.disk.unsynced());
+            let note =
+                process.node.stop_note(self.clock.read(env.now_us).awake_us(), self.disk.lsn);
+            env.note(format_args!("n{} stops, and leaves {note:?}", self.id));
+            self.disk.stop_note = note.or(self.disk.stop_note.take());
+        }
         self.has_stopped_cleanly = true;
         self.exit(env);
     }
@@ -444,6 +454,11 @@ impl Machine {
                 Action::TrustReplicas(lost) => self.drive(env, |worker, round| {
                     worker.step_all(round, |it, _| it.stop_waiting(&lost))
                 }),
+                Action::DropStopNote => self.disk.stop_note = None,
+                Action::ResumeReplicas => {
+                    env.coverage.count(Stat::StartsAsLeft);
+                    self.drive(env, |worker, round| worker.step_all(round, |it, _| it.resume()))
+                }
                 Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {
                         let id = voters[usize::from(self.region)];

@@ -147,7 +147,9 @@ impl Message {
                 PeerBody::Lease(LeaseMessage::Time { .. }) => Kind::Time,
                 PeerBody::Call { .. } => Kind::Call,
                 PeerBody::Welcome { .. } | PeerBody::Readmit { .. } => Kind::Welcome,
-                PeerBody::Resume { .. } | PeerBody::Unchanged { .. } => Kind::Resume,
+                PeerBody::Resume { .. }
+                | PeerBody::ResumeAt { .. }
+                | PeerBody::Unchanged { .. } => Kind::Resume,
                 PeerBody::KeepLog { .. } | PeerBody::Hurry => Kind::Heartbeat,
                 PeerBody::LacksRecord { .. } => Kind::LacksRecord,
                 PeerBody::PreVoteCatchUp(_) => Kind::PreVoteCatchUp,

@@ -285,6 +285,9 @@ impl<'a> World<'a> {
         self.crash(node);
         self.env.coverage.count(Stat::RollBacksUnseen);
         let machine = &mut self.machines[usize::from(node)];
+        if let Some(note) = copy.stop_note.as_mut().filter(|note| note.lsn == copy.lsn) {
+            note.lsn = machine.disk.lsn;
+        }
         copy.lsn = machine.disk.lsn;
         (machine.disk, machine.rolled_back) = (copy, true);
     }
@@ -308,13 +311,14 @@ impl<'a> World<'a> {
     }
 
     /// What `onetrip trust-disks` does, on a machine whose clock is right.
-    /// The operator names as lost just the nodes that have lost a voter.
+    /// The operator names as lost just the nodes that are destroyed, or have lost a voter.
     pub fn trust_disk(&mut self, node: NodeId) {
         self.env.coverage.count(Stat::DisksTrusted);
         let date_ms = clock::EPOCH_MS + self.env.now_us / 1000;
         let statuses = (0..self.env.setup.shards)
             .filter_map(|shard| Some((shard, self.machines[usize::from(node)].status(shard)?)));
-        let mut lost = Vec::new();
+        let destroyed = self.machines.iter().filter(|it| it.destroyed);
+        let mut lost = Vec::from_iter(destroyed.map(|it| it.id));
         for (shard, status) in statuses {
             let voters = status.voters.into_iter().chain(status.outgoing);
             lost.extend(voters.filter(|&id| !self.is_held(shard, id)).map(ReplicaId::node));

@@ -14,6 +14,7 @@ impl World<'_> {
     /// Puts the node back to how it is in `past`, its process included. No state machine can be
     /// copied, so `past` is a second world that has run as this one did, up to the snapshot.
     pub fn revert(&mut self, node: NodeId, mut past: World) {
+        past.show_receipts_to(node);
         past.pause(node);
         let until_us = past.env.now_us + CHORES_DUE_US;
         while past.env.now_us < until_us {
@@ -47,6 +48,11 @@ impl World<'_> {
         self.show_receipt(from, to) && self.show_receipt(to, from)
     }
 
+    /// Shows the node the receipts that its links would have, had they not waited for a revert.
+    fn show_receipts_to(&mut self, node: NodeId) {
+        (0..self.machines.len()).for_each(|peer| _ = self.show_receipt(peer, node.into()));
+    }
+
     /// A real gateway is part of a node.
     fn node_of(&self, host: Host) -> Option<usize> {
         match host {
@@ -59,10 +65,13 @@ impl World<'_> {
     }
 
     fn show_receipt(&mut self, shown_by: usize, checked_by: usize) -> bool {
-        let (peer, machine) = (&self.machines[shown_by], &self.machines[checked_by]);
-        let (Some(peer), Some(process)) = (&peer.process, &machine.process) else { return true };
-        let receipt = peer.node.receipts().find(|&(node, _)| node == machine.id);
-        if receipt.is_none_or(|(_, it)| !process.told.is_contradicted_by(it, machine.disk.lsn)) {
+        let Some(peer) = &self.machines[shown_by].process else { return true };
+        let receipt = peer.node.receipts().find(|&(node, _)| usize::from(node) == checked_by);
+        let (from, machine) = (self.machines[shown_by].id, &mut self.machines[checked_by]);
+        let Some(process) = &mut machine.process else { return true };
+        if receipt
+            .is_none_or(|(_, it)| !process.told.is_contradicted_by(from, it, machine.disk.lsn))
+        {
             return true;
         }
         self.machines[checked_by].give_up_disk(&mut self.env, "it was reverted with its memory");

@@ -3,12 +3,14 @@
 mod contacts;
 mod heartbeats;
 mod starting;
+mod stop_note;
 mod stopping;
 mod waiting;
 
 use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
+pub use self::stop_note::StopNote;
 use super::bootstrap::BootstrapRequest;
 use super::dates::Dates;
 use super::disks::{Boot, BootId, Marks, Opinion};
@@ -49,6 +51,12 @@ pub struct Node {
     is_disk_trusted: bool,
     /// The nodes whose data the operator has said, with that, to be lost for good.
     lost: Vec<NodeId>,
+    /// The operator's word waits for a custodian of the last clean stop.
+    is_trust_put_off: bool,
+    /// The note of that stop is still on the disk.
+    has_note: bool,
+    /// The replicas have been told that the note is confirmed.
+    has_resumed: bool,
     /// When it began to leave.
     left_us: Option<u64>,
     /// By the wall clock at the last tick, [`NodeSettings::bootstrap_before_ms`] has yet to come.
@@ -67,8 +75,8 @@ pub struct Node {
     leaderless_since_us: BTreeMap<ShardId, u64>,
     /// The shards whose local replicas are doubted.
     doubted: Vec<ShardId>,
-    /// The shards that have excused less than a whole minority.
-    unfenced: Vec<ShardId>,
+    /// The shards that have excused less than a whole minority, and could not resume after a stop.
+    at_risk: Vec<ShardId>,
     /// Since when some local replica has known no leader, while its log bars a voter.
     fenced_in_since_us: Option<u64>,
     /// The nodes that are down, and without which a fenced voter that is back cannot be let in.
@@ -113,6 +121,9 @@ impl Node {
         let mut node = Node {
             config_hash: settings.bootstrap_config.hash(),
             doubted: settings.shards_on_disk.clone(),
+            is_trust_put_off: false,
+            has_note: settings.stop_note.is_some(),
+            has_resumed: false,
             monitor: Monitor::new(settings.heartbeat_us),
             settings,
             boot: Boot { id: random[1], disk: record.disk, lsn },
@@ -132,7 +143,7 @@ impl Node {
             own_health: NodeHealth::default(),
             held: BTreeMap::new(),
             leaderless_since_us: BTreeMap::new(),
-            unfenced: Vec::new(),
+            at_risk: Vec::new(),
             fenced_in_since_us: None,
             awaited_by_fence: Vec::new(),
             peers: BTreeMap::new(),
@@ -340,8 +351,11 @@ impl Node {
         if self.phase == Phase::Running {
             self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
         }
-        let unfenced = holdings.iter().filter(|it| it.excused < self.regions() / 2);
-        self.unfenced = unfenced.map(|it| it.shard).collect();
+        let leaves_notes = self.settings.version.has(Version::V0_5);
+        let at_risk = holdings
+            .iter()
+            .filter(|it| it.excused < self.regions() / 2 && !(leaves_notes && it.could_resume));
+        self.at_risk = at_risk.map(|it| it.shard).collect();
         self.note_fences(now_us, holdings);
         self.note_voting();
         let can_join =

@@ -69,6 +69,7 @@ impl Node {
     pub fn waiting_for(&self, now_us: u64) -> Option<String> {
         match self.phase {
             Phase::Stopped => None,
+            _ if let Some(why) = self.why_trust_is_put_off() => Some(why),
             Phase::Running => self
                 .why_clocks_differ(now_us)
                 .or_else(|| self.why_fence_stands())
@@ -225,6 +226,8 @@ impl Node {
                 self.form(Formed { bootstrap_record, map }, out);
             }
         }
+        self.drop_note_if_spent(out);
+        self.resume_if_confirmed(out);
         // A peer that knows the disk for an old copy gets a moment to say so before it is used.
         if self.phase == Phase::Checking {
             let answered = |&id: &NodeId| self.has_answered(id);

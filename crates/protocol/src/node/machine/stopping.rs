@@ -22,8 +22,9 @@ impl Node {
                 && !self.would_strand_a_shard(now_us)
     }
 
-    /// The regions that stay can elect nobody without us. With us, once we have restarted, they can
-    /// only if the others are [excused](crate::fence), which a leader sees to when a voter leaves.
+    /// The regions that stay can elect nobody without us. The missing ones may be about to be
+    /// [excused](crate::fence). Otherwise our [note](super::stop_note) must let us back in, which
+    /// it cannot if we stop in the middle of an election or a change of members.
     fn would_strand_a_shard(&self, now_us: u64) -> bool {
         let needs_us = |shard| {
             let voters = self.staying(now_us).filter(|(_, peer)| {
@@ -33,11 +34,11 @@ impl Node {
                 voters.filter_map(|(node, _)| Some(self.map()?.node(node)?.region)).collect();
             regions.len() == self.regions() / 2
         };
-        self.phase == Phase::Running && self.unfenced.iter().any(needs_us)
+        self.phase == Phase::Running && self.at_risk.iter().any(needs_us)
     }
 
     /// The running members in other regions that are not leaving too.
-    fn staying(&self, now_us: u64) -> impl Iterator<Item = (NodeId, &Peer)> {
+    pub(super) fn staying(&self, now_us: u64) -> impl Iterator<Item = (NodeId, &Peer)> {
         let members = self.map().into_iter().flat_map(|map| map.present());
         members.filter(|node| node.region != self.settings.region).filter_map(move |node| {
             let stays = |peer: &&Peer| {

@@ -7,8 +7,10 @@ use crate::health::Condition;
 use crate::ids::{NodeId, ReplicaId, majority};
 use crate::node::io::{Action, Holding, Phase};
 use crate::node::map::{ClusterMap, MemberState};
+use crate::sabotage::{Break, broken};
 
 const FENCE_STANDS: &str = "some of its shards need a fenced voter";
+const PUT_OFF: &str = "its disk cannot be trusted until a node that saw it stop has heard it again";
 const CLOCKS_DIFFER: &str = "it cannot learn the date, since the clocks that it hears disagree";
 const START_OR_GIVE_UP: &str = "Start the missing nodes. If one will never run on its data again, \
                                 run `onetrip trust-disks --lost NODE`";
@@ -19,7 +21,7 @@ impl Node {
 
     /// Whether `why`, from [`Node::waiting_for`], is a wait that trusting disks does not end.
     pub fn outlasts_trust(why: &str) -> bool {
-        [FENCE_STANDS, CLOCKS_DIFFER].iter().any(|start| why.starts_with(start))
+        [FENCE_STANDS, PUT_OFF, CLOCKS_DIFFER].iter().any(|start| why.starts_with(start))
     }
 
     /// The operator knows that the disk is no old copy, so the node and its replicas do without the
@@ -27,7 +29,12 @@ impl Node {
     ///
     /// The nodes in `lost` will never run on their data again.
     pub fn trust_disk(&mut self, lost: &[NodeId], out: &mut Vec<Action>) -> bool {
-        self.lost = lost.to_vec();
+        (self.lost, self.is_trust_put_off) = (lost.to_vec(), false);
+        self.drop_note_if_spent(out);
+        if self.has_note && !broken(Break::TrustBehindCustodians) {
+            self.is_trust_put_off = true;
+            return true;
+        }
         let has_waiting = self.phase == Phase::Running
             && (!self.doubted.is_empty() || self.fenced_in_since_us.is_some());
         if has_waiting {
@@ -86,6 +93,13 @@ impl Node {
                  from a copy, run `onetrip trust-disks`; no answer from: {names}"
             ),
         })
+    }
+
+    pub(super) fn why_trust_is_put_off(&self) -> Option<String> {
+        let map = self.map().filter(|_| self.has_note && self.is_trust_put_off)?;
+        let names = self.awaited_custodians().filter_map(|id| Some(&*map.node(id)?.name));
+        let names = Vec::from_iter(names).join(", ");
+        Some(format!("{PUT_OFF}. {START_OR_GIVE_UP}; no answer from: {names}"))
     }
 
     pub(super) fn note_fences(&mut self, now_us: u64, holdings: &[Holding]) {

@@ -225,19 +225,21 @@ fn a_receipt_contradicts_only_a_process_that_has_forgotten_its_heartbeat_or_its_
     world.hosts[2].node.as_mut().unwrap().handle_connected(world.now_us, 1, &mut actions);
     let [Action::Send(_, heartbeat)] = &actions[..] else { panic!("{actions:?}") };
     let told = |times_us: &mut dyn Iterator<Item = u64>| {
-        let mut told = Told::new(direct.boot);
+        let mut told = Told::new(direct.boot, 0);
         times_us.for_each(|sent_us| told.note(&Heartbeat { sent_us, ..heartbeat.clone() }));
         told
     };
 
-    let sound = told(&mut (sent_us - 1..).take(3));
-    assert!(!sound.is_contradicted_by(direct, lsn) && !sound.is_contradicted_by(passed_on, lsn));
-    assert!(sound.is_contradicted_by(passed_on, lsn - 1), "its log has gone back");
-    let gone_on = told(&mut [sent_us - 1, sent_us + 1].into_iter());
-    assert!(gone_on.is_contradicted_by(direct, lsn + 1), "its log has grown again since");
-    let long_cut_off = told(&mut (sent_us..).take(100_000));
-    assert!(!long_cut_off.is_contradicted_by(direct, lsn));
-    assert!(!Told::new(direct.boot + 1).is_contradicted_by(direct, 0), "another process");
+    let mut sound = told(&mut (sent_us - 1..).take(3));
+    assert!(
+        !sound.is_contradicted_by(1, direct, lsn) && !sound.is_contradicted_by(1, passed_on, lsn)
+    );
+    assert!(sound.is_contradicted_by(1, passed_on, lsn - 1), "its log has gone back");
+    let mut gone_on = told(&mut [sent_us - 1, sent_us + 1].into_iter());
+    assert!(gone_on.is_contradicted_by(1, direct, lsn + 1), "its log has grown again since");
+    let mut long_cut_off = told(&mut (sent_us..).take(100_000));
+    assert!(!long_cut_off.is_contradicted_by(1, direct, lsn));
+    assert!(!Told::new(direct.boot + 1, 0).is_contradicted_by(1, direct, 0), "another process");
 }
 
 #[test]

@@ -23,6 +23,10 @@ use crate::node::BootId;
 use crate::replica::{Context, Core, Milestone};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
+use crate::version::Version;
+
+/// Silent voters are fenced at once for this long after a resumption, which covers an election.
+const RESUMPTION_STANDS_US: u64 = 5_000_000;
 
 /// What a leader goes by when it changes the fence.
 pub struct Fencer {
@@ -195,12 +199,20 @@ impl Fencer {
             && !followers.is_caught_up(core, id)
             || others.clone().all(|it| !health.reaches(it.node(), id.node()));
         let absent_us = cx.now.mono_us - self.seen_us.get(&id).unwrap_or(&self.began_us);
+        // While a stopped voter is down, the silent one may be needed in its place. Only without
+        // the notes of clean stops must it be fenced beforehand.
+        let are_others_restarting = match core.settings.version.has(Version::V0_5) {
+            true => {
+                core.resumed_us.is_some_and(|at_us| cx.now.mono_us < at_us + RESUMPTION_STANDS_US)
+            }
+            false => others.any(|it| health.condition(it.node()) == Condition::Leaving),
+        };
         core.ended.contains(id.node()) && !is_only_cut_from_us(core, cx, followers, id)
             || is_of_no_use
                 && (absent_us
                     >= core.settings.bounds.silent_voter_timeouts
                         * core.settings.election_timeout_us
-                    || others.any(|it| health.condition(it.node()) == Condition::Leaving))
+                    || are_others_restarting)
     }
 
     /// Readmits the run `boot` of a mute member. The leader must have logged its barrier.
@@ -212,8 +224,17 @@ impl Fencer {
         from: ReplicaId,
         boot: BootId,
     ) {
+        let can_confirm = |id: ReplicaId| {
+            let is_stalled = cx.surroundings.health.condition(id.node()) == Condition::Stalled;
+            id == core.id
+                || group.followers.is_up(core, id)
+                    && !core.mute_peers.contains(&id.node())
+                    && (!is_stalled || group.followers.is_caught_up(core, id))
+        };
         match self.callers.get_mut(&from).filter(|caller| caller.boot == boot) {
             Some(caller) => caller.awaits_answer = true,
+            // An entry that cannot be committed would only keep the caller from resuming.
+            None if !is_majority(core, 0, can_confirm) => {}
             None => {
                 group.tail.close(core, cx.now);
                 let (index, members) = (group.tail.open_index(core), &core.committed.members);
