@@ -24,6 +24,9 @@ Putting a popped element back is exempt from the driver's check, since a refusal
 
 ## What remains
 
+First comes [the stall after a rollback](bugs/H1800-rollback-fills-the-disk.md#what-is-still-open):
+the account misses entries that are logged and not yet queued for the store. The rest follows.
+
 1. **A restore should check for room before it clears anything.** One that cannot fit now fails with
    the gates shut, and must be run again on larger disks. Each node's report needs its free bytes.
 2. **A pipeline that reads values and removes is refused** under a token. The leader could instead

@@ -30,3 +30,21 @@ rerun.
 
 A restore pauses while the disks are nearly full. One that cannot fit is still found out only after
 the clearing.
+
+## What is still open
+
+No node exited in seven runs with the whole fix. But six of those were looked at again after 70 s,
+and in three a node was still stalled at 99% full. In one, two nodes of three were, and reads failed.
+
+One such node was traced. While the disk had room, its log grew to 200 MB against a bound of 50 MB,
+probably because it was kept for a follower that was held. The store lagged about 55 MB behind the
+log. The account forgets a claim at the next look, and sees the data again only once it is queued
+for the store. So the store used the log's margin, down to 2 MB, and the log could no longer save
+the change that gives its entries up.
+
+Three steps should mend it, and none has been tried:
+
+1. Keep the log's claim until its entries have been applied or dropped.
+2. Give up the log that is kept for others as soon as the unclaimed room is within the reserve,
+   and not only with the next flush.
+3. Let a change that gives entries up overtake the queued saves.
