@@ -108,14 +108,16 @@ fn record(world: &mut World, nodes: &[NodeId], (client, seq): (u64, u64), comman
 fn replay_decision_after(give_read: impl FnOnce(&mut World), nodes: &[NodeId]) -> Counters {
     let (setup, mut executor) = (Setup { shards: 2, ..Setup::calm(5) }, Executor::default());
     let id = |serial| AttemptId::new(b"x", EPOCH_MS, CLIENT, serial);
+    // Witnesses refuse a request from the leader's region whose date is old.
+    let sent_ms = EPOCH_MS + 5_000;
     let lock = |serial, name| {
         let (id, wanted) = (id(serial), Wanted::default());
         let (is_early, may_offer, spare_busy) = (false, false, false);
         let step = Step::Lock { id, is_early, may_offer, wanted, spare_busy, stamp_ms: None };
-        step.on(command(&["GET", name]).keys, EPOCH_MS)
+        step.on(command(&["GET", name]).keys, sent_ms)
     };
     let decide = Step::Decide { id: id(3), after: vec![], requests: vec![], carried: vec![] };
-    let decide = decide.on(vec![Key::user(b"{x}free"), id(3).key().clone()], EPOCH_MS);
+    let decide = decide.on(vec![Key::user(b"{x}free"), id(3).key().clone()], sent_ms);
     let shard = id(1).key().shard(2);
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(5_000_000);
