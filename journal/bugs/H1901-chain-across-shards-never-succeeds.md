@@ -27,3 +27,8 @@ timeouts for this script, with its keys locked throughout.
 ## The cost
 
 A chain that would have ended within the last three tries of its timeout is now refused.
+
+## What is left
+
+The margin of three tries is too thin on a crowded machine. In one run of two, two sends of three
+still timed out. Refusing at about three quarters of the timeout is the next thing to try.
