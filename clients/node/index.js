@@ -24,7 +24,6 @@ class Redis extends PlainRedis {
   #openBlock = [];
   #watch = new Watch();
   #subscriptions = new Subscriptions();
-  #autoResubscribe;
   #lastReply = 0;
 
   /** @param {any[]} args */
@@ -32,11 +31,9 @@ class Redis extends PlainRedis {
     const refused = REFUSED_OPTIONS.find((option) => args.some((argument) => argument?.[option]));
     if (refused) throw new TypeError(`Onetrip has nothing for the option ${refused}; leave it out`);
     super(args[0], args[1], args[2]);
-    this.#autoResubscribe = this.options.autoResubscribe;
     // The library itself must neither keep a command for later nor send it again.
     Object.assign(this.options, {
       autoResendUnfulfilledCommands: false,
-      autoResubscribe: false,
       commandTimeout: undefined,
       enableOfflineQueue: false,
       maxRetriesPerRequest: 0,
@@ -57,7 +54,7 @@ class Redis extends PlainRedis {
    * @returns {any}
    */
   duplicate(override) {
-    const copy = new Redis({ ...this.options, autoResubscribe: this.#autoResubscribe, ...override });
+    const copy = new Redis({ ...this.options, ...override });
     return Object.assign(copy, { repeatForMs: this.repeatForMs });
   }
 
@@ -69,7 +66,9 @@ class Redis extends PlainRedis {
   emit(event, ...args) {
     if (event === "close") {
       this.#watch.isLost = true;
-      if (!this.#autoResubscribe) this.#subscriptions.clear();
+      // The library must renew no subscription. Its option stays, since other clients may copy that.
+      Object.assign(this, { prevCondition: null });
+      if (!this.options.autoResubscribe) this.#subscriptions.clear();
     }
     if (event === "ready") this.#renewSubscriptions();
     const isRefused = event === "error" && REFUSES_LOGIN.test(args[0]?.message);

@@ -44,6 +44,9 @@ const own = {
   several_subscriptions(key) {
     return Promise.all([store.subscribe(key), store.subscribe(`${key}other`), store.unsubscribe(key)]);
   },
+  subscriber_from_options(key) {
+    return new Redis(store.options).on("message", (_, message) => heard.emit("message", message)).subscribe(key);
+  },
   async reused_buffer(key) {
     const buffer = Buffer.alloc(1);
     await Promise.all(["a", "b", "c"].map((letter) => store.rpush(key, buffer.fill(letter))));

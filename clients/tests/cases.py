@@ -15,6 +15,7 @@ from relay import (
     cut_before,
     cut_during,
     delay_until_hang_up,
+    forward,
     mute,
     then_turn_away,
 )
@@ -262,6 +263,17 @@ def subscriber_loses_its_connection_twice(do, stage):
     do("subscribe", "@")
     do.start("hear")
     stage.relay.at("SUBSCRIBE", cut_before)
+    stage.relay.cut_all()
+    until(lambda: not stage.relay.faults)
+    until(lambda: stage.ask("PUBLISH @ hello") and not do.lines.empty())
+    assert do.result() == "hello"
+
+
+@case("node")
+def subscriber_with_another_clients_options_subscribes_again(do, stage):
+    assert do("own", "subscriber_from_options @") == "1"
+    do.start("hear")
+    stage.relay.at("SUBSCRIBE", forward)
     stage.relay.cut_all()
     until(lambda: not stage.relay.faults)
     until(lambda: stage.ask("PUBLISH @ hello") and not do.lines.empty())
