@@ -108,7 +108,7 @@ class Moving(unittest.TestCase):
         relay = self.stack.enter_context(contextlib.closing(Relay(self.redis_port)))
         self.redis_port = relay.port
         relay.at("MGET", lambda link, request: (self.old.delete("session"), forward(link, request)))
-        self.compare("--repair")
+        self.assertNotIn("b'session' differs", "".join(self.compare("--repair")))
         self.assertEqual(self.new.mget("session", "wallet"), [None, b"70"])
 
     def test_long_names_and_large_libraries_do_not_fit(self):
@@ -124,7 +124,10 @@ class Moving(unittest.TestCase):
         self.new.mset({"spent": 30, "earned": 5})
         self.old.set("lease", "ana", pxat=end_ms)
         self.new.set("lease", "ana", pxat=end_ms + 50_000)
+        self.old.set("ban", "bo", pxat=end_ms + 50_000)
+        self.new.set("ban", "bo", pxat=end_ms)
         self.compare("--back", "--repair", "--delete", "*")
+        self.assertEqual(self.old.pexpiretime("ban"), end_ms)
         self.assertEqual(self.old.mget("spent", "earned", "gone"), [b"30", b"5", None])
         self.assertEqual((self.old.pexpiretime("lease"), self.compare("--back")), (end_ms + 50_000, []))
 
@@ -166,6 +169,20 @@ class Moving(unittest.TestCase):
             shard.set(key, 1)
             self.assertEqual(len(self.compare("--repair")), 1)
         self.assertEqual((self.new.mget("a", "b"), self.compare("--back")), ([b"1", b"1"], []))
+
+    def test_a_replica_in_a_redis_cluster_is_refused(self):
+        bus_port = reserve_port(self.stack)
+        self.use_redis("--cluster-enabled", "yes", "--cluster-port", str(bus_port))
+        self.old.execute_command("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+        primary, primary_port = self.old.execute_command("CLUSTER", "MYID"), self.redis_port
+        self.use_redis("--cluster-enabled", "yes", "--cluster-port", str(reserve_port(self.stack)))
+        self.old.execute_command("CLUSTER", "MEET", "127.0.0.1", primary_port, bus_port)
+        until(lambda: primary in self.old.execute_command("CLUSTER", "NODES"))
+        self.old.execute_command("CLUSTER", "REPLICATE", primary)
+        command = [sys.executable, "-B", COMPARE, url(self.redis_port), url(self.node_port)]
+        done = subprocess.run(command, capture_output=True, text=True)
+        self.assertEqual((done.returncode, done.stdout), (2, ""))
+        self.assertIn("is a replica", done.stderr)
 
 
 unittest.main(argv=[sys.argv[0], *NAMES], warnings="ignore")

@@ -171,6 +171,8 @@ def main() -> int:
         for finding in findings:
             count += 1
             print(finding)
+        # There may have been a failover meanwhile.
+        old.refuse_cluster_replica()
         print(f"{old.ask_one('DBSIZE')} keys in Redis, {count} findings")
     except (redis.RedisError, OSError, ValueError) as error:
         print(f"could not finish, after {count} findings: {error}", file=sys.stderr)

@@ -141,6 +141,12 @@ class Store:
             raise ValueError("the first address is Onetrip's; give the Redis first, also with --back")
         # Redis has had this command since 7.0.
         self.has_exact_expiry = not is_unknown_command(self.replies([("PEXPIRETIME", "any")])[0])
+        self.refuse_cluster_replica()
+
+    def refuse_cluster_replica(self) -> None:
+        """It answers MOVED for its own keys too, so none of them would be looked at."""
+        if not self.is_onetrip and {b"cluster_enabled:1", b"role:slave"} <= set(self.ask_one("INFO").split()):
+            raise ValueError("this node of the Redis Cluster is a replica now; give the address of its primary")
 
     def replies(self, commands: list[Command], is_block: bool = False) -> list[Any]:
         """The commands must be safe to repeat. A reply may be an error, but no passing one."""
