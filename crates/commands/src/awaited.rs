@@ -3,6 +3,7 @@
 //! Redis serves a waiter before it runs the next command. Here the waiter is first asked whether it
 //! is still there, so a command that would take its element away meanwhile must wait for it.
 
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
 
@@ -75,7 +76,13 @@ impl Awaited {
             if after == [0; 2] && slot.exists() && slot.header.has_fresh_loan(now_ms) {
                 return Some(Overtaken::PutBack);
             }
-            let kind = (0..2).find(|&kind| after[kind] < before[kind])?;
+            // A block or a script may have added as many elements as it has removed, or more.
+            let kind = (0..2).find(|&kind| match after[kind].cmp(&before[kind]) {
+                _ if before[kind] == 0 => false,
+                Ordering::Less => true,
+                Ordering::Equal => !slot.edits.is_empty(),
+                Ordering::Greater => slot.edits.values().any(Option::is_none),
+            })?;
             let source = Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
             self.lock().get(&source).filter(|demand| after[kind] < demand.waiters)?;
             let blocks = matches!(&program.calls[..], [Call::Run(spec, _)] if spec.blocks());

@@ -192,3 +192,42 @@ fn a_waiter_is_served_before_the_command_behind_the_push() {
         }
     }
 }
+
+#[test]
+fn a_waiter_is_served_before_a_block_that_replaces_its_element() {
+    let cluster = lost_waiters::start();
+    let mut waiter = block(&cluster, FAR, "q", "BLPOP q 0");
+    let _next = block(&cluster, FAR, "q", "BLPOP q 0");
+    let capped = ["RPUSH q first", "MULTI", "RPUSH q second", "LTRIM q -1 -1", "EXEC"];
+    say(&mut cluster.client(LEADER), &capped);
+    assert_eq!(answer(&mut waiter), r#"["q", "first"]"#);
+}
+
+#[test]
+fn a_pop_ends_although_its_key_always_has_an_element_on_offer() {
+    const WAITERS: u64 = 300;
+    let cluster = lost_waiters::start();
+    let _waiters = Vec::from_iter((0..WAITERS).map(|_| {
+        let mut waiter = cluster.client(FAR);
+        waiter.send(&["BLPOP", "q", "0"]);
+        waiter.flush().unwrap();
+        waiter
+    }));
+    wait_for_blocked(&cluster, FAR, WAITERS);
+    let_news_spread(&cluster, FAR, "q");
+    let (mut producer, mut late) = (cluster.client(LEADER), cluster.client(LEADER));
+    let mut push = |count: u64| {
+        producer.send(&["RPUSH", "q", "job"]);
+        producer.flush().unwrap();
+        thread::sleep(Duration::from_millis(25));
+        // So the jobs slow down if the cluster does.
+        if count >= 8 {
+            producer.receive().unwrap();
+        }
+    };
+    (0..8).for_each(&mut push);
+    let pop = thread::spawn(move || late.call(&["BLPOP", "q", "0.1"]).unwrap());
+    (8..WAITERS - 8).take_while(|_| !pop.is_finished()).for_each(push);
+    assert!(pop.is_finished(), "it waits for all who are ahead of it");
+    pop.join().unwrap();
+}

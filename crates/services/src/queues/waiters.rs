@@ -1,6 +1,6 @@
 //! Takes a blocking pop from its first try to its answer, on its caller's node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
+use crate::line::SUSPECT_AFTER;
 use crate::node::Node;
 
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -202,9 +203,9 @@ impl Call {
         self.since.0 = self.since.0.saturating_sub(waited_ms);
         let longest = self.request.pop.timeout.unwrap_or(Duration::MAX);
         let time_is_up = sleep(longest.saturating_sub(Duration::from_millis(waited_ms)));
-        let is_deferred = match self.try_now(self.request.sent).await? {
-            Ok(reply) if blocking::found_nothing(&reply) => false,
-            Ok(reply) if reply == blocking::DEFERRED.encode() => true,
+        let deferred_at = match self.try_now(self.attempt.clone(), self.request.sent).await? {
+            Ok(reply) if blocking::found_nothing(&reply) => None,
+            Ok(reply) if reply == blocking::DEFERRED.encode() => Some(Uptime::now()),
             answer => return Ok(answer),
         };
         let (caller, mut is_stopping) = (self.caller.clone(), self.waiters.is_stopping.subscribe());
@@ -213,9 +214,9 @@ impl Call {
             served = self.wait_in_lines() => return served.map(Ok),
             why = caller.gives_up() => why,
             () = async { _ = is_stopping.wait_for(|&is| is).await } => STOPPING,
-            () = time_is_up => match is_deferred {
-                true => return self.try_at_last().await,
-                false => return Err(Interruption::TimedOut),
+            () = time_is_up => match deferred_at {
+                Some(at) => return self.try_at_last(at).await,
+                None => return Err(Interruption::TimedOut),
             },
             () = time_to_repeat => STILL_WAITING,
         };
@@ -225,8 +226,12 @@ impl Call {
         Err(Interruption::Failed(why))
     }
 
-    async fn try_now(&mut self, sent: Sent) -> Result<Result<Bytes, Error>, Interruption> {
-        let outcome = self.client().submit_sent_at(self.attempt.clone(), sent).await;
+    async fn try_now(
+        &mut self,
+        attempt: Command,
+        sent: Sent,
+    ) -> Result<Result<Bytes, Error>, Interruption> {
+        let outcome = self.client().submit_sent_at(attempt, sent).await;
         if let Err(Error::Unknown(why)) = outcome {
             self.open_tries += 1;
             return Err(Interruption::Failed(why));
@@ -234,16 +239,29 @@ impl Call {
         Ok(outcome.map(|done| done.reply))
     }
 
-    /// A pop may be answered with nil only if it has found its keys empty.
-    async fn try_at_last(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
-        let sent = Sent::after(Uptime::now());
+    /// A pop may be answered with nil only if it has found its keys empty. A busy key may never be,
+    /// since there is always an offer under way. So once the offers from before `deferred_at` have
+    /// ended, it takes an element out of turn.
+    async fn try_at_last(
+        &mut self,
+        deferred_at: Uptime,
+    ) -> Result<Result<Bytes, Error>, Interruption> {
+        let (sent, mut out_of_turn) = (Sent::after(Uptime::now()), VecDeque::new());
         while self.client().check_deadline(sent).is_ok()
             && !(self.is_in_doubt() && self.unused_at.elapsed() >= self.life())
             && self.caller.may_take().await
         {
-            match self.try_now(sent).await? {
+            let source = out_of_turn.pop_front();
+            let narrowed = source.as_ref().map(|it| blocking::narrowed(&self.attempt, it));
+            match self.try_now(narrowed.unwrap_or_else(|| self.attempt.clone()), sent).await? {
+                Ok(reply) if blocking::found_nothing(&reply) && source.is_some() => {}
                 Ok(reply) if blocking::found_nothing(&reply) => return Err(Interruption::TimedOut),
-                Ok(reply) if reply == blocking::DEFERRED.encode() => sleep(RETRY_AFTER).await,
+                Ok(reply) if reply == blocking::DEFERRED.encode() => {
+                    match deferred_at.elapsed() < SUSPECT_AFTER {
+                        true => sleep(RETRY_AFTER).await,
+                        false => out_of_turn.extend(self.request.pop.sources()),
+                    }
+                }
                 Ok(reply) => return Ok(Ok(reply)),
                 Err(_) => break,
             }
