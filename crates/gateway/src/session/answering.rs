@@ -121,6 +121,7 @@ impl Session {
                 Purpose::Confirm(_) if reply.is_error() => Some(reply),
                 Purpose::Confirm(confirmation) => {
                     // All the messages that have come go ahead of it.
+                    self.subscriber.iter().for_each(|it| it.bring_due_messages_forward());
                     let held_bytes = self.subscriber.as_ref().map_or(0, |it| it.held_bytes());
                     self.write_messages(cx, output, output.len() + held_bytes);
                     self.confirm(*confirmation, version, output);

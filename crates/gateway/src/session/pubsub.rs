@@ -52,6 +52,14 @@ impl Subscriber {
         !self.confirmed.contains(topic) && (self.wants(topic) || self.leaving.contains(topic))
     }
 
+    /// Call before a confirmation. A node stops counting a topic before it counts a later
+    /// subscription, so nothing that it has counted stays behind that subscription's messages.
+    pub fn bring_due_messages_forward(&self) {
+        if !self.leaving.is_empty() {
+            self.mailbox.bring_forward(|topic| !self.awaits_confirmation(topic));
+        }
+    }
+
     fn wants(&self, topic: &Topic) -> bool {
         self.wanted[topic.kind as usize].contains(&topic.name)
     }
@@ -226,7 +234,9 @@ impl Session {
         }
         let Some(subscriber) = &self.subscriber else { return };
         let is_due = |topic: &Topic| !are_held && !subscriber.awaits_confirmation(topic);
-        while let Some(Delivery { topic, channel, payload }) = subscriber.mailbox.pop(cx, is_due) {
+        while let Some(Delivery { topic, channel, payload, .. }) =
+            subscriber.mailbox.pop(cx, is_due)
+        {
             if subscriber.confirmed.contains(&topic) {
                 let pattern = (topic.kind == TopicKind::Pattern).then_some(topic.name);
                 let parts = pattern.into_iter().chain([channel, payload]).map(Reply::Bulk);

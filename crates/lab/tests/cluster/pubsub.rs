@@ -167,6 +167,20 @@ fn a_message_that_was_counted_comes_before_the_subscription_ends() {
 }
 
 #[test]
+fn a_change_of_channel_loses_no_message_that_was_counted() {
+    let cluster = TestCluster::on("three-regions");
+    let mut listener = subscriber(&cluster, "eu-1", "SUBSCRIBE old");
+    wait_for_subscribers(&cluster, "us-west-1", "NUMSUB old", r#"["old", 1]"#);
+    let (near, far) = (&mut cluster.client("eu-1"), &mut cluster.client("us-west-1"));
+    assert_eq!(say(far, &["PUBLISH old gift"]), ["1"]);
+    listener.send(&["UNSUBSCRIBE", "old"]);
+    listener.send(&["SUBSCRIBE", "new"]);
+    listener.flush().unwrap();
+    while say(near, &["PUBLISH new hello"]) != ["1"] {}
+    assert_eq!(listener.receive().unwrap().to_string(), r#"["message", "old", "gift"]"#);
+}
+
+#[test]
 fn a_node_that_refuses_a_subscription_hangs_up() {
     let cluster = TestCluster::on("three-regions");
     cluster.apply(Fault::cut(["eu"], false));

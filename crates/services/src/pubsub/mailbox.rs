@@ -1,10 +1,11 @@
 //! Where messages wait for a subscriber's connection to take them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
 use onetrip_commands::published::Publication;
+use onetrip_protocol::ids::NodeId;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -21,6 +22,8 @@ pub struct Delivery {
     pub channel: Bytes,
     /// What was published.
     pub payload: Bytes,
+    /// The node that it was published at.
+    origin: NodeId,
 }
 
 impl Delivery {
@@ -49,9 +52,10 @@ impl Mailbox {
         Mailbox { connection, thread, state: Mutex::default() }
     }
 
-    pub(crate) fn push(&self, topic: Topic, publication: &Publication) {
+    pub(crate) fn push(&self, topic: Topic, publication: &Publication, origin: NodeId) {
         let Publication { channel, payload, .. } = publication.clone();
-        let (delivery, mut state) = (Delivery { topic, channel, payload }, self.state.lock());
+        let (delivery, mut state) =
+            (Delivery { topic, channel, payload, origin }, self.state.lock());
         state.bytes += delivery.bytes();
         state.deliveries.push_back(delivery);
         // The count stays, so that the connection closes at its next turn.
@@ -77,6 +81,17 @@ impl Mailbox {
         delivery
     }
 
+    /// Lets messages pass those that are not due, unless the same node has published both.
+    pub fn bring_forward(&self, is_due: impl Fn(&Topic) -> bool) {
+        let (deliveries, mut held_up) = (&mut self.state.lock().deliveries, BTreeSet::new());
+        let mut held: VecDeque<_>;
+        (held, *deliveries) = deliveries.drain(..).partition(|delivery| {
+            held_up.extend((!is_due(&delivery.topic)).then_some(delivery.origin));
+            held_up.contains(&delivery.origin)
+        });
+        deliveries.append(&mut held);
+    }
+
     /// The memory of the messages that wait.
     pub fn held_bytes(&self) -> usize {
         self.state.lock().bytes
@@ -89,7 +104,7 @@ async fn a_mailbox_past_its_limit_keeps_nothing_and_stays_past_it() {
     let topic = Topic { kind: crate::TopicKind::Channel, name: "video".into() };
     let (channel, payload) = (topic.name.clone(), vec![0; 1 << 20].into());
     let publication = Publication { is_sharded: false, channel, payload };
-    (0..40).for_each(|_| mailbox.push(topic.clone(), &publication));
+    (0..40).for_each(|_| mailbox.push(topic.clone(), &publication, NodeId::default()));
     assert!(mailbox.pop(&Context::from_waker(Waker::noop()), |_| true).is_none());
     assert!(mailbox.held_bytes() > MAX_SUBSCRIBER_BYTES);
 }

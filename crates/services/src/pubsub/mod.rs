@@ -122,16 +122,18 @@ impl PubSub {
     /// Returns the number of subscriptions in the cluster that the message was sent to.
     pub fn publish(&self, publication: Publication) -> usize {
         let state = &mut *self.state.lock();
-        let (mut receivers, mut to) = (0, Vec::new());
+        let (own, mut receivers, mut to) = (self.node.identity, 0, Vec::new());
         for (topic, audience) in state.audiences.of(&publication) {
             receivers += audience.size();
-            audience.counted_here().for_each(|mailbox| mailbox.push(topic.clone(), &publication));
+            audience
+                .counted_here()
+                .for_each(|mailbox| mailbox.push(topic.clone(), &publication, own.node));
             for (node, _) in &audience.elsewhere {
                 to.extend((!to.contains(node)).then_some(node));
             }
         }
         state.last_published += 1;
-        let (own, number) = (self.node.identity, state.last_published);
+        let number = state.last_published;
         state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication });
         receivers
     }
@@ -262,7 +264,10 @@ impl PubSub {
         if to.contains(&self.node.identity.node) && (last.0 != boot || last.1 < number) {
             *last = (boot, number);
             for (topic, audience) in state.audiences.of(publication) {
-                audience.here.iter().for_each(|mailbox| mailbox.push(topic.clone(), publication));
+                audience
+                    .here
+                    .iter()
+                    .for_each(|mailbox| mailbox.push(topic.clone(), publication, origin));
             }
         }
         // A node of 0.4.0 sends one envelope for a whole region.
