@@ -3,7 +3,7 @@
 //! A message is published when its command's reply has its turn. So it follows the connection's
 //! earlier messages, and its subscribers can see the connection's earlier writes.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::task::Context;
 
@@ -38,8 +38,8 @@ pub(super) struct Subscriber {
     wanted_bytes: usize,
     /// As of the latest reply. The client is given only these topics' messages.
     confirmed: HashSet<Topic>,
-    /// Those whose end has yet to be confirmed.
-    leaving: HashSet<Topic>,
+    /// Those whose end has yet to be confirmed, each with the ticket of its latest UNSUBSCRIBE.
+    leaving: HashMap<Topic, u64>,
 }
 
 impl Subscriber {
@@ -49,7 +49,7 @@ impl Subscriber {
 
     /// PUBLISH counts a subscription before it is confirmed, so its messages are kept until then.
     fn awaits_confirmation(&self, topic: &Topic) -> bool {
-        !self.confirmed.contains(topic) && (self.wants(topic) || self.leaving.contains(topic))
+        !self.confirmed.contains(topic) && (self.wants(topic) || self.leaving.contains_key(topic))
     }
 
     /// Call before a confirmation. A node stops counting a topic before it counts a later
@@ -90,7 +90,7 @@ impl Drop for Subscriber {
         for kind in TopicKind::ALL {
             self.pubsub.end(&self.mailbox, &self.topics(kind));
         }
-        self.pubsub.end(&self.mailbox, &Vec::from_iter(self.leaving.drain()));
+        self.pubsub.end(&self.mailbox, &Vec::from_iter(self.leaving.keys().cloned()));
     }
 }
 
@@ -140,7 +140,7 @@ impl Session {
                 wanted: Default::default(),
                 wanted_bytes: 0,
                 confirmed: HashSet::new(),
-                leaving: HashSet::new(),
+                leaving: HashMap::new(),
             })
         }))
     }
@@ -181,6 +181,7 @@ impl Session {
 
     /// It is confirmed once no node counts it, and so behind every message that did.
     pub(super) fn unsubscribe(&mut self, kind: TopicKind, names: &[Bytes]) -> Handled {
+        let ticket = self.replies.next_ticket();
         let subscriber = self.subscriber()?;
         let topic = |name: &Bytes| Topic { kind, name: Bytes::copy_from_slice(name) };
         let topics = if names.is_empty() {
@@ -189,7 +190,7 @@ impl Session {
             names.iter().map(topic).collect()
         };
         let held = Vec::from_iter(topics.iter().filter(|it| subscriber.wants(it)).cloned());
-        subscriber.leaving.extend(held.iter().cloned());
+        subscriber.leaving.extend(held.iter().map(|topic| (topic.clone(), ticket)));
         let mailbox = subscriber.mailbox.clone();
         let change = |it: &Topic| (Some(it.name.clone()), subscriber.set_wanted(it, false));
         let mut changes: Vec<_> = topics.iter().map(change).collect();
@@ -217,7 +218,11 @@ impl Session {
                     subscriber.confirmed.insert(topic);
                 } else {
                     subscriber.confirmed.remove(&topic);
-                    if subscriber.leaving.remove(&topic) && !subscriber.wants(&topic) {
+                    let latest = subscriber.leaving.get(&topic);
+                    if latest.is_some_and(|&ticket| ticket < self.replies.first_ticket())
+                        && subscriber.leaving.remove(&topic).is_some()
+                        && !subscriber.wants(&topic)
+                    {
                         subscriber.pubsub.end(&subscriber.mailbox, &[topic]);
                     }
                 }

@@ -1,5 +1,8 @@
 //! Pub/sub across nodes and regions.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, UpOptions};
 
@@ -178,6 +181,27 @@ fn a_change_of_channel_loses_no_message_that_was_counted() {
     listener.flush().unwrap();
     while say(near, &["PUBLISH new hello"]) != ["1"] {}
     assert_eq!(listener.receive().unwrap().to_string(), r#"["message", "old", "gift"]"#);
+}
+
+#[test]
+fn a_channel_that_is_left_twice_loses_no_message_that_was_counted() {
+    let cluster = TestCluster::on("three-regions");
+    let mut listener = subscriber(&cluster, "eu-1", "SUBSCRIBE mail");
+    wait_for_subscribers(&cluster, "us-west-1", "NUMSUB mail", r#"["mail", 1]"#);
+    let (sender, mut counted) = (&mut cluster.client("us-west-1"), 0);
+    for verb in ["UNSUBSCRIBE", "SUBSCRIBE", "UNSUBSCRIBE"] {
+        listener.send(&[verb, "mail"]);
+        listener.flush().unwrap();
+        for _ in 0..10 {
+            counted += usize::from(say(sender, &["PUBLISH mail gift"]) == ["1"]);
+            sleep(Duration::from_millis(4));
+        }
+    }
+    listener.send(&["PING"]);
+    listener.flush().unwrap();
+    let replies = std::iter::repeat_with(|| listener.receive().unwrap().to_string());
+    let heard = replies.take_while(|it| !it.contains("PONG")).filter(|it| it.contains("gift"));
+    assert_eq!(heard.count(), counted);
 }
 
 #[test]
