@@ -20,5 +20,6 @@ that wins its turn. Messages in a row share one turn.
 
 ## The cost
 
-One more round trip for such messages. Before the upgrade is finalized, a repeat publishes only if
+One more round trip for such messages, until [H1152](H1152-messages-hold-up-a-batch.md).
+Before the upgrade is finalized, a repeat publishes only if
 the first send is known to have taken turns, so a message behind a failed first write is then lost.

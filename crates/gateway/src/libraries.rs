@@ -95,12 +95,21 @@ impl LibrariesCopies {
     }
 }
 
+/// Returns once no node starts a call by a copy from before this time.
+pub async fn outlast_earlier_copies(changed_at: Uptime) {
+    outlast((COPY_LIFE + margin(COPY_LIFE)).saturating_sub(changed_at.elapsed())).await;
+}
+
+/// For clocks that run at different rates.
+fn margin(time: Duration) -> Duration {
+    time / 20
+}
+
 /// Returns once no call can take effect by the libraries as they were before now.
 pub async fn outlast_earlier_calls(shared: &Shared) {
-    // The margins are for clocks that run at different rates.
-    let (began, margin) = (time_awake(), |time: Duration| time / 20);
+    let began = time_awake();
     let until_none_is_in_use = async {
-        outlast(COPY_LIFE + margin(COPY_LIFE)).await;
+        outlast_earlier_copies(Uptime::now()).await;
         let age = |waited| waited - margin(waited);
         while shared.admin.may_use_libraries_older_than(age(time_awake() - began)).await {
             sleep(POLL).await;

@@ -55,6 +55,10 @@ pub enum Purpose {
     Confirm(Box<Confirmation>),
     /// The message is to be published, and the number of its receivers answered.
     Publish(Box<Publication>),
+    /// A [`Signal`] says OK if a batch's next messages may go out, or else gives their answer.
+    Turn,
+    /// It is one of those messages.
+    PublishInTurn(Box<Publication>),
 }
 
 /// Ends the wait of [`Replies::expect_signal`].
@@ -62,7 +66,11 @@ pub struct Signal(Arc<dyn Recipient>, u64);
 
 impl Signal {
     pub fn give(self) {
-        self.0.complete(self.1, Ok(Completion { reply: Reply::OK.encode(), path: Path::Fast }));
+        self.give_reply(&Reply::OK);
+    }
+
+    pub fn give_reply(self, reply: &Reply) {
+        self.0.complete(self.1, Ok(Completion { reply: reply.encode(), path: Path::Fast }));
     }
 }
 
@@ -82,7 +90,9 @@ impl Purpose {
                 let names = confirmation.changes.iter().filter_map(|(name, _)| name.as_ref());
                 size_of_val(&confirmation.changes[..]) + names.map(Bytes::len).sum::<usize>()
             }
-            Purpose::Publish(publication) => publication.bytes(),
+            Purpose::Publish(publication) | Purpose::PublishInTurn(publication) => {
+                publication.bytes()
+            }
             Purpose::Member(published) => published.iter().map(|it| it.publication.bytes()).sum(),
             _ => 0,
         }
@@ -334,7 +344,8 @@ impl Replies {
     /// Whether the reply that is to be popped next has come from a shard.
     pub fn is_next_of_shard(&self) -> bool {
         self.slots.front().is_some_and(|slot| {
-            let is_signal = matches!(slot.purpose, Purpose::Confirm(_) | Purpose::Withheld(_));
+            let is_signal =
+                matches!(slot.purpose, Purpose::Confirm(_) | Purpose::Withheld(_) | Purpose::Turn);
             matches!(slot.state, State::Arrived(Ok(_))) && !is_signal
         })
     }

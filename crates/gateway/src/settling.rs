@@ -78,7 +78,7 @@ impl Place {
                     return Err(error);
                 }
                 Ok(error) | Err(error) => {
-                    turn.begin().report(&unused()).await;
+                    turn.pass_on().await;
                     return Err(error);
                 }
             };
@@ -131,6 +131,11 @@ impl Turn {
     /// Ends it without leaving a reply, so that no other send gets a turn.
     pub fn spend(mut self) {
         self.0 = None;
+    }
+
+    /// As dropping it, but returns only when the next send is likely to get it.
+    pub async fn pass_on(self) {
+        self.begin().report(&unused()).await;
     }
 
     /// Call this before the effect runs.

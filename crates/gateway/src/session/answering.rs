@@ -129,7 +129,16 @@ impl Session {
                     None
                 }
                 Purpose::Publish(publication) => Some(self.publish(*publication)),
+                Purpose::Turn => {
+                    self.message_turns.get_or_insert_default().note_turn(reply);
+                    None
+                }
+                Purpose::PublishInTurn(publication) => {
+                    let refusal = self.message_turns.as_ref().and_then(|it| it.refusal());
+                    Some(refusal.unwrap_or_else(|| self.publish(*publication)))
+                }
             };
+            self.message_turns.iter_mut().for_each(|it| it.note_reply(ticket, answer.as_ref()));
             answer.iter().for_each(|answer| self.note_end_of_attempt(ticket, answer));
             if let Some(Reply::Error(error)) = &answer {
                 self.shared.errors.note(error, 1);

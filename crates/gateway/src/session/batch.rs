@@ -15,6 +15,7 @@ use onetrip_driver::{Sent, Uptime};
 
 use super::block::{Watches, lost_watch};
 use super::groups::{Group, Groups};
+use super::publishing::Permission;
 use super::state::{Handled, Session};
 use super::verbs::Role;
 use crate::members::Members;
@@ -43,11 +44,13 @@ pub(super) struct Batch {
     pub has_failed: bool,
     /// So many of the waiting replies are those of commands before this batch.
     earlier_replies: usize,
+    /// The ticket of the BATCH's own reply.
+    pub ticket: u64,
     pub groups: Groups,
     /// That of the verb that was handled last.
     pub role: Role,
     /// The place of the last PUBLISH, and whether this send may publish it.
-    pub last_message: Option<(usize, bool)>,
+    pub last_message: Option<(usize, Permission)>,
     /// One of its commands so far is a blocking pop.
     pub has_pop: bool,
     /// When the first command of the round arrived, which is when its groups count as sent.
@@ -125,6 +128,9 @@ impl Session {
         let unread_for = self.arrived_after.map_or(Duration::ZERO, |after| self.now - after);
         let is_late = age_ms > 0 && age > self.shared.client.once_ttl_of(age + unread_for) / 2;
         (batch.has_failed, batch.earlier_replies) = (is_late, self.replies.len());
+        batch.ticket = self.replies.next_ticket();
+        // This send comes to that WATCH again, which does not guard the blocks ahead of it.
+        self.watches.awaited_from.take_if(|token| *token == batch.token);
         self.batch = Some(Box::new(batch));
         self.answer(if is_late {
             Reply::error("ERR it is too late to repeat this batch, since its tokens may have gone")

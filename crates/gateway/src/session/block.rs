@@ -24,6 +24,8 @@ pub struct Block {
     pub doomed: bool,
     /// It was doomed by a failure that an earlier send of it need not have met.
     pub has_met_passing_failure: bool,
+    /// A hash of its commands' keys. A block and its repeat have the same, even if one is doomed.
+    outline: DefaultHasher,
 }
 
 pub enum Missing {
@@ -34,17 +36,16 @@ pub enum Missing {
 }
 
 impl Block {
-    /// Is the same for a block and its repeat.
-    fn outline(&self) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        self.ops.len().hash(&mut hasher);
-        self.ops.iter().flat_map(Op::keys).for_each(|key| key.hash(&mut hasher));
-        hasher.finish()
+    /// Call with each command on data, before anything can refuse it.
+    pub fn note_keys(&mut self, op: &Op) {
+        op.keys().count().hash(&mut self.outline);
+        op.keys().for_each(|key| key.hash(&mut self.outline));
     }
 
     pub fn doom(&mut self, error: &Reply) {
         let has_met_passing_failure = self.has_met_passing_failure || invites_repeat(error);
-        *self = Block { doomed: true, has_met_passing_failure, ..Block::default() };
+        let outline = self.outline.clone();
+        *self = Block { doomed: true, has_met_passing_failure, outline, ..Block::default() };
     }
 
     /// Says what the next op lacks.
@@ -124,11 +125,11 @@ impl Watches {
         if is_watched {
             let marked =
                 if taken.broken { vec![lost_watch(&block.ops)] } else { taken.marked.clone() };
-            let (outline, held_bytes) = (block.outline(), taken.held_bytes());
+            let (outline, held_bytes) = (block.outline.finish(), taken.held_bytes());
             self.last_exec =
                 Some(Box::new(WatchedExec { ticket: Some(ticket), outline, marked, held_bytes }));
         } else if let Some(mut exec) =
-            earlier.filter(|it| it.ticket.is_none() && it.outline == block.outline())
+            earlier.filter(|it| it.ticket.is_none() && it.outline == block.outline.finish())
         {
             (taken.marked, exec.ticket) = (exec.marked.clone(), Some(ticket));
             self.last_exec = Some(exec);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use onetrip_commands::functions::{Function, Libraries, Library, check_key_count, failing_call};
 use onetrip_commands::{Once, Op, Reply, glob, is_option, limits};
-use onetrip_driver::Sent;
+use onetrip_driver::{Sent, Uptime};
 use onetrip_transport::Access;
 
 use super::block::Missing;
@@ -84,7 +84,8 @@ impl Session {
         current: Option<LibrariesCopy>,
         then: impl FnOnce(&mut Session, LibrariesCopy) -> Handled + Send + 'static,
     ) -> Handled {
-        if self.replies.first_ticket() < self.changes_libraries_until {
+        // Under version 0.4 that answer always comes after this call's deadline.
+        if self.is_under_0_5() && self.replies.first_ticket() < self.changes_libraries_until {
             return self.after_earlier(async {}, |session, ()| session.fetch_libraries(then));
         }
         match current {
@@ -111,6 +112,7 @@ impl Session {
             let purpose = Purpose::Withheld(Some(Box::new(reply)));
             let signal = session.replies.expect_signal(purpose, session.version);
             session.changes_libraries_until = session.replies.next_ticket();
+            session.changed_libraries_at = Some(Uptime::now());
             let shared = session.shared.clone();
             tokio::spawn(async move {
                 outlast_earlier_calls(&shared).await;

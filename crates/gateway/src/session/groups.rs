@@ -37,7 +37,9 @@ pub struct Groups {
     owners: HashMap<u64, usize>,
     /// The tags of earlier rounds, which may still be under way.
     sent: HashSet<u64>,
-    /// No op may be sent until all earlier commands have been answered.
+    /// No op with one of these tags may be sent until all earlier commands have been answered.
+    held_back: HashSet<u64>,
+    /// The same for every op.
     holds_back_all: bool,
     commands: usize,
     bytes: usize,
@@ -60,12 +62,25 @@ impl Groups {
     /// Whether the op must wait until all that was sent has been answered.
     pub fn is_under_way(&self, op: &Op) -> bool {
         self.holds_back_all
-            || self.sent.len() > TAGS_UNDER_WAY
-            || tags(op).any(|tag| self.sent.contains(&tag))
+            || self.has_too_many_tags()
+            || tags(op).any(|tag| self.sent.contains(&tag) || self.held_back.contains(&tag))
+    }
+
+    /// The same for a verb's read of this key.
+    pub fn is_key_under_way(&self, name: &[u8]) -> bool {
+        self.has_too_many_tags() || self.sent.contains(&tag(name))
+    }
+
+    fn has_too_many_tags(&self) -> bool {
+        self.sent.len() + self.held_back.len() > TAGS_UNDER_WAY
     }
 
     pub fn has_any_under_way(&self) -> bool {
         !self.sent.is_empty()
+    }
+
+    pub fn hold_back_tag_of(&mut self, name: &[u8]) {
+        self.held_back.insert(tag(name));
     }
 
     pub fn hold_back_all(&mut self) {
@@ -99,6 +114,7 @@ impl Groups {
 
     pub fn note_all_answered(&mut self) {
         self.sent.clear();
+        self.held_back.clear();
         self.holds_back_all = false;
     }
 
@@ -107,7 +123,8 @@ impl Groups {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.memory_bytes + (self.owners.len() + self.sent.len()) * TAG_MEMORY_BYTES
+        let tags = self.owners.len() + self.sent.len() + self.held_back.len();
+        self.memory_bytes + tags * TAG_MEMORY_BYTES
     }
 }
 
@@ -116,11 +133,13 @@ fn size(op: &Op, sent_bytes: usize) -> usize {
 }
 
 fn tags(op: &Op) -> impl Iterator<Item = u64> {
-    op.keys().map(|name| {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(Key::user(name).tag());
-        hasher.finish()
-    })
+    op.keys().map(|name| tag(name))
+}
+
+fn tag(name: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(Key::user(name).tag());
+    hasher.finish()
 }
 
 #[cfg(test)]

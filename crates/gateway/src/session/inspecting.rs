@@ -48,7 +48,7 @@ impl Session {
         };
         match args {
             [usage, key, options @ ..] if is_option(usage, "usage") && is_samples(options) => {
-                self.answer_read(Command::usage(key)?)
+                self.answer_read(key.clone(), Command::usage(key)?)
             }
             _ => Err(unknown_subcommand("MEMORY", &args[0], "USAGE key [SAMPLES count]")),
         }

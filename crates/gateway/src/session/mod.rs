@@ -54,7 +54,7 @@ use self::verbs::{InBlock, Role, Verb, wrong_arity};
 use crate::command_counts::CommandNumber;
 use crate::replies::Purpose;
 use crate::resp::{Parsed, ProtocolError};
-use crate::{flush, scan};
+use crate::{flush, libraries, scan};
 
 /// How many `ONETRIP STATUS` commands one user has under way at most.
 const WRITERS_POLLS: usize = 256;
@@ -136,6 +136,13 @@ impl Session {
             words.iter_mut().for_each(|word| *word = Bytes::copy_from_slice(word));
         }
         let verb = Verb::named(&words[0]);
+        // Replaced code must not see what follows its change. Changes in a row wait together.
+        if let Some(changed_at) =
+            self.changed_libraries_at.take_if(|_| verb != Some(Verb::Function))
+        {
+            let wait = libraries::outlast_earlier_copies(changed_at);
+            return self.after(wait, |session, ()| session.admit(words));
+        }
         self.check_subscriber_may_run(verb, &words[0])?;
         let Some(verb) = verb else {
             self.require(Access::ReadOnly, "")?;
@@ -176,7 +183,10 @@ impl Session {
             Verb::Auth => return self.auth(args),
             Verb::Hello => return self.hello(args),
             Verb::Once => return self.once(args),
-            Verb::OnceUsed => return self.answer_read(Command::is_token_used(&args[0], &args[1])?),
+            Verb::OnceUsed => {
+                let read = Command::is_token_used(&args[0], &args[1])?;
+                return self.answer_read(args[1].clone(), read);
+            }
             Verb::Batch => return self.begin_batch(&args),
             Verb::Exec => return self.exec(None),
             Verb::Watch => return self.watch_in_turn(args),
@@ -360,6 +370,7 @@ impl Session {
     /// Starts a command on data, as soon as its script is at hand if it has one.
     fn start(&mut self, op: Op, once: Option<Once>) -> Handled {
         op.number().inspect(|&number| self.count(CommandNumber(number)));
+        self.block.iter_mut().for_each(|block| block.note_keys(&op));
         if op.writes() {
             self.require(Access::ReadWrite, "write")?;
         }

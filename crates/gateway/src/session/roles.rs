@@ -1,5 +1,6 @@
 //! Holds the gateway's own commands to their [`Role`]s.
 
+use bytes::Bytes;
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Completion, Sent};
 use onetrip_transport::BoxFuture;
@@ -100,19 +101,22 @@ impl Session {
     }
 
     /// Sends a verb's read of one key. Such reads do not wait for each other.
-    pub(super) fn answer_read(&mut self, read: Command) -> Handled {
-        if self.batch.as_ref().is_some_and(|batch| batch.groups.has_any_under_way()) {
-            return self.after_earlier(async {}, |session, ()| session.answer_read(read));
+    pub(super) fn answer_read(&mut self, key: Bytes, read: Command) -> Handled {
+        if self.batch.as_ref().is_some_and(|batch| batch.groups.is_key_under_way(&key)) {
+            return self.after_earlier(async {}, |session, ()| session.answer_read(key, read));
         }
         match self.place_of_read() {
-            Some(_) => self.submit_settled(read, Purpose::Answer, REPLY.into(), None),
+            Some(_) => {
+                self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_tag_of(&key));
+                self.submit_settled(read, Purpose::Answer, REPLY.into(), None);
+            }
             None => self.submit(read, Purpose::Answer),
         }
         Ok(())
     }
 
     /// Sends a command of a batch, whose reply is the first that any send has settled under `name`.
-    /// This send offers its own, or else the `stand_in`. Commands on data wait for that.
+    /// This send offers its own, or else the `stand_in`.
     pub(super) fn submit_settled(
         &mut self,
         command: Command,
@@ -121,7 +125,6 @@ impl Session {
         stand_in: Option<Reply>,
     ) {
         let place = self.place(Sent::own_work());
-        self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_all());
         let (recipient, ticket) = self.replies.expect(purpose, self.version, &command);
         let thread = self.replies.thread().clone();
         let settle = on_outcome(move |outcome| match outcome {

@@ -17,6 +17,7 @@ use super::batch::Batch;
 use super::block::{Block, Watches};
 use super::blocking::Popping;
 use super::caching::Caching;
+use super::publishing::MessageTurns;
 use super::pubsub::Subscriber;
 use super::stale_reads::StaleMode;
 use super::watching::WatchLoop;
@@ -76,12 +77,16 @@ pub struct Session {
     pub(super) watched_exec: Option<u64>,
     /// Its last change of the libraries is answered before this ticket.
     pub(super) changes_libraries_until: u64,
+    /// When that change took effect, until a command has waited for it.
+    pub(super) changed_libraries_at: Option<Uptime>,
     /// Its last try to fetch a script or the libraries has failed.
     pub(super) has_look_up_failed: bool,
     /// Set while CLIENT TRACKING is on.
     pub(super) caching: Option<Box<Caching>>,
     /// Set from BATCH to its last command.
     pub(super) batch: Option<Box<Batch>>,
+    /// Set from the first message that needs a turn.
+    pub(super) message_turns: Option<Box<MessageTurns>>,
     pub(super) suspended: Option<Suspended>,
     /// Set from the first blocking pop.
     pub(super) popping: Option<Box<Popping>>,
@@ -127,9 +132,11 @@ impl Session {
             watch_loop: None,
             watched_exec: None,
             changes_libraries_until: 0,
+            changed_libraries_at: None,
             has_look_up_failed: false,
             caching: None,
             batch: None,
+            message_turns: None,
             suspended: None,
             popping: None,
             lapse: None,

@@ -139,14 +139,17 @@ impl Session {
         if self.block.is_some() {
             return self.answer(Reply::error("ERR WATCH inside MULTI is not allowed"));
         }
-        if let Some(batch) = &self.batch {
-            self.watches.broken |=
-                self.watches.awaited_from.take().is_some_and(|it| it != batch.token);
-            // An earlier write that is left to the repeat would wipe the marks off.
-            if batch.goes_on() && (batch.has_failed || batch.groups.has_any_under_way()) {
-                self.watches.awaited_from = Some(batch.token.clone());
-                return self.after_earlier(async {}, |session, ()| session.watch(keys));
-            }
+        // An earlier write that is left to the repeat would wipe the marks off.
+        if let Some(batch) = &self.batch
+            && batch.goes_on()
+            && (batch.has_failed || batch.groups.has_any_under_way())
+        {
+            let earlier = self.watches.awaited_from.replace(batch.token.clone());
+            self.watches.broken |= earlier.is_some_and(|it| it != batch.token);
+            return self.after_earlier(async {}, |session, ()| {
+                session.watches.awaited_from = None;
+                session.watch(keys)
+            });
         }
         let marks = self.new_marks(keys).inspect_err(|_| self.watches.broken = true)?;
         if marks.is_empty() {
@@ -157,6 +160,7 @@ impl Session {
         // If those may be unknown, it has marks that no key has.
         let keeps_marks = self.batch.as_ref().is_some_and(|batch| batch.goes_on());
         let lost = (self.is_answered() || self.may_have_met_0_4()).then(|| Reply::bulk(""));
+        self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_all());
         for (position, (key, command)) in marks.into_iter().enumerate() {
             let name = keeps_marks.then(|| sha1_hex(&key));
             let purpose = Purpose::Mark { key, round, last: position + 1 == count };

@@ -7,7 +7,7 @@ use crate::Cluster;
 use crate::wire::Wire;
 
 /// A script that is taken for its leader's refusal, since it answers in the very same words.
-fn refused() -> String {
+pub fn refused() -> String {
     format!("\"return redis.error_reply('TRYAGAIN {}')\"", onetrip_protocol::deadline::REFUSAL)
 }
 

@@ -9,9 +9,13 @@ use crate::wire::Wire;
 
 /// The reply to EXEC, once that is final.
 fn block(wire: &mut Wire, line: &str) -> String {
+    last_reply_but(wire, &["MULTI", line, "EXEC"], &["-TRYAGAIN"])
+}
+
+fn last_reply_but(wire: &mut Wire, lines: &[&str], passing_errors: &[&str]) -> String {
     for _ in 0..100 {
-        let reply = wire.pipeline(&["MULTI", line, "EXEC"]).remove(2).text;
-        if !reply.starts_with("-TRYAGAIN") {
+        let reply = wire.pipeline(lines).pop().unwrap().text;
+        if !passing_errors.iter().any(|error| reply.starts_with(error)) {
             return reply;
         }
         std::thread::sleep(Duration::from_millis(300));
@@ -56,4 +60,18 @@ fn a_block_that_is_sent_again_after_a_failed_watch_is_aborted() {
     wire.expect(&[(&format!("WATCH gold {}", "k".repeat(5000)), "-ERR")]);
     assert_eq!(block(&mut wire, "INCR gold"), "*-1");
     assert_eq!(block(&mut wire, "INCR gold"), "*1");
+}
+
+#[test]
+fn a_block_keeps_its_watch_though_its_script_could_not_be_looked_up() {
+    let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 5000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    wire.expect(&[("WATCH gold", "+OK"), ("SET gold 1", "+OK")]);
+    let call = format!("EVALSHA {} 1 gold", onetrip_commands::sha1_hex(b""));
+    let lines = ["MULTI", "INCR gold", &call, "ONCE t EXEC"];
+    let others = Vec::from([1, 2].map(|at| cluster.node(at).name));
+    cluster.fault(Fault::Pause { nodes: others.clone() }).unwrap();
+    assert!(wire.pipeline(&lines)[3].text.starts_with("-TRYAGAIN"));
+    cluster.fault(Fault::Resume { nodes: others }).unwrap();
+    assert_eq!(last_reply_but(&mut wire, &lines, &["-TRYAGAIN", "-UNKNOWN"]), "*-1");
 }

@@ -163,3 +163,20 @@ fn a_script_becomes_known_though_its_first_storing_has_failed() {
     }
     other.until(&["EVALSHA", &sha, "0"], |reply| reply == ":7");
 }
+
+#[test]
+fn a_call_that_follows_a_write_behind_a_load_runs_the_new_code() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let [mut deployer, mut caller] = [(); 2].map(|()| Wire::open(&cluster.node(0).resp));
+    let load = |version| {
+        let code = format!("redis.register_function('version', function() return {version} end)");
+        format!("FUNCTION LOAD REPLACE \"#!lua name=shop\\n{code}\"")
+    };
+    deployer.expect(&[(&load(1), "$shop"), ("FCALL version 1 schema", ":1")]);
+    deployer.write(format!("{}\r\nSET schema 2\r\n", load(2)).as_bytes()).unwrap();
+    let began = std::time::Instant::now();
+    while caller.call(&["GET", "schema"]).text != "$2" {
+        assert!(began.elapsed().as_secs() < 60, "the write never took effect");
+    }
+    caller.expect(&[("FCALL version 1 schema", ":2")]);
+}

@@ -135,6 +135,8 @@ fn a_message_behind_a_failed_write_is_left_to_the_repeat() {
     let replies = lines("").map(|_| wire.read().unwrap().text);
     assert!(replies[2..].iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
     assert_eq!(heard(&mut subscriber, &mut wire), "");
+    // For a moment after a pause, a node cannot tell new writes from those that lay in its sockets.
+    wire.insist(&["SET", "awake", "1"]);
     for (header, messages) in
         [("BATCH t 3 AGAIN 5 0", "ab"), ("BATCH t 3 AGAIN 6 0", ""), ("BATCH t 3 AGAIN 7 2", "")]
     {
@@ -208,4 +210,52 @@ fn a_user_who_may_no_longer_write_is_not_told_that_nothing_has_run() {
         ("BATCH first 1", "+OK"),
         ("INCR gold", "-NOPERM"),
     ]);
+}
+
+#[test]
+fn other_players_writes_keep_their_deadlines_between_messages_and_kept_reads() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let (mut wire, mut subscriber) = (Wire::open(&cluster.node(0).resp), subscribe(&cluster));
+    for (token, verb) in ["PUBLISH news", "ONCEUSED order", "MEMORY USAGE"].iter().enumerate() {
+        // If each pair waited for the one before it, these would take several timeouts.
+        let pairs = (0..300).flat_map(|n| [format!("INCR gold{n}"), format!("{verb} {n}")]);
+        let lines = Vec::from_iter([format!("BATCH {token} 600")].into_iter().chain(pairs));
+        let replies = wire.pipeline(&Vec::from_iter(lines.iter().map(String::as_str)));
+        let failure = replies.iter().find(|reply| reply.text.starts_with('-'));
+        assert!(failure.is_none(), "{verb}: {failure:?}");
+    }
+    let messages = String::from_iter((0..300).map(|n| n.to_string()));
+    assert_eq!(heard(&mut subscriber, &mut wire), messages);
+}
+
+#[test]
+fn a_repeat_publishes_just_the_messages_behind_a_failure() {
+    let (cluster, mut wire) = single_node();
+    let mut subscriber = subscribe(&cluster);
+    let failing = format!("ONCE refused EVAL {} 1 b", crate::batch::refused());
+    for (again, write, messages) in [
+        ("", &failing[..], "a"),
+        ("AGAIN 5 2", &failing[..], ""),
+        ("AGAIN 6 2", "ONCE t INCR b", "bcd"),
+        ("AGAIN 7 0", "ONCE t INCR b", ""),
+    ] {
+        let [a, b, c, d] = ["a", "b", "c", "d"].map(|text| format!("PUBLISH news {text}"));
+        wire.pipeline(&[&format!("BATCH t 7 {again}"), "INCR a", &a, write, &b, &c, "INCR d", &d]);
+        assert_eq!(heard(&mut subscriber, &mut wire), messages, "{again}");
+    }
+}
+
+#[test]
+fn a_watch_that_is_left_to_the_repeat_fails_only_the_blocks_behind_it() {
+    let (_cluster, mut wire) = single_node();
+    let failing = format!("ONCE refused EVAL {} 1 n", crate::batch::refused());
+    for (header, write, reply) in
+        [("BATCH t 6", &failing[..], "-TRYAGAIN"), ("BATCH t 6 AGAIN 5 0", "ONCE t INCR n", "*1")]
+    {
+        let replies =
+            wire.pipeline(&[header, write, "MULTI", "INCR n", "EXEC", "WATCH k", "GET k"]);
+        assert!(replies[4].text.starts_with(reply), "{replies:?}");
+    }
+    wire.pipeline(&["UNWATCH", "BATCH given-up 3", &failing, "WATCH n", "WATCH k"]);
+    wire.expect(&[("MULTI", "+OK"), ("INCR n", "+QUEUED"), ("EXEC", "-TRYAGAIN")]);
 }

@@ -96,6 +96,21 @@ fn a_repeat_gets_its_first_reply_across_the_finalizing() {
 }
 
 #[test]
+fn a_call_behind_a_load_keeps_its_deadline_before_the_finalizing() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let mut session = nodes.session(0);
+    session.assert_takes_writes();
+    let library = "#!lua name=dice\nredis.register_function('roll', function() return 4 end)";
+    session.0.send(&["FUNCTION", "LOAD", library]);
+    session.0.send(&["FCALL", "roll", "1", "n"]);
+    session.0.flush().unwrap();
+    let replies = [(); 2].map(|()| session.0.receive().unwrap());
+    assert!(!replies.iter().any(|reply| reply.is_error("")), "{replies:?}");
+}
+
+#[test]
 fn a_batch_that_0_3_0_may_have_grouped_otherwise_does_not_run_again() {
     let (dir, expected) = unpack("0.3.0/stopped");
     let nodes = Nodes::start(dir, &expected.members);
