@@ -271,6 +271,8 @@ breaks! {
     LockHidesExpiry,
     /// A leader shows keys that end before the date by which its predecessor has expired others.
     ExpiryDateGoesBack,
+    /// A local read shows keys that end before the date by which the leader has expired others.
+    LocalReadIgnoresExpiries,
     /// A leader runs requests while it does not know the date.
     ServeWithoutDate,
     /// Tokens and watch marks are timed by the leader's wall clock.

@@ -40,6 +40,8 @@ pub trait Host: Send + Sync + 'static {
 pub struct Checkpoint {
     /// That entry's term and index.
     pub entry: (Term, Index),
+    /// The latest date by which a leader had expired keys.
+    pub expired_by_ms: u64,
     /// The cells, which later entries do not change.
     pub cells: Arc<dyn Cells + Send + Sync>,
     /// The data of the entries since the last checkpoint, unless some have left memory.

@@ -17,6 +17,11 @@ impl Replica {
         (self.core.committed.term, self.core.committed.index)
     }
 
+    /// The latest date by which the entries through [`Replica::committed`] have expired keys.
+    pub fn expired_by_ms(&self) -> u64 {
+        self.core.committed.expired_by_ms
+    }
+
     /// The history ids of the entries through [`Replica::committed`].
     pub fn lineage(&self) -> &Lineage {
         &self.core.committed.lineage

@@ -43,5 +43,6 @@ pub fn checkpoint_of(
 ) -> impl FnOnce(Frozen) + Send + use<> {
     let (entry, entries) = (replica.committed(), replica.committed_data(after, usize::MAX));
     let entries = Some(entries).filter(|entries| after + entries.len() as u64 == entry.1);
-    move |cells| _ = done.send(Checkpoint { entry, cells: Arc::new(cells), entries })
+    let expired_by_ms = replica.expired_by_ms();
+    move |cells| _ = done.send(Checkpoint { entry, expired_by_ms, cells: Arc::new(cells), entries })
 }

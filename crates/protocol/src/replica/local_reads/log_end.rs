@@ -13,11 +13,11 @@ use foldhash::quality::RandomState;
 use onetrip_commands::flush::{FLUSH_CELL, Flush};
 use onetrip_commands::restore::{GATE_CELL, GateState};
 use onetrip_commands::transaction::SHARD_LOCK_CELL;
-use onetrip_commands::{Cells, Key, VisitOrPause, inline_header_cell, split_cell};
+use onetrip_commands::{Cells, Key, VisitOrPause, expiry_date_ms, inline_header_cell, split_cell};
 use smallvec::SmallVec;
 
-use crate::entry;
-use crate::ids::{Index, RequestId, Term};
+use crate::entry::{self, Op};
+use crate::ids::{Index, Now, RequestId, Term};
 use crate::lease::CompleteWrite;
 use crate::message::RequestView;
 use crate::replica::leader::Unstored;
@@ -43,6 +43,8 @@ pub struct LogEnd {
     all_keys_changed_at: Index,
     /// That neither a flush nor a restore is under way. `None` if it must be looked up again.
     is_open: Option<bool>,
+    /// The latest date of an expiry in the entries that were indexed before they were committed.
+    expired_by_ms: u64,
 }
 
 /// Whether a key may be shown, best first.
@@ -68,6 +70,7 @@ impl LogEnd {
             complete: HashMap::default(),
             all_keys_changed_at: 0,
             is_open: None,
+            expired_by_ms: 0,
         }
     }
 
@@ -113,6 +116,13 @@ impl LogEnd {
                 (self.all_keys_changed_at, self.is_open) = (entry.index, None);
             } else if !is_committed && let Some((header, _)) = split_cell(cell) {
                 self.changes.insert(self.hasher.hash_one(header), (entry.index, offset));
+            }
+        }
+        if !is_committed {
+            for op in entry::ops(entry::data_of(entry)) {
+                if let Op::Expiring(date_ms) = op {
+                    self.expired_by_ms = self.expired_by_ms.max(date_ms);
+                }
             }
         }
         self.cells.add(&effects, 0);
@@ -173,6 +183,16 @@ impl LogEnd {
         self.all_keys_changed_at <= core.committed.index
             && *self.is_open.get_or_insert_with(look_up)
             || broken(Break::LocalReadIgnoresFlush)
+    }
+
+    /// The date by which keys count as overdue. The leader's may be ahead of ours, and it may have
+    /// shown keys to be gone by that.
+    pub fn expiry_date_ms(&self, core: &Core, now: Now) -> u64 {
+        let expired_by_ms = self.expired_by_ms.max(core.committed.expired_by_ms);
+        match broken(Break::LocalReadIgnoresExpiries) {
+            true => now.wall_ms,
+            false => expiry_date_ms(now.wall_ms, expired_by_ms),
+        }
     }
 
     /// The cells as of the last entry that is indexed.

@@ -171,8 +171,8 @@ impl Holder {
             Some(Readiness::Busy) | None => return Err(Obstacle::OnlyLeader),
         }
 
-        let outcome =
-            cx.executor.execute_briefly(command, Default::default(), cx.now.wall_ms, &cells);
+        let date_ms = log_end.expiry_date_ms(core, cx.now);
+        let outcome = cx.executor.execute_briefly(command, Default::default(), date_ms, &cells);
         let has_asked_time = !cx.executor.take_told_time().is_empty();
         check_warm()?;
         match outcome {
