@@ -34,3 +34,6 @@ schedules too, and judges deadlines under drift.
 The fast path takes no longer. The ordered path from the leader's own region takes one more trip to
 the nearest region. Such a gateway sends a probe in each round that has writes, and a link carries
 up to 100 timestamps a second.
+
+Commands across shards from the leaders' region take that trip too. With three regions and all
+leaders on one node, an uncontended `MSET` or `MGET` through that node went from 80 ms to 145 ms.
