@@ -16,13 +16,13 @@ fn a_wait_for_clocks_that_disagree_is_not_put_down_to_disks() {
     world.run_until(9_000_000);
     world.crash(0);
     world.crash(1);
-    world.set_wall_error(Host::Node(1), 3_000);
+    world.set_wall_error(Host::Node(1), 5_000);
     world.start(0);
     world.start(1);
     world.run_until(19_000_000);
     let mut why = None;
     world.machines[0].drive_node(&mut world.env, |node, now_us, _| why = node.waiting_for(now_us));
     let why = why.unwrap();
-    assert!(why.contains("n1 by +3.0 s") && !why.contains("trust-disks"), "{why}");
+    assert!(why.contains("n1 by +5.0 s") && !why.contains("trust-disks"), "{why}");
     assert!(Node::outlasts_trust(&why));
 }
