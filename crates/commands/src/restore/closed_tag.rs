@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Command, Key};
+use crate::keyspace::layout::TAGS;
+use crate::{Cell, Command, Key};
 
 /// Begins each token that carries a pass. The pass follows, and then what sets the token apart.
 const PASS_PREFIX: &[u8] = b"\0onetrip restore\0";
@@ -34,8 +35,13 @@ impl ClosedTag {
         self.hash == xxh3_64(tag)
     }
 
-    pub fn start(&self) -> &[u8] {
+    fn start(&self) -> &[u8] {
         &self.start[..self.start.len().min(self.length.into())]
+    }
+
+    /// All the tag's cells begin with this. If the tag is long, so may those of others.
+    pub fn cell_prefix(&self) -> Cell {
+        [&[TAGS][..], &self.length.to_be_bytes(), self.start()].concat()
     }
 
     /// For messages. A long tag is cut short.

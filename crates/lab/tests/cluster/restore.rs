@@ -251,3 +251,11 @@ fn a_node_without_shards_is_not_ready_during_a_restore() {
         });
     }
 }
+
+#[test]
+fn a_restore_by_the_program_of_0_4_is_refused_at_its_first_request() {
+    const PREPARE: &str = "\x04";
+    let cluster = TestCluster::on("single-node");
+    let reply = cluster.insist(&cluster.names()[0], &["ONETRIP", "BACKUP", PREPARE]);
+    assert!(reply.is_error("ERR this program is older"), "{reply}");
+}

@@ -86,3 +86,41 @@ fn more_names_may_match_than_one_reply_can_hold() {
     let done = tool(&cluster, &[&MATCH[..], &["*"]].concat()).unwrap();
     assert!(done.contains("put back 2,200 keys"), "{done}");
 }
+
+/// Kills a restore while it has closed the tag of `key`.
+fn leave_closed(cluster: &TestCluster, pattern: &str, key: &str) {
+    let (restore, mut reader) = (start_restore(cluster, pattern), cluster.client("us-east-1"));
+    eventually("the tag is closed", || {
+        reader.call(&["EXISTS", key]).unwrap().is_error("TRYAGAIN a backup").then_some(())
+    });
+    restore.kill();
+}
+
+#[test]
+fn a_long_tag_that_the_backup_lacks_is_opened_by_the_next_run() {
+    let cluster = TestCluster::on("three-regions");
+    run(&cluster, &["SET player:{bob} 1"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    let player = "player:{6f1c2a34-9d0e-4b7a-8c55-0123456789ab}";
+    for part in 0..6 {
+        run(&cluster, &[&format!("MSET{}", many(3_000, |at| format!(" {player}{part}:{at} 1")))]);
+    }
+    leave_closed(&cluster, "player:*", player);
+    start_restore(&cluster, "player:*").finish().unwrap();
+    assert_eq!(run(&cluster, &["DBSIZE"]), ["1"]);
+}
+
+#[test]
+fn a_closed_tag_is_not_opened_without_the_key_that_has_just_its_name() {
+    let cluster = TestCluster::on("three-regions");
+    let mail = format!("RPUSH [eu]mail{}", many(5_000, |at| format!(" {at}")));
+    (0..20).for_each(|_| _ = run(&cluster, &[&mail]));
+    run(&cluster, &["SET {[eu]mail}:count 1"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    leave_closed(&cluster, "*mail*", "[eu]mail");
+    let in_braces = r"*{\[eu]mail}*";
+    let refusal = start_restore(&cluster, in_braces).finish().unwrap_err();
+    assert!(refusal.contains("closed the tag {[eu]mail}"), "{refusal}");
+    tool(&cluster, &[&MATCH[..], &[in_braces, "--match", r"\[eu]mail"]].concat()).unwrap();
+    assert_eq!(run(&cluster, &["LLEN [eu]mail"]), ["100000"]);
+}

@@ -145,3 +145,20 @@ fn a_backup_is_a_way_back_until_finalizing_and_is_then_refused_by_older_clusters
     let restore = ["restore", "--replace", "--from", &back_up("after", 7)];
     assert_says(&older, &restore, false, "no key was changed");
 }
+
+#[test]
+fn both_sides_of_a_trade_go_back_before_finalizing_though_one_is_large() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let (mut session, backup) = (nodes.session(0), format!("{}/backup", nodes.dir().display()));
+    session.call(&["SADD", "{giver}:bag", "sword"]);
+    let push = [&["RPUSH", "{taker}:log"][..], &["entry"; 5_000]].concat();
+    (0..4).for_each(|_| _ = session.call(&push));
+    assert_says(&nodes, &["backup", "--to", &backup], true, "backed up");
+    assert_eq!(session.call(&["SMOVE", "{giver}:bag", "{taker}:bank", "sword"]), json!(1));
+    let restore = ["restore", "--from", &backup, "--match", "{giver}*", "--match", "{taker}*"];
+    assert_says(&nodes, &restore, true, "put back 2 keys, and deleted 1");
+    assert_eq!(session.call(&["EXISTS", "{giver}:bag", "{taker}:bank"]), json!(1));
+    assert_eq!(session.call(&["LLEN", "{taker}:log"]), json!(20_000));
+}

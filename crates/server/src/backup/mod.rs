@@ -48,10 +48,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use load::{Begun, OVERTAKEN, Readiness};
-use onetrip_commands::restore::GateState;
+use onetrip_commands::restore::{ClosedTag, GateState};
 use onetrip_driver::Sent;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 pub use take::{Plan, Source, Sources};
 pub use uploads::PART_BYTES;
@@ -73,7 +74,7 @@ pub enum Request {
     Renew { backup: u64 },
     /// Frees the cells that were kept for the backup.
     Drop { backup: u64 },
-    /// Changes nothing, and answers [`Readiness`].
+    /// Changes nothing, and answers [`Readiness`]. From version 0.5 on it gets [`OLD_PROGRAM`].
     Prepare,
     /// Answers [`Begun`]. `file` is the backup's checksum. Refused unless the cluster is empty, has
     /// a part of this very backup, or still has the first gate that it `replaces`. So a late copy
@@ -107,7 +108,15 @@ pub enum Request {
     ChangeTagGate { shard: ShardId, from: GateState, to: GateState },
     /// Answers the names of the tag's keys, even if it is closed.
     ListTag { tag: Bytes },
+    /// Answers the whole of a closed tag, if it has any key.
+    NameTag { shard: ShardId, closed: ClosedTag },
+    /// As `Prepare`, from a program that knows version 0.5.
+    PrepareFinalized,
 }
+
+/// The program of 0.4.0 would empty the cluster, and only then find that it cannot read its status.
+pub const OLD_PROGRAM: &str = "this program is older than the cluster; no key was changed. Restore \
+                               with the nodes' release of `onetrip`";
 
 /// What a node remembers from one request to the next.
 #[derive(Default)]
@@ -140,6 +149,9 @@ pub async fn answer(
             codec::encode(&load::tags::change(server, sent, shard, (from, to)).await?)
         }
         Request::ListTag { tag } => codec::encode(&load::tags::list(server, &tag).await?),
+        Request::NameTag { shard, closed } => {
+            codec::encode(&load::tags::name(server, shard, closed).await?)
+        }
         Request::Read { from, page } => take::read(server, from, page).await?,
         Request::Renew { backup } => codec::encode(&take::sources(server, backup).await?),
         Request::Drop { backup } => {
@@ -149,7 +161,10 @@ pub async fn answer(
             codec::encode(&changes::read(feed, shard, after, through).await?)
         }
         Request::NoteTaken { taken_ms } => codec::encode(&age::note(server, taken_ms).await?),
-        Request::Prepare => codec::encode(&load::prepare(server).await?),
+        Request::Prepare if server.version.has(Version::V0_5) => anyhow::bail!(OLD_PROGRAM),
+        Request::Prepare | Request::PrepareFinalized => {
+            codec::encode(&load::prepare(server).await?)
+        }
         Request::BeginRestore { file, replaces } => {
             codec::encode(&load::begin(server, sent, file, replaces).await?)
         }

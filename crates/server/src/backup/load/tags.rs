@@ -1,11 +1,11 @@
-//! A node's part in `restore --match`, which [closes](onetrip_commands::restore::ClosedTag) a tag
-//! that it cannot put back in one block.
+//! A node's part in `restore --match`, which [closes](ClosedTag) a tag that it cannot put back in
+//! one block.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use onetrip_commands::restore::GateState;
+use onetrip_commands::restore::{ClosedTag, GateState};
 use onetrip_commands::{Key, Reply, Scan, ScanPage, shard_of_tag, tag_cell};
 use onetrip_driver::Sent;
 use onetrip_protocol::ids::ShardId;
@@ -38,10 +38,23 @@ pub async fn change(
 }
 
 pub async fn list(server: &Server, tag: &[u8]) -> Result<Vec<Bytes>> {
+    list_under(server, shard_of_tag(tag, server.config.shards()), &tag_cell(tag)).await
+}
+
+/// A gate has only the start of a long tag, and the tag's keys have the rest.
+pub async fn name(server: &Server, shard: ShardId, closed: ClosedTag) -> Result<Option<Vec<u8>>> {
+    let keys = list_under(server, shard, &closed.cell_prefix()).await?;
+    Ok(keys.iter().map(|key| Key::user(key).tag().to_vec()).find(|tag| closed.is(tag)))
+}
+
+/// The keys of the tags whose cells begin with `prefix`.
+async fn list_under(server: &Server, shard: ShardId, prefix: &[u8]) -> Result<Vec<Bytes>> {
     ensure!(server.version.has(Version::V0_5), NOT_FINALIZED);
-    let (gates, first_cell) = (Gates::of(server)?, Bytes::from(tag_cell(tag)));
-    let gate = gates.gate(shard_of_tag(tag, gates.shards));
-    let mut scan = Scan { from: first_cell.clone(), limit: FIRST_PAGE_KEYS, ..Scan::default() };
+    let gates = Gates::of(server)?;
+    ensure!(shard < gates.shards, "there is no shard {shard}");
+    let gate = gates.gate(shard);
+    let is_under = |key: &Bytes| tag_cell(Key::user(key).tag()).starts_with(prefix);
+    let mut scan = Scan { from: prefix.to_vec().into(), limit: FIRST_PAGE_KEYS, ..Scan::default() };
     let (mut keys, mut moved_at) = (Vec::new(), Instant::now());
     loop {
         let reply = gates.runner.run_all(vec![gate.scan(&scan)]).await?.remove(0);
@@ -50,8 +63,8 @@ pub async fn list(server: &Server, tag: &[u8]) -> Result<Vec<Bytes>> {
             tokio::time::sleep(LOCK_POLL).await;
             continue;
         };
-        keys.extend(page.keys.into_iter().filter(|key| Key::user(key).tag() == tag));
-        let Some(next) = page.next.filter(|next| next.starts_with(&first_cell)) else {
+        keys.extend(page.keys.into_iter().filter(is_under));
+        let Some(next) = page.next.filter(|next| next.starts_with(prefix)) else {
             return Ok(keys);
         };
         (scan.from, scan.limit, moved_at) = (next, scan.limit.saturating_mul(2), Instant::now());

@@ -13,12 +13,12 @@ use onetrip_protocol::version::Version;
 
 use self::matching::Matches;
 use super::choosing::{KEEP_TRYING, for_up_to};
-use super::connection::{Rejection, Target};
+use super::connection::{Connection, Rejection, Target};
 use super::progress::Notice;
 use super::stored::{Checked, READ_TWICE, Wanted};
 use super::upgrade::active_version;
 use super::{signals, starting, times};
-use crate::backup::{Begun, Readiness, Request};
+use crate::backup::{Begun, OLD_PROGRAM, Readiness, Request};
 
 /// A replica learns that its gate is open a moment after its leader.
 const READY_WITHIN: Duration = Duration::from_secs(5);
@@ -94,8 +94,7 @@ pub fn run(args: Args) -> Result<()> {
     target.ask(|_| Ok(()))?;
     starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
     check_version(&target, backup.summary.version())?;
-    let ready: Readiness =
-        target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&Request::Prepare))?;
+    let ready = target.keep_asking(for_up_to(KEEP_TRYING), prepare)?;
     load(&target, &ready, replace, backup.checksum, |restore| {
         super::settings::follow_backup(&target, &backup.summary)?;
         writing::write(&target, restore, &backup)?;
@@ -110,6 +109,14 @@ pub fn run(args: Args) -> Result<()> {
     }
     println!("restored {contents}");
     Ok(())
+}
+
+/// Only the node itself knows whether it has heard that the upgrade is finalized.
+fn prepare(node: &mut Connection) -> Result<Readiness> {
+    match node.backup(&Request::Prepare) {
+        Err(error) if error.to_string() == OLD_PROGRAM => node.backup(&Request::PrepareFinalized),
+        answer => answer,
+    }
 }
 
 /// A backup may have cells that the nodes of an earlier version would misread.
@@ -130,7 +137,7 @@ fn check_version(target: &Target, needed: Version) -> Result<()> {
 /// The checksum of the backup of which the cluster has a part. Empty nodes have no answer to that.
 fn begun_restore(target: &Target) -> Option<u64> {
     target.status().ok().filter(|status| status.restoring)?;
-    let ready: Readiness = target.ask(|node| node.backup(&Request::Prepare)).ok()?;
+    let ready = target.ask(prepare).ok()?;
     ready.first_gate.under_way().map(|(_, file)| file)
 }
 

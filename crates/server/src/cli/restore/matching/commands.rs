@@ -20,7 +20,11 @@ pub fn size(words: &[Vec<u8>]) -> usize {
 }
 
 #[derive(Default)]
-pub struct TagKeys(BTreeMap<Vec<u8>, Contents>);
+pub struct TagKeys {
+    keys: BTreeMap<Vec<u8>, Contents>,
+    /// The backup has a key whose whole name is the tag, and no pattern matches it.
+    pub lacks_bare_key: bool,
+}
 
 /// Empty for a key that the backup lacks.
 #[derive(Default)]
@@ -35,7 +39,7 @@ impl TagKeys {
         if let Change::Staged(_) = change {
             return 0;
         }
-        let contents = self.0.entry(key.into()).or_default();
+        let contents = self.keys.entry(key.into()).or_default();
         if let Change::Set { expires_ms: Some(expires_ms), .. } | Change::Expire { expires_ms } =
             change
         {
@@ -63,22 +67,22 @@ impl TagKeys {
 
     /// The cluster has this key, so it is deleted unless the backup has it too.
     pub fn note_present(&mut self, key: &[u8]) {
-        self.0.entry(key.into()).or_default();
+        self.keys.entry(key.into()).or_default();
     }
 
     pub fn names(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.0.keys().map(Vec::as_slice)
+        self.keys.keys().map(Vec::as_slice)
     }
 
     /// How many of them the backup lacks.
     pub fn deleted(&self) -> usize {
-        self.0.values().filter(|contents| contents.writes.is_empty()).count()
+        self.keys.values().filter(|contents| contents.writes.is_empty()).count()
     }
 
     /// A key's time to live comes last, since the next write would make an expired key again.
     pub fn commands(&self) -> Vec<Words> {
         let mut commands = Vec::new();
-        for (key, Contents { writes, expires_ms }) in &self.0 {
+        for (key, Contents { writes, expires_ms }) in &self.keys {
             commands.push(words(&[b"DEL", key]));
             commands.extend_from_slice(writes);
             commands.extend(

@@ -34,6 +34,8 @@ use crate::cli::upgrade::active_version;
 /// All that matches is held in memory.
 const MOST_BYTES: usize = 1 << 30;
 const BLOCKS_AT_ONCE: usize = 64;
+const STAYS_OPEN: &str = "goes back in several blocks, and cannot be closed meanwhile until the \
+                          upgrade is finalized; keep its players offline";
 const STOPPED: &str = "stopped by a signal";
 
 #[derive(Clone, Copy)]
@@ -48,19 +50,28 @@ impl Patterns<'_> {
         xxh3_64(&codec::encode(&BTreeSet::from_iter(self.0)))
     }
 
-    /// Fails unless putting `tag` back mends all that another run may have left half done.
-    fn check_may_finish(self, closed: ClosedTag, tag: &[u8]) -> Result<()> {
-        let whole_tag = [b"*{", tag, b"}*"].concat();
+    /// Whether one of them is `*{TAG}*`, with a backslash before each wildcard in the tag.
+    fn match_all_in_braces(self, tag: &[u8]) -> bool {
+        let escape = |byte| br"*?[\".contains(&byte).then_some(b'\\').into_iter().chain([byte]);
+        let mut tags = self.0.iter().filter_map(|it| it.strip_prefix("*{")?.strip_suffix("}*"));
+        tags.any(|it| it.bytes().eq(tag.iter().copied().flat_map(escape)))
+    }
+
+    /// Fails unless putting `keys` back mends all that another run may have left half done.
+    fn check_may_finish(self, closed: ClosedTag, tag: &[u8], keys: &TagKeys) -> Result<()> {
         let covers =
-            closed.patterns == self.hash() || self.0.iter().any(|it| it.as_bytes() == whole_tag);
-        let name = closed.name();
-        ensure!(
-            closed.is(tag) && covers,
-            "another restore has closed the tag {{{name}}}. If it has broken off, run it again with \
-             the same patterns, or with --match '*{{{name}}}*'"
-        );
+            closed.patterns == self.hash() || self.match_all_in_braces(tag) && !keys.lacks_bare_key;
+        ensure!(closed.is(tag) && covers, closed_by_another(closed));
         Ok(())
     }
+}
+
+fn closed_by_another(closed: ClosedTag) -> String {
+    format!(
+        "another restore has closed the tag {{{}}}. If it has broken off, run it again with the \
+         same patterns. Or use --match '*{{TAG}}*', and also --match TAG if a key has just that name",
+        closed.name()
+    )
 }
 
 /// What a backup has of the keys that match, by tag.
@@ -75,8 +86,14 @@ impl<'a> Matches<'a> {
         let mut shards = BTreeMap::<ShardId, StoredKeys>::new();
         let is_wanted = |name: &[u8]| Patterns(patterns).match_key(name);
         backup.read_all("searching", &mut |cell, value| {
-            let key = key_of_cell(cell).filter(|key| key.user_name().is_some_and(is_wanted));
-            let Some(key) = key else { return Ok(()) };
+            let Some(key) = key_of_cell(cell) else { return Ok(()) };
+            if !key.user_name().is_some_and(is_wanted) {
+                let tag = key.tag();
+                if key.user_name() == Some(tag) && Patterns(patterns).match_all_in_braces(tag) {
+                    tags.entry(tag.into()).or_default().lacks_bare_key = true;
+                }
+                return Ok(());
+            }
             let keys = shards.entry(key.shard(backup.summary.shards.max(1))).or_default();
             keys.read(cell, value, &mut |name, change| {
                 bytes += tags.entry(key.tag().into()).or_default().add(name, change);
@@ -123,12 +140,20 @@ impl<'a> Matches<'a> {
         let mut finished = BTreeMap::new();
         if putter.can_close {
             let gates: Vec<GateState> = keep_trying(putter.target, &Request::Gates)?;
-            for closed in gates.into_iter().filter_map(GateState::closed_tag) {
-                // The backup may lack the tag, if that run was deleting it.
-                let tag = self.tags.keys().find(|tag| closed.is(tag)).cloned();
-                let tag = tag.unwrap_or_else(|| closed.start().into());
-                self.patterns.check_may_finish(closed, &tag)?;
+            for (shard, gate) in (0..).zip(gates) {
+                let Some(closed) = gate.closed_tag() else { continue };
+                let tag = match self.tags.keys().find(|tag| closed.is(tag)) {
+                    // That run was deleting the tag.
+                    None => keep_trying(putter.target, &Request::NameTag { shard, closed })?,
+                    known => known.cloned(),
+                };
+                let Some(tag) = tag else {
+                    ensure!(closed.patterns == self.patterns.hash(), closed_by_another(closed));
+                    putter.open(shard, closed)?;
+                    continue;
+                };
                 let mut keys = self.tags.remove(&tag).unwrap_or_default();
+                self.patterns.check_may_finish(closed, &tag, &keys)?;
                 putter.put_closed(&tag, &mut keys)?;
                 finished.insert(tag, keys);
             }
@@ -172,14 +197,13 @@ impl<'a> Matches<'a> {
         for (tag, keys) in to_close.into_inner() {
             ensure!(!is_told_to_stop(), STOPPED);
             let name = tag.escape_ascii();
-            ensure!(
-                putter.can_close,
-                "the tag {{{name}}} is too large for one block, and was left as it is; first run \
-                 `onetrip upgrade --finalize`"
-            );
-            putter
-                .put_closed(tag, keys)
-                .with_context(|| format!("the tag {{{name}}} may be closed"))?;
+            if putter.can_close {
+                let put = putter.put_closed(tag, keys);
+                put.with_context(|| format!("the tag {{{name}}} may be closed"))?;
+            } else {
+                bar.suspend(|| eprintln!("note: {{{name}}} {STAYS_OPEN}"));
+                putter.put_open(keys)?;
+            }
             bar.inc(1);
         }
         bar.finish_and_clear();

@@ -70,25 +70,35 @@ impl Putter<'_> {
     /// If this fails, the tag stays closed.
     pub fn put_closed(&self, tag: &[u8], keys: &mut TagKeys) -> Result<()> {
         let closed = ClosedTag::new(tag, self.patterns.hash(), rand::random());
-        let shard = choosing::keep_trying(for_up_to(KEEP_TRYING), || self.close(tag, closed))?;
+        let shard =
+            choosing::keep_trying(for_up_to(KEEP_TRYING), || self.close(tag, keys, closed))?;
         let present: Vec<Bytes> =
             keep_trying(self.target, &Request::ListTag { tag: tag.to_vec().into() })?;
         let matching = present.iter().filter(|key| self.patterns.match_key(key));
         matching.for_each(|key| keys.note_present(key));
-        self.run_within_limits(&keys.commands(), closed)?;
+        self.run_within_limits(&keys.commands(), &|| closed.token(rand::random()))?;
+        self.open(shard, closed)
+    }
+
+    /// For a cluster that cannot close a tag. Users may see the tag between its blocks.
+    pub fn put_open(&self, keys: &TagKeys) -> Result<()> {
+        self.run_within_limits(&keys.commands(), &|| rand::random::<[u8; 16]>().into())
+    }
+
+    pub fn open(&self, shard: u16, closed: ClosedTag) -> Result<()> {
         let (from, to) = (GateState::TagClosed(closed), GateState::TagOpened { pass: closed.pass });
         // If the gate has moved on, then either a lost try has opened it or another run has it.
         keep_trying::<bool>(self.target, &Request::ChangeTagGate { shard, from, to }).map(drop)
     }
 
     /// Returns the tag's shard.
-    fn close(&self, tag: &[u8], closed: ClosedTag) -> Result<u16> {
+    fn close(&self, tag: &[u8], keys: &TagKeys, closed: ClosedTag) -> Result<u16> {
         let gates: Vec<GateState> = keep_trying(self.target, &Request::Gates)?;
         let shard = shard_of_tag(tag, gates.len() as u16);
         let (from, to) = (gates[usize::from(shard)], GateState::TagClosed(closed));
         ensure!(!gates.iter().any(|gate| gate.is_shut()), RESTORING);
         match from.closed_tag() {
-            Some(other) => self.patterns.check_may_finish(other, tag)?,
+            Some(other) => self.patterns.check_may_finish(other, tag, keys)?,
             // A shard that is short of room refuses this, as it would the blocks.
             None => {
                 let probe = [words(&[b"EVAL", b"return 0", b"1", tag])];
@@ -104,13 +114,13 @@ impl Putter<'_> {
     }
 
     /// Only the leader can tell how much work a block is, so one that is too large is halved.
-    fn run_within_limits(&self, commands: &[Words], closed: ClosedTag) -> Result<()> {
-        if self.run(commands, &closed.token(rand::random()), |_| Ok(true))? == Block::Ran {
+    fn run_within_limits(&self, commands: &[Words], new_token: &dyn Fn() -> Vec<u8>) -> Result<()> {
+        if self.run(commands, &new_token(), |_| Ok(true))? == Block::Ran {
             return Ok(());
         }
         ensure!(commands.len() > 1, "one command is over the limits of a request");
         let mut halves = commands.chunks(commands.len().div_ceil(2));
-        halves.try_for_each(|half| self.run_within_limits(half, closed))
+        halves.try_for_each(|half| self.run_within_limits(half, new_token))
     }
 
     /// Each try first asks `is_current`, on the connection that then gets the block.
