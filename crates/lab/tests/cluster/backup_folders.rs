@@ -178,6 +178,8 @@ fn a_backup_starts_again_if_every_replica_has_restarted() {
     to_stdout.wait_until_it_says("MiB of");
     let draft = cluster.dir().join("backup/parts/half-written.zst#1");
     fs::write(&draft, "half").unwrap();
+    let note = cluster.dir().join("backup/ticket #4711");
+    fs::write(&note, "the operator's").unwrap();
     assert!(cluster.insist(&names[0], &["ONCE", "later", "SET", "later", "1"]).is_ok());
     restart();
     for backup in [to_file, to_stdout, Running::start(&cluster, "backup --to backup/")] {
@@ -189,7 +191,7 @@ fn a_backup_starts_again_if_every_replica_has_restarted() {
         part_files(&folder).len(),
         listed_parts(&json_in(&folder.join("manifest")).unwrap())
     );
-    assert!(!draft.exists());
+    assert!(!draft.exists() && note.exists());
     for path in [folder, cluster.dir().join("file"), cluster.dir().join("output")] {
         let restored = TestCluster::on("single-node");
         run(&restored, &format!("restore --from {}", path.display())).unwrap();

@@ -124,3 +124,17 @@ fn a_closed_tag_is_not_opened_without_the_key_that_has_just_its_name() {
     tool(&cluster, &[&MATCH[..], &[in_braces, "--match", r"\[eu]mail"]].concat()).unwrap();
     assert_eq!(run(&cluster, &["LLEN [eu]mail"]), ["100000"]);
 }
+
+#[test]
+fn a_share_of_the_feed_goes_on_from_its_cursor_beside_a_closed_tag() {
+    let cluster = TestCluster::on("three-regions");
+    let mail = format!("RPUSH {{ada}}:mail{}", many(5_000, |at| format!(" {at}")));
+    (0..4).for_each(|_| _ = run(&cluster, &[&mail]));
+    tool(&cluster, &["backup", "--to", "backup", "--cursor", "cursor"]).unwrap();
+    run(&cluster, &[&format!("MSET{}", many(40, |at| format!(" {at} 1")))]);
+    leave_closed(&cluster, "{ada}*", "{ada}:mail");
+    let feed = ["feed", "--follow", "--cursor", "cursor", "--part", "1/2", "--exec", "cat >>seen"];
+    let feed = Running::of(cluster.tool(&cluster.names(), &feed));
+    eventually("the feed gives changes", || cluster.dir().join("seen").exists().then_some(()));
+    feed.kill();
+}

@@ -28,6 +28,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::file::{MOST_RECORD_BYTES, Summary, VERSION};
 use super::objects::Objects;
 pub use super::objects::{REQUESTS_AT_ONCE, as_url};
+use super::points::CHANGES;
 use super::take::Plan;
 
 pub const MANIFEST: &str = "manifest";
@@ -254,12 +255,12 @@ impl Folder {
         let mut others = self.lengths(PARTS)?;
         manifest.named_parts().for_each(|(_, name, _)| _ = others.remove(&name));
         self.delete(others.into_keys().collect())?;
-        self.delete_drafts("")
+        self.delete_drafts(&[MANIFEST, UNFINISHED, PARTS, CHANGES])
     }
 
-    /// Deletes the half-written files that interrupted runs have left under `prefix`.
-    pub fn delete_drafts(&self, prefix: &str) -> Result<()> {
-        self.objects.delete_drafts(prefix).with_context(|| format!("cannot tidy {self}{prefix}"))
+    /// Deletes the half-written files that interrupted runs have left of, or under, these `names`.
+    pub fn delete_drafts(&self, names: &[&str]) -> Result<()> {
+        self.objects.delete_drafts(names).with_context(|| format!("cannot tidy {self}"))
     }
 
     pub fn delete(&self, names: Vec<String>) -> Result<()> {

@@ -193,12 +193,19 @@ impl Objects {
     }
 
     /// On a disk, a file is written as `NAME#1` and then renamed, and no listing shows such drafts.
-    /// This deletes those under `prefix`, where nothing may be being written.
-    pub fn delete_drafts(&self, prefix: &str) -> Result<()> {
-        let mut paths = Vec::from_iter(self.on_disk.iter().map(|root| root.join(prefix)));
+    /// This deletes those of, or under, these top-level `names`. None may be being written.
+    pub fn delete_drafts(&self, names: &[&str]) -> Result<()> {
+        let Some(root) = &self.on_disk else { return Ok(()) };
+        let mut paths = Vec::new();
+        for entry in root.read_dir()? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if names.contains(&name.rsplit_once('#').map_or(&name[..], |(start, _)| start)) {
+                paths.push(root.join(name));
+            }
+        }
         while let Some(path) = paths.pop() {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            if name != FOREIGN_FOLDER && path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
                 path.read_dir()?.try_for_each(|entry| entry.map(|it| paths.push(it.path())))?;
             } else if name.rsplit_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok()) {
                 std::fs::remove_file(&path)?;

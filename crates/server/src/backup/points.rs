@@ -23,7 +23,7 @@ use super::folder::{self, Folder, Part};
 
 /// Covers points and their parts. A program from before these restores the backup itself.
 pub const VERSION: u32 = 1;
-const CHANGES: &str = "changes";
+pub(super) const CHANGES: &str = "changes";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Point {
@@ -90,7 +90,7 @@ impl Points<'_> {
         others.retain(|name, _| name.starts_with(&format!("{parts}/{:09}-", point.number)));
         point.parts.iter().for_each(|&part| _ = others.remove(&self.part_name(point.number, part)));
         self.folder.delete(others.into_keys().collect())?;
-        self.folder.delete_drafts(CHANGES)
+        self.folder.delete_drafts(&[CHANGES])
     }
 
     /// Deletes the points that follow any other moment.

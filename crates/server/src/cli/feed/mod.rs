@@ -104,10 +104,7 @@ fn print(args: &Args) -> Result<()> {
     let share = |cursor: Cursor| share_of(&cursor, args.part.unwrap_or((1, 1)));
     let mut cursor = match (start, &args.backup) {
         (Some(cursor), _) => match args.part {
-            Some(part) => {
-                let shards = args.ask(Connection::feed_now)?;
-                narrow(&cursor, &shards, part)?
-            }
+            Some(part) => narrow(&cursor, &args.ask(all_shards)?, part)?,
             None => cursor,
         },
         (None, Some(backup)) => {
@@ -145,6 +142,13 @@ fn print(args: &Args) -> Result<()> {
 
 fn share_of(cursor: &Cursor, (part, parts): (usize, usize)) -> Result<Cursor> {
     Ok(cursor.split(parts)?.swap_remove(part - 1))
+}
+
+/// A cursor with all the cluster's shards. Unlike `FEED NOW`, it needs none of them to serve.
+fn all_shards(node: &mut Connection) -> Result<Cursor> {
+    let status = node.status()?;
+    let places = vec![crate::feed::Place { index: 0, history: 0 }; status.shards.len()];
+    Ok(Cursor::new(u64::from_str_radix(&status.cluster, 16)?, places))
 }
 
 /// The share of a cursor that was given. `whole` is any cursor that has all the cluster's shards.
