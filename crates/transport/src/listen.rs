@@ -254,7 +254,8 @@ async fn serve(
                 Ok(())
             })
             .await;
-            if lane == Lane::Control {
+            // A node that had no cluster hangs up as soon as it has one, and that is no end of it.
+            if lane == Lane::Control && cluster.is_some() {
                 handler.peer_hung_up(node);
             }
             outcome

@@ -177,3 +177,23 @@ async fn a_call_is_dated_by_the_answer_before_it() {
         assert!(age_ms >= 100, "{age_ms}");
     }
 }
+
+#[tokio::test]
+async fn only_a_node_that_had_a_cluster_is_said_to_hang_up() {
+    let mut a = TestNode::start(0, Security::default());
+    for (node, cluster) in [(1, None), (2, Some(CLUSTER))] {
+        let identity = NodeIdentity { cluster, node, region: 1, boot: 1 };
+        let pool = a.endpoint.pool().clone();
+        let dialer = Endpoint::new(identity, Security::default(), pool, Default::default());
+        dialer.set_peers(&[Peer {
+            node: 0,
+            region: 0,
+            address: a.address.clone(),
+            shares_shards: false,
+        }]);
+        assert!(dialer.send(0, Lane::Control, &raw(NODE_CHANNEL, b"hello")));
+        assert_eq!(a.next().await, Heard::Node(node, "hello".into()));
+        dialer.set_peers(&[]);
+    }
+    assert_eq!(a.hang_ups.recv().await, Some(2));
+}

@@ -19,7 +19,7 @@ pub enum Heard {
     Client(ClientId, u16),
 }
 
-struct Recorder(UnboundedSender<Heard>);
+struct Recorder(UnboundedSender<Heard>, UnboundedSender<NodeId>);
 
 impl Handler for Recorder {
     fn peer_frame(&self, from: NodeId, lane: Lane, frame: Frame) {
@@ -34,6 +34,10 @@ impl Handler for Recorder {
 
     fn client_frame(&self, from: ClientId, frame: Frame) {
         frame.items().for_each(|(shard, _)| _ = self.0.send(Heard::Client(from, shard)));
+    }
+
+    fn peer_hung_up(&self, node: NodeId) {
+        _ = self.1.send(node);
     }
 
     fn client_connected(&self, _client: ClientId) {}
@@ -57,6 +61,7 @@ pub struct TestNode {
     pub endpoint: Endpoint,
     pub address: String,
     pub heard: UnboundedReceiver<Heard>,
+    pub hang_ups: UnboundedReceiver<NodeId>,
 }
 
 impl TestNode {
@@ -67,9 +72,10 @@ impl TestNode {
         let identity = NodeIdentity { cluster: Some(CLUSTER), node, region: node as u8, boot: 1 };
         let endpoint = Endpoint::new(identity, security, pool, Default::default());
         let (sender, heard) = unbounded_channel();
-        endpoint.serve(listener, Arc::new(Recorder(sender))).unwrap();
+        let (tell_hang_up, hang_ups) = unbounded_channel();
+        endpoint.serve(listener, Arc::new(Recorder(sender, tell_hang_up))).unwrap();
         endpoint.set_map(&map(&address));
-        TestNode { endpoint, address, heard }
+        TestNode { endpoint, address, heard, hang_ups }
     }
 
     pub fn link_to(&self, node: NodeId, address: &str) {
