@@ -32,7 +32,8 @@ impl Session {
         let block = self.block.take().ok_or_else(|| Reply::error("ERR EXEC without MULTI"))?;
         let is_behind_its_tags = (self.batch.as_ref())
             .is_some_and(|batch| block.ops.iter().any(|op| batch.groups.is_under_way(op)));
-        if is_behind_its_tags || self.watches.marked.len() < self.watches.keys.len() {
+        let lacks_marks = self.watches.marked.len() < self.watches.keys.len();
+        if (is_behind_its_tags || lacks_marks) && !self.is_answered() {
             return self.after_earlier(async {}, move |session, ()| session.run_block(block, once));
         }
         self.run_block(block, once)

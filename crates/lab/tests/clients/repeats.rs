@@ -259,3 +259,13 @@ fn a_watch_that_is_left_to_the_repeat_fails_only_the_blocks_behind_it() {
     wire.pipeline(&["UNWATCH", "BATCH given-up 3", &failing, "WATCH n", "WATCH k"]);
     wire.expect(&[("MULTI", "+OK"), ("INCR n", "+QUEUED"), ("EXEC", "-TRYAGAIN")]);
 }
+
+#[test]
+fn answered_blocks_do_not_use_up_their_repeats_deadline() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    wire.insist(&["SET", "n", "0"]);
+    let answered = ["WATCH a", "MULTI", "INCR a", "EXEC"].repeat(150);
+    let lines = [&["BATCH t 601 AGAIN 5 600"], &answered[..], &["INCR n"]].concat();
+    assert_eq!(wire.pipeline(&lines)[601].text, ":1");
+}
