@@ -45,6 +45,16 @@ fn a_region_that_returns_makes_up_for_one_that_was_stopped() {
     assert!(text.split_once("\nend\n").unwrap().0.contains("-> length 1"), "it waits");
 }
 
+/// A known issue. n0's restart voids n1's note, and nobody sees n0 stop.
+#[test]
+#[should_panic(expected = "it waits")]
+fn overlapping_clean_restarts_do_not_wait_for_a_silent_region() {
+    let script = "cluster regions=3\nwait 1s\ncut n2,c2\nwait 3s\nstop n1\nwait 4s\nstop n0\n\
+                  wait 4s\nstart n0 n1\nwait 5s\nc0 append red to x\nwait 3s\n---\n\nend\n";
+    let text = scenario::perform(script, false).text;
+    assert!(text.split_once("\nend\n").unwrap().0.contains("-> length 1"), "it waits");
+}
+
 /// A known issue. Both machines are just as they would be if no time had passed.
 #[test]
 #[should_panic(expected = "it is shown")]

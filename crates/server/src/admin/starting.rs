@@ -99,7 +99,7 @@ pub async fn trust_disks(
         let node = node.with_context(|| format!("no node is named {name}; nothing was changed"))?;
         ensure!(
             !node_state.up.contains(&node.id),
-            "{name} is up; nothing was changed. To give up its data, stop it and empty its folder"
+            "{name} is up; nothing was changed. To give up its data, stop it and run this again"
         );
         lost.push(node.id);
         names = rest;

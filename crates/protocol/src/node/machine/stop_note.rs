@@ -1,7 +1,7 @@
 //! Lets a node that has stopped cleanly start again while a whole minority of regions is down.
 //!
 //! As its last act, a node whose replicas are all sure leaves a [`StopNote`] on its disk. The note
-//! names its *custodians*: the processes in other regions that saw it stop. A copy of that disk has
+//! names its *custodians*: processes in other regions that saw it stop. A copy of that disk has
 //! the note too, so the note must be good for one start only. Every node counts how often the
 //! process that it hears from a peer has changed. If each custodian is still the same process, and
 //! has counted exactly one more, then this start is the first that any of them has heard. They save
@@ -16,9 +16,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::Node;
+use crate::health::Condition;
 use crate::ids::{NodeId, Regions};
 use crate::node::disks::{BootId, DiskId};
 use crate::node::io::{Action, Phase};
+use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
 use crate::version::Version;
 
@@ -51,8 +53,22 @@ impl Node {
         {
             return None;
         }
+        // Any custodians are safe, but each voids the note if it fails. So if we can, we name only
+        // the nodes that our shards go on with.
+        let is_partner = |peer: &Peer| {
+            peer.health.condition < Condition::Stalled
+                && peer.voter_of.iter().any(|shard| self.held.contains_key(shard))
+        };
+        let custodians =
+            self.custodians(now_us, is_partner).or_else(|| self.custodians(now_us, |_| true))?;
+        Some(StopNote { disk: self.boot.disk, lsn, custodians })
+    }
+
+    /// The peers that have seen us leave and pass `test`, if they are enough.
+    fn custodians(&self, now_us: u64, test: impl Fn(&Peer) -> bool) -> Option<Vec<Custodian>> {
         let (mut custodians, mut regions) = (Vec::new(), Regions::NONE);
-        for (node, peer) in self.staying(now_us).filter(|(_, peer)| self.has_news_of_us(peer)) {
+        let aware = self.staying(now_us).filter(|(_, peer)| self.has_news_of_us(peer));
+        for (node, peer) in aware.filter(|(_, peer)| test(peer)) {
             custodians.push(Custodian {
                 node,
                 boot: peer.boot.id,
@@ -62,7 +78,7 @@ impl Node {
         }
         // With fewer it is the cluster that stops, and their restarts would void the note anyway.
         let suffice = !custodians.is_empty() && regions.len() >= self.regions() / 2;
-        suffice.then_some(StopNote { disk: self.boot.disk, lsn, custodians })
+        suffice.then_some(custodians)
     }
 
     /// Whether the disk is as a clean stop left it, and its custodians have heard no run since.

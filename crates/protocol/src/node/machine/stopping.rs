@@ -34,7 +34,9 @@ impl Node {
                 voters.filter_map(|(node, _)| Some(self.map()?.node(node)?.region)).collect();
             regions.len() == self.regions() / 2
         };
-        self.phase == Phase::Running && self.at_risk.iter().any(needs_us)
+        // This start uses the last note up, and can leave another only once it has resumed.
+        let is_resuming = self.settings.stop_note.is_some() && !self.doubted.is_empty();
+        is_resuming || self.phase == Phase::Running && self.at_risk.iter().any(needs_us)
     }
 
     /// The running members in other regions that are not leaving too.
