@@ -244,8 +244,11 @@ impl DataFolder {
         replace_file(&self.path.join(STOP_NOTE), &seal(bytes))
     }
 
-    pub fn drop_stop_note(&self) -> io::Result<()> {
-        fs::remove_file(self.path.join(STOP_NOTE))
+    pub fn drop_stop_note(&self) -> anyhow::Result<()> {
+        match fs::remove_file(self.path.join(STOP_NOTE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome.with_context(|| format!("cannot delete `{STOP_NOTE}` in {self}")),
+        }
     }
 
     /// Makes the next [`DataFolder::open`] set the contents aside. By then no thread is writing to

@@ -38,7 +38,7 @@ use onetrip_gateway::{Gateway, serve_while_starting};
 use onetrip_protocol::ids::ReplicaId;
 use onetrip_protocol::node::{DiskId, Node, NodeSettings, Phase, Record};
 use onetrip_protocol::settings::ReplicaSettings;
-use onetrip_protocol::version::ActiveVersion;
+use onetrip_protocol::version::{ActiveVersion, Version};
 use onetrip_storage::{Disk, StorageError};
 use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
@@ -177,6 +177,10 @@ async fn start_node(
         }
     };
 
+    // Such a note is from 0.3.0 or earlier. Nothing resumes by it, but it would put trust off.
+    if !resources.disk.version.has(Version::V0_5) {
+        folder.drop_stop_note()?;
+    }
     let disk = open_disk(&resources, &folder, &fail_stop);
     let settings = NodeSettings {
         version: disk.version().clone(),
