@@ -62,7 +62,7 @@ impl Users {
         }
     }
 
-    /// Lets in whoever has this password, as an admin. The node shows it only on its own machine.
+    /// Lets in whoever has this password, for repairs. The node shows it only on its own machine.
     pub fn allow_repairs(&self, password: &str) {
         let password_hash = PasswordHash::of(password.as_bytes());
         let user = User { name: REPAIR_USER.into(), access: Access::Admin, password_hash };
@@ -143,7 +143,12 @@ impl Login {
 
     /// Whether it rests on a password that a node which is cut off cannot know to be still valid.
     pub fn has_clusters_password(&self) -> bool {
-        self.name().is_some_and(|name| name != REPAIR_USER)
+        self.user.is_some() && !self.is_for_repairs()
+    }
+
+    /// Whether it rests on the password in the node's data folder, which any copy of that has too.
+    pub fn is_for_repairs(&self) -> bool {
+        self.name() == Some(REPAIR_USER)
     }
 
     pub fn is_revoked(&self) -> bool {

@@ -65,6 +65,13 @@ impl Need {
     }
 }
 
+fn is_login_or_status(words: &[Bytes]) -> bool {
+    match Verb::named(&words[0]) {
+        Some(Verb::Onetrip) => words.get(1).is_some_and(|word| is_option(word, "status")),
+        verb => matches!(verb, Some(Verb::Auth | Verb::Hello)),
+    }
+}
+
 impl Session {
     /// Runs a command that has been read, unless the connection has lost its right to.
     pub(super) fn admit(&mut self, words: Vec<Bytes>) -> Handled {
@@ -78,6 +85,14 @@ impl Session {
         self.is_changing_users = false;
         if self.has_lease {
             self.has_waited_for_lease = false;
+            if self.login.as_ref().is_some_and(|login| login.is_for_repairs()) {
+                self.has_lease = false;
+                if !is_login_or_status(&words) {
+                    return Err(Reply::error(
+                        "NOPERM a majority answers this node, so log in as a user of the cluster",
+                    ));
+                }
+            }
             return self.dispatch(words);
         }
         let may_repair = self.login.as_ref().is_some_and(|it| !it.has_clusters_password());

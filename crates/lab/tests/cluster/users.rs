@@ -249,6 +249,23 @@ fn repairs_on_a_node_that_has_outlived_the_majority_take_its_own_password() {
 }
 
 #[test]
+fn the_password_in_a_data_folder_opens_nothing_in_a_cluster_that_serves() {
+    let cluster = start();
+    assert!(cluster.insist("eu-1", &["SET", "gold", "100"]).is_ok());
+    let password = fs::read_to_string(cluster.node("eu-1").data.join("repair.password")).unwrap();
+    let mut client = cluster.client("eu-1");
+    assert!(client.call(&["AUTH", "@node", &password]).unwrap().is_ok());
+    for command in ["GET gold", "SET gold 0", "FLUSHDB", "FEED NOW", "ONETRIP USER LIST"] {
+        eventually("the refusal", || {
+            let reply = client.call(&Vec::from_iter(command.split(' '))).unwrap();
+            assert!(reply.is_error(""), "{command} got {reply}");
+            reply.is_error("NOPERM").then_some(())
+        });
+    }
+    assert_eq!(cluster.insist("eu-1", &["GET", "gold"]).int(), Some(100));
+}
+
+#[test]
 fn an_admin_ends_the_wait_of_a_majority_that_has_restarted() {
     let cluster = start();
     assert!(cluster.insist("eu-1", &["SET", "gold", "100"]).is_ok());
