@@ -264,6 +264,8 @@ pub struct ClientSettings {
     pub retry_after_us: u64,
     /// The caller is told of failure after this. By then a write has taken effect or never will.
     pub give_up_after_us: u64,
+    /// In a session that never gives up, the timeout by which its writes' deadlines were set.
+    pub callers_timeout_us: Option<u64>,
     /// See [`LiveSettings::raised_timeout`].
     pub raised_timeout: Option<Raise>,
     /// The most requests that may be incomplete. Any more are refused unsent.
@@ -309,7 +311,7 @@ impl ClientSettings {
 
     /// The reverse of [`ClientSettings::deadline_us`].
     pub(crate) fn sent_us(&self, deadline_us: u64) -> u64 {
-        deadline_us.saturating_sub(self.give_up_after_us)
+        deadline_us.saturating_sub(self.callers_timeout_us.unwrap_or(self.give_up_after_us))
     }
 
     /// The [grace](late) of a token with the usual life.
@@ -327,6 +329,7 @@ impl Default for ClientSettings {
             local_reads: LocalReads::Off,
             retry_after_us: 700_000,
             give_up_after_us: REQUEST_TIMEOUT_US,
+            callers_timeout_us: None,
             raised_timeout: None,
             max_pending: 32_768,
             max_pending_bytes: 16 << 20,

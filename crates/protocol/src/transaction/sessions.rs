@@ -50,6 +50,7 @@ impl<T> Sessions<T> {
             // The coordinator answers its callers in time by itself, and needs each step's true
             // outcome.
             give_up_after_us: u64::MAX / 2,
+            callers_timeout_us: Some(settings.give_up_after_us),
             hint_slots: settings.hint_slots / 64,
             ..settings.clone()
         };
@@ -67,6 +68,7 @@ impl<T> Sessions<T> {
         self.forwarder.settings_mut().follow(live);
         self.plain.settings_mut().follow(live);
         let steps = self.steps.settings_mut();
+        steps.callers_timeout_us = Some(live.request_timeout_us);
         steps.follow(&LiveSettings {
             request_timeout_us: steps.give_up_after_us,
             raised_timeout: None,
