@@ -15,8 +15,8 @@ the records behind it had been synced.
 The newest file of each of the log's queues, and the store's manifest, are read before recovery, and
 put back if the folder is found damaged.
 
-That does not cover tables which RocksDB deletes because a damaged manifest no longer names them. We
-have not shown that case, nor ruled it out.
+That does not cover tables which RocksDB deletes because a damaged manifest no longer names them. That
+is [D1952](D1952-damaged-manifest-deletes-tables.md).
 
 ## The test
 
