@@ -165,6 +165,7 @@ repository.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
 - [cost-of-the-fixes](cost-of-the-fixes.md): b542b10 measured against the code with its bugs fixed.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
+- [leads-after-0.4.0](leads-after-0.4.0.md): suspected bugs, and where the checks fall short.
 - [time-of-the-tests](time-of-the-tests.md): where `./test` spent its time, and what was cut.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.

@@ -1,0 +1,50 @@
+# Leads and debts from the fixes to 0.4.0
+
+The open bugs are in [the known issues](../docs/known-issues.md). This page has what was only
+suspected, and where the checks of the fixes fall short.
+
+## Leads that nobody has shown
+
+- A restarted peer's answer to a probe releases held requests, though its timestamp proves nothing.
+  One fast oscillator drags its peers' `Uptime` forward. With short timeouts, the deadline's margin
+  is under a one-way trip. The session of transactions' steps never forgets a leap of a clock.
+- A put-back is dropped after `RENAME`, or if its tag stays closed by `restore --match` for long.
+- A lost reply may make `--match` restore a tag twice. Of two at once, one fails after two minutes.
+  `status` does not show a closed tag. `backup --to FILE` replaces a file that takes that name
+  meanwhile. `shard move` and `node add` report success when a later change supersedes them.
+- Another program's RocksDB in `store/` is still deleted if it has no table yet.
+- A node on an old disk may overwrite its `.cluster` note with fewer revocations.
+- A missing blob file goes unnoticed until it is read, so `status --wait` may count that follower.
+  `trust-disks` exits 0 after a majority was wiped. `ONCE t PX 1.5 EXEC` leaves its block open.
+- With a timeout over 12 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
+- `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over
+  the same client's next one.
+- Not tried: a crash just before a clean stop is resumed, custodians that share only some shards,
+  and `--lost` beside 0.4.0.
+
+## What 0.4.0 did, and this release does not
+
+- The tools of 0.4.0 cannot read a finalized cluster's status, since it names the version 0.5.
+- `ONCE token FCALL` of a missing function spends its token, so loading it and repeating fails.
+- A change of functions takes 12.8 s before finalizing, and while a node has just fallen silent.
+- A timed-out pop on a busy queue can be answered over a second late.
+
+## Tests that became weaker
+
+Second readers found that these are not as strict as before.
+
+- The simulator's operator empties a waiting old disk where the run used to fail, since seed 375.
+  It also names running nodes as lost, which the real command refuses.
+- Schedules with freezes are always finalized, so none has a freeze during an upgrade.
+- Two tests of full disks were given more room: see [O1851](bugs/O1851-full-disks-refuse-too-much.md).
+- One case of the drifting minority went from 19% to the promised 0.1%.
+- `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
+  forms now, so it could use the default again.
+
+## Tests that are missing
+
+- The closed tag of `restore --match`, and the leader's serving of waiters, have no scenario or
+  deliberate break.
+- D1409, O1432, W1219, H1806 and H1807 have only their reproducers.
+- Most new tests with processes were repeated only some dozens of times.
+- The experiment `upgrade` sends no batches, functions or pops. Outside tests did.
