@@ -165,6 +165,11 @@ impl Disk {
         self.log.lsn()
     }
 
+    /// Syncs what has been submitted, refuses every later change, and gives the last LSN. Blocks.
+    pub fn end_log(&self) -> Result<u64, StorageError> {
+        self.log.end()
+    }
+
     /// One of the node's own small values.
     pub fn get(&self, key: &str) -> Option<Vec<u8>> {
         self.log.value(key)

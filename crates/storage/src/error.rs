@@ -21,6 +21,9 @@ pub enum StorageError {
     /// The folder was written by a version of the program with another format.
     #[error("{0}")]
     Format(String),
+    /// See [`crate::Disk::end_log`].
+    #[error("this node is stopping")]
+    Ended,
 }
 
 impl StorageError {

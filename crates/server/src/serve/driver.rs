@@ -5,7 +5,7 @@
 //! gives it ticks and events, carries out its actions in order, and publishes what it knows.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use onetrip_commands::restore::GateState;
@@ -167,11 +167,9 @@ impl Driver {
         if self.node.stop_note(now_us, disk.lsn()).is_none() {
             return;
         }
-        // An empty save is synced after all that the replicas have left in the log's queue.
-        let (done, synced) = mpsc::channel();
-        disk.save(Vec::new(), move || _ = done.send(()));
-        if synced.recv().is_ok()
-            && let Some(note) = self.node.stop_note(now_us, disk.lsn())
+        // Others write to the log beside the replicas, and one more batch would void the note.
+        if let Ok(lsn) = disk.end_log()
+            && let Some(note) = self.node.stop_note(now_us, lsn)
             && let Err(error) = self.folder.save_stop_note(&note)
         {
             tracing::warn!(%error, "cannot save the note of a clean stop");

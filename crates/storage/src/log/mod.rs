@@ -284,8 +284,22 @@ impl Log {
     pub fn commit(&self, changes: Vec<Change>) -> Result<(), StorageError> {
         let (done, wait) = mpsc::sync_channel(1);
         self.submit(changes, Box::new(move || done.send(()).expect("the caller is waiting")));
-        wait.recv()
-            .map_err(|_| self.shared.alarm.check().expect_err("only a failure drops a waiter"))
+        wait.recv().map_err(|_| self.why_refused())
+    }
+
+    pub fn end(&self) -> Result<u64, StorageError> {
+        let ((done, wait), shared) = (mpsc::sync_channel(1), self.shared.clone());
+        // The writer itself calls this, so no batch is under way.
+        let end = move || {
+            shared.refuse_changes();
+            done.send(()).expect("the caller is waiting");
+        };
+        self.submit(Vec::new(), Box::new(end));
+        wait.recv().map(|()| self.lsn()).map_err(|_| self.why_refused())
+    }
+
+    fn why_refused(&self) -> StorageError {
+        self.shared.alarm.check().err().unwrap_or(StorageError::Ended)
     }
 
     pub fn stopwatch(&self) -> &Stopwatch {

@@ -77,7 +77,7 @@ pub struct Queue {
     pub bytes: usize,
     /// The most that any of the changes gives up.
     pub release: Release,
-    /// The log is being dropped or has failed. Nothing more is accepted.
+    /// The log has ended, is being dropped or has failed. Nothing more is accepted.
     pub closed: bool,
 }
 
@@ -99,6 +99,12 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Drops what is queued, and all that is submitted later.
+    pub fn refuse_changes(&self) {
+        *self.queue.lock() = Queue { closed: true, ..Queue::default() };
+        self.has_room.notify_all();
+    }
+
     /// Blocks until a batch of this size may be written. A removal cannot overtake the saves before
     /// it, so it lifts a hold for them too. Only closing the log ends the wait for room.
     pub fn wait_for_room(&self, bytes: usize, release: Release) {

@@ -21,7 +21,7 @@ use super::engine::RaftEntry;
 use super::history::{History, Holds};
 use super::purging::GroupSizes;
 use super::segments::{Segments, Span};
-use super::shared::{Change, Queue, Release, ShardSave, Shared, Synced};
+use super::shared::{Change, Release, ShardSave, Shared, Synced};
 use super::watermarks::LsnWatermark;
 use crate::{CellsId, StorageError};
 
@@ -360,8 +360,7 @@ impl Writer {
 /// However the writer ends, nobody is left waiting for it.
 impl Drop for Writer {
     fn drop(&mut self) {
-        *self.shared.queue.lock() = Queue { closed: true, ..Queue::default() };
-        self.shared.has_room.notify_all();
+        self.shared.refuse_changes();
     }
 }
 

@@ -272,3 +272,16 @@ fn a_removal_gets_through_a_log_that_is_held() {
     disk.hold_writes(false);
     assert_eq!(left, []);
 }
+
+#[test]
+fn a_log_that_has_ended_opens_at_the_lsn_that_it_gave() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    disk.put("before", b"kept").unwrap();
+    let lsn = disk.end_log().unwrap();
+    assert!(matches!(disk.put("after", b"late"), Err(onetrip_storage::StorageError::Ended)));
+    drop(disk);
+    let disk = open(dir.path());
+    assert_eq!(disk.lsn(), lsn);
+    assert_eq!((disk.get("before"), disk.get("after")), (Some(b"kept".into()), None));
+}

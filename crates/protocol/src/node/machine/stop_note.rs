@@ -43,7 +43,7 @@ struct Custodian {
 
 impl Node {
     /// What to leave on the disk, if anything. Call it once the replicas have stopped for good and
-    /// all their saves are synced, with the log's sequence number.
+    /// the log has ended, with its last sequence number.
     pub fn stop_note(&self, now_us: u64, lsn: u64) -> Option<StopNote> {
         let is_sure = self.doubted.is_empty() || broken(Break::DoubtedLeavesNote);
         if self.phase != Phase::Running
