@@ -46,7 +46,13 @@ pub fn found_nothing(reply: &Bytes) -> bool {
     reply.len() == 1 && matches!(Reply::decode(reply), Reply::Nil | Reply::NilArray)
 }
 
-/// What a leader answers to a first try that it has not run, since others wait for the elements.
+/// Whether it is that of a try which has taken no element, and has left its token unused.
+pub fn took_nothing(reply: &Bytes) -> bool {
+    found_nothing(reply) || *reply == DEFERRED.encode()
+}
+
+/// The answer to a try that may not take the elements that it finds. Either others wait for them,
+/// or the try is [narrowed] and an earlier key of its pop has some too.
 pub const DEFERRED: Reply = Reply::Int(0);
 
 /// What a token keeps once its wait has ended with no element. It differs from [`found_nothing`],
@@ -80,8 +86,8 @@ pub fn answer_of(reply: &Bytes) -> Reply {
     Some(Terms::split(reply).1).filter(|it| *it != ENDED).unwrap_or(Reply::NilArray)
 }
 
-/// The same try, for a waiter whose turn has come at `source`. It looks at no other key, and takes
-/// another type there for no element. It needs version 0.5.
+/// The same try, for a waiter whose turn has come at `source`. It pops from no other key, and
+/// takes another type for no element. It needs version 0.5.
 pub fn narrowed(attempt: &Command, source: &Source) -> Command {
     let mut program = attempt.program.to_vec();
     program.put_bytes(source.name());

@@ -93,7 +93,7 @@ pub struct Program<'a> {
     /// It is a blocking pop that leaves a loan, or the block that puts that pop's elements back.
     /// See [`crate::blocking`].
     pub has_loan: bool,
-    /// It is a blocking pop that has waited, and looks at no other key than this. The name follows
+    /// It is a blocking pop that has waited, and pops from no other key than this. The name follows
     /// the calls.
     pub only_source: Option<&'a [u8]>,
     /// For a block with a token: a hash of its commands as the application sent them.

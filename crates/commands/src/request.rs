@@ -55,7 +55,7 @@ pub fn run<'a>(
 
     let waits = !program.is_block
         && matches!(&program.calls[0], Call::Run(spec, _) if spec.blocks())
-        && blocking::found_nothing(&reply);
+        && blocking::took_nothing(&reply);
     if !waits && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
         token::keep_reply(slot, &fingerprint, &reply, timer);
     }

@@ -3,7 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Answer, Pop, Scope};
-use crate::blocking::Terms;
+use crate::blocking::{DEFERRED, Terms};
 use crate::program::{Call, Program, malformed};
 use crate::{Reply, limits};
 
@@ -26,6 +26,11 @@ fn try_pop<'w>(program: &'w Program, mut pop: Pop<'w>, scope: &mut Scope) -> Ans
         let wanted = if pop.is_of_sorted_sets() { "zset" } else { "list" };
         if scope.slot(source)?.header.value.type_name() != wanted {
             return Ok(Reply::NilArray);
+        }
+        for &earlier in pop.sources().iter().take_while(|&key| key != source) {
+            if scope.slot(earlier)?.header.value.type_name() == wanted {
+                return Ok(DEFERRED);
+            }
         }
         if let Pop::First { keys, .. } = &mut pop {
             *keys = std::slice::from_ref(source);

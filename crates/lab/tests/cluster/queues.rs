@@ -204,6 +204,34 @@ fn a_waiter_is_served_before_a_block_that_replaces_its_element() {
 }
 
 #[test]
+fn a_waiter_takes_from_no_key_while_an_earlier_one_has_an_element() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let producer = &mut cluster.client(node);
+    // Which of the two offers comes first is a matter of chance.
+    for [first, second] in [["{q}a", "{q}b"], ["a", "b"], ["b", "a"]].repeat(5) {
+        let mut waiter = block(&cluster, node, second, &format!("BLPOP {first} {second} 0"));
+        let [urgent, other] = [first, second].map(|key| format!("RPUSH {key} job"));
+        say(producer, &["MULTI", &urgent, &other, "EXEC"]);
+        assert_eq!(answer(&mut waiter), format!(r#"[{first:?}, "job"]"#));
+        assert_eq!(producer.call(&["DEL", first, second]).unwrap(), Value::Int(1));
+    }
+}
+
+#[test]
+fn an_element_that_a_waiter_passes_over_goes_to_the_next_waiter() {
+    let cluster = lost_waiters::start();
+    for [first, second] in [["{q}a", "{q}b"], ["a", "b"], ["b", "a"]].repeat(2) {
+        let pops = [format!("BLPOP {first} {second} 0"), format!("BLPOP {second} 0")];
+        let mut waiters = pops.map(|pop| block(&cluster, FAR, second, &pop));
+        let [urgent, other] = [first, second].map(|key| format!("RPUSH {key} job"));
+        say(&mut cluster.client(LEADER), &["MULTI", &urgent, &other, "EXEC"]);
+        let expected = [first, second].map(|key| format!(r#"[{key:?}, "job"]"#));
+        assert_eq!(waiters.each_mut().map(answer), expected);
+    }
+}
+
+#[test]
 fn a_pop_ends_although_its_key_always_has_an_element_on_offer() {
     const WAITERS: u64 = 300;
     let cluster = lost_waiters::start();

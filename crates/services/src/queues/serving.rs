@@ -291,12 +291,12 @@ impl Queues {
             }
             pending = self.submit(state.counters[&wait.source].stream, &wait, line.heard_until());
         };
-        // The leader's own run may have come after the one that has found nothing.
+        // The leader's own run may have come after the one that has taken nothing.
         let was_run = is_shown && !self.node.host.awaited().remove_try(&wait.source, id);
-        let reply = reply.filter(|reply| !(was_run && blocking::found_nothing(reply)));
+        let reply = reply.filter(|reply| !(was_run && blocking::took_nothing(reply)));
         self.end_pop(id, &wait, changes, reply.as_ref());
         // The waiter's node may stay out of reach for longer than the token is kept.
-        if let Some(reply) = reply.filter(|reply| !blocking::found_nothing(reply))
+        if let Some(reply) = reply.filter(|reply| !blocking::took_nothing(reply))
             && !line.is_all_received().await
         {
             let receipt = blocking::receipt(&wait.attempt, wait.since, &Reply::decode(&reply));
@@ -309,8 +309,10 @@ impl Queues {
         let queue = &mut state.counters.get_mut(&wait.source).expect("its pop has kept it").queue;
         queue.end_pop();
         match reply {
-            Some(reply) if blocking::found_nothing(reply) => {
-                queue.note_found(0, changes);
+            Some(reply) if blocking::took_nothing(reply) => {
+                if blocking::found_nothing(reply) {
+                    queue.note_found(0, changes);
+                }
                 if let Some(waiter) = state.waiters.get(&id) {
                     queue.join((wait.since, id));
                     if waiter.is_asked_first {
