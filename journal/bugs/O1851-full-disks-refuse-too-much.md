@@ -5,7 +5,8 @@ This bug is open, and came with [the account of the room](../full-disks.md).
 ## How it shows
 
 A test of the fixes for full disks found `BLMOVE` and a one-byte `ONCE token GET` refused. With 5
-MiB free, a `DEL` got `UNKNOWN` and a read got `TRYAGAIN`. 0.4.0 served all of these.
+MiB free, a `DEL` got `UNKNOWN` and a read got `TRYAGAIN`. A second test found batches of reads
+refused. 0.4.0 served all of these.
 
 ## The cause
 
@@ -20,4 +21,4 @@ Then give those tests their former sizes.
 
 ## The test
 
-The three programs `known-issues/slow/O1851-*`, which are expected to fail.
+The four programs `known-issues/slow/O1851-*`, which are expected to fail.
