@@ -168,11 +168,17 @@ impl Fencer {
                 _ => {}
             }
         }
+        // A voter that has stopped may resume, and be needed in place of one that is stopping.
+        let is_stopping = |id: ReplicaId| {
+            core.settings.version.has(Version::V0_5)
+                && cx.surroundings.health.condition(id.node()) == Condition::Leaving
+        };
         for &id in members.voters.iter().chain(&members.outgoing) {
             // Of several that have died together, the farthest seems to work for longest.
             let remains = |it: ReplicaId| {
                 it != id
                     && !next.barred.contains(&it)
+                    && !is_stopping(it)
                     && works(core, group.followers, it)
                     && self.seen_us.get(&it).is_some_and(|&at| !core.ended.is_after(it.node(), at))
             };
