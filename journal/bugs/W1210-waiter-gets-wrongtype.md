@@ -11,7 +11,8 @@ Each try looked at all the keys again.
 
 ## The fix
 
-A try that follows an offer looks only at the offered key.
+A try that follows an offer passes over keys of another type. At first it looked only at the offered
+key, which caused [W2100](W2100-waiter-passes-over-an-earlier-key.md).
 
 ## The test
 

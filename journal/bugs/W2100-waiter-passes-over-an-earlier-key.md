@@ -13,17 +13,22 @@ offered. The tries of two offers can run in either order.
 
 ## The fix
 
-Such a try takes nothing if an earlier key of its pop has elements. The waiter keeps its place, and
-the offered key is not taken for empty. Letting the try pop from the earlier key would have got it
-ahead of that key's older waiters.
+A try pops from the first of its keys that has an element, as in 0.4.0, and passes over keys of
+another type. A leader also makes no second offer to a pop that has one open. Otherwise a trickle of
+jobs on the first key kept the last few jobs of the second from idle workers.
+
+We first had the try take nothing while an earlier key had elements. An outside test of that showed
+that a trickle then starved the second key altogether, and that younger waiters got ahead.
 
 ## The test
 
-`a_waiter_takes_from_no_key_while_an_earlier_one_has_an_element` and
-`an_element_that_a_waiter_passes_over_goes_to_the_next_waiter` both failed without the fix.
+These failed without the fix:
+
+- `a_waiter_takes_from_no_key_while_an_earlier_one_has_an_element`
+- `an_element_that_a_waiter_passes_over_goes_to_the_next_waiter`
+- `a_trickle_on_the_first_key_of_idle_waiters_does_not_starve_their_second`
 
 ## The cost
 
-If two of a waiter's keys are filled at about the same time, the later key's element can need a
-second offer. After a block that fills both, the waiter gets the element of the key that it named
-first, as in 0.4.0. Redis gives it that of the key that was filled first.
+A waiter can again take an element that is on offer to another, which is
+[W2105](W2105-waiters-for-several-keys-out-of-turn.md).

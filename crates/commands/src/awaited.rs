@@ -70,7 +70,7 @@ impl Awaited {
         slots: &[Slot],
         now_ms: u64,
     ) -> Option<Overtaken> {
-        let mut changed = slots.iter().filter(|slot| slot.changed && program.only_source.is_none());
+        let mut changed = slots.iter().filter(|slot| slot.changed && !program.has_waited);
         changed.find_map(|slot| {
             let [before, after] = [slot.stored(), &slot.header].map(|it| lengths_of(&it.value));
             if after == [0; 2] && slot.exists() && slot.header.has_fresh_loan(now_ms) {

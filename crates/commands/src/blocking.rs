@@ -17,7 +17,6 @@ use crate::meter::Meter;
 use crate::op::Form;
 use crate::ops::{self, Pop};
 use crate::table::Verb;
-use crate::wire::Put;
 use crate::{Command, Key, Moment, Once, Op, Reply, Watch, limits, program, sha1_hex};
 
 /// How long a [receipt] is kept.
@@ -46,13 +45,7 @@ pub fn found_nothing(reply: &Bytes) -> bool {
     reply.len() == 1 && matches!(Reply::decode(reply), Reply::Nil | Reply::NilArray)
 }
 
-/// Whether it is that of a try which has taken no element, and has left its token unused.
-pub fn took_nothing(reply: &Bytes) -> bool {
-    found_nothing(reply) || *reply == DEFERRED.encode()
-}
-
-/// The answer to a try that may not take the elements that it finds. Either others wait for them,
-/// or the try is [narrowed] and an earlier key of its pop has some too.
+/// What a leader answers to a first try that it has not run, since others wait for the elements.
 pub const DEFERRED: Reply = Reply::Int(0);
 
 /// What a token keeps once its wait has ended with no element. It differs from [`found_nothing`],
@@ -86,14 +79,12 @@ pub fn answer_of(reply: &Bytes) -> Reply {
     Some(Terms::split(reply).1).filter(|it| *it != ENDED).unwrap_or(Reply::NilArray)
 }
 
-/// The same try, for a waiter whose turn has come at `source`. It pops from no other key, and
-/// takes another type for no element. It needs version 0.5.
-pub fn narrowed(attempt: &Command, source: &Source) -> Command {
-    let mut program = attempt.program.to_vec();
-    program.put_bytes(source.name());
-    let mut program = program.into();
-    program::set_flag(&mut program, program::HAS_ONLY_SOURCE);
-    Command { program, ..attempt.clone() }
+/// The same try, for a waiter whose turn has come. It passes over keys of another type, and yields
+/// to no other waiter. It needs version 0.5.
+pub fn in_turn(attempt: &Command) -> Command {
+    let mut attempt = attempt.clone();
+    program::set_flag(&mut attempt.program, program::HAS_WAITED);
+    attempt
 }
 
 /// A token that every send of the pop has in common, for one `purpose`.

@@ -56,7 +56,7 @@ const MAY_SET_RESP: u8 = 64;
 const KNOWS_JOBS: u8 = 8;
 pub const IS_OF_0_5: u8 = 128;
 pub const HAS_LOAN: u8 = 16;
-pub const HAS_ONLY_SOURCE: u8 = 32;
+pub const HAS_WAITED: u8 = 32;
 
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
@@ -93,9 +93,8 @@ pub struct Program<'a> {
     /// It is a blocking pop that leaves a loan, or the block that puts that pop's elements back.
     /// See [`crate::blocking`].
     pub has_loan: bool,
-    /// It is a blocking pop that has waited, and pops from no other key than this. The name follows
-    /// the calls.
-    pub only_source: Option<&'a [u8]>,
+    /// It is a blocking pop [whose turn has come](crate::blocking::in_turn).
+    pub has_waited: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
     pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
@@ -208,7 +207,6 @@ impl<'a> Program<'a> {
             });
         }
         let text = &text[..text.len() - reader.0.len()];
-        let only_source = if flags & HAS_ONLY_SOURCE == 0 { None } else { Some(reader.bytes()?) };
         let whole = reader.0.is_empty() && (is_block || calls.len() == 1);
         whole.then_some(Program {
             is_block,
@@ -220,7 +218,7 @@ impl<'a> Program<'a> {
             knows_jobs: flags & KNOWS_JOBS != 0,
             is_of_0_5: flags & IS_OF_0_5 != 0,
             has_loan: flags & HAS_LOAN != 0,
-            only_source,
+            has_waited: flags & HAS_WAITED != 0,
             sent_hash,
             watches,
             text,

@@ -55,7 +55,7 @@ pub fn run<'a>(
 
     let waits = !program.is_block
         && matches!(&program.calls[0], Call::Run(spec, _) if spec.blocks())
-        && blocking::took_nothing(&reply);
+        && blocking::found_nothing(&reply);
     if !waits && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
         token::keep_reply(slot, &fingerprint, &reply, timer);
     }
@@ -65,7 +65,7 @@ pub fn run<'a>(
 /// An error here undoes the whole request.
 fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Answer {
     scope.meter.running()?;
-    if program.has_loan || program.only_source.is_some() {
+    if program.has_loan || program.has_waited {
         return lending::run(program, scope);
     }
     for (name, mark) in &program.watches {

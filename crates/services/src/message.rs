@@ -52,7 +52,7 @@ pub enum Answer {
     Elsewhere(Option<NodeId>),
     /// An element has come, and it is this waiter's turn.
     Offer,
-    /// The pop has taken nothing after all, and the waiter keeps its turn.
+    /// The pop has found nothing after all, and the waiter keeps its turn.
     Missed,
 }
 

@@ -3,11 +3,11 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Answer, Pop, Scope};
-use crate::blocking::{DEFERRED, Terms};
+use crate::blocking::Terms;
 use crate::program::{Call, Program, malformed};
 use crate::{Reply, limits};
 
-/// For a program that [has a loan](Program::has_loan) or [only one source](Program::only_source).
+/// For a program that [has a loan](Program::has_loan) or [has waited](Program::has_waited).
 pub fn run(program: &Program, scope: &mut Scope) -> Answer {
     let reply = match (&program.calls[..], &program.watches[..]) {
         ([Call::Run(spec, args)], []) if program.token_life_ms.is_some() => {
@@ -21,19 +21,14 @@ pub fn run(program: &Program, scope: &mut Scope) -> Answer {
     Ok(reply)
 }
 
-fn try_pop<'w>(program: &'w Program, mut pop: Pop<'w>, scope: &mut Scope) -> Answer {
-    if let Some(source) = &program.only_source {
+fn try_pop(program: &Program, mut pop: Pop, scope: &mut Scope) -> Answer {
+    if program.has_waited {
         let wanted = if pop.is_of_sorted_sets() { "zset" } else { "list" };
-        if scope.slot(source)?.header.value.type_name() != wanted {
-            return Ok(Reply::NilArray);
-        }
-        for &earlier in pop.sources().iter().take_while(|&key| key != source) {
-            if scope.slot(earlier)?.header.value.type_name() == wanted {
-                return Ok(DEFERRED);
+        while scope.slot(pop.sources()[0])?.header.value.type_name() != wanted {
+            match &mut pop {
+                Pop::First { keys, .. } if keys.len() > 1 => *keys = &keys[1..],
+                _ => return Ok(Reply::NilArray),
             }
-        }
-        if let Pop::First { keys, .. } = &mut pop {
-            *keys = std::slice::from_ref(source);
         }
     }
     let mut lender = None;

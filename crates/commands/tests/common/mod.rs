@@ -178,7 +178,7 @@ impl Shard {
         let pop = BlockingPop::new(ops(&[line]).remove(0)).unwrap();
         let mut attempt = pop.attempt(&Once::with_life(token.into(), 1000), self.moment()).unwrap();
         pop.lend(&mut attempt);
-        let reply = self.submit(&blocking::narrowed(&attempt, &pop.sources().last().unwrap()));
+        let reply = self.submit(&blocking::in_turn(&attempt));
         pop.undo(&attempt, &reply.encode(), 1000, self.now_ms).unwrap()
     }
 

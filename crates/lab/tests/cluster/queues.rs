@@ -231,19 +231,26 @@ fn an_element_that_a_waiter_passes_over_goes_to_the_next_waiter() {
     }
 }
 
-#[test]
-fn a_pop_ends_although_its_key_always_has_an_element_on_offer() {
-    const WAITERS: u64 = 300;
-    let cluster = lost_waiters::start();
-    let _waiters = Vec::from_iter((0..WAITERS).map(|_| {
+/// So many callers of `pop`, which waits for `q`, far from its leader.
+fn crowd(cluster: &TestCluster, count: u64, pop: &[&str]) -> Vec<Client> {
+    let waiters = Vec::from_iter((0..count).map(|_| {
         let mut waiter = cluster.client(FAR);
-        waiter.send(&["BLPOP", "q", "0"]);
+        waiter.send(pop);
         waiter.flush().unwrap();
         waiter
     }));
-    wait_for_blocked(&cluster, FAR, WAITERS);
-    let_news_spread(&cluster, FAR, "q");
-    let (mut producer, mut late) = (cluster.client(LEADER), cluster.client(LEADER));
+    wait_for_blocked(cluster, FAR, count);
+    let_news_spread(cluster, FAR, "q");
+    waiters
+}
+
+/// Whether `work` ends before a trickle of jobs for `q` has served nearly all its `waiters`.
+fn ends_beside_a_trickle(
+    cluster: &TestCluster,
+    waiters: u64,
+    work: impl FnOnce() + Send + 'static,
+) -> bool {
+    let mut producer = cluster.client(LEADER);
     let mut push = |count: u64| {
         producer.send(&["RPUSH", "q", "job"]);
         producer.flush().unwrap();
@@ -254,8 +261,30 @@ fn a_pop_ends_although_its_key_always_has_an_element_on_offer() {
         }
     };
     (0..8).for_each(&mut push);
-    let pop = thread::spawn(move || late.call(&["BLPOP", "q", "0.1"]).unwrap());
-    (8..WAITERS - 8).take_while(|_| !pop.is_finished()).for_each(push);
-    assert!(pop.is_finished(), "it waits for all who are ahead of it");
-    pop.join().unwrap();
+    let work = thread::spawn(work);
+    (8..waiters - 8).take_while(|_| !work.is_finished()).for_each(push);
+    work.is_finished() && work.join().is_ok()
+}
+
+#[test]
+fn a_pop_ends_although_its_key_always_has_an_element_on_offer() {
+    const WAITERS: u64 = 300;
+    let cluster = lost_waiters::start();
+    let _waiters = crowd(&cluster, WAITERS, &["BLPOP", "q", "0"]);
+    let mut late = cluster.client(LEADER);
+    let pop = move || _ = late.call(&["BLPOP", "q", "0.1"]).unwrap();
+    assert!(ends_beside_a_trickle(&cluster, WAITERS, pop), "it waits for all who are ahead of it");
+}
+
+#[test]
+fn a_trickle_on_the_first_key_of_idle_waiters_does_not_starve_their_second() {
+    const WAITERS: u64 = 300;
+    let cluster = lost_waiters::start();
+    let _waiters = crowd(&cluster, WAITERS, &["BLPOP", "q", "{q}:low", "0"]);
+    let mut other = cluster.client(LEADER);
+    let is_taken = ends_beside_a_trickle(&cluster, WAITERS, move || {
+        other.call(&["RPUSH", "{q}:low", "job"]).unwrap();
+        while other.call(&["LLEN", "{q}:low"]).is_ok_and(|it| it != Value::Int(0)) {}
+    });
+    assert!(is_taken, "the job stays although most waiters are idle");
 }

@@ -1,6 +1,7 @@
 //! Serves the callers that wait for the keys of the shards which this node leads.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +63,8 @@ struct Waiter {
     wait: Wait,
     /// Otherwise its gateway speaks 0.4, and accepts every offer with each ping that it answers.
     is_asked_first: bool,
+    /// From an offer until its try has ended.
+    has_offer: bool,
     has_accepted: bool,
 }
 
@@ -77,6 +80,11 @@ struct Counter {
 impl Wait {
     fn token(&self) -> Key {
         self.attempt.keys.last().expect("a try has a token").clone()
+    }
+
+    /// The part of [`State::by_token`] that has all the places of its pop.
+    fn places(&self) -> RangeInclusive<(Key, WaiterId)> {
+        (self.token(), (0, 0))..=(self.token(), (u64::MAX, u64::MAX))
     }
 }
 
@@ -113,7 +121,10 @@ impl Queues {
         self.review(state, &wait.source);
         state.by_token.insert((wait.token(), id));
         let line = line.clone();
-        state.waiters.insert(id, Waiter { line, wait, is_asked_first, has_accepted: false });
+        state.waiters.insert(
+            id,
+            Waiter { line, wait, is_asked_first, has_offer: false, has_accepted: false },
+        );
     }
 
     pub fn handle_accept(&self, line: &Line, number: u64) {
@@ -210,9 +221,15 @@ impl Queues {
     /// Offers each element to a waiter, and runs the pops of those that have accepted, in turn.
     fn begin_pops(self: &Arc<Self>, state: &mut State, source: Source) {
         let Some(counter) = state.counters.get_mut(&source) else { return };
-        for (_, id) in counter.queue.begin_pops(|(_, id)| state.waiters[id].line.is_responsive()) {
+        // A pop takes from one key, so a second offer to it would keep an element from the others.
+        let is_free = |(_, id): &Place| {
+            let Waiter { line, wait, .. } = &state.waiters[id];
+            line.is_responsive()
+                && state.by_token.range(wait.places()).all(|(_, it)| !state.waiters[it].has_offer)
+        };
+        for (_, id) in counter.queue.begin_pops(is_free) {
             let waiter = state.waiters.get_mut(&id).expect("it was in line");
-            waiter.has_accepted = !waiter.is_asked_first;
+            (waiter.has_offer, waiter.has_accepted) = (true, !waiter.is_asked_first);
             if waiter.is_asked_first {
                 counter.offers.push_back((id, Uptime::now()));
                 waiter.line.send(&Message::Answer(id.1, Answer::Offer));
@@ -257,7 +274,7 @@ impl Queues {
             let left =
                 SUSPECT_AFTER.min(client.request_timeout()).saturating_sub(offered.elapsed());
             let until_ms = client.date_ms() + left.as_millis() as u64;
-            let attempt = blocking::narrowed(&wait.attempt, &wait.source);
+            let attempt = blocking::in_turn(&wait.attempt);
             self.node.host.awaited().add_try(&wait.source, id, attempt, until_ms);
         }
         is_shown
@@ -266,7 +283,7 @@ impl Queues {
     /// Its deadline counts from a time after which the caller was still waiting.
     fn submit(&self, stream: StreamId, wait: &Wait, offered: Uptime) -> Pending {
         let attempt = match self.node.client.version().has(Version::V0_5) {
-            true => blocking::narrowed(&wait.attempt, &wait.source),
+            true => blocking::in_turn(&wait.attempt),
             false => wait.attempt.clone(),
         };
         self.node.client.submit_on_at(stream, attempt, Sent::after(offered))
@@ -291,12 +308,12 @@ impl Queues {
             }
             pending = self.submit(state.counters[&wait.source].stream, &wait, line.heard_until());
         };
-        // The leader's own run may have come after the one that has taken nothing.
+        // The leader's own run may have come after the one that has found nothing.
         let was_run = is_shown && !self.node.host.awaited().remove_try(&wait.source, id);
-        let reply = reply.filter(|reply| !(was_run && blocking::took_nothing(reply)));
+        let reply = reply.filter(|reply| !(was_run && blocking::found_nothing(reply)));
         self.end_pop(id, &wait, changes, reply.as_ref());
         // The waiter's node may stay out of reach for longer than the token is kept.
-        if let Some(reply) = reply.filter(|reply| !blocking::took_nothing(reply))
+        if let Some(reply) = reply.filter(|reply| !blocking::found_nothing(reply))
             && !line.is_all_received().await
         {
             let receipt = blocking::receipt(&wait.attempt, wait.since, &Reply::decode(&reply));
@@ -309,11 +326,10 @@ impl Queues {
         let queue = &mut state.counters.get_mut(&wait.source).expect("its pop has kept it").queue;
         queue.end_pop();
         match reply {
-            Some(reply) if blocking::took_nothing(reply) => {
-                if blocking::found_nothing(reply) {
-                    queue.note_found(0, changes);
-                }
-                if let Some(waiter) = state.waiters.get(&id) {
+            Some(reply) if blocking::found_nothing(reply) => {
+                queue.note_found(0, changes);
+                if let Some(waiter) = state.waiters.get_mut(&id) {
+                    waiter.has_offer = false;
                     queue.join((wait.since, id));
                     if waiter.is_asked_first {
                         waiter.line.send(&Message::Answer(id.1, Answer::Missed));
@@ -322,8 +338,7 @@ impl Queues {
             }
             Some(reply) => {
                 self.dismiss(state, id, Answer::Served(reply.clone()));
-                let sends = (wait.token(), (0, 0))..=(wait.token(), (u64::MAX, u64::MAX));
-                while let Some(&(_, repeat)) = state.by_token.range(sends.clone()).next() {
+                while let Some(&(_, repeat)) = state.by_token.range(wait.places()).next() {
                     self.have_rejoin(state, repeat);
                 }
             }

@@ -1,6 +1,6 @@
 //! Takes a blocking pop from its first try to its answer, on its caller's node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -246,20 +246,17 @@ impl Call {
         &mut self,
         deferred_at: Uptime,
     ) -> Result<Result<Bytes, Error>, Interruption> {
-        let (sent, mut out_of_turn) = (Sent::after(Uptime::now()), VecDeque::new());
+        let (sent, mut attempt) = (Sent::after(Uptime::now()), self.attempt.clone());
         while self.client().check_deadline(sent).is_ok()
             && !(self.is_in_doubt() && self.unused_at.elapsed() >= self.life())
             && self.caller.may_take().await
         {
-            let source = out_of_turn.pop_front();
-            let narrowed = source.as_ref().map(|it| blocking::narrowed(&self.attempt, it));
-            match self.try_now(narrowed.unwrap_or_else(|| self.attempt.clone()), sent).await? {
-                Ok(reply) if blocking::found_nothing(&reply) && source.is_some() => {}
+            match self.try_now(attempt.clone(), sent).await? {
                 Ok(reply) if blocking::found_nothing(&reply) => return Err(Interruption::TimedOut),
                 Ok(reply) if reply == blocking::DEFERRED.encode() => {
                     match deferred_at.elapsed() < SUSPECT_AFTER {
                         true => sleep(RETRY_AFTER).await,
-                        false => out_of_turn.extend(self.request.pop.sources()),
+                        false => attempt = blocking::in_turn(&attempt),
                     }
                 }
                 Ok(reply) => return Ok(Ok(reply)),

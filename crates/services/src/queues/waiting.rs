@@ -28,7 +28,7 @@ const MAY_HAVE_MISSED_RESTORE: &str = "this node was out of touch as the wait be
 enum News {
     /// An element has come. The place was taken at that time. Dropping the sender declines.
     Offer(Uptime, oneshot::Sender<()>),
-    /// The try of an accepted offer has taken nothing.
+    /// The try of an accepted offer has found nothing.
     Missed,
     /// The place is lost, and is being taken again.
     Lost,
