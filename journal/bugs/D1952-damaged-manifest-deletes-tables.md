@@ -1,21 +1,25 @@
-# D1952: a damaged manifest has RocksDB delete intact tables
+# D1952: A damaged manifest has RocksDB delete intact tables
 
-This bug is open.
-
-## How it shows
+## How it showed
 
 A test of the fix for [D1519](D1519-refused-start-cuts-the-log.md) zeroed one sector of a lone
 node's manifest. The start was refused, and of 250 values in the folder 159 were left.
 
 ## The cause
 
-The manifest is cut at the bad record, as after a power cut. RocksDB then deletes the tables that it
-no longer names, before the node finds that its log does not reach back so far.
+The manifest was cut at the bad record, as after a power cut. RocksDB then deleted the tables that
+it no longer named, before the node found that its log did not reach back so far.
 
-## What might fix it
+## The fix
 
-Link the tables aside whenever the manifest is cut, until every replica has opened.
+A start first opens the store only to read it, and checks that the log reaches back to each
+replica's state. Linking the tables aside whenever we cut the manifest would have missed one that
+was short already.
 
 ## The test
 
-`known-issues/slow/D1952-damaged-manifest-deletes-the-only-tables.py`, which is expected to fail.
+`a_manifest_that_goes_back_further_than_the_log_costs_no_file`, in the tests of storage.
+
+## The cost
+
+Each start reads the manifest twice.

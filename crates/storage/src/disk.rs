@@ -28,7 +28,7 @@ use crate::store::{Store, Threads};
 use crate::watchdog::Probe;
 use crate::{
     CellsId, CellsView, DiskSettings, DiskStats, Frozen, Holds, LogPage, OnFailure, ShardSave,
-    Staged, StorageError, Watcher, delete_scheduler, folder,
+    Staged, StorageError, Watcher, delete_scheduler, folder, vetting,
 };
 
 /// An open data folder. Any thread may use it, and a call waits for the disk only if it says that
@@ -109,14 +109,10 @@ impl Disk {
         if !made && log.lsn() > 0 {
             return Err(StorageError::Corrupt("the format file is missing".into()));
         }
-        let store = Store::open(&dir.join("store"), made, settings, alarm.clone(), space.clone())?;
-        // RocksDB takes a manifest that was cut short for an older one, and forgets the later
-        // files. Or the store may be another log's, so nothing in it is deleted before this.
-        for (shard, record) in log.replicas() {
-            if record.has_state && !store.has_state(record.cells)? {
-                return Err(StorageError::Corrupt(format!("the store has lost shard {shard}")));
-            }
+        if made {
+            vetting::check_store(&dir.join("store"), &log)?;
         }
+        let store = Store::open(&dir.join("store"), made, settings, alarm.clone(), space.clone())?;
         let _store_threads = Threads::start(store.clone());
         let in_use: Vec<CellsId> = log.replicas().iter().map(|(_, record)| record.cells).collect();
         store.keep_only(&in_use, log.unused_cells())?;

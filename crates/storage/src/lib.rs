@@ -32,6 +32,7 @@ mod stats;
 mod stopped;
 mod store;
 mod temporary;
+mod vetting;
 mod watchdog;
 
 pub use alarm::OnFailure;

@@ -24,6 +24,12 @@ static int is_full(int fd) {
     return fd > 2 && fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && has("full");
 }
 
+/* A file with the sticky bit has a bad first sector. */
+static int read_fails(int fd, off_t at) {
+    struct stat file;
+    return fstat(fd, &file) == 0 && (file.st_mode & S_ISVTX) && at < 512;
+}
+
 #define FAIL_IF(condition, error, type, name, parameters, arguments) \
     type name parameters {                                           \
         if (condition) return errno = error, -1;                     \
@@ -35,3 +41,5 @@ FAIL_IF(sync_fails(), EIO, int, fdatasync, (int fd), (fd))
 FAIL_IF(is_full(fd), ENOSPC, ssize_t, write, (int fd, const void *from, size_t n), (fd, from, n))
 FAIL_IF(is_full(fd), ENOSPC, ssize_t, pwrite, (int fd, const void *from, size_t n, off_t at), (fd, from, n, at))
 FAIL_IF(is_full(fd), ENOSPC, ssize_t, pwrite64, (int fd, const void *from, size_t n, off64_t at), (fd, from, n, at))
+FAIL_IF(read_fails(fd, at), EIO, ssize_t, pread, (int fd, void *into, size_t n, off_t at), (fd, into, n, at))
+FAIL_IF(read_fails(fd, at), EIO, ssize_t, pread64, (int fd, void *into, size_t n, off64_t at), (fd, into, n, at))

@@ -1,7 +1,7 @@
 //! Disks that forget, lie or fail.
 
 use std::fs::{self, File};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -276,4 +276,29 @@ fn a_failed_fsync_is_never_acknowledged() {
 #[test]
 fn a_full_disk_is_never_acknowledged() {
     BadDisks::start().assert_nodes_stop_and_say("full", "No space left on device");
+}
+
+#[test]
+fn a_bad_sector_is_damage_but_a_disk_that_fails_everywhere_keeps_its_data() {
+    let BadDisks { mut cluster, flags: _flags } = BadDisks::start();
+    assert!(cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "1"]).is_ok());
+    cluster.assert_settles();
+    cluster.expect_to_end(&["eu-1"]);
+    cluster.apply(Fault::kill(["eu-1"]));
+    let data = cluster.node("eu-1").data;
+    let spoil = |ending: &str| {
+        for file in fs::read_dir(data.join("store")).unwrap().map(|it| it.unwrap().path()) {
+            let mode = if file.to_string_lossy().ends_with(ending) { 0o1600 } else { 0o600 };
+            fs::set_permissions(file, fs::Permissions::from_mode(mode)).unwrap();
+        }
+    };
+    spoil("");
+    cluster.apply(Fault::start(["eu-1"]));
+    eventually("it stops", || (cluster.node("eu-1").state == NodeState::Exited).then_some(()));
+    assert!(!disks::take_set_aside(&data));
+
+    spoil(".sst");
+    cluster.apply(Fault::start(["eu-1"]));
+    cluster.assert_settles();
+    assert!(disks::take_set_aside(&data));
 }

@@ -54,6 +54,12 @@ impl FailStop {
     pub fn storage_failed(&self, error: StorageError) -> ! {
         match error {
             StorageError::Corrupt(_) => self.set_aside(error),
+            StorageError::Io(ref why)
+                if self.has_other_copies
+                    && let Some(place) = super::bad_sector::find(self.folder.path(), why) =>
+            {
+                self.set_aside(format_args!("the disk has a bad sector, at {place}"))
+            }
             _ => self.fail(error),
         }
     }

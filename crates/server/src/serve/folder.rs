@@ -382,7 +382,9 @@ mod tests {
         let half_made =
             ["log/LOCK", "log/0000000000000001.raftlog", "store/000001.dbtmp", "FORMAT.new"];
         assert!(opens(&half_made));
-        for foreign in ["README", "store/receipts.db", "store/2024.log", "log/game.log"] {
+        for foreign in
+            ["README", "store/receipts.db", "store/2024.log", "store/000004.log", "log/game.log"]
+        {
             assert!(!opens(&[&half_made[..], &[foreign]].concat()), "{foreign}");
         }
         assert!(!opens(&["node", "npm"]));

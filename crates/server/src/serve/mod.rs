@@ -8,6 +8,7 @@
 //! ```
 
 mod announce;
+mod bad_sector;
 mod check;
 mod dispatcher;
 mod driver;

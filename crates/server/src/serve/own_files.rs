@@ -21,7 +21,10 @@ pub fn is_a_nodes(folder: &Path, names: &[PathBuf]) -> io::Result<bool> {
         let is_ours = match name.to_str().unwrap_or_default().trim_end_matches(".new") {
             NODE_FILE | REPAIR_PASSWORD | "FORMAT" | "DAMAGED" | "stopped" => true,
             "log" => file_names(&folder.join(name))?.iter().all(|name| is_of_the_log(name)),
-            "store" => file_names(&folder.join(name))?.iter().all(|name| is_of_the_store(name)),
+            "store" => {
+                let store = folder.join(name);
+                file_names(&store)?.iter().all(|name| is_of_the_store(&store, name))
+            }
             _ => false,
         };
         if !is_ours {
@@ -42,10 +45,12 @@ fn is_of_the_log(name: &str) -> bool {
     ["LOCK", "STAMP"].contains(&name) || is_numbered(name, &["raftlog", "rewrite", "spare"])
 }
 
-fn is_of_the_store(name: &str) -> bool {
+/// RocksDB's own log is off in our store, so one with something in it is another program's.
+fn is_of_the_store(store: &Path, name: &str) -> bool {
     ["CURRENT", "IDENTITY", "LOCK", "LOG"].contains(&name)
         || ["LOG.old.", "MANIFEST-", "OPTIONS-"].iter().any(|start| name.starts_with(start))
-        || is_numbered(name, &["blob", "dbtmp", "log", "sst"])
+        || is_numbered(name, &["blob", "dbtmp", "sst"])
+        || is_numbered(name, &["log"]) && store.join(name).metadata().is_ok_and(|it| it.len() == 0)
 }
 
 fn is_numbered(name: &str, kinds: &[&str]) -> bool {

@@ -55,7 +55,6 @@ use std::time::Duration;
 use std::{fs, io};
 
 use onetrip_protocol::replica::ApplyBatch;
-use onetrip_protocol::state::STATE_CELL;
 use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB, ReadOptions};
 
@@ -96,6 +95,8 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    /// One that `must_exist` has been opened as a [`ReadOnlyStore`] first, which mends its
+    /// manifest.
     pub fn open(
         dir: &Path,
         must_exist: bool,
@@ -111,9 +112,7 @@ impl Store {
             tuning::options(settings, &cache, bytes_written.clone(), io_priority.clone())?;
         let write_limit = WriteLimit::install(&mut options, settings);
         options.create_if_missing(!must_exist);
-        if must_exist {
-            manifest::prepare(dir)?;
-        } else {
+        if !must_exist {
             clear(dir).map_err(|error| StorageError::io("making the store", &error))?;
         }
         let headroom = Headroom::install(&mut options, space.unclaimed_bytes());
@@ -143,11 +142,6 @@ impl Store {
             unfinished: Mutex::default(),
             bytes_written,
         }))
-    }
-
-    /// Whether these cells have their state cell. Blocks.
-    pub fn has_state(&self, cells: CellsId) -> Result<bool, StorageError> {
-        Ok(self.db.rocks.get_pinned(cells.key(STATE_CELL))?.is_some())
     }
 
     /// Deletes what a crash left of removed replicas, and of staged cells that have no note.

@@ -1,7 +1,9 @@
 //! Reads a store that no node has open, without writing to it.
 
 use std::path::Path;
+use std::{fs, io};
 
+use rust_rocksdb::metadata::{FileType, LiveFilesStorageInfoOptions};
 use rust_rocksdb::{DB, Options, ReadOptions};
 
 use super::id::{CellsId, PREFIX_BYTES};
@@ -17,6 +19,24 @@ impl ReadOnlyStore {
         let mut options = Options::default();
         options.set_max_open_files(32);
         Ok(ReadOnlyStore(DB::open_for_read_only(&options, dir, false)?))
+    }
+
+    /// RocksDB looks for its tables when it opens, but for a blob file only when it needs a value.
+    pub fn check_blob_files(&self) -> Result<(), StorageError> {
+        let files = self.0.get_livefiles_storage_info(&LiveFilesStorageInfoOptions::new())?;
+        for file in files.iter().filter(|file| file.file_type() == FileType::BlobFile) {
+            let name = file.relative_filename_lossy();
+            match fs::metadata(self.0.path().join(&*name)) {
+                Ok(found) if found.len() >= file.size() => {}
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(StorageError::io(&format!("examining store/{name}"), &error));
+                }
+                _ => {
+                    return Err(StorageError::Corrupt(format!("store/{name} is missing or short")));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn get(&self, cells: CellsId, cell: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {

@@ -6,9 +6,10 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use onetrip_commands::Cells;
-use onetrip_protocol::replica::Store;
+use onetrip_protocol::codec;
 use onetrip_protocol::replica::raft::HardState;
-use onetrip_protocol::state::STATE_CELL;
+use onetrip_protocol::replica::{ApplyBatch, Store};
+use onetrip_protocol::state::{STATE_CELL, State};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -498,4 +499,47 @@ fn a_log_file_that_is_cut_short_while_the_disk_is_open_is_called_damaged() {
     File::options().write(true).open(path).unwrap().set_len(1000).unwrap();
     assert!(disk.read_log((0, cells), (1, BATCHES + 1), u64::MAX).is_err());
     assert!(matches!(heard.try_recv(), Ok(StorageError::Corrupt(_))));
+}
+
+/// RocksDB deletes the files that its manifest does not name.
+#[test]
+fn a_manifest_that_goes_back_further_than_the_log_costs_no_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, store) = (open(dir.path()), dir.path().join("store"));
+    let cells = found(&disk, 0);
+    save(&disk, 0, Save { entries: entries(1..=20, 1), ..Save::default() });
+    let store_through = |index| {
+        let mut state = State::default();
+        state.index = index;
+        let batch = ApplyBatch { index, state: codec::encode(&state), ..ApplyBatch::default() };
+        let (tell, progress) = mpsc::channel();
+        disk.apply_batch(cells, batch, Arc::new(move |it| _ = tell.send(it)));
+        progress.recv().unwrap();
+        disk.flush().unwrap();
+    };
+    store_through(5);
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim_end());
+    let older = fs::read(&manifest).unwrap();
+    store_through(15);
+    save(&disk, 0, Save { compact_log_below: Some(15), ..Save::default() });
+    drop(disk);
+    drop(open(copy_folder(dir.path()).path()));
+
+    for rest in [&[][..], &[0; 512]] {
+        fs::write(&manifest, [&older, rest].concat()).unwrap();
+        let copy = copy_folder(dir.path());
+        assert!(matches!(try_open(copy.path()), Err(StorageError::Corrupt(_))));
+        assert_eq!(files(&copy.path().join("store"), "sst").len(), files(&store, "sst").len());
+    }
+}
+
+#[test]
+fn a_blob_file_that_is_missing_or_short_is_noticed_before_anybody_reads_it() {
+    let (original, _) = folder_with_a_store();
+    let harms: [fn(PathBuf) -> std::io::Result<()>; 2] = [fs::remove_file, |it| fs::write(it, "")];
+    for harm in harms {
+        let dir = copy_folder(original.path());
+        harm(files(&dir.path().join("store"), "blob").remove(0)).unwrap();
+        assert!(matches!(try_open(dir.path()), Err(StorageError::Corrupt(_))));
+    }
 }
