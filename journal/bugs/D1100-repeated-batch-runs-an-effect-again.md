@@ -36,8 +36,18 @@ report, the repeats get UNKNOWN.
 
 ## Beside 0.4.0
 
-Its gateways take no turn. So a repeat runs an effect only if this node has been under version 0.5
-since before the first send. A node that starts under 0.5 assumes so. That is wrong only if, between
-two consecutive sends of one batch, a node of 0.4.0 is upgraded, the upgrade is finalized, and a
-node restarts again. The date of the finalizing in the cluster map would close that. A repeat that
-reaches a node of 0.4.0 still runs again.
+Its gateways take no turn. So a repeat runs an effect only if the upgrade was finalized before the
+first send. The cluster map has that date, since a node that starts later cannot tell by itself.
+
+A lone `ONCE token FCALL` from before the finalizing has a fingerprint of its library's text, which
+may be gone by its repeat. While such tokens may live, a call that does not match its token gets
+UNKNOWN and no final error. Another fingerprint would have failed its repeat at a node of 0.4.0.
+
+The test of both is `a_node_that_starts_after_the_finalizing_doubts_what_was_sent_before_it`.
+
+## What remains
+
+A repeat that reaches a node of 0.4.0 runs again. That node sends the very request that it would for
+a new FLUSHDB, so no other node can tell them apart, and both sends may meet only old nodes. Refusing
+all batched flushes during an upgrade would cover only first sends at new nodes. The test is in
+`known-issues/slow/`, and needs the programs of 0.4.0.

@@ -28,8 +28,8 @@ not publish the message, as in 0.4.0.
 
 ## What remains
 
-A WATCH with commands behind it still waits for every tag. Forty watched blocks in one batch took 3
-s in 0.4.0, and now need a repeat after 28.
+A WATCH waits only for its own tags, and holds back those, and all reads and scripts. An EXEC right
+behind it waits two round trips for its marks, where it waited one in 0.4.0.
 
 A kept read that alternates with commands on its own tag still suspends the connection for a round
 trip or two each time. It may settle its reply only once the earlier command has succeeded.

@@ -21,8 +21,10 @@ An answered EXEC is skipped at once.
 
 None.
 
-## What remains
+## Before an upgrade is finalized
 
-Until an upgrade is finalized, a repeat aborts each watched block that its first send did not reach,
-since that send may have met 0.4.0, which keeps no marks. The first send could settle that it keeps
-them, as it does for messages.
+A repeat used to abort each watched block that its first send had not reached, since that send may
+have met 0.4.0, which keeps no marks. It now takes a *late* mark, and asks the token of each command
+behind the WATCH before it sends that. The block is aborted only if one has an earlier send's reply.
+A note by the first send would not do, since a send in between may have met 0.4.0. The test is
+`before_the_finalizing_a_repeat_loses_only_a_watch_whose_read_has_run`.

@@ -22,5 +22,6 @@ a token.
 
 ## The cost
 
-A missing function under ONCE takes a round trip, and spends the token. A token from before the
+A missing function under ONCE takes a round trip, and spent the token until
+[O2600](O2600-missing-function-spends-its-token.md). A token from before the
 finalizing still matches only its own library.

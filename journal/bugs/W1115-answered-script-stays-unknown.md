@@ -12,12 +12,17 @@ The connection stored the script, once, and marked it as stored beforehand.
 ## The fix
 
 A task of the node stores it until it succeeds, for up to 16 MiB of scripts, and only then marks it.
-Under ONCE, an EVALSHA waits for that. A node that dies meanwhile still takes the script with it,
-and callers then get NOSCRIPT and send it again.
+Under ONCE, an EVALSHA waits for that. If the first try fails, or takes 2 s, the other nodes are
+given the script and try too, so that it outlives its node. That needs version 0.5.
+
+Answering UNKNOWN to an EVAL whose script is not stored would let one dead shard fail the scripts of
+all the others. So if all nodes restart before that shard is back, the script is forgotten, as it is
+in any restart of Redis.
 
 ## The test
 
-`a_script_becomes_known_though_its_first_storing_has_failed`.
+`a_script_becomes_known_though_its_first_storing_has_failed` and
+`a_script_becomes_known_though_its_node_dies_before_it_could_store_it`.
 
 ## The cost
 

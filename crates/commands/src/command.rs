@@ -123,8 +123,17 @@ impl Command {
     /// Answers 1 if a request has run under the ONCE `token` on the tag of `key`, and else 0.
     pub fn is_token_used(token: &[u8], key: &[u8]) -> Result<Command, Reply> {
         limits::check("the key's size in bytes", key.len(), limits::KEY_BYTES)?;
-        let keys = vec![token_key(Key::user(key).tag(), token)?];
-        Ok(Command { keys, read_only: true, program: Bytes::from_static(&[kind::TOKEN_USED]) })
+        Ok(Command::is_used(token_key(Key::user(key).tag(), token)?))
+    }
+
+    /// The same question about this request's own token, if it has one.
+    pub fn is_own_token_used(&self) -> Option<Command> {
+        self.keys.last().filter(|key| key.is_token()).cloned().map(Command::is_used)
+    }
+
+    fn is_used(token: Key) -> Command {
+        let program = Bytes::from_static(&[kind::TOKEN_USED]);
+        Command { keys: vec![token], read_only: true, program }
     }
 
     /// Keeps `reply` under a token on the tag of `key`, unless the token has one already. It

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -185,7 +186,12 @@ impl Libraries {
 
     /// What to run for FCALL, or FCALL_RO, with these [checked](check_key_count) arguments.
     /// The op keeps `in_use` alive.
-    pub fn call(&self, args: &[Bytes], is_read_only: bool, in_use: Arc<()>) -> Result<Op, Reply> {
+    pub fn call(
+        &self,
+        args: &[Bytes],
+        is_read_only: bool,
+        in_use: Arc<Duration>,
+    ) -> Result<Op, Reply> {
         let (library, function) =
             self.find(&args[0]).ok_or_else(|| Reply::error("ERR Function not found"))?;
         let writes = !function.flags.iter().any(|flag| flag == shebang::FLAGS[0]);
@@ -213,6 +219,18 @@ pub fn check_key_count(args: &[Bytes]) -> Result<(), Reply> {
 pub fn failing_call(args: &[Bytes], writes: bool, error: &str) -> Result<Op, Reply> {
     let then = format!("end return redis.error_reply({error:?})");
     eval(script(b"", &then), writes, args, args[0].clone())
+}
+
+/// If these are the arguments of a call's EVAL, words the error that it raised as Redis does.
+pub(crate) fn error_of_call(args: &[&[u8]], error: &Reply) -> Option<Reply> {
+    let ([source, .., name], Reply::Error(text)) = (args, error) else { return None };
+    let (text, line) = text.rsplit_once(", on @user_script:")?;
+    let (text, _hash) = text.rsplit_once(" script: ")?;
+    source.starts_with(BEFORE.as_bytes()).then(|| {
+        let text = text.replacen("user_script:", "user_function:", 1);
+        let name = String::from_utf8_lossy(name);
+        Reply::error(format!("{text} script: {name}, on @user_function:{line}"))
+    })
 }
 
 fn eval(script: Bytes, writes: bool, args: &[Bytes], name: Bytes) -> Result<Op, Reply> {

@@ -1,6 +1,7 @@
 //! One Redis command, checked as far as Redis checks it before queueing it in a MULTI.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -20,7 +21,7 @@ pub(crate) struct Origin {
     /// What the application sent, if the op no longer shows that.
     pub sent_as: Option<Box<Op>>,
     /// See [`Op::libraries_in_use`].
-    pub libraries: Option<Arc<()>>,
+    pub libraries: Option<Arc<Duration>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,7 +94,7 @@ impl Op {
     }
 
     /// If it calls a function: what marks the copy of the libraries that it came from as in use.
-    pub fn libraries_in_use(&self) -> Option<Arc<()>> {
+    pub fn libraries_in_use(&self) -> Option<Arc<Duration>> {
         self.1.libraries.clone()
     }
 

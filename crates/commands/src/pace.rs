@@ -145,7 +145,9 @@ pub struct Stopwatch {
     began: Instant,
     first_reading: Option<Duration>,
     next_check: Duration,
-    /// It has stopped a run by [`HELD_MS`].
+    /// The processor time at the last check.
+    used_ms: usize,
+    /// It has stopped a run by [`HELD_MS`], or for a stall that was counted as processor time.
     pub was_held_up: bool,
 }
 
@@ -156,6 +158,7 @@ impl Stopwatch {
             began: Instant::now(),
             first_reading: None,
             next_check: TIMED_FROM,
+            used_ms: 0,
             was_held_up: false,
         }
     }
@@ -174,7 +177,11 @@ impl Stopwatch {
         self.next_check = elapsed + TIMED_FROM;
         let reading = thread_time();
         let used_ms = (reading - *self.first_reading.get_or_insert(reading)).as_millis() as usize;
-        limits::check("the script's processor time in milliseconds", used_ms, self.limit_ms)?;
+        // No work between two checks takes the whole limit, but a guest whose host has other work
+        // counts that time as its own.
+        let has_stalled = used_ms - std::mem::replace(&mut self.used_ms, used_ms) >= self.limit_ms;
+        limits::check("the script's processor time in milliseconds", used_ms, self.limit_ms)
+            .inspect_err(|_| self.was_held_up |= has_stalled)?;
         let held_ms = if used_ms >= self.limit_ms / 5 { elapsed.as_millis() as usize } else { 0 };
         limits::check("the script's time on a busy machine in milliseconds", held_ms, HELD_MS)
             .inspect_err(|_| self.was_held_up = true)
@@ -199,6 +206,14 @@ mod tests {
         assert!(stopwatch.check().is_ok());
         while thread_time() < began + Duration::from_millis(limits::SCRIPT_MS as u64 / 4) {}
         assert!(stopwatch.check().is_err());
+    }
+
+    #[test]
+    fn a_run_is_not_blamed_for_a_stall_that_counts_as_processor_time() {
+        let mut stopwatch = Stopwatch::start_at_once(limits::SCRIPT_MS);
+        let end = thread_time() + Duration::from_millis(limits::SCRIPT_MS as u64 + 2);
+        while thread_time() < end {}
+        assert!(stopwatch.check().is_err() && stopwatch.was_held_up);
     }
 
     #[test]

@@ -200,8 +200,11 @@ fn eval<'a>(
         scope.run(called, args)
     };
     let invocation = Invocation { keys, argv, seed, meter, call: &mut call };
-    match program.may_set_resp && crate::setresp::is_named_in(args[0]) {
+    let answer = match program.may_set_resp && crate::setresp::is_named_in(args[0]) {
         true => crate::setresp::run(lua, args[0], invocation),
         false => lua.run(args[0], invocation),
-    }
+    };
+    answer.map_err(|error| {
+        crate::functions::error_of_call(args, &error).filter(|_| program.is_of_0_5).unwrap_or(error)
+    })
 }

@@ -23,7 +23,6 @@ use crate::error_counts::ErrorCounts;
 use crate::finalizing::Finalizing;
 use crate::lease::Lease;
 use crate::limiters::Limiters;
-use crate::scripts::Scripts;
 use crate::shared::{Admin, Limits, Shared};
 use crate::users::Users;
 
@@ -56,8 +55,9 @@ impl Gateway {
     ) -> Gateway {
         Gateway(Arc::new(Shared {
             client: services.client.clone(),
-            finalizing: Finalizing::new(&services.client, admin.has_map_of_0_3()),
+            finalizing: Finalizing::new(admin.clone()),
             libraries: admin.libraries(),
+            scripts: admin.scripts(),
             services,
             budget: Budget::new(limits.buffer_bytes),
             unauthenticated: Account::new(false),
@@ -71,7 +71,6 @@ impl Gateway {
             lease,
             admin,
             directory,
-            scripts: Scripts::default(),
             roster: Default::default(),
             command_counts: Default::default(),
             key_count: Arc::default(),
@@ -90,8 +89,6 @@ impl Gateway {
     /// Starts accepting connections, and spreads them over the pool's threads.
     pub fn serve(&self, listener: std::net::TcpListener, pool: &IoPool) -> io::Result<()> {
         onetrip_transport::prepare_listener(&listener)?;
-        let shared = self.0.clone();
-        pool.spawn(async move { shared.finalizing.watch(&shared.client).await });
         pool.spawn(accept_all(self.0.clone(), listener, pool.clone()));
         Ok(())
     }

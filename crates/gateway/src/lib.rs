@@ -58,6 +58,7 @@ pub use directory::{Directory, RedisAddress};
 pub use gateway::Gateway;
 pub use lease::Lease;
 pub use libraries::LibrariesCopies;
+pub use scripts::Scripts;
 pub use shared::{Admin, Limits, Memory};
 pub use starting::{Starting, serve_while_starting};
 pub use tracking::Tracking;

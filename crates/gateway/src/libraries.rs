@@ -2,9 +2,10 @@
 //!
 //! Invariant: once a change of the libraries has been answered, no call takes effect by an earlier
 //! copy. A copy starts calls only for [`COPY_LIFE`] after it was asked for, and is *in use* until
-//! they have their outcomes. A change is answered once no node uses an earlier copy, or else once
-//! all such calls are past their deadlines.
+//! they have their outcomes. Their deadlines lie within the copy's [reach](LibrariesCopies::reach).
+//! A change is answered once no node uses an earlier copy, or else after that time.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,21 +20,29 @@ use crate::replies::reply_of;
 use crate::shared::Shared;
 
 const COPY_LIFE: Duration = Duration::from_secs(2);
+/// A call may lose this much of its timeout, and no more than a third. With the default timeout, a
+/// change is then answered in time though it has to outlast a silent node's calls.
+const LONGEST_CUT: Duration = Duration::from_millis(3_300);
 const POLL: Duration = Duration::from_millis(100);
 
 /// One node's copies of the libraries of functions.
 pub struct LibrariesCopies {
     started: Uptime,
+    /// The node has begun its cluster, and so has had no earlier run.
+    is_first_run: AtomicBool,
     newest: Mutex<Option<Fetched>>,
     /// When each was asked for that may still be in use, or on its way.
-    asked: Mutex<Vec<(Uptime, Weak<()>)>>,
+    asked: Mutex<Vec<(Uptime, Weak<Duration>)>>,
+    /// No node uses a copy from before this [`time_awake`]. Whoever holds it asks the nodes.
+    unused_before: tokio::sync::Mutex<Duration>,
 }
 
 #[derive(Clone)]
 pub struct LibrariesCopy {
     pub libraries: Arc<Libraries>,
-    /// The copy is in use for as long as any clone of this is kept.
-    pub in_use: Arc<()>,
+    /// The copy is in use for as long as any clone of this is kept. It says how long after the
+    /// node's start the copy was asked for.
+    pub in_use: Arc<Duration>,
 }
 
 struct Fetched {
@@ -46,7 +55,9 @@ impl Default for LibrariesCopies {
     fn default() -> LibrariesCopies {
         LibrariesCopies {
             started: Uptime::now(),
+            is_first_run: AtomicBool::new(false),
             newest: Mutex::default(),
+            unused_before: tokio::sync::Mutex::default(),
             asked: Mutex::default(),
         }
     }
@@ -70,7 +81,8 @@ impl LibrariesCopies {
         client: Client,
         sent: Sent,
     ) -> Result<LibrariesCopy, Reply> {
-        let (asked_at, in_use) = (Uptime::now(), Arc::new(()));
+        let asked_at = Uptime::now();
+        let in_use = Arc::new(asked_at - self.started);
         self.asked.lock().retain(|(_, in_use)| in_use.strong_count() > 0);
         self.asked.lock().push((asked_at, Arc::downgrade(&in_use)));
         let stored = reply_of(client.submit_sent_at(Libraries::fetch(), sent).await);
@@ -81,17 +93,29 @@ impl LibrariesCopies {
     }
 
     /// For how long after a copy was asked for its calls may take effect.
-    pub fn reach(client: &Client) -> Duration {
-        COPY_LIFE + client.request_timeout()
+    pub fn reach(request_timeout: Duration) -> Duration {
+        COPY_LIFE + request_timeout - LONGEST_CUT.min(request_timeout / 3)
     }
 
-    /// Whether a call may still run by a copy that was asked for so long ago. A node that has
-    /// started since then knows nothing of its last run's calls.
-    pub fn uses_one_older_than(&self, age: Duration) -> bool {
+    /// The latest time at which a call by this copy may count as sent.
+    pub(crate) fn latest_send(&self, in_use: &Duration, client: &Client) -> Uptime {
+        let timeout = client.request_timeout();
+        self.started + *in_use + LibrariesCopies::reach(timeout) - timeout
+    }
+
+    /// Call this if the node takes part in creating its cluster.
+    pub fn note_first_run(&self) {
+        self.is_first_run.store(true, Relaxed);
+    }
+
+    /// Whether a call may still run by a copy that was asked for so long ago. A node knows nothing
+    /// of its last run's calls, so those count for their whole `reach`.
+    pub fn uses_one_older_than(&self, age: Duration, reach: Duration) -> bool {
         self.newest.lock().take_if(|it| it.asked_at.elapsed() >= COPY_LIFE);
         let is_such =
-            |(at, in_use): &(Uptime, Weak<()>)| at.elapsed() >= age && in_use.strong_count() > 0;
-        self.started.elapsed() < age || self.asked.lock().iter().any(is_such)
+            |(at, in_use): &(Uptime, Weak<_>)| at.elapsed() >= age && in_use.strong_count() > 0;
+        self.started.elapsed() < reach + margin(reach) && !self.is_first_run.load(Relaxed)
+            || self.asked.lock().iter().any(is_such)
     }
 }
 
@@ -102,7 +126,7 @@ pub async fn outlast_earlier_copies(changed_at: Uptime) {
 
 /// For clocks that run at different rates.
 fn margin(time: Duration) -> Duration {
-    time / 20
+    time / 100
 }
 
 /// Returns once no call can take effect by the libraries as they were before now.
@@ -110,12 +134,18 @@ pub async fn outlast_earlier_calls(shared: &Shared) {
     let began = time_awake();
     let until_none_is_in_use = async {
         outlast_earlier_copies(Uptime::now()).await;
+        let mut unused_before = shared.libraries.unused_before.lock().await;
+        // This covers all the others who have come so far, and so they need not ask.
+        let cutoff = began.max(time_awake().saturating_sub(COPY_LIFE));
         let age = |waited| waited - margin(waited);
-        while shared.admin.may_use_libraries_older_than(age(time_awake() - began)).await {
-            sleep(POLL).await;
+        while *unused_before < began {
+            match shared.admin.may_use_libraries_older_than(age(time_awake() - cutoff)).await {
+                true => sleep(POLL).await,
+                false => *unused_before = cutoff,
+            }
         }
     };
-    let longest = LibrariesCopies::reach(&shared.client);
+    let longest = LibrariesCopies::reach(shared.admin.longest_request_timeout());
     tokio::select! {
         () = until_none_is_in_use => {}
         () = outlast(longest + margin(longest)) => {}

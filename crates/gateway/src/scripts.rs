@@ -9,8 +9,10 @@ use bytes::Bytes;
 use onetrip_commands::{Command, limits};
 use onetrip_driver::{Client, Sent};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::{OnceCell, watch};
+use tokio::time::{sleep, timeout};
 
-use crate::replies::{Signal, invites_repeat, reply_of};
+use crate::replies::{invites_repeat, reply_of};
 use crate::shared::Shared;
 
 /// It also bounds the scripts whose storing is being repeated.
@@ -18,6 +20,8 @@ const MAX_CACHED_BYTES: usize = 16 << 20;
 /// Each of those counts as so much more, which bounds their number.
 const KEEPING_OVERHEAD_BYTES: usize = 16 << 10;
 const KEEP_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A script that is still not stored after this is given to the other nodes too.
+const SHARE_AFTER: Duration = Duration::from_secs(2);
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 /// A script's SHA-1 in lower-case hex.
@@ -40,6 +44,7 @@ impl Sha {
     }
 }
 
+/// One node's copies of scripts, and those that it has yet to store.
 #[derive(Default)]
 pub struct Scripts {
     cache: RwLock<Cache>,
@@ -49,9 +54,14 @@ pub struct Scripts {
 /// The scripts that are being stored.
 #[derive(Default)]
 struct Keeping {
-    /// Those who wait for the end of each one's next try.
-    waiting: HashMap<Sha, Vec<Signal>>,
+    tries: HashMap<Sha, Tries>,
     bytes: usize,
+}
+
+struct Tries {
+    failures: watch::Sender<()>,
+    /// The source, and a cell that is set once the other nodes have been given it.
+    sharing: Arc<(Bytes, OnceCell<()>)>,
 }
 
 #[derive(Default)]
@@ -69,16 +79,16 @@ struct Script {
 
 impl Scripts {
     /// Its source, and whether that is known to have been stored.
-    pub fn get(&self, sha: Sha) -> Option<(Bytes, bool)> {
+    pub(crate) fn get(&self, sha: Sha) -> Option<(Bytes, bool)> {
         let cache = self.cache.read();
         cache.scripts.get(&sha).map(|it| (it.source.clone(), it.fresh_until_ms.is_some()))
     }
 
-    pub fn is_fresh(&self, sha: Sha, now_ms: u64) -> bool {
+    pub(crate) fn is_fresh(&self, sha: Sha, now_ms: u64) -> bool {
         self.cache.read().scripts.get(&sha).is_some_and(|it| Some(now_ms) < it.fresh_until_ms)
     }
 
-    pub fn insert(&self, sha: Sha, source: &[u8], fresh_until_ms: Option<u64>) {
+    pub(crate) fn insert(&self, sha: Sha, source: &[u8], fresh_until_ms: Option<u64>) {
         let cache = &mut *self.cache.write();
         // Only a program that makes up scripts as it goes gets here, and no order of eviction helps
         // it.
@@ -93,16 +103,34 @@ impl Scripts {
     }
 
     /// Notes the end of a SCRIPT LOAD.
-    pub fn note_loaded(&self, sha: Sha, has_succeeded: bool) {
+    pub(crate) fn note_loaded(&self, sha: Sha, has_succeeded: bool) {
         if !has_succeeded {
             return self.remove_unless_kept(sha);
         }
         self.cache.write().scripts.entry(sha).and_modify(|it| it.fresh_until_ms = Some(u64::MAX));
     }
 
+    /// Stores an EVAL's script in the cluster, and tries until it has. The result changes with each
+    /// try that fails, and is closed after the last.
+    pub fn keep(self: &Arc<Self>, client: Client, source: &[u8]) -> watch::Receiver<()> {
+        let sha = Sha::of(source);
+        self.insert(sha, source, None);
+        let keeping = &mut *self.keeping.lock();
+        let tries = keeping.tries.entry(sha).or_insert_with(|| {
+            keeping.bytes += source.len() + KEEPING_OVERHEAD_BYTES;
+            let source = Bytes::copy_from_slice(source);
+            tokio::spawn(store(self.clone(), client, sha, source.clone()));
+            Tries {
+                failures: watch::Sender::default(),
+                sharing: Arc::new((source, OnceCell::new())),
+            }
+        });
+        tries.failures.subscribe()
+    }
+
     fn remove_unless_kept(&self, sha: Sha) {
         let mut cache = self.cache.write();
-        if !self.keeping.lock().waiting.contains_key(&sha)
+        if !self.keeping.lock().tries.contains_key(&sha)
             && let Some(Script { source, .. }) = cache.scripts.remove(&sha)
         {
             cache.bytes -= source.len() + ENTRY_OVERHEAD_BYTES;
@@ -110,21 +138,26 @@ impl Scripts {
     }
 }
 
-/// Stores an EVAL's script in the cluster, and tries until it has, whatever becomes of the
-/// connection. `tried` is given after the next try.
-pub fn keep(shared: &Arc<Shared>, client: Client, sha: Sha, source: &[u8], tried: Signal) {
-    shared.scripts.insert(sha, source, None);
-    let keeping = &mut *shared.scripts.keeping.lock();
-    let waiting = keeping.waiting.entry(sha).or_insert_with(|| {
-        keeping.bytes += source.len() + KEEPING_OVERHEAD_BYTES;
-        tokio::spawn(store(shared.clone(), client, sha, Bytes::copy_from_slice(source)));
-        Vec::new()
-    });
-    waiting.push(tried);
+/// [Keeps](Scripts::keep) a script. The future ends when its EVAL may be answered: once the script
+/// is stored, or a try has failed and the other nodes keep it too, since this one may die.
+pub fn keep_for_eval(
+    shared: Arc<Shared>,
+    client: Client,
+    source: &[u8],
+) -> impl Future<Output = ()> + use<> {
+    let (sha, mut failures) = (Sha::of(source), shared.scripts.keep(client, source));
+    async move {
+        _ = timeout(SHARE_AFTER, failures.clone().changed()).await;
+        let unstored = shared.scripts.keeping.lock().tries.get(&sha).map(|it| it.sharing.clone());
+        if let Some(sharing) = unstored {
+            let (source, done) = &*sharing;
+            done.get_or_init(|| shared.admin.share_script(source.clone())).await;
+            _ = failures.changed().await;
+        }
+    }
 }
 
-async fn store(shared: Arc<Shared>, client: Client, sha: Sha, source: Bytes) {
-    let scripts = &shared.scripts;
+async fn store(scripts: Arc<Scripts>, client: Client, sha: Sha, source: Bytes) {
     let has_failed = loop {
         let now_ms = client.date_ms();
         let command = Command::keep_script(&source, now_ms).expect("its size has been checked");
@@ -138,14 +171,13 @@ async fn store(shared: Arc<Shared>, client: Client, sha: Sha, source: Bytes) {
         if scripts.keeping.lock().bytes > MAX_CACHED_BYTES {
             break true;
         }
-        let waiting = scripts.keeping.lock().waiting.insert(sha, Vec::new());
-        waiting.into_iter().flatten().for_each(Signal::give);
-        tokio::time::sleep(KEEP_AGAIN_AFTER).await;
+        scripts.keeping.lock().tries[&sha].failures.send_replace(());
+        sleep(KEEP_AGAIN_AFTER).await;
     };
     scripts.keeping.lock().bytes -= source.len() + KEEPING_OVERHEAD_BYTES;
-    let waiting = scripts.keeping.lock().waiting.remove(&sha);
+    // Dropping it lets the waiting EVALs go on, so it must outlive the removal.
+    let _tries = scripts.keeping.lock().tries.remove(&sha);
     if has_failed {
         scripts.remove_unless_kept(sha);
     }
-    waiting.into_iter().flatten().for_each(Signal::give);
 }

@@ -57,12 +57,18 @@ pub trait Admin: Send + Sync + 'static {
     /// and it is dropped if the connection breaks.
     fn call(&self, args: Vec<Bytes>, sent: Sent) -> BoxFuture<Reply>;
 
-    /// Whether the cluster map is one with which release 0.3.0 could still run.
-    fn has_map_of_0_3(&self) -> bool;
-
     /// The same for `FEED <subcommand> ...`, which is for any user. Its replies are large, so they
     /// come encoded already, in parts, and alike for both versions of the protocol.
     fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>>;
+
+    /// Whether the cluster map is one with which release 0.3.0 could still run.
+    fn has_map_of_0_3(&self) -> bool;
+
+    /// A cluster time by which version 0.5 was active, if it is. Zero if it always was.
+    fn finalized_by_ms(&self) -> Option<u64>;
+
+    /// The timeout, or a longer one by which requests from before its change may still go.
+    fn longest_request_timeout(&self) -> Duration;
 
     /// For INFO. It runs on an IO thread too.
     fn memory(&self) -> Memory;
@@ -78,6 +84,12 @@ pub trait Admin: Send + Sync + 'static {
 
     /// The table to which the node passes the names of changed keys.
     fn tracking(&self) -> Arc<Tracking>;
+
+    /// This node's copies of scripts.
+    fn scripts(&self) -> Arc<Scripts>;
+
+    /// Has every node that answers [keep](Scripts::keep) this script.
+    fn share_script(&self, source: Bytes) -> BoxFuture<()>;
 
     /// This node's copies of the libraries of functions.
     fn libraries(&self) -> Arc<LibrariesCopies>;
@@ -118,7 +130,7 @@ pub(crate) struct Shared {
     pub lease: Arc<Lease>,
     pub admin: Arc<dyn Admin>,
     pub directory: Arc<Directory>,
-    pub scripts: Scripts,
+    pub scripts: Arc<Scripts>,
     pub libraries: Arc<LibrariesCopies>,
     pub finalizing: Finalizing,
     pub roster: Roster,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Once, Op, Reply, is_option, limits, parse_integer};
+use onetrip_commands::{Command, Once, Op, Reply, is_option, limits, parse_integer};
 use onetrip_driver::{Sent, Uptime};
 
 use super::block::{Watches, lost_watch};
@@ -51,6 +51,8 @@ pub(super) struct Batch {
     pub role: Role,
     /// The place of the last PUBLISH, and whether this send may publish it.
     pub last_message: Option<(usize, Permission)>,
+    /// This repeat has found that no earlier send has refused an FCALL under ONCE.
+    pub has_no_refused_call: bool,
     /// One of its commands so far is a blocking pop.
     pub has_pop: bool,
     /// When the first command of the round arrived, which is when its groups count as sent.
@@ -155,7 +157,9 @@ impl Session {
         }
         if once.is_some() {
             batch.groups.note_sent(std::slice::from_ref(&op));
-            self.submit_request(self.single_of(&op, once.as_ref())?, Purpose::Answer);
+            let request = self.single_of(&op, once.as_ref())?;
+            self.ask_for_earlier_reply(&request.command);
+            self.submit_request(request, Purpose::Answer);
             return Ok(());
         }
         if batch.groups.is_empty() {
@@ -167,10 +171,12 @@ impl Session {
 
     /// Makes the application's own MULTI block a group by itself, and gives its token.
     pub(super) fn enter_block(&mut self, ops: &[Op], watches: &mut Watches) -> Option<Once> {
-        let batch = self.batch.as_mut()?;
-        if batch.lost_watch == Some(watches.round) {
+        if self.batch.as_ref().is_some_and(|batch| batch.lost_watch == Some(watches.round))
+            || watches.has_late_mark && watches.has_earlier_reply
+        {
             watches.marked = vec![lost_watch(ops)];
         }
+        let batch = self.batch.as_mut()?;
         batch.groups.note_sent(ops);
         let place = batch.place;
         self.token_for(ops, place)
@@ -281,6 +287,9 @@ impl Session {
                 by_place[place - first] = Some((single, purpose));
             }
         }
+        for request in by_place.iter().flatten().flat_map(|(request, _)| request) {
+            self.ask_for_earlier_reply(&request.command);
+        }
         for request in by_place {
             match request {
                 Some((Ok(request), purpose)) => self.submit_request(request, purpose),
@@ -290,6 +299,15 @@ impl Session {
             }
         }
         self.arrived_after = arrived_after;
+    }
+
+    /// Call before sending a command. A late mark still guards one that has not run yet.
+    fn ask_for_earlier_reply(&mut self, command: &Command) {
+        if self.watches.has_late_mark
+            && let Some(question) = command.is_own_token_used()
+        {
+            self.submit(question, Purpose::TokenBehindWatch { round: self.watches.round });
+        }
     }
 
     /// Reads need a token only if more of the batch follows, since their repeat could then see its

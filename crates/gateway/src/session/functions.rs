@@ -3,14 +3,20 @@
 use bytes::Bytes;
 use onetrip_commands::functions::{Function, Libraries, Library, check_key_count, failing_call};
 use onetrip_commands::{Once, Op, Reply, glob, is_option, limits};
-use onetrip_driver::{Sent, Uptime};
+use onetrip_driver::{Completion, Error, Sent, Uptime};
 use onetrip_transport::Access;
 
+use super::batch::Batch;
 use super::block::Missing;
 use super::state::{Handled, Session};
 use super::verbs::{unknown_subcommand, wrong_arity};
 use crate::libraries::{LibrariesCopy, change, outlast_earlier_calls};
 use crate::replies::{Purpose, reply_of};
+use crate::settling::{Place, in_doubt};
+
+/// The name under which a batch settles the refusal of a call under ONCE: at the call's place, and
+/// at place 0, so that a repeat usually has to ask only once.
+const REFUSAL: &str = "refusal";
 
 /// An FCALL or an FCALL_RO.
 pub struct Call {
@@ -38,18 +44,76 @@ impl Session {
         }
         // That release had no FCALL, and so gave the commands behind it other tokens.
         if self.may_have_met_0_3() {
-            return Err(crate::settling::in_doubt());
+            return Err(in_doubt());
         }
-        self.with_libraries(self.current_libraries([&call]), move |session, copy| {
-            // Under version 0.4, a lone call's token tells a failing call from the real one.
-            let has_token =
-                if once.is_some() { session.is_under_0_5() } else { session.batch.is_some() };
-            let op = match has_token {
-                true => session.script_in_place_of(&call, &copy)?,
-                false => copy.libraries.call(&call.args, is_read_only, copy.in_use)?,
-            };
-            session.start(op, once)
+        let is_repeat = |batch: &Batch| batch.age.is_some() && !batch.has_no_refused_call;
+        if once.is_none() || !self.batch.as_deref().is_some_and(is_repeat) {
+            return self.run_call(call, once);
+        }
+        let sent = self.time_of_sending(false)?;
+        self.shared.client.check_deadline(sent)?;
+        let place = self.place(sent);
+        let has_others = async move {
+            let has_any = Place { number: 0, ..place.clone() }.is_settled(REFUSAL).await?;
+            match has_any && place.is_settled(REFUSAL).await? {
+                true => Err(place.settle(REFUSAL, in_doubt()).await?),
+                false => Ok(has_any),
+            }
+        };
+        self.after(has_others, |session, has_others| {
+            let has_others = has_others?;
+            session.batch.iter_mut().for_each(|batch| batch.has_no_refused_call = !has_others);
+            session.run_call(call, once)
         })
+    }
+
+    fn run_call(&mut self, call: Call, once: Option<Once>) -> Handled {
+        self.with_libraries(self.current_libraries([&call]), move |session, copy| {
+            let op = copy.libraries.call(&call.args, call.is_read_only, copy.in_use.clone());
+            match (op, once) {
+                (Err(Reply::Error(error)), Some(once)) => session.refuse_call(&call, &once, &error),
+                (Err(_), None) if session.batch.is_some() => {
+                    session.start(session.script_in_place_of(&call, &copy)?, None)
+                }
+                (op, once) => session.start(op?, once),
+            }
+        })
+    }
+
+    /// Answers a call under ONCE that cannot run, and leaves its token unspent, so that it can be
+    /// sent again once its library is loaded. But an earlier send may have found other libraries.
+    /// So we wait until that would have run, and give its reply if it has.
+    fn refuse_call(&mut self, call: &Call, once: &Once, error: &str) -> Handled {
+        self.time_of_sending(true)?;
+        let op = self.failing(call, error)?;
+        let request = self.single_of(&op, Some(once))?;
+        let place = self.batch.is_some().then(|| self.place(Sent::own_work()));
+        self.batch.iter_mut().for_each(|it| it.groups.note_sent(std::slice::from_ref(&op)));
+        let question = request.command.is_own_token_used().expect("it is under ONCE");
+        let (recipient, ticket) =
+            self.replies.expect(Purpose::Answer, self.version, &request.command);
+        let (repeat, recipient) = self.attend_to(request, recipient, ticket);
+        let (shared, client) = (self.shared.clone(), self.client_of_user());
+        let refusal = Reply::error(error);
+        let answer = async move {
+            let is_used = |done: &Completion| Reply::decode(&done.reply) != Reply::Int(0);
+            let mut found = client.submit(question.clone()).await?;
+            if !is_used(&found) {
+                outlast_earlier_calls(&shared).await;
+                found = client.submit(question).await?;
+            }
+            if is_used(&found) {
+                return client.submit_sent_at(repeat, Sent::own_work()).await;
+            }
+            let unkept = |_| Error::TryAgain("the call's refusal could not be stored");
+            let reply = match place {
+                Some(place) => keep_refusal(place, refusal).await.map_err(unkept)?,
+                None => refusal,
+            };
+            Ok(Completion { reply: reply.encode(), ..found })
+        };
+        tokio::spawn(async move { recipient.complete(ticket, answer.await) });
+        Ok(())
     }
 
     /// A call that cannot run becomes a script too. An earlier send may have found other libraries,
@@ -184,7 +248,7 @@ impl Session {
             match rest {
                 _ if is_option(option, "withcode") => (with_code, options) = (true, rest),
                 [given, rest @ ..] if is_option(option, "libraryname") => {
-                    (pattern, options) = (given.clone(), rest)
+                    (pattern, options) = (given.to_ascii_lowercase().into(), rest)
                 }
                 _ => return Err(Reply::error("ERR syntax error")),
             }
@@ -193,12 +257,21 @@ impl Session {
         let fetch = self.shared.libraries.clone().fetch(self.client_of_user(), Sent::own_work());
         self.answer_in_turn(async move {
             let all = fetch.await?.libraries;
-            let wanted = all.0.iter().filter(|(name, _)| glob::matches(&pattern, name.as_bytes()));
+            let wanted = all
+                .0
+                .iter()
+                .filter(|(name, _)| glob::matches(&pattern, name.to_ascii_lowercase().as_bytes()));
             Ok(Reply::Array(
                 wanted.map(|(name, library)| describe(name, library, with_code)).collect(),
             ))
         })
     }
+}
+
+/// A repeat of the batch must not run the call, behind commands that were sent after it.
+async fn keep_refusal(place: Place, refusal: Reply) -> Result<Reply, Reply> {
+    Place { number: 0, ..place.clone() }.first_reply(REFUSAL, Reply::OK).await?;
+    place.first_reply(REFUSAL, refusal).await
 }
 
 fn describe(name: &str, library: &Library, with_code: bool) -> Reply {

@@ -39,8 +39,8 @@ pub struct Groups {
     sent: HashSet<u64>,
     /// No op with one of these tags may be sent until all earlier commands have been answered.
     held_back: HashSet<u64>,
-    /// The same for every op.
-    holds_back_all: bool,
+    /// The same for every read and script, since a WATCH may be meant to guard what they find.
+    holds_back_reads: bool,
     commands: usize,
     bytes: usize,
     memory_bytes: usize,
@@ -61,7 +61,7 @@ impl Groups {
 
     /// Whether the op must wait until all that was sent has been answered.
     pub fn is_under_way(&self, op: &Op) -> bool {
-        self.holds_back_all
+        self.holds_back_reads && (!op.writes() || op.is_script())
             || self.has_too_many_tags()
             || tags(op).any(|tag| self.sent.contains(&tag) || self.held_back.contains(&tag))
     }
@@ -75,16 +75,13 @@ impl Groups {
         self.sent.len() + self.held_back.len() > TAGS_UNDER_WAY
     }
 
-    pub fn has_any_under_way(&self) -> bool {
-        !self.sent.is_empty()
-    }
-
     pub fn hold_back_tag_of(&mut self, name: &[u8]) {
         self.held_back.insert(tag(name));
     }
 
-    pub fn hold_back_all(&mut self) {
-        self.holds_back_all = true;
+    pub fn hold_back_for_watch_of(&mut self, name: &[u8]) {
+        self.hold_back_tag_of(name);
+        self.holds_back_reads = true;
     }
 
     pub fn add(&mut self, op: Op, sent_bytes: usize, place: usize) {
@@ -115,7 +112,7 @@ impl Groups {
     pub fn note_all_answered(&mut self) {
         self.sent.clear();
         self.held_back.clear();
-        self.holds_back_all = false;
+        self.holds_back_reads = false;
     }
 
     pub fn is_empty(&self) -> bool {

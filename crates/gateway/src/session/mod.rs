@@ -62,6 +62,7 @@ const READERS_POLLS: usize = 16;
 /// The packages take 15 s of silence for a dead node, so in a batch these waits are cut short.
 const BATCHED_FEED_BLOCK_MS: i64 = 10_000;
 const BATCHED_FLUSH_WAIT: Duration = Duration::from_secs(5);
+const EXEC_WITH_ARGUMENTS: &str = "wrong number of arguments for 'exec' command";
 const LOOK_FOR_A_DRAIN_EVERY: Duration = Duration::from_millis(200);
 
 impl Session {
@@ -155,7 +156,7 @@ impl Session {
             self.send_round();
         }
         if verb == Verb::Exec && words.len() > 1 {
-            return self.refuse_exec();
+            return self.refuse_exec(EXEC_WITH_ARGUMENTS);
         }
         if !about.accepts(words.len()) {
             return Err(wrong_arity(about.name));
@@ -270,14 +271,21 @@ impl Session {
             && is_option(option, "px")
         {
             // A library may ask for a life that the cluster has raised since.
-            life_ms = parse_integer(given_ms)
-                .and_then(|ms| Some(life_ms.max(u64::try_from(ms).ok()?)))
-                .ok_or_else(|| Reply::error("ERR PX must be a whole number of milliseconds"))?;
+            let given_ms = parse_integer(given_ms).and_then(|ms| u64::try_from(ms).ok());
+            let malformed = "PX must be a whole number of milliseconds";
+            life_ms = match given_ms {
+                Some(given_ms) => life_ms.max(given_ms),
+                None if self.block.is_some() && Verb::named(&args[3]) == Some(Verb::Exec) => {
+                    return self.refuse_exec(malformed);
+                }
+                None => return Err(Reply::error(format!("ERR {malformed}"))),
+            };
             args.drain(1..3);
         }
         let once = Once::with_life(args.remove(0), life_ms);
         match Verb::named(&args[0]) {
             Some(Verb::Exec) if args.len() == 1 => self.exec(Some(once)),
+            Some(Verb::Exec) => self.refuse_exec(EXEC_WITH_ARGUMENTS),
             _ if self.block.is_some() => Err(Reply::error(
                 "ERR ONCE inside MULTI is not allowed; end the block with ONCE <token> EXEC",
             )),

@@ -4,11 +4,12 @@
 //! change. So under a token, no refusal that depends on those is answered without asking the token.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Once, Op, Reply, Watch, token};
-use onetrip_driver::{Error, Outcome, Recipient, Sent, moment};
+use onetrip_driver::{Error, Outcome, Recipient, Sent, Uptime, moment};
 use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 
@@ -19,9 +20,11 @@ pub(super) struct Request {
     pub command: Command,
     /// Asks the token by the fingerprint that the other version gives, if that differs.
     second_try: Option<Command>,
-    libraries_in_use: Vec<Arc<()>>,
+    libraries_in_use: Vec<Arc<Duration>>,
     /// It is a batch's lone script, whose own error must not invite a repeat.
     marks_own_error: bool,
+    /// It is a lone FCALL whose token may be of version 0.4, and so cover another library's text.
+    doubts_reuse: bool,
 }
 
 impl Session {
@@ -43,7 +46,11 @@ impl Session {
         };
         let libraries_in_use = Vec::from_iter(op.libraries_in_use());
         let marks_own_error = self.batch.is_some() && op.is_script();
-        Ok(Request { command, second_try: None, libraries_in_use, marks_own_error })
+        let doubts_reuse = once.filter(|_| op.is_function_call()).is_some_and(|once| {
+            let age = Duration::from_millis(once.ttl_ms);
+            !self.shared.finalizing.was_over_before(age, &self.shared.client)
+        });
+        Ok(Request { command, second_try: None, libraries_in_use, marks_own_error, doubts_reuse })
     }
 
     pub(super) fn block_of(
@@ -92,6 +99,7 @@ impl Session {
             second_try: differ.then(ask).flatten(),
             libraries_in_use: ops.iter().filter_map(Op::libraries_in_use).collect(),
             marks_own_error: false,
+            doubts_reuse: false,
         })
     }
 
@@ -102,19 +110,54 @@ impl Session {
 
     pub(super) fn send_request(
         &mut self,
-        Request { command, second_try, libraries_in_use, marks_own_error }: Request,
+        request: Request,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
-        if second_try.is_none() && libraries_in_use.is_empty() && !marks_own_error {
-            return self.send(command, recipient, ticket);
+        let arrived_after = self.arrived_after;
+        if let Some(latest) = self.latest_send(&request) {
+            self.arrived_after = arrived_after.min(Some(latest));
+        }
+        let (command, recipient) = self.attend_to(request, recipient, ticket);
+        self.send(command, recipient, ticket);
+        self.arrived_after = arrived_after;
+    }
+
+    /// That of the oldest copy of the libraries which it uses.
+    fn latest_send(&self, request: &Request) -> Option<Uptime> {
+        let oldest = request.libraries_in_use.iter().min()?;
+        Some(self.shared.libraries.latest_send(oldest, &self.shared.client))
+    }
+
+    /// The command to send, and a recipient that makes its outcome the answer for `recipient`.
+    pub(super) fn attend_to(
+        &self,
+        request: Request,
+        recipient: Arc<dyn Recipient>,
+        ticket: u64,
+    ) -> (Command, Arc<dyn Recipient>) {
+        // No leader holds a read to a deadline.
+        let read_sent = self.latest_send(&request).filter(|_| request.command.read_only);
+        let Request { command, second_try, libraries_in_use, marks_own_error, doubts_reuse } =
+            request;
+        if second_try.is_none() && libraries_in_use.is_empty() && !marks_own_error && !doubts_reuse
+        {
+            return (command, recipient);
         }
         let (client, thread) = (self.client_of_user(), self.replies.thread().clone());
         let finish = on_outcome(move |mut outcome| {
+            if let Some(sent) = read_sent {
+                outcome = client.check_deadline(Sent::after(sent)).and(outcome);
+            }
+            let is_reused = |reply: &Bytes| Reply::decode(reply) == Reply::error(token::REUSED);
             match (&mut outcome, second_try) {
-                (Ok(done), Some(ask))
-                    if Reply::decode(&done.reply) == Reply::error(token::REUSED) =>
-                {
+                (Ok(done), _) if doubts_reuse && is_reused(&done.reply) => {
+                    outcome = Err(Error::Unknown(
+                        "this ONCE token was used with another command, or with this call before \
+                         its library changed",
+                    ));
+                }
+                (Ok(done), Some(ask)) if is_reused(&done.reply) => {
                     thread.spawn(async move {
                         let outcome = client.submit_sent_at(ask, Sent::own_work()).await;
                         recipient.complete(ticket, outcome);
@@ -133,7 +176,7 @@ impl Session {
             }
             recipient.complete(ticket, outcome);
         });
-        self.send(command, finish, ticket);
+        (command, finish)
     }
 }
 

@@ -108,7 +108,7 @@ impl Session {
         match self.place_of_read() {
             Some(_) => {
                 self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_tag_of(&key));
-                self.submit_settled(read, Purpose::Answer, REPLY.into(), None);
+                self.submit_settled(read, Purpose::Answer, REPLY.into(), std::convert::identity);
             }
             None => self.submit(read, Purpose::Answer),
         }
@@ -116,13 +116,13 @@ impl Session {
     }
 
     /// Sends a command of a batch, whose reply is the first that any send has settled under `name`.
-    /// This send offers its own, or else the `stand_in`.
+    /// This send offers what `offer` makes of its own.
     pub(super) fn submit_settled(
         &mut self,
         command: Command,
         purpose: Purpose,
         name: String,
-        stand_in: Option<Reply>,
+        offer: fn(Reply) -> Reply,
     ) {
         let place = self.place(Sent::own_work());
         let (recipient, ticket) = self.replies.expect(purpose, self.version, &command);
@@ -130,8 +130,7 @@ impl Session {
         let settle = on_outcome(move |outcome| match outcome {
             Ok(Completion { reply, path }) if !Reply::decode(&reply).is_error() => {
                 thread.spawn(async move {
-                    let offer = stand_in.unwrap_or_else(|| Reply::decode(&reply));
-                    let first = place.first_reply(&name, offer).await;
+                    let first = place.first_reply(&name, offer(Reply::decode(&reply))).await;
                     let reply = first.unwrap_or_else(|error| error).encode();
                     recipient.complete(ticket, Ok(Completion { reply, path }));
                 });

@@ -48,7 +48,11 @@ impl Session {
         if !self.shared.scripts.is_fresh(sha, self.shared.client.date_ms()) {
             self.time_of_sending(true)?;
             let tried = self.replies.expect_signal(Purpose::Withheld(None), self.version);
-            scripts::keep(&self.shared, self.client_of_user(), sha, source, tried);
+            let kept = scripts::keep_for_eval(self.shared.clone(), self.client_of_user(), source);
+            tokio::spawn(async move {
+                kept.await;
+                tried.give();
+            });
         }
         Ok(())
     }

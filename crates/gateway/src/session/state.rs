@@ -230,6 +230,7 @@ impl Session {
             return self.queue(op);
         }
         if op.blocks() {
+            self.watches.has_earlier_reply |= !self.watches.keys.is_empty();
             return self.pop_or_wait(op, once);
         }
         if let Some(publication) = op.publication().filter(|_| once.is_none()) {

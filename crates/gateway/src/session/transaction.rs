@@ -6,7 +6,7 @@ use onetrip_driver::moment;
 use onetrip_transport::Access;
 
 use super::batch::{SKIPPED, not_begun};
-use super::block::{Block, Missing, Watches};
+use super::block::{Block, Missing, Watches, as_late};
 use super::state::{Handled, Session, too_large};
 use crate::libraries::LibrariesCopy;
 use crate::replies::Purpose;
@@ -32,7 +32,8 @@ impl Session {
         let block = self.block.take().ok_or_else(|| Reply::error("ERR EXEC without MULTI"))?;
         let is_behind_its_tags = (self.batch.as_ref())
             .is_some_and(|batch| block.ops.iter().any(|op| batch.groups.is_under_way(op)));
-        let lacks_marks = self.watches.marked.len() < self.watches.keys.len();
+        let lacks_marks =
+            self.watches.has_late_mark || self.watches.marked.len() < self.watches.keys.len();
         if (is_behind_its_tags || lacks_marks) && !self.is_answered() {
             return self.after_earlier(async {}, move |session, ()| session.run_block(block, once));
         }
@@ -40,13 +41,10 @@ impl Session {
     }
 
     /// As in Redis, an EXEC that is malformed still ends the block.
-    pub(super) fn refuse_exec(&mut self) -> Handled {
+    pub(super) fn refuse_exec(&mut self, why: &str) -> Handled {
         self.block = None;
         self.watches.take();
-        Err(Reply::error(
-            "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' \
-             command",
-        ))
+        Err(Reply::error(format!("EXECABORT Transaction discarded because of: {why}")))
     }
 
     fn run_block(&mut self, block: Block, once: Option<Once>) -> Handled {
@@ -143,7 +141,7 @@ impl Session {
         // An earlier write that is left to the repeat would wipe the marks off.
         if let Some(batch) = &self.batch
             && batch.goes_on()
-            && (batch.has_failed || batch.groups.has_any_under_way())
+            && (batch.has_failed || keys.iter().any(|key| batch.groups.is_key_under_way(key)))
         {
             let earlier = self.watches.awaited_from.replace(batch.token.clone());
             self.watches.broken |= earlier.is_some_and(|it| it != batch.token);
@@ -158,15 +156,20 @@ impl Session {
         }
         let (round, count) = (self.watches.round, marks.len());
         // The commands behind it may get an earlier send's replies, so it needs that send's marks.
-        // If those may be unknown, it has marks that no key has.
         let keeps_marks = self.batch.as_ref().is_some_and(|batch| batch.goes_on());
-        let lost = (self.is_answered() || self.may_have_met_0_4()).then(|| Reply::bulk(""));
-        self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_all());
+        let offer: fn(Reply) -> Reply = match (self.is_answered(), self.may_have_met_0_4()) {
+            // No key has an empty mark.
+            (true, _) => |_| Reply::bulk(""),
+            (false, true) => as_late,
+            (false, false) => std::convert::identity,
+        };
+        self.watches.has_earlier_reply |= self.is_answered();
         for (position, (key, command)) in marks.into_iter().enumerate() {
+            self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_for_watch_of(&key));
             let name = keeps_marks.then(|| sha1_hex(&key));
             let purpose = Purpose::Mark { key, round, last: position + 1 == count };
             match name {
-                Some(name) => self.submit_settled(command, purpose, name, lost.clone()),
+                Some(name) => self.submit_settled(command, purpose, name, offer),
                 None => self.submit(command, purpose),
             }
         }

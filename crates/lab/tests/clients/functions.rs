@@ -1,7 +1,7 @@
 //! FUNCTION, FCALL and the flags of scripts.
 
 use onetrip_commands::sha1_hex;
-use onetrip_lab::Fault;
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::Cluster;
 use crate::wire::Wire;
@@ -179,4 +179,94 @@ fn a_call_that_follows_a_write_behind_a_load_runs_the_new_code() {
         assert!(began.elapsed().as_secs() < 60, "the write never took effect");
     }
     caller.expect(&[("FCALL version 1 schema", ":2")]);
+}
+
+#[test]
+fn a_call_of_a_missing_function_leaves_its_token_unspent() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let refused = ("ONCE t FCALL pay 1 gold 5", "-ERR Function not found");
+    wire.expect(&[refused, ("BATCH b 1", "+OK"), refused]);
+    wire.call(&["FUNCTION", "LOAD", LIBRARY]);
+    wire.expect(&[("BATCH b 1 AGAIN 5 0", "+OK"), refused]);
+    wire.expect(&[("ONCE t FCALL pay 1 gold 5", ":6"), ("FUNCTION DELETE shop", "+OK")]);
+    wire.expect(&[("ONCE t FCALL pay 1 gold 5", ":6")]);
+}
+
+#[test]
+fn errors_name_their_function_and_a_listing_ignores_case() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let library = "#!lua name=Shop\nredis.register_function('Buy', function() error('poor') end)";
+    wire.call(&["FUNCTION", "LOAD", library]);
+    wire.expect(&[
+        ("FCALL buy 0", "-ERR user_function:2: poor script: Buy, on @user_function:2."),
+        ("FUNCTION LIST LIBRARYNAME sH*", "*1"),
+    ]);
+}
+
+/// The lab cannot hold back a dead node's data alone, so this goes by the time of the answer.
+#[test]
+fn a_change_outlasts_the_calls_of_a_nodes_last_run() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
+    let mut admin = Wire::open(&cluster.node(0).resp);
+    load_version(&mut admin, "old");
+    let (nodes, crash) = (vec![cluster.node(2).name], std::time::Instant::now());
+    cluster.fault(Fault::Kill { nodes: nodes.clone() }).unwrap();
+    cluster.fault(Fault::Start { nodes, env: Default::default() }).unwrap();
+    Wire::open(&cluster.node(2).resp).insist(&["GET", "log"]);
+    load_version(&mut admin, "new");
+    assert!(crash.elapsed().as_millis() >= 8_700, "a call may be within its deadline");
+}
+
+#[test]
+fn a_call_that_is_held_up_for_longer_than_a_change_waits_is_refused() {
+    let cluster = Cluster::start("three-regions", |it| {
+        it.set("leader_regions", "us-east").set("request_timeout_ms", 12_000)
+    });
+    let [mut admin, mut game] = [0, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    load_version(&mut admin, "old");
+    game.insist(&["FCALL", "note", "1", "other"]);
+    cut_off(&cluster, 2);
+    std::thread::scope(|scope| {
+        scope.spawn(|| load_version(&mut admin, "new"));
+        // The copy of the libraries still starts this call, whose own timeout ends much later.
+        std::thread::sleep(std::time::Duration::from_millis(1_200));
+        game.write(b"FCALL note 1 log\r\n").unwrap();
+    });
+    cluster.fault(Fault::Heal).unwrap();
+    game.read().unwrap();
+    assert_eq!(admin.insist(&["GET", "log"]), "$-1");
+}
+
+#[test]
+fn a_script_becomes_known_though_its_node_dies_before_it_could_store_it() {
+    let cluster = Cluster::start("three-regions", |options| UpOptions {
+        nodes_per_region: Some(2),
+        ..options.set("request_timeout_ms", 4000)
+    });
+    let nodes = Vec::from_iter(["us-east-2", "us-west-2", "eu-2"].map(String::from));
+    let open = |name: &str| {
+        let all = cluster.cluster().unwrap().nodes;
+        Wire::open(&all.iter().find(|node| node.name == name).unwrap().resp)
+    };
+    // That stops half of the shards.
+    cluster.fault(Fault::Pause { nodes: nodes.clone() }).unwrap();
+    let mut answered = Vec::new();
+    for round in 0.. {
+        assert!(round < 20, "no shard serves");
+        let scripts = Vec::from_iter((0..40).map(|n| format!("return({round}{n})")));
+        let calls = Vec::from_iter(scripts.iter().map(|it| format!("EVAL {it} 1 {it}")));
+        let replies = open("us-east-1").pipeline(&calls).into_iter().zip(scripts);
+        answered.extend(replies.filter(|(reply, _)| reply.text.starts_with(':')).map(|it| it.1));
+        if answered.len() >= 10 {
+            break;
+        }
+    }
+    cluster.fault(Fault::Kill { nodes: vec!["us-east-1".into()] }).unwrap();
+    cluster.fault(Fault::Resume { nodes }).unwrap();
+    let mut other = open("eu-2");
+    for sha in answered.iter().map(|script| sha1_hex(script.as_bytes())) {
+        other.until(&["EVALSHA", &sha, "0"], |reply| reply.starts_with(':'));
+    }
 }

@@ -216,7 +216,9 @@ fn a_user_who_may_no_longer_write_is_not_told_that_nothing_has_run() {
 fn other_players_writes_keep_their_deadlines_between_messages_and_kept_reads() {
     let cluster = Cluster::start("three-regions", |options| options);
     let (mut wire, mut subscriber) = (Wire::open(&cluster.node(0).resp), subscribe(&cluster));
-    for (token, verb) in ["PUBLISH news", "ONCEUSED order", "MEMORY USAGE"].iter().enumerate() {
+    for (token, verb) in
+        ["PUBLISH news", "ONCEUSED order", "MEMORY USAGE", "WATCH"].iter().enumerate()
+    {
         // If each pair waited for the one before it, these would take several timeouts.
         let pairs = (0..300).flat_map(|n| [format!("INCR gold{n}"), format!("{verb} {n}")]);
         let lines = Vec::from_iter([format!("BATCH {token} 600")].into_iter().chain(pairs));
@@ -268,4 +270,13 @@ fn answered_blocks_do_not_use_up_their_repeats_deadline() {
     let answered = ["WATCH a", "MULTI", "INCR a", "EXEC"].repeat(150);
     let lines = [&["BATCH t 601 AGAIN 5 600"], &answered[..], &["INCR n"]].concat();
     assert_eq!(wire.pipeline(&lines)[601].text, ":1");
+}
+
+#[test]
+fn a_malformed_exec_under_once_ends_its_block() {
+    let (_cluster, mut wire) = single_node();
+    for exec in ["ONCE t PX 1.5 EXEC", "ONCE t EXEC now"] {
+        wire.expect(&[("MULTI", "+OK"), ("INCR n", "+QUEUED"), (exec, "-EXECABORT")]);
+        wire.expect(&[("GET n", "$-1")]);
+    }
 }

@@ -162,3 +162,48 @@ fn both_sides_of_a_trade_go_back_before_finalizing_though_one_is_large() {
     assert_eq!(session.call(&["EXISTS", "{giver}:bag", "{taker}:bank"]), json!(1));
     assert_eq!(session.call(&["LLEN", "{taker}:log"]), json!(20_000));
 }
+
+#[test]
+fn a_node_that_starts_after_the_finalizing_doubts_what_was_sent_before_it() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let mut nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let library = "#!lua name=shop
+        redis.register_function('pay', function(keys) return redis.call('INCR', keys[1]) end)";
+    let call = ["ONCE", "t", "FCALL", "pay", "1", "n"];
+    nodes.session(0).call(&["FUNCTION", "LOAD", "REPLACE", library]);
+    assert_eq!(nodes.session(0).call(&call), json!(1));
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
+    nodes.kill_and_start();
+    nodes.wait_until_whole();
+    let mut session = nodes.session(0);
+    session.call(&["FUNCTION", "FLUSH"]);
+    assert_eq!(session.call(&["BATCH", "t", "1", "AGAIN", "290000", "0"]), "OK");
+    for repeat in [&["FLUSHDB"][..], &call] {
+        let reply = session.0.call(repeat).unwrap();
+        assert!(reply.is_error("UNKNOWN") || reply.is_error("TRYAGAIN"), "{repeat:?}: {reply}");
+    }
+    assert_eq!(session.call(&["GET", "n"]), "1");
+}
+
+#[test]
+fn before_the_finalizing_a_repeat_loses_only_a_watch_whose_read_has_run() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let mut session = nodes.session(0);
+    session.assert_takes_writes();
+    let mut send = |lines: &str| {
+        lines.split(',').for_each(|line| session.0.send(&Vec::from_iter(line.split(' '))));
+        session.0.flush().unwrap();
+        lines
+            .split(',')
+            .for_each(|line| assert!(!session.0.receive().unwrap().is_error(""), "{line}"));
+    };
+    // Release 0.4.0 leaves the read's token, and no mark.
+    send("BATCH read 6,PING,GET read,PING,PING,PING,PING");
+    for key in ["read", "unread"] {
+        send(&format!("BATCH {key} 6 AGAIN 50 0,WATCH {key},GET {key},MULTI,INCR {key},EXEC,PING"));
+    }
+    assert_eq!(session.call(&["MGET", "read", "unread"]), json!([null, "1"]));
+}

@@ -83,6 +83,15 @@ impl onetrip_gateway::Admin for AdminCommands {
         map.is_some_and(|map| Versions::allow_0_3(&map.config))
     }
 
+    fn finalized_by_ms(&self) -> Option<u64> {
+        let config = self.server.cluster_config();
+        (config.versions == Versions::NEWEST).then_some(config.finalized_by_ms.unwrap_or(0))
+    }
+
+    fn longest_request_timeout(&self) -> std::time::Duration {
+        self.server.longest_request_timeout()
+    }
+
     fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>> {
         let feed = self.feed.clone();
         Box::pin(async move { crate::feed::answer(&feed, &args).await })
@@ -104,6 +113,15 @@ impl onetrip_gateway::Admin for AdminCommands {
 
     fn tracking(&self) -> Arc<Tracking> {
         self.server.tracking.clone()
+    }
+
+    fn scripts(&self) -> Arc<onetrip_gateway::Scripts> {
+        self.server.scripts.clone()
+    }
+
+    fn share_script(&self, source: Bytes) -> BoxFuture<()> {
+        let server = self.server.clone();
+        Box::pin(async move { _ = ask_all(&server, Question::KeepScript(source)).await })
     }
 
     fn libraries(&self) -> Arc<onetrip_gateway::LibrariesCopies> {

@@ -65,6 +65,9 @@ pub struct ClusterConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub raised_request_timeout: Option<Raise>,
     pub versions: Versions,
+    /// A cluster time by which the active version was raised, unless the cluster began with it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub finalized_by_ms: Option<u64>,
     /// The nodes that should lead nothing.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub cordoned: BTreeSet<NodeId>,

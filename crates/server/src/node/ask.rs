@@ -54,13 +54,17 @@ impl Question {
                 Answer::Seed(server.cluster_note.correct(server.config.seed()).encode())
             }
             Question::UsesLibrariesOlderThan(age) => {
-                let reach = server
-                    .client()
-                    .map(|client| age + LibrariesCopies::reach(client) + Lease::LENGTH);
+                let reach = LibrariesCopies::reach(server.longest_request_timeout());
                 Answer::OlderLibraries {
-                    are_in_use: server.libraries.uses_one_older_than(age),
-                    long_silent: reach.map_or(Vec::new(), |it| server.node_state().down_for(it)),
+                    are_in_use: server.libraries.uses_one_older_than(age, reach),
+                    long_silent: server.node_state().down_for(age + reach + Lease::LENGTH),
                 }
+            }
+            Question::KeepScript(source) => {
+                if let Some(client) = server.client() {
+                    server.scripts.keep(client.clone(), &source);
+                }
+                Answer::Done
             }
             Question::HasMap(version) => {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));

@@ -91,6 +91,8 @@ pub enum Question {
     },
     /// Whether a call may still run by a copy of the libraries of functions that is so old.
     UsesLibrariesOlderThan(Duration),
+    /// Has the node store this script of an EVAL, since its own node has not managed to yet.
+    KeepScript(Bytes),
 }
 
 impl Question {
@@ -99,7 +101,7 @@ impl Question {
         match self {
             Question::TrustDiskOf { .. } => Version::V0_5,
             Question::Backup(BackupQuestion::LogMarkerForCursor { .. }) => Version::V0_5,
-            Question::UsesLibrariesOlderThan(_) => Version::V0_5,
+            Question::UsesLibrariesOlderThan(_) | Question::KeepScript(_) => Version::V0_5,
             _ => Version::V0_4,
         }
     }

@@ -47,6 +47,7 @@ pub struct Server {
     pub tracking: Arc<Tracking>,
     pub watch_turns: WatchTurns,
     pub libraries: Arc<onetrip_gateway::LibrariesCopies>,
+    pub scripts: Arc<onetrip_gateway::Scripts>,
     pub polls: Polls,
     pub recent: Recent,
     /// Written by the driver alone.
@@ -93,6 +94,7 @@ impl Server {
             tracking: Arc::default(),
             watch_turns: WatchTurns::default(),
             libraries: Arc::default(),
+            scripts: Arc::default(),
             polls,
             recent,
             node_state,
@@ -158,6 +160,12 @@ impl Server {
     /// Asks for a new cluster. The request lapses unless it is repeated.
     pub async fn request_bootstrap(&self, request: BootstrapRequest) -> Bootstrap {
         self.ask_driver(|answer| Event::Bootstrap(request, answer)).await
+    }
+
+    /// See [`crate::config::ClusterConfig::longest_request_timeout_ms`].
+    pub fn longest_request_timeout(&self) -> Duration {
+        let date_ms = self.client().map_or(0, |client| client.date_ms());
+        Duration::from_millis(self.cluster_config().longest_request_timeout_ms(date_ms))
     }
 
     /// Ends this node's wait for peers to confirm its disk. False if it was not waiting.

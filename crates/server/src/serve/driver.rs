@@ -216,6 +216,7 @@ impl Driver {
             Action::TrustReplicas(lost) => self.server.shards.trust_replicas(&lost),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");
+                self.server.libraries.note_first_run();
                 let gate = self.node.awaits_restore().then_some(GateState::Awaiting);
                 self.server.shards.bootstrap(replicas, gate, self.node.is_disk_current())?;
             }

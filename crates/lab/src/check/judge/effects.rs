@@ -21,13 +21,8 @@ pub fn check(group: &Group) -> Vec<Violation> {
 type Fault = Option<(Promise, &'static str)>;
 
 fn no_error(request: &Request) -> Fault {
-    // A long script is limited by processor time, which a slow machine can use up.
-    let is_excused = |error: &str| {
-        matches!(request.op, Op::Ponder(_))
-            && error.contains("the script's processor time in milliseconds is over the limit")
-    };
     let mut outcomes = request.attempts.iter().map(|attempt| &attempt.outcome);
-    let failed = outcomes.any(|it| matches!(it, Outcome::Failed(error) if !is_excused(error)));
+    let failed = outcomes.any(|it| matches!(it, Outcome::Failed(_)));
     failed.then_some((
         Promise::HonestErrors,
         "a valid command got an error other than TRYAGAIN or UNKNOWN",

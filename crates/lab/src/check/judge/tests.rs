@@ -106,7 +106,7 @@ fn only_a_long_script_may_run_out_of_time() {
             (ms(2, 3), Op::Get(Slot::Diary), NIL),
         ]))
     };
-    assert_eq!(failing(Op::Ponder("[a]".into()), late), []);
+    assert_eq!(failing(Op::Ponder("[a]".into()), late), [HonestErrors]);
     assert_eq!(failing(Op::Ponder("[a]".into()), "ERR"), [HonestErrors]);
     assert_eq!(failing(Op::Append("[a]".into()), late), [HonestErrors]);
     let took_effect = history([
