@@ -40,8 +40,10 @@ pub struct Date<'a> {
     pub now_ms: u64,
     /// No time to live counts from before this.
     pub earliest_span_ms: u64,
-    /// The latest date by which the shard has expired a key, or zero if that is not to be told.
-    pub expired_by_ms: u64,
+    /// The latest date by which the shard has expired a key, unless other shards are not to be
+    /// told of such dates.
+    pub expired_by_ms: Option<u64>,
+    ended_by_ms: Cell<u64>,
     /// The shard, unless the date is not its leader's.
     cells: Option<&'a dyn Cells>,
     has_mattered: Cell<bool>,
@@ -56,6 +58,9 @@ pub struct Dating {
     pub has_mattered: bool,
     /// The effects that keep what TIME has answered.
     pub told_time: Effects,
+    /// The latest deadline that had passed when it was given, so that its key was deleted, or zero.
+    /// That counts as an expiry by this date.
+    pub ended_by_ms: u64,
 }
 
 /// Whether the command may give a key a time to live that counts from the command's date.
@@ -84,17 +89,42 @@ fn cell_of(key: &Key) -> Option<[u8; 3]> {
 
 impl<'a> Date<'a> {
     pub fn new(now_ms: u64, cells: Option<&'a dyn Cells>) -> Date<'a> {
-        let (has_mattered, told_ms) = Default::default();
-        Date { now_ms, earliest_span_ms: 0, expired_by_ms: 0, cells, has_mattered, told_ms }
+        let (expired_by_ms, ended_by_ms, has_mattered, told_ms) = Default::default();
+        Date {
+            now_ms,
+            earliest_span_ms: 0,
+            expired_by_ms,
+            ended_by_ms,
+            cells,
+            has_mattered,
+            told_ms,
+        }
     }
 
     pub fn dating(&self) -> Dating {
-        Dating { has_mattered: self.has_mattered.get(), told_time: self.take_told_time() }
+        Dating {
+            has_mattered: self.has_mattered.get(),
+            told_time: self.take_told_time(),
+            ended_by_ms: self.ended_by_ms.get(),
+        }
     }
 
     /// The date of the shard's last expiry, unless every other shard's has surely passed it.
     pub fn recent_expiry_ms(&self) -> Option<u64> {
-        Some(self.expired_by_ms).filter(|&ms| ms > 0 && ms.abs_diff(self.now_ms) <= MAX_APART_MS)
+        self.expired_by_ms.filter(|&ms| ms > 0 && ms.abs_diff(self.now_ms) <= MAX_APART_MS)
+    }
+
+    /// Notes that a command which was sent at `sent_ms` has deleted a key by giving it the deadline
+    /// `at_ms`. A deadline that every leader's date has surely passed needs no note.
+    pub fn note_ended(&self, at_ms: u64, sent_ms: u64) {
+        if sent_ms.saturating_sub(at_ms) <= MAX_APART_MS {
+            self.ended_by_ms.update(|before_ms| before_ms.max(at_ms));
+        }
+    }
+
+    /// The latest such deadline, if there is one to tell other shards.
+    pub fn ended_by_ms(&self) -> Option<u64> {
+        self.expired_by_ms.and(Some(self.ended_by_ms.get())).filter(|&ms| ms > 0)
     }
 
     /// Whether `at_ms` has come, for a command that was sent at `sent_ms`.

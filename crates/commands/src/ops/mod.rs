@@ -407,6 +407,9 @@ impl Call<'_, '_> {
                 && !self.is_alone
                 && self.date.has_reached(at_ms as u64, self.now_ms)
         {
+            if clock.since_epoch {
+                self.date.note_ended(at_ms.max(0) as u64, self.now_ms);
+            }
             self.slot.delete(self.meter).map(drop)
         } else {
             if !self.is_alone && !clock.since_epoch {

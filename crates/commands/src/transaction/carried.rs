@@ -45,6 +45,8 @@ pub struct Change {
     pub(super) update: Option<(Option<Bytes>, Fields)>,
     /// What TIME has answered a request on the key.
     pub(super) told_ms: Option<u64>,
+    /// The key is deleted, perhaps by being given this deadline.
+    pub(super) gone_by_ms: Option<u64>,
 }
 
 impl Change {
@@ -52,6 +54,7 @@ impl Change {
         Change {
             key: slot.key.clone(),
             told_ms: date.told_ms(slot.key),
+            gone_by_ms: date.ended_by_ms().filter(|_| !slot.exists()),
             update: slot.changed.then(|| (slot.header.encode(), slot.edits)),
         }
     }
@@ -63,7 +66,7 @@ impl Change {
 
     /// The same key, with nothing to write.
     pub fn without_update(self) -> Change {
-        Change { update: None, ..self }
+        Change { update: None, gone_by_ms: None, ..self }
     }
 }
 

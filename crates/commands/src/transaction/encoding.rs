@@ -27,6 +27,7 @@ enum Update<U> {
     None,
     Some(U),
     Told { told_ms: u64, update: Option<U> },
+    Gone { gone_by_ms: u64, told_ms: Option<u64>, update: Option<U> },
 }
 
 impl Serialize for Carried {
@@ -59,6 +60,9 @@ impl<'de> Deserialize<'de> for Carried {
 impl Serialize for Change {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let update = match (self.told_ms, self.update.as_ref()) {
+            (told_ms, update) if let Some(gone_by_ms) = self.gone_by_ms => {
+                Update::Gone { gone_by_ms, told_ms, update }
+            }
             (None, update) => update.map_or(Update::None, Update::Some),
             (Some(told_ms), update) => Update::Told { told_ms, update },
         };
@@ -69,15 +73,17 @@ impl Serialize for Change {
 impl<'de> Deserialize<'de> for Change {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Change, D::Error> {
         let (key, update): (_, Update<(Option<Bytes>, Pairs)>) = Deserialize::deserialize(from)?;
-        let (told_ms, update) = match update {
-            Update::None => (None, None),
-            Update::Some(update) => (None, Some(update)),
-            Update::Told { told_ms, update } => (Some(told_ms), update),
+        let (told_ms, update, gone_by_ms) = match update {
+            Update::None => (None, None, None),
+            Update::Some(update) => (None, Some(update), None),
+            Update::Told { told_ms, update } => (Some(told_ms), update, None),
+            Update::Gone { gone_by_ms, told_ms, update } => (told_ms, update, Some(gone_by_ms)),
         };
         Ok(Change {
             key,
             update: update.map(|(header, edits)| (header, Fields::from_iter(edits))),
             told_ms,
+            gone_by_ms,
         })
     }
 }

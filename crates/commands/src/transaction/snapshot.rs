@@ -153,7 +153,10 @@ impl Run<'_> {
         // A lock has kept it from expiring, or it has expired since its peek, perhaps before a
         // later peek found another key gone. Only its own leader may say that it has.
         let date_ms = seen.iter().map(|shard| shard.date_ms).max().unwrap_or(0);
-        if slots.iter().any(|slot| slot.header.is_overdue(date_ms)) {
+        let ends_ms = commits.values().filter_map(|change| change.gone_by_ms);
+        let expiry_ms =
+            ends_ms.map(|ms| crate::expiry_date_ms(date_ms, ms)).fold(date_ms, u64::max);
+        if slots.iter().any(|slot| slot.header.is_overdue(expiry_ms)) {
             return Ok(StepReply::Unassisted);
         }
         // The requests run as of that instant, and not of this later one.

@@ -589,6 +589,7 @@ impl Leader {
         parked.wake(&Blocker::Barrier);
         late_reads.note_all_keys(tail.open_index(core));
         self.phase = Phase::Serving { barrier: views.log_change(core, cx.now, tail, Op::Barrier) };
+        tail.log_ended(core);
         self.rebalance(core, cx);
     }
 

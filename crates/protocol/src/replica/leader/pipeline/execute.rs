@@ -66,7 +66,7 @@ impl Pipeline<'_, '_> {
         }
         // A write is first tried by the latest date that its replay might go by.
         let replay_ms = writer.map_or(0, |_| self.shard.tail.replay_date_ms(command));
-        let expiry_ms = self.shard.tail.expiry_date_ms(now);
+        let mut expiry_ms = self.shard.tail.expiry_date_ms(now);
         let mut now_ms = expiry_ms.max(replay_ms);
         let own_ms = if broken(Break::DatedByRequest) { command.clock_ms() } else { now.wall_ms };
         let mut passable = self.transactions.passable_locks(command);
@@ -76,6 +76,12 @@ impl Pipeline<'_, '_> {
                 // The later date only tells whether a replay would agree, and may be a wrong one.
                 Outcome::Done { .. } if self.cx.executor.went_by_date() && now_ms > own_ms => {
                     (depends_on_our_clock, now_ms) = (true, own_ms);
+                    continue;
+                }
+                // It must not find a key alive that ends before one that it has ended itself.
+                Outcome::Done { .. } if self.expiry_date_after_run_ms() > expiry_ms => {
+                    expiry_ms = self.shard.tail.expiry_date_ms(now);
+                    now_ms = now_ms.max(expiry_ms);
                     continue;
                 }
                 Outcome::Done { reply, effects } => {
@@ -135,6 +141,17 @@ impl Pipeline<'_, '_> {
             }
             self.cx.store.allow_disk_reads(mode.may_read_disk);
         }
+    }
+
+    /// Counts it as an expiry if the command that has just run gave a deadline that had passed.
+    /// Returns the date by which keys expire from now on.
+    fn expiry_date_after_run_ms(&mut self) -> u64 {
+        let tail = &mut self.shard.tail;
+        tail.note_ended(self.cx.now, self.cx.executor.ended_by_ms());
+        if self.phase.has_logged_barrier() {
+            tail.log_ended(self.core);
+        }
+        tail.expiry_date_ms(self.cx.now)
     }
 
     /// Keeps writes off the keys of a job that is under way. A transaction's lock or decision is

@@ -376,6 +376,7 @@ fn run_again(
             {
                 reply = logged_reads::cut_short();
             }
+            shard.tail.note_ended(cx.now, cx.executor.ended_by_ms());
             let output = Output { effects, ..Output::reply_only(reply) };
             shard.show_run(cx, request, None, &output);
             shard.log_write(core, cx, request, watermarks, output);

@@ -83,6 +83,9 @@ pub struct Tail {
     cells: Unstored,
     cache: RefCell<Cache>,
     age: Age,
+    /// The latest deadline by which a write of this leader's has deleted a key at once. The log has
+    /// it too, as an expiry, but only from the barrier on.
+    ended_by_ms: u64,
     term: Term,
     /// The entry that is being filled.
     ///
@@ -122,6 +125,7 @@ impl Tail {
             cells: Unstored::new(),
             cache: RefCell::new(Cache::new(core.settings.cache_bytes, core.id.0)),
             age: Age::resume(core.committed.age_ms, now),
+            ended_by_ms: 0,
             term: core.term(),
             open: Builder::default(),
             open_writes: 0,
@@ -314,17 +318,36 @@ impl Tail {
         }
     }
 
+    /// Notes that a write has deleted a key by giving it the deadline `at_ms`, which may have passed
+    /// by another node's date alone. One that no right clock has reached is ignored.
+    pub fn note_ended(&mut self, now: Now, at_ms: u64) {
+        if at_ms <= onetrip_commands::expiry_date_ms(now.wall_ms, at_ms) {
+            self.ended_by_ms = self.ended_by_ms.max(at_ms);
+        }
+    }
+
+    /// Logs what has been noted so as an expiry, of which there may be none before the barrier.
+    pub fn log_ended(&mut self, core: &Core) {
+        if self.ended_by_ms > self.state.expired_by_ms {
+            self.log(core, Op::Expiring(self.ended_by_ms));
+        }
+    }
+
+    fn last_expiry_ms(&self) -> u64 {
+        self.state.expired_by_ms.max(self.ended_by_ms)
+    }
+
     /// The date of the last expiry, as locks are to tell it. Nodes of 0.4.0 could not read that.
-    pub fn told_expiry_ms(&self, core: &Core) -> u64 {
+    pub fn told_expiry_ms(&self, core: &Core) -> Option<u64> {
         let is_told = core.settings.version.has(Version::V0_5) && !broken(Break::LockHidesExpiry);
-        if is_told { self.state.expired_by_ms } else { 0 }
+        is_told.then(|| self.last_expiry_ms())
     }
 
     /// The date by which keys expire. An earlier leader's may have been ahead of ours.
     pub fn expiry_date_ms(&self, now: Now) -> u64 {
         match broken(Break::ExpiryDateGoesBack) {
             true => now.wall_ms,
-            false => onetrip_commands::expiry_date_ms(now.wall_ms, self.state.expired_by_ms),
+            false => onetrip_commands::expiry_date_ms(now.wall_ms, self.last_expiry_ms()),
         }
     }
 
