@@ -439,6 +439,8 @@ breaks! {
     StepIgnoresLockChange,
     /// A new leader does not replay a write that meets a lock.
     ReplaySkipsLockedKey,
+    /// A write takes the fast path while a successor may find its key listed as long locked.
+    FastBehindLastingLock,
     /// It goes on to replay or run others on the keys of a write that waits for a lock.
     ReplayPassesStalledWrite,
     /// The home shard has the others write back and unlock before its decision is committed.

@@ -83,6 +83,11 @@ impl Step {
         matches!(body(command), Some([tag::RELEASE, ..]))
     }
 
+    /// Whether the command is a [`Step::ScanLedger`].
+    pub fn is_ledger_scan(command: &Command) -> bool {
+        matches!(body(command), Some([tag::SCAN_LEDGER, ..]))
+    }
+
     /// Whether the command is a step that no caller and no lock waits for, given what it has done.
     /// A client's release finds nothing to do if the leaders have passed theirs on already.
     pub fn only_tidies(command: &Command, effects: &crate::Effects) -> bool {

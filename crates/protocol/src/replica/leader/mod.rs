@@ -64,7 +64,7 @@ use self::placement::Rebalancer;
 use self::recovery::{Recovery, Replay};
 pub use self::replication::Followers;
 use self::replication::{Balance, Demand, Group, Sender};
-use self::shard::{Flusher, LockState, Shard};
+use self::shard::{Flusher, LastingLocks, LockState, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
 pub(super) use self::tail::Unstored;
 pub use self::tail::{LogMark, STANDBY_PARTS, Sought, Standby};
@@ -126,6 +126,7 @@ impl Leader {
         shard.gate.refresh(cx, &shard.tail, epoch.first_index);
         // An inherited release is committed before the barrier, which opens the fast path.
         shard.lock = LockState::load(cx, &shard.tail, 0);
+        shard.lasting_locks = LastingLocks::inherit(cx, &shard.tail);
         let state = shard.tail.state();
         // A handoff keeps the term, so a transferee's log has a barrier of this term already. It
         // also has every write of the term, so there is nothing to recover.

@@ -6,6 +6,7 @@
 //! it did not see might yet be replayed after its [deadline](crate::deadline).
 
 use bytes::Bytes;
+use onetrip_commands::transaction::{Step, StepReply};
 use onetrip_commands::{Command, Effects, log_end};
 
 use super::{ExecutionMode, Pipeline, commit_rule};
@@ -41,6 +42,17 @@ impl Pipeline<'_, '_> {
         } else if read.origin.as_ref().is_none_or(is_in_turn) {
             let output = self.execute(&read.command, None, mode)?;
             told_time = output.told_time;
+            if Step::is_ledger_scan(&read.command)
+                && self.phase.is_serving(self.core)
+                && let Some(StepReply::Unfinished(found)) = StepReply::decode(&output.reply)
+            {
+                self.shard.lasting_locks.update(
+                    self.core,
+                    self.cx.now,
+                    &mut self.shard.tail,
+                    found,
+                );
+            }
             WriteResult::Reply(output.reply)
         } else {
             WriteResult::NotRun

@@ -178,7 +178,10 @@ impl Pipeline<'_, '_> {
     }
 
     fn choose_commit_rule(&mut self, request: &Request, executed: &Executed) -> CommitRule {
-        if !executed.is_replayable || !self.shard.allows_fast_path(self.core) {
+        if !executed.is_replayable
+            || !self.shard.allows_fast_path(self.core)
+            || !self.shard.lasting_locks.allows_fast_path(self.core, executed.keys)
+        {
             return commit_rule::ordered(&self.core.settings);
         }
         let is_open = self.phase.is_fast_path_open(self.core);

@@ -11,6 +11,7 @@
 //! again, and with it the barrier and whatever follows it or is on its keys. The transaction's
 //! client or a lock resolver sends that release, and needs only steps on the transaction's record
 //! to be served. Those never stall, so two recovering shards cannot wait for each other.
+//! Nor does a write stall on a lock that the log lists as lasting, since it cannot have completed.
 
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
@@ -280,6 +281,7 @@ impl Replay {
                 Replayed::Dropped
             }
             true if is_cut_off(shard.tail.state(), &request) => Replayed::Dropped,
+            true if shard.lasting_locks.has_any(&request.command.keys) => Replayed::Dropped,
             true if is_behind_stalled => Replayed::Stalled,
             true if !follows_a_gap(shard.tail.state(), &request) => {
                 let spans_from_ms = self.date_after_freeze_ms(cx, &request, may_hold).unwrap_or(0);

@@ -10,6 +10,7 @@ mod flush;
 mod gate;
 mod homes;
 mod jobs;
+mod lasting_locks;
 mod peeked;
 mod pins;
 mod readers;
@@ -29,6 +30,7 @@ use self::gate::Gatekeeper;
 use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
 use self::jobs::RunningJob;
+pub use self::lasting_locks::LastingLocks;
 use self::peeked::Peeked;
 use self::pins::Pins;
 use self::readers::LateReads;
@@ -58,6 +60,7 @@ pub struct Shard {
     pub gate: Gatekeeper,
     pub homes: Homes,
     pub job: Option<Box<RunningJob>>,
+    pub lasting_locks: LastingLocks,
     pub late_reads: LateReads,
     pub lock: LockState,
     pub peeked: Peeked,
@@ -117,6 +120,7 @@ impl Shard {
             gate: Gatekeeper::default(),
             homes: Homes::default(),
             job: None,
+            lasting_locks: LastingLocks::default(),
             late_reads: LateReads::new(),
             lock: LockState::default(),
             peeked: Peeked::default(),
