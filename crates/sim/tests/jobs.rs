@@ -124,3 +124,35 @@ fn a_chain_across_shards_is_followed_or_else_refused_for_good() {
         assert!(matches!(follow("400"), Reply::Error(why) if why.starts_with("ERR this script")));
     }
 }
+
+/// The board's writes use up the room of their gateways and of the leader, and nothing is answered
+/// for longer than a gateway waits for a silent leader.
+#[test]
+fn writes_that_wait_for_a_job_fail_no_other_key() {
+    for others_from_us in [1_000_000, 4_500_000] {
+        let (mut setup, mut executor) =
+            (Setup { shards: 2, ..Setup::calm(3) }, Executor::default());
+        setup.prefer_jobs();
+        setup.gateways.push(1);
+        (setup.replica.in_flight_bytes, setup.replica.tail_bytes) = (1, 100_000);
+        setup.client.max_pending = 100;
+        let world = &mut World::new(&setup, Dice::new(0), &mut executor, false);
+        wait(world, 5_000_000);
+        world.submit(0, 0, command(&format!("RPUSH {{b}}log{}", " line".repeat(100))), 0);
+        wait(world, 3_000_000);
+        world.submit(0, 0, command("RENAME {b}log {b}old"), 0);
+        let mut answers = wait(world, 200_000);
+        let others = ["INCR {b}other", "GET {b}other", "INCR {a}wins;INCR {b}wins"];
+        for turn in 0..550 {
+            (0..4).for_each(|gateway| world.submit(gateway, 1, command("RPUSH {b}log more"), 1));
+            if turn % 25 == 0 && turn as u64 * 10_000 >= others_from_us {
+                world.submit(turn % 4, 2 + turn as u64, command(others[turn % 3]), 2);
+            }
+            answers.extend(wait(world, 10_000));
+        }
+        assert!(answers.iter().all(|(ticket, _)| *ticket > 0), "the job was too short");
+        answers.extend(wait(world, 15_000_000));
+        answers.retain(|(ticket, _)| *ticket == 2);
+        assert!(answers.len() >= 4 && answers.iter().all(|it| it.1.is_ok()), "{answers:?}");
+    }
+}

@@ -15,6 +15,8 @@ const FULL_FOR_US: u64 = 1_000_000;
 const STUCK_AFTER_US: u64 = 1_000_000;
 /// Longer than a change of leader takes, during which requests should wait and not fail.
 const SILENT_TICKS: u64 = 3_000_000 / TICK_US;
+/// A leader's word that it serves other keys holds for this long, which is two repeats of a request.
+const SERVES_FOR_US: u64 = 3_000_000;
 /// So many requests may wait even for a silent leader, and find out when it is back.
 const PLACES_IN_SILENCE: usize = 16;
 
@@ -26,6 +28,7 @@ pub struct Admission {
     /// For how long requests have waited with none answered.
     silent_ticks: u64,
     full_until_us: u64,
+    serves_until_us: u64,
     /// Since when the leader has said that it is full, and has logged nothing of ours.
     stuck_since_us: Option<u64>,
     answers_this_tick: usize,
@@ -92,6 +95,16 @@ impl Admission {
     /// Whether the leader may lately have dropped requests.
     pub fn found_full(&self, now: Now) -> bool {
         now.mono_us < self.full_until_us
+    }
+
+    /// The leader has said that a request waits only for its own keys.
+    pub fn note_waiting_for_keys(&mut self, now: Now) {
+        self.serves_until_us = now.mono_us + SERVES_FOR_US;
+    }
+
+    /// Whether it has said so lately. Its silence or lack of room then tells nothing of other keys.
+    pub fn serves_other_keys(&self, now: Now) -> bool {
+        now.mono_us < self.serves_until_us
     }
 
     pub fn note_room(&mut self) {

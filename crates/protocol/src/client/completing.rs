@@ -130,6 +130,7 @@ impl<T> ShardClient<T> {
             // With nothing pending, it is about the client's other session, or it is stale.
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),
+            ClientBody::WaitingForKeys => self.admission.note_waiting_for_keys(now),
             ClientBody::Age(age_ms) => self.age.hear(now, age_ms),
         }
     }

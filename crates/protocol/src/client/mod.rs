@@ -36,6 +36,7 @@ mod requests;
 mod role;
 mod sending;
 mod session;
+mod stuck_keys;
 #[cfg(test)]
 mod tests;
 mod voters;
@@ -46,9 +47,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
-use onetrip_commands::Command;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::Step;
+use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use self::admission::Admission;
@@ -73,8 +74,8 @@ pub(crate) use self::requests::Numbered;
 use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
+pub(crate) use self::stuck_keys::StuckKeys;
 use self::voters::ByVoter;
-use crate::codec;
 use crate::deadline::NEVER_US;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
@@ -153,6 +154,7 @@ pub struct ShardClient<T> {
     held: HeldRequests,
     hints: Hints,
     admission: Admission,
+    stuck_keys: StuckKeys,
     answers: Answers,
     age: HeardAge,
     /// When the leader last said anything, or the pending requests began to wait for it.
@@ -198,6 +200,7 @@ impl<T> ShardClient<T> {
             progress: Progress::default(),
             probed: Default::default(),
             admission: Admission::default(),
+            stuck_keys: StuckKeys::default(),
             answers: Answers::default(),
             age: HeardAge::default(),
             leader_heard_us: 0,
@@ -252,17 +255,28 @@ impl<T> ShardClient<T> {
         token: T,
         out: &mut Outbox<T>,
     ) {
-        match self.refusal(now, stream) {
+        match self.refusal(now, stream, &command.keys) {
             Some(why) => out.done.push((token, Err(why.into()))),
             None => self.submit_unrefused(now, stream, (command, deadline_us), token, out),
         }
     }
 
-    fn refusal(&mut self, now: Now, stream: u64) -> Option<Refusal> {
+    fn refusal(&mut self, now: Now, stream: u64, keys: &[Key]) -> Option<Refusal> {
         let (pending, bytes) =
             self.readers.against(stream, (self.pending.len(), self.pending_bytes));
         let (pending, bytes) = (pending.div_ceil(self.gateways), bytes / self.gateways);
-        self.admission.refusal(&self.settings, now, pending, bytes)
+        let why = self.admission.refusal(&self.settings, now, pending, bytes)?;
+        if why != Refusal::TooManyWaiting && !self.admission.serves_other_keys(now) {
+            return Some(why);
+        }
+        self.stuck_keys.refresh(now, |stuck, began_by_us| {
+            let old = self.pending.iter().filter(|(_, it)| it.began_us <= began_by_us);
+            old.filter(|(_, it)| it.answer.is_none()).for_each(|(id, it)| match id {
+                Id::Write(_) => stuck.add(it.write().keys()),
+                Id::Read(_) => stuck.add(&it.read().command.keys),
+            });
+        });
+        (!self.stuck_keys.let_pass(&self.settings, keys, (pending, bytes))).then_some(why)
     }
 
     /// As [`ShardClient::submit`], but never refuses. The caller must bound its requests by itself.
@@ -303,7 +317,7 @@ impl<T> ShardClient<T> {
             unreachable!("tickets name reads")
         };
         assert!(logged_as.replace(self.next_seq).is_none(), "a read is logged once");
-        let read: Read = codec::decode(&pending.request).expect("the client has encoded it");
+        let read = pending.read();
         let (stream, waiter) = (pending.stream, Waiter::Read(ticket));
         let footprint = self.footprint(stream, &read.command.keys);
         self.begin_write(now, (&footprint, &read.command, NEVER_US), None, waiter, out);
@@ -470,6 +484,7 @@ impl<T> ShardClient<T> {
             self.newest_writes.clear();
             self.line_ends.clear();
             self.open_reads.clear();
+            self.stuck_keys = StuckKeys::default();
         }
     }
 }

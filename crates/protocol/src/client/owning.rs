@@ -66,7 +66,7 @@ impl<T> ShardClient<T> {
         if gateway != own && (deadline.owner != own || deadline_us <= now.mono_us) {
             return self.end_forwarded(gateway, id, Ending::NotRun, out);
         }
-        if may_refuse && let Some(why) = self.refusal(now, stream) {
+        if may_refuse && let Some(why) = self.refusal(now, stream, &command.keys) {
             return out.to_gateways.push((gateway, ToGateway::Ended(id, Ending::Refused(why))));
         }
         self.forwarded.insert((gateway, id));

@@ -7,10 +7,11 @@ use super::deadlines::WriteDeadline;
 use super::hints::Hint;
 use super::holding::Hold;
 use super::voters::ByVoter;
+use crate::codec;
 use crate::deadline::NEVER_US;
 use crate::forwarding::ForwardId;
 use crate::ids::{ClientId, Regions, Seq};
-use crate::message::{Position, RequestView, ViewVersion, WriteResult};
+use crate::message::{Position, Read, RequestView, ViewVersion, WriteResult};
 
 /// A write by its sequence number, or a read by its ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +77,11 @@ impl<T> Pending<T> {
     pub fn may_give_span(&self) -> bool {
         matches!(self.kind, Kind::Write { is_read: false, is_unwitnessed: false, .. })
             && self.write().command.may_give_span()
+    }
+
+    /// The request of a read.
+    pub fn read(&self) -> Read {
+        codec::decode(&self.request).expect("the client has encoded it")
     }
 
     /// The request of a write.

@@ -156,8 +156,7 @@ impl<T> Forwarder<T> {
         stays_local: bool,
         out: &mut Outbox<T>,
     ) {
-        let (pending, bytes) = self.table.against(stream);
-        if pending >= self.settings.max_pending || bytes >= self.settings.max_pending_bytes {
+        if !self.table.has_room(&self.settings, now, stream, &command.keys) {
             return out.done.push((token, Err(Refusal::TooManyWaiting.into())));
         }
         let number = self.next_number;

@@ -1,11 +1,12 @@
 //! A gateway's incomplete forwarded requests to one shard, by number and by line.
 
-use onetrip_commands::Command;
+use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
-use crate::client::{Numbered, ReadersPart};
-use crate::ids::{Seq, SessionId};
+use crate::client::{Numbered, ReadersPart, StuckKeys};
+use crate::ids::{Now, Seq, SessionId};
 use crate::line::{Line, LineIndex};
+use crate::settings::ClientSettings;
 
 /// What a request is charged beyond its program.
 const OVERHEAD_BYTES: usize = 256;
@@ -43,6 +44,7 @@ pub struct Table<T> {
     by_line: LineIndex,
     bytes: usize,
     readers: ReadersPart,
+    stuck_keys: StuckKeys,
 }
 
 impl<T> Default for Table<T> {
@@ -52,6 +54,7 @@ impl<T> Default for Table<T> {
             by_line: LineIndex::default(),
             bytes: 0,
             readers: ReadersPart::default(),
+            stuck_keys: StuckKeys::default(),
         }
     }
 }
@@ -103,9 +106,23 @@ impl<T> Table<T> {
         self.bytes
     }
 
-    /// The entries and bytes that count against a new request of `stream`.
-    pub fn against(&self, stream: u64) -> (usize, usize) {
-        self.readers.against(stream, (self.len(), self.bytes))
+    /// Whether there is room for a new request of `stream` on `keys`.
+    pub fn has_room(
+        &mut self,
+        settings: &ClientSettings,
+        now: Now,
+        stream: u64,
+        keys: &[Key],
+    ) -> bool {
+        let (pending, bytes) = self.readers.against(stream, (self.len(), self.bytes));
+        if pending < settings.max_pending && bytes < settings.max_pending_bytes {
+            return true;
+        }
+        self.stuck_keys.refresh(now, |stuck, began_by_us| {
+            let old = self.entries.iter().take_while(|(_, it)| it.began_us <= began_by_us);
+            old.for_each(|(_, it)| stuck.add(&it.command.keys));
+        });
+        self.stuck_keys.let_pass(settings, keys, (pending, bytes))
     }
 
     /// Whether any entry is in that line.

@@ -101,6 +101,8 @@ pub enum ClientBody {
         /// What became of them.
         answer: LocalAnswer,
     },
+    /// From the leader: a request waits for a lock or a job on its keys. Other keys are served.
+    WaitingForKeys,
 }
 
 /// What the leader made of a request.

@@ -205,7 +205,7 @@ impl Message {
                 ClientBody::Committed { .. } => Kind::Committed,
                 ClientBody::Probed { .. } => Kind::Probed,
                 ClientBody::View(_) => Kind::View,
-                ClientBody::Full => Kind::Full,
+                ClientBody::Full | ClientBody::WaitingForKeys => Kind::Full,
                 ClientBody::Age(_) => Kind::Age,
                 ClientBody::Local { .. } => Kind::LocalAnswer,
                 ClientBody::Script { .. } => Kind::ScriptHeld,

@@ -5,7 +5,8 @@
 //! often is harmless, since a request that is still blocked is parked again.
 //!
 //! The room here is bounded. Dropping a request costs only time, since its client retries.
-//! What users who may not write have parked takes no room from anybody else.
+//! What users who may not write have parked takes no room from anybody else. What waits for a lock
+//! or a job, or behind an earlier write, leaves some room for the work that waits only briefly.
 
 mod lock_queue;
 #[cfg(test)]
@@ -39,6 +40,11 @@ pub struct Parked {
     bytes: usize,
     /// The part of that in [`Class::Readers`].
     readers_bytes: usize,
+    /// The work that [waits for its keys](Blocker::is_on_keys).
+    on_keys: BTreeSet<WorkId>,
+    /// The plain work that does so or waits for an earlier write, and its part of `bytes`.
+    backlog: BTreeSet<WorkId>,
+    backlog_bytes: usize,
     /// When readers' decisions began to wait for the rate limiter, in that order. Some have ended.
     readers_decisions: VecDeque<(u64, WorkId)>,
     /// When each session's client last sent a write for which there was no room here.
@@ -67,6 +73,10 @@ fn writes_from(id: RequestId) -> RangeInclusive<WorkId> {
     WorkId::Write(id)..=WorkId::Write(RequestId { seq: Seq::MAX, ..id })
 }
 
+fn is_backlog(blocker: &Blocker) -> bool {
+    blocker.is_on_keys() || matches!(blocker, Blocker::Write(_))
+}
+
 impl Parked {
     /// Whether nothing is parked.
     pub fn is_empty(&self) -> bool {
@@ -76,6 +86,11 @@ impl Parked {
     /// Whether this work, or an earlier try of it, is parked.
     pub fn holds(&self, work: &Work) -> bool {
         self.work.contains_key(&work.id())
+    }
+
+    /// Whether it is, and [waits for its keys](Blocker::is_on_keys).
+    pub fn holds_for_keys(&self, work: &Work) -> bool {
+        self.on_keys.contains(&work.id())
     }
 
     /// The deadline of this write, if it is parked.
@@ -100,6 +115,11 @@ impl Parked {
         let is_rate_limit = Blocker::RATE_LIMITS.contains(&blocker);
         if is_rate_limit && matches!(&work, Work::Write(write) if write.is_readers_decision()) {
             self.readers_decisions.push_back((now.mono_us, id));
+        }
+        self.on_keys.extend(blocker.is_on_keys().then_some(id));
+        if is_backlog(&blocker) && work.class() == Class::Plain {
+            self.backlog.insert(id);
+            self.backlog_bytes += work.bytes();
         }
         let queue = self.waiting.entry(blocker).or_insert(empty);
         match work.class() {
@@ -128,6 +148,13 @@ impl Parked {
     /// Whether there is room for a transaction's step that could also be sent back to its client.
     pub fn has_room_to_spare(&self, settings: &ReplicaSettings, class: Class) -> bool {
         self.bytes_against(class) <= settings.tail_bytes / 4
+            || self.has_room_beside_backlog(settings, class)
+    }
+
+    /// Whether some keys are held up, and there is little here but what may be waiting for them.
+    fn has_room_beside_backlog(&self, settings: &ReplicaSettings, class: Class) -> bool {
+        !self.on_keys.is_empty()
+            && self.bytes_against(class) - self.backlog_bytes <= settings.tail_bytes / 8
     }
 
     /// Whether there is room for work that has met `blocker`. The room may be full of writes that
@@ -143,6 +170,7 @@ impl Parked {
         !self.is_full(settings, work.class())
             || blocker.ends_by_itself() && !self.waits_for(blocker)
             || has_sessions_place()
+            || !is_backlog(blocker) && self.has_room_beside_backlog(settings, work.class())
     }
 
     fn has_write_of(&self, session: SessionId) -> bool {
@@ -331,6 +359,10 @@ impl Parked {
     fn take(&mut self, id: WorkId) -> Work {
         let work = self.work.remove(&id).expect("queued work is parked");
         self.bytes -= work.bytes();
+        self.on_keys.remove(&id);
+        if self.backlog.remove(&id) {
+            self.backlog_bytes -= work.bytes();
+        }
         if work.class() == Class::Readers {
             self.readers_bytes -= work.bytes();
         }

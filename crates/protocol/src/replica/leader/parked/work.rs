@@ -295,6 +295,14 @@ impl Blocker {
     pub(super) const RATE_LIMITS: [Blocker; 4] =
         [Blocker::Reads, Blocker::Heavy, Blocker::BriefScript, Blocker::LongScript];
 
+    /// Whether the wait may last for seconds, and holds up only the work's own keys.
+    pub fn is_on_keys(&self) -> bool {
+        matches!(
+            self,
+            Blocker::Lock(_) | Blocker::OwnJob | Blocker::OtherJob | Blocker::StalledReplay
+        )
+    }
+
     /// Whether the wait ends without any further request.
     pub(super) fn ends_by_itself(&self) -> bool {
         matches!(self, Blocker::Follower | Blocker::FlushTick | Blocker::Room | Blocker::OwnJob)

@@ -37,6 +37,7 @@ use crate::ids::ClientId;
 use crate::message::{Class, ClientBody};
 use crate::replica::{Context, Core, Task, Warm};
 use crate::sabotage::{Break, broken};
+use crate::version::Version;
 
 /// The parts of a leader that a request passes through, borrowed for the handling of one event. It
 /// has no state of its own.
@@ -58,6 +59,8 @@ impl Pipeline<'_, '_> {
         if self.shard.parked.holds(&work) {
             if let Some(session) = work.session().filter(|_| self.shard.tail.is_full(self.core)) {
                 self.refuse_in(work.class(), session.client);
+            } else if self.shard.parked.holds_for_keys(&work) {
+                self.tell_of_wait_for_keys(&work);
             }
             return;
         }
@@ -177,6 +180,9 @@ impl Pipeline<'_, '_> {
             {
                 return self.attempt(work, ExecutionMode::PLAIN);
             }
+            if blocker.is_on_keys() {
+                self.tell_of_wait_for_keys(&work);
+            }
             // Either this request or a later one of its session is dropped.
             if let Some(session) = work.session() {
                 self.refuse_in(work.class(), session.client);
@@ -193,6 +199,15 @@ impl Pipeline<'_, '_> {
             self.cx.out.tasks.push(Task::Warm(Warm { id, work }));
         }
         self.shard.parked.park(work, blocker, self.cx.now);
+    }
+
+    /// Keeps the work's client from taking us for silent or full, and refusing other keys' requests.
+    fn tell_of_wait_for_keys(&mut self, work: &Work) {
+        if let Some(session) = work.session()
+            && self.core.settings.version.has(Version::V0_5)
+        {
+            self.core.tell_client(self.cx, session.client, ClientBody::WaitingForKeys);
+        }
     }
 
     /// Of readers' requests the client is not told, since a gateway would refuse all its users.
