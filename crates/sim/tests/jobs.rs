@@ -134,6 +134,7 @@ fn writes_that_wait_for_a_job_fail_no_other_key() {
             (Setup { shards: 2, ..Setup::calm(3) }, Executor::default());
         setup.prefer_jobs();
         setup.gateways.push(1);
+        setup.forwards = true;
         (setup.replica.in_flight_bytes, setup.replica.tail_bytes) = (1, 100_000);
         setup.client.max_pending = 100;
         let world = &mut World::new(&setup, Dice::new(0), &mut executor, false);
