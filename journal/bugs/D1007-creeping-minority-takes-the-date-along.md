@@ -24,4 +24,5 @@ creep cannot be told from the drift that monotonic clocks are allowed.
 
 Such a minority no longer corrects monotonic clocks that are further out than is assumed. To the
 nodes that is the same run as the creep, so the test of it now uses the promised drift, over 40
-minutes.
+minutes. At 19%, `a_minority_whose_monotonic_clocks_are_far_off_serves_and_is_corrected_by_the_rest`
+checks what can still hold.

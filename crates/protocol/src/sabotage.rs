@@ -258,6 +258,8 @@ breaks! {
     FreezeGoesUnnoticed,
     /// A client sends a request to the leader on its own machine before any other has answered.
     OwnLeaderRunsAtOnce,
+    /// A held request goes to its own leader as soon as any one other machine has answered.
+    FirstAnswerReleases,
     /// It does so with the witness on its own machine.
     OwnWitnessRecordsAtOnce,
     /// A witness records a write from the leader's region, though its date shows a freeze.

@@ -311,7 +311,12 @@ impl ClientSettings {
 
     /// The reverse of [`ClientSettings::deadline_us`].
     pub(crate) fn sent_us(&self, deadline_us: u64) -> u64 {
-        deadline_us.saturating_sub(self.callers_timeout_us.unwrap_or(self.give_up_after_us))
+        deadline_us.saturating_sub(self.timeout_us())
+    }
+
+    /// How long a caller waits, even in the session of transactions' steps, which never gives up.
+    pub(crate) fn timeout_us(&self) -> u64 {
+        self.callers_timeout_us.unwrap_or(self.give_up_after_us)
     }
 
     /// The [grace](late) of a token with the usual life.

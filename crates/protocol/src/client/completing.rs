@@ -62,7 +62,7 @@ impl<T> ShardClient<T> {
             ClientBody::View(view) => {
                 if view.version.term >= self.term() {
                     let (reading, timeout_us) =
-                        ((view.version.term, view.clock_ms), self.settings.give_up_after_us);
+                        ((view.version.term, view.clock_ms), self.settings.timeout_us());
                     self.leader_clock.hear(now, reading, view.date_ms, timeout_us);
                 }
                 self.adopt(now, view, out)
@@ -106,9 +106,7 @@ impl<T> ShardClient<T> {
                 }
             }
             ClientBody::Probed { ticket, term } => {
-                if Some(from.node()) != self.settings.own_node {
-                    self.release(ticket, out);
-                }
+                self.release(from.region(), ticket, out);
                 let term = if broken(Break::ProbeAnyTerm) { self.term() } else { term };
                 self.confirm_reads(ticket, from, term, out);
             }

@@ -1,4 +1,4 @@
-//! Holds a request back from the replica on the client's own machine, until another has answered.
+//! Holds a request back from the replica on the client's own machine, until a majority has answered.
 //!
 //! A machine that has just woken from a freeze has an old time, and only a message from another can
 //! [put that right](crate::node::Timestamp). Its leader would meanwhile run overdue writes, show
@@ -6,14 +6,15 @@
 //! taken back once it was logged. Its witness would record a time to live with an old date.
 //!
 //! So the client first probes the other voters, and sends the request to them as usual. Its own
-//! replica gets it with the first answer. The fast path has to wait for those voters anyway, so it
-//! takes no longer. The ordered path through the own leader takes one more trip to the nearest.
+//! replica gets it once their answers make a majority with its own region. The first answer alone
+//! may come from a machine that was frozen too, or has restarted. The fast path has to wait for those
+//! voters anyway, so it takes no longer. The ordered path through the own leader takes one more trip.
 
 use std::collections::VecDeque;
 
 use super::pending::Id;
 use super::{Outbox, ShardClient};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Region, majority};
 use crate::sabotage::{Break, broken};
 use crate::version::Version;
 
@@ -23,7 +24,7 @@ pub enum Hold {
     /// It has not needed that replica yet.
     Unneeded,
     Held,
-    /// Another machine has answered since the request began.
+    /// A majority has answered since the request began.
     Released,
 }
 
@@ -54,8 +55,19 @@ impl<T> ShardClient<T> {
         Some(own)
     }
 
-    /// Another machine has answered the probe with that ticket.
-    pub(super) fn release(&mut self, through: u64, out: &mut Outbox<T>) {
+    /// A replica in `region` has answered the probe with that ticket, in whatever term.
+    pub(super) fn release(&mut self, region: Region, ticket: u64, out: &mut Outbox<T>) {
+        let (Some(view), Some(heard)) = (&self.view, self.heard.get_mut(usize::from(region)))
+        else {
+            return;
+        };
+        *heard = ticket.max(*heard);
+        let mut highest_first = self.heard;
+        highest_first[usize::from(self.region)] = u64::MAX;
+        highest_first.sort_unstable_by(|a, b| b.cmp(a));
+        let needed =
+            if broken(Break::FirstAnswerReleases) { 2 } else { majority(view.voters.len()) };
+        let through = highest_first[needed - 1];
         while let Some((_, id)) = self.held.pop_front_if(|it| it.0 <= through) {
             if let Some(pending) = self.pending.get_mut(id) {
                 pending.hold = Hold::Released;

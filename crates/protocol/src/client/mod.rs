@@ -78,7 +78,9 @@ pub(crate) use self::stuck_keys::StuckKeys;
 use self::voters::ByVoter;
 use crate::deadline::NEVER_US;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
-use crate::ids::{ClientId, Index, NodeId, Now, Region, Regions, RequestId, Seq, SessionId};
+use crate::ids::{
+    ClientId, Index, MAX_REGIONS, NodeId, Now, Region, Regions, RequestId, Seq, SessionId,
+};
 use crate::message::{Origin, Read, Request, ToReplica, View};
 use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
@@ -152,6 +154,8 @@ pub struct ShardClient<T> {
     probed: ByVoter<u64>,
     reserve: Reserve,
     held: HeldRequests,
+    /// The highest ticket whose probe each region has answered.
+    heard: [u64; MAX_REGIONS],
     hints: Hints,
     admission: Admission,
     stuck_keys: StuckKeys,
@@ -197,6 +201,7 @@ impl<T> ShardClient<T> {
             awaiting_order: VecDeque::new(),
             reserve: Reserve::default(),
             held: HeldRequests::new(),
+            heard: Default::default(),
             progress: Progress::default(),
             probed: Default::default(),
             admission: Admission::default(),

@@ -21,6 +21,11 @@ fn version(term: Term, index: Index) -> ViewVersion {
     ViewVersion { term, index: Some(index) }
 }
 
+fn view(version: ViewVersion, ms: u64) -> View {
+    let (voters, witnesses) = ((0..3).map(voter).collect(), vec![Regions::all(2); 3]);
+    View { version, leader: voter(0), voters, incoming: None, witnesses, clock_ms: ms, date_ms: ms }
+}
+
 impl Reader {
     /// It has one read under way, in the first view of the first term.
     fn new() -> Reader {
@@ -40,17 +45,7 @@ impl Reader {
 
     /// Says whether the read was sent again.
     fn hear_view(&mut self, version: ViewVersion) -> bool {
-        let (voters, witnesses) = ((0..3).map(voter).collect(), vec![Regions::all(2); 3]);
-        let view = View {
-            version,
-            leader: voter(0),
-            voters,
-            incoming: None,
-            witnesses,
-            clock_ms: 0,
-            date_ms: 0,
-        };
-        let sent = self.hear(0, ClientBody::View(view.into())).to_nodes;
+        let sent = self.hear(0, ClientBody::View(view(version, 0).into())).to_nodes;
         sent.iter().any(|(_, message)| matches!(message, ToReplica::Read { .. }))
     }
 
@@ -150,4 +145,17 @@ fn a_new_leader_is_sent_an_old_read_before_a_newer_write() {
     let view = View { version: version(2, 2), ..View::clone(reader.0.view.as_ref().unwrap()) };
     let sent = reader.hear(0, ClientBody::View(view.into())).to_nodes;
     assert!(matches!(sent[..], [(_, ToReplica::Read { .. }), .., (_, ToReplica::Write { .. })]));
+}
+
+#[test]
+fn the_session_of_steps_does_not_add_an_old_freeze_to_a_new_one() {
+    let (give_up_after_us, callers_timeout_us) = (u64::MAX / 2, Some(10_000_000));
+    let settings = ClientSettings { give_up_after_us, callers_timeout_us, ..Default::default() };
+    let mut client = ShardClient::<()>::new(7, Role::Steps, 0, vec![0, 1, 2], settings);
+    for (ms, frozen_ms) in [(0, 0), (1_000, 60_000), (100_000, 62_000)] {
+        let now = Now { mono_us: ms * 1000, wall_ms: ms + frozen_ms, slept_us: 0 };
+        let body = ClientBody::View(view(version(1, 1), ms + frozen_ms).into());
+        client.handle(now, ToClient { from: voter(0), body }, &mut Outbox::default());
+    }
+    assert_eq!(client.leader_clock.corrected_us(99_000_000, 109_000_000), 107_000_000);
 }

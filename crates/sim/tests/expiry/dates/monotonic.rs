@@ -251,6 +251,31 @@ fn a_suspend_that_is_overstated_expires_nothing_and_does_not_spread() {
     });
 }
 
+/// Two nodes of five cannot tell this from wall clocks that creep, so they must not follow those. But
+/// they go on serving, stray no further than their own clocks, and are put right by the others' return.
+#[test]
+fn a_minority_whose_monotonic_clocks_are_far_off_serves_and_is_corrected_by_the_rest() {
+    for speed in [810, 1_190] {
+        in_cluster(with_more_nodes(&[0, 0]), |world| {
+            for node in [1, 2] {
+                world.crash(node);
+                world.machines[usize::from(node)].clock.speed = speed;
+                world.start(node);
+                wait_with_right_dates(world, 10_000);
+            }
+            [0, 3, 4].into_iter().for_each(|node| world.crash(node));
+            wait(world, 60_000);
+            let date_ms = world.machines[1].date_ms(world.env.now_us).expect("it has a date");
+            assert!(date_ms.abs_diff(world.gateway_date_ms(0)) <= 60_000 * 19 / 100 + 500);
+            assert_eq!(call(world, 1, "INCR gold"), Reply::Int(1));
+            [0, 3, 4].into_iter().for_each(|node| world.start(node));
+            wait(world, 3_000);
+            wait_with_right_dates(world, 20_000);
+            assert_eq!(world.machines[1].date_ms(world.env.now_us), Some(world.gateway_date_ms(0)));
+        });
+    }
+}
+
 /// Two regions of three serve, but have only two of five nodes. Or one region has two of four.
 #[test]
 fn a_minority_of_the_nodes_keeps_the_date_though_their_monotonic_clocks_are_off() {
