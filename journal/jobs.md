@@ -54,7 +54,8 @@ took 5.2, 5.3, 7.8, 3.2, 6.6 and 3.4 s. The other writes had a p99 of 12 to 18 m
 - A step waits for the disk on the shard's thread. We have not timed a cold collection.
 
 ## Writes that wait for a job can crowd out other keys
-This is open. Thousands of writes on a job's keys use up the leader's room for parked work, the
+
+[H2005](bugs/H2005-job-fails-other-keys.md) has since fixed this. Thousands of writes on a job's keys use up the leader's room for parked work, the
 gateway's room for the shard, or its patience with a silent leader, and other keys then get
 `TRYAGAIN`.
 

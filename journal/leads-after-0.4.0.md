@@ -5,9 +5,8 @@ suspected, and where the checks of the fixes fall short.
 
 ## Leads that nobody has shown
 
-- A restarted peer's answer to a probe releases held requests, though its timestamp proves nothing.
-  One fast oscillator drags its peers' `Uptime` forward. With short timeouts, the deadline's margin
-  is under a one-way trip. The session of transactions' steps never forgets a leap of a clock.
+- An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that
+  counts as sleep, and so only ends deadlines and leases early.
 - A put-back is dropped after `RENAME`, or if its tag stays closed by `restore --match` for long.
 - A lost reply may make `--match` restore a tag twice. Of two at once, one fails after two minutes.
   `status` does not show a closed tag. `backup --to FILE` replaces a file that takes that name
@@ -34,9 +33,7 @@ Second readers found that these are not as strict as before.
 
 - The simulator's operator empties a waiting old disk where the run used to fail, since seed 375.
   It also names running nodes as lost, which the real command refuses.
-- Schedules with freezes are always finalized, so none has a freeze during an upgrade.
 - Two tests of full disks were given more room: see [O1851](bugs/O1851-full-disks-refuse-too-much.md).
-- One case of the drifting minority went from 19% to the promised 0.1%.
 - `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
   forms now, so it could use the default again.
 
