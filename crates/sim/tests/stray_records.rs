@@ -120,7 +120,8 @@ fn replay_decision_after(give_read: impl FnOnce(&mut World), nodes: &[NodeId]) -
     let decide = decide.on(vec![Key::user(b"{x}free"), id(3).key().clone()], sent_ms);
     let shard = id(1).key().shard(2);
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
-    world.run_until(5_000_000);
+    // No replay stalls on a lock that is old enough to be listed as lasting.
+    world.run_until(5_500_000);
     send_to_all(&mut world, 1, lock(1, "{a}held"), true);
     world.run_until(5_600_000);
     give_read(&mut world);
