@@ -15,7 +15,8 @@ const FULL_FOR_US: u64 = 1_000_000;
 const STUCK_AFTER_US: u64 = 1_000_000;
 /// Longer than a change of leader takes, during which requests should wait and not fail.
 const SILENT_TICKS: u64 = 3_000_000 / TICK_US;
-/// A leader's word that it serves other keys holds for this long, which is two repeats of a request.
+/// A leader's word that it serves other keys holds for this long, which is two repeats of a
+/// request.
 const SERVES_FOR_US: u64 = 3_000_000;
 /// So many requests may wait even for a silent leader, and find out when it is back.
 const PLACES_IN_SILENCE: usize = 16;

@@ -47,7 +47,8 @@ impl WriteDeadline {
     }
 
     /// A leader's [freeze](crate::node::Timestamp) is made up for only to within a one-way trip,
-    /// and a shorter one looks just like a slow message. A timeout lasts for eight such trips at least.
+    /// and a shorter one looks just like a slow message. A timeout lasts for eight such trips at
+    /// least.
     fn margin_us(&self) -> u64 {
         let margin_us = LONGEST_MARGIN_US.min(self.at_us.saturating_sub(self.since_us) / 8);
         if broken(Break::DeadlineHasNoMargin) { 0 } else { margin_us }

@@ -1,4 +1,4 @@
-//! Holds a request back from the replica on the client's own machine, until a majority has answered.
+//! Holds a request back from the replica on the client's own machine, until a majority answers.
 //!
 //! A machine that has just woken from a freeze has an old time, and only a message from another can
 //! [put that right](crate::node::Timestamp). Its leader would meanwhile run overdue writes, show
@@ -7,8 +7,9 @@
 //!
 //! So the client first probes the other voters, and sends the request to them as usual. Its own
 //! replica gets it once their answers make a majority with its own region. The first answer alone
-//! may come from a machine that was frozen too, or has restarted. The fast path has to wait for those
-//! voters anyway, so it takes no longer. The ordered path through the own leader takes one more trip.
+//! may come from a machine that was frozen too, or has restarted. The fast path has to wait for
+//! those voters anyway, so it takes no longer. The ordered path through the own leader takes one
+//! more trip.
 
 use std::collections::VecDeque;
 

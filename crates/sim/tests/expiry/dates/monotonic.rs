@@ -251,8 +251,9 @@ fn a_suspend_that_is_overstated_expires_nothing_and_does_not_spread() {
     });
 }
 
-/// Two nodes of five cannot tell this from wall clocks that creep, so they must not follow those. But
-/// they go on serving, stray no further than their own clocks, and are put right by the others' return.
+/// Two nodes of five cannot tell this from wall clocks that creep, so they must not follow those.
+/// But they go on serving, stray no further than their own clocks, and are put right by the others'
+/// return.
 #[test]
 fn a_minority_whose_monotonic_clocks_are_far_off_serves_and_is_corrected_by_the_rest() {
     for speed in [810, 1_190] {

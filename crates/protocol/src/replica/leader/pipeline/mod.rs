@@ -201,7 +201,8 @@ impl Pipeline<'_, '_> {
         self.shard.parked.park(work, blocker, self.cx.now);
     }
 
-    /// Keeps the work's client from taking us for silent or full, and refusing other keys' requests.
+    /// Keeps the work's client from taking us for silent or full, and refusing other keys'
+    /// requests.
     fn tell_of_wait_for_keys(&mut self, work: &Work) {
         if let Some(session) = work.session()
             && self.core.settings.version.has(Version::V0_5)

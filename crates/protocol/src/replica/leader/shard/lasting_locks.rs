@@ -1,9 +1,9 @@
 //! The keys whose locks have lasted so long that their deciding shard may be down.
 //!
-//! A new leader that finds a witness's record of a write on a locked key cannot usually tell whether
-//! that write has completed, so its [replay](crate::replica::leader::recovery) waits for the
-//! release, and the barrier with it. The release may take as long as another shard's outage. So the
-//! leader lists such keys in the log.
+//! A new leader that finds a witness's record of a write on a locked key cannot usually tell
+//! whether that write has completed, so its [replay](crate::replica::leader::recovery) waits for
+//! the release, and the barrier with it. The release may take as long as another shard's outage. So
+//! the leader lists such keys in the log.
 //!
 //! Invariant: no write on a key takes the fast path from when the key is listed until its removal
 //! from the list is committed. A log that lists a key therefore has all its complete writes, and a
@@ -22,7 +22,8 @@ use crate::sabotage::{Break, broken};
 use crate::version::Version;
 
 const CELL: &[u8] = b"\0lasting locks";
-/// Nearly all locks are gone by the lock resolver's next scan, which comes a little later than this.
+/// Nearly all locks are gone by the lock resolver's next scan, which comes a little later than
+/// this.
 const LASTING_US: u64 = 350_000;
 /// The list is written whole, so it may take only this share of the log's tail.
 const TAIL_DIVISOR: usize = 8;

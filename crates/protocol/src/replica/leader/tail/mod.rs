@@ -318,8 +318,8 @@ impl Tail {
         }
     }
 
-    /// Notes that a write has deleted a key by giving it the deadline `at_ms`, which may have passed
-    /// by another node's date alone. One that no right clock has reached is ignored.
+    /// Notes that a write has deleted a key by giving it the deadline `at_ms`, which may have
+    /// passed by another node's date alone. One that no right clock has reached is ignored.
     pub fn note_ended(&mut self, now: Now, at_ms: u64) {
         if at_ms <= onetrip_commands::expiry_date_ms(now.wall_ms, at_ms) {
             self.ended_by_ms = self.ended_by_ms.max(at_ms);
