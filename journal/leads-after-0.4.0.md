@@ -7,7 +7,6 @@ suspected, and where the checks of the fixes fall short.
 
 - An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that
   counts as sleep, and so only ends deadlines and leases early.
-- A put-back is dropped after `RENAME`, or if its tag stays closed by `restore --match` for long.
 - A lost reply may make `--match` restore a tag twice. Of two at once, one fails after two minutes.
   `status` does not show a closed tag. `backup --to FILE` replaces a file that takes that name
   meanwhile. `shard move` and `node add` report success when a later change supersedes them.
@@ -25,7 +24,6 @@ suspected, and where the checks of the fixes fall short.
 - The tools of 0.4.0 cannot read a finalized cluster's status, since it names the version 0.5.
 - `ONCE token FCALL` of a missing function spends its token, so loading it and repeating fails.
 - A change of functions takes 12.8 s before finalizing, and while a node has just fallen silent.
-- A timed-out pop on a busy queue can be answered over a second late.
 
 ## Tests that became weaker
 
@@ -39,8 +37,7 @@ Second readers found that these are not as strict as before.
 
 ## Tests that are missing
 
-- The closed tag of `restore --match`, and the leader's serving of waiters, have no scenario or
-  deliberate break.
+- The closed tag of `restore --match` has no scenario or deliberate break.
 - D1409, O1432, W1219, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.
 - The experiment `upgrade` sends no batches, functions or pops. Outside tests did.

@@ -16,8 +16,8 @@ Nothing is popped for a node that does not accept. See
 stores the reply as a receipt for 30 days, where the gateway finds it.
 
 Giving every pop's token that life would have cost the disks a month of elements. If the leader's
-node is lost in the same two seconds, there is no receipt, and a waiter that stays out of reach for
-longer than a token is kept gets UNKNOWN.
+node is lost in the same two seconds, there is no receipt, which was
+[D2400](D2400-long-fault-outlasts-a-put-back.md).
 
 ## The test
 

@@ -14,9 +14,18 @@ For 2 s after the pop, the leader parks a write that would give the key another 
 a caller that is lost with its reply on the way is still dropped if a fault delays it for longer, or
 if that write came through the same session and is ahead of it.
 
+The rule now also covers a sorted set in place of a list, the reverse, and commands across shards.
+
+The rest cannot be fixed. Once that write is acknowledged, the element could only go back by undoing
+it. So the write would have to wait until the waiter's node has said that its reply was written, and
+a cut can put that off for ever, while a majority must go on writing. The caller was there when the
+element was taken, so this is Redis's own case of a caller that is lost with its reply on the way.
+
 ## The test
 
-`a_key_gets_no_other_type_while_its_element_is_on_its_way_back`.
+`a_key_gets_no_other_type_while_its_element_is_on_its_way_back`, and
+`a_sorted_set_does_not_take_the_place_of_a_list_whose_element_may_come_back`.
+`known-issues/slow/D1225-*` shows the rest.
 
 ## The cost
 

@@ -1,26 +1,33 @@
-# D1338: a pop that is given up while its package has no connection loses its element
+# D1338: a pop that was given up while its package had no connection lost its element
 
 ## How it showed
 
 The work on D1302 found it. A connection broke as a pop took its element, and the call was cancelled
-before the package had connected again.
+before the package had connected again. A call that was cancelled with its reply on the way lost it
+too.
 
 ## The cause
 
-The element waits under the batch's token, and the package has no connection on which to send its
-QUIT.
+The element waited under the batch's token, and only a QUIT on the pop's own connection put it back.
 
 ## The fix
 
-There is none yet, and none has been tried. The gateway already takes `BATCH ... AGAIN`, the pop and
-`QUIT token` in one write. So each package would hand such a batch to a background task, which
-connects as soon as it can within half of `once_ttl_s`, and writes that. A worker that exits at once
-would still lose the element.
+Each package sends GIVEUP in the background, on a new connection, until a node confirms it.
+
+The first plan was to send the batch again with a QUIT behind it. But that runs the pop if the first
+send never came, which a BLMOVE cannot undo, and a quick reply can be written before the QUIT is
+read. An option of BATCH would not do either, since 0.4.0 refuses the header and then runs the pop
+with no token.
+
+A program that ends before GIVEUP gets through has died with its reply on the way, which loses an
+element in Redis too.
 
 ## The test
 
-`known-issues/D1338-pop-is-given-up-with-no-connection.py` is expected to fail.
+The two cases `pop_that_is_given_up_with_*` of the packages' table, and
+`a_pop_that_is_given_up_elsewhere_returns_its_element_once_and_takes_no_other`.
 
 ## The cost
 
-None.
+A connection and one or two writes for each pop that is given up. A Node program ends that much
+later.

@@ -1,21 +1,31 @@
-# W2012: a command across shards takes an element from a waiter
+# W2012: a command across shards or an expiry took an element from a waiter
 
-This bug is open.
-
-## How it shows
+## How it showed
 
 The work on [W1224](W1224-trim-overtakes-waiters.md) left it open. A `DEL` of keys in several
 shards, right behind the push, left five of five waiters with nil.
 
 ## The cause
 
-The leader holds back only commands of one shard until its waiters are served. An expiry is not held
-back either.
+The leader held back only commands of one shard until its waiters were served.
 
-## What might fix it
+## The fix
 
-Hold back locks and decisions on such a key too.
+A lock counts its key's waiters, and a decision that would overtake them gives way. Holding back the
+locks would also have held up pushes and the waiters' own pops, since a lock does not know what its
+request will do. A key that is past its time is kept for its waiters' pops.
+
+This bug is still open for `FLUSHDB`, whose lock names no keys, and for jobs, which keep the waiters'
+pops off their keys. `known-issues/slow/W2012-*` shows the first. Each could wait before it begins, for
+the offers that are open in its shard.
 
 ## The test
 
-`known-issues/slow/W2012-command-across-shards-overtakes-a-waiter.py`, which is expected to fail.
+`a_waiter_is_served_before_a_command_across_shards`,
+`a_waiter_is_served_before_its_element_expires`, and the scenario
+`waiter_is_served_before_a_transaction`.
+
+## The cost
+
+Such a command starts again until the waiters are served. That, and any command on the expired key,
+takes up to 3 s if a waiter's node is silent.

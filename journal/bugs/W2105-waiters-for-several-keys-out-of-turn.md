@@ -1,30 +1,37 @@
 # W2105: waiters for several keys are served out of turn
 
-This bug is open. Release 0.4.0 has both cases too.
+## How it showed
 
-## How it shows
-
-Tests of the fix of [W2100](W2100-waiter-passes-over-an-earlier-key.md) found two cases. In each, a
-pipeline pushes to `a` and to `b`.
-
-- A near waiter for both keys took the job of `a`, and an older, far waiter for `a` got nil. That
-  happened in six turns of six, and in one of six on 0.4.0.
-- Two workers waited for both keys. A `DEL b` behind the pushes, sent through the leader's node,
-  waited for 3 s and then deleted the second worker's job. In 0.4.0 it did so at once.
+Tests of the fix of [W2100](W2100-waiter-passes-over-an-earlier-key.md) found two cases, each with a
+pipeline that pushed to `a` and to `b`. A near waiter for both took the job of an older, far waiter
+for `a`. And a `DEL b` behind the pushes waited for 3 s, and then deleted a worker's job. By
+reading, a trickle on one key could also starve another that a different node led.
 
 ## The cause
 
-Offers are accepted in any order, and each try pops from the first key that has an element. A write
-that is held back has only the tries of its own key run, and the others are stuck behind it.
+Offers were accepted in any order, and each try pops from the first key that has an element. A write
+that was held back had only the tries of its own key run, and still counted the waiters that those
+had served.
 
-By reading, a trickle on one key can also still starve the last jobs of another that a different
-node leads, since leaders do not know of each other's offers.
+## The fix
 
-## What might fix it
+A try runs after the older waiters for any of its keys have answered their offers. A held write has
+all the shard's tries run, and a waiter that is served so no longer counts. Each wasted offer is
+replaced by two.
 
-Run the tries of overlapping keys in the order of their offers. Limiting a try to its offered key
-was W2100, and that file says why deferring it failed.
+This bug is still open for a push to the first key that the log has yet to show when the try runs,
+and for a first key that is never empty. Taking from the second key then was W2100, and deferring
+the try starved that key. Holding pushes back until the first key is empty would stall their
+sessions for every other key.
 
 ## The test
 
-The two programs `known-issues/slow/W2105-*`, which are expected to fail.
+`a_near_waiter_for_two_keys_does_not_overtake_an_older_one`,
+`waiters_for_two_keys_are_served_before_a_deletion` and
+`offers_outrun_another_leader_that_serves_the_same_waiters`. `known-issues/slow/W2105-*` shows what
+is open.
+
+## The cost
+
+A waiter that is offered another key than its first is served 25 ms after the offer at the earliest,
+and a round trip later if an earlier key has another leader.

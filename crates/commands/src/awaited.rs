@@ -1,34 +1,56 @@
 //! The keys that callers wait for, as a node's blocking pops show them to its leaders.
 //!
 //! Redis serves a waiter before it runs the next command. Here the waiter is first asked whether it
-//! is still there, so a command that would take its element away meanwhile must wait for it.
+//! is still there, so whatever would take its element away meanwhile must wait for it.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
-use crate::Command;
-use crate::blocking::{Source, lengths_of};
-use crate::keyspace::Slot;
+use crate::blocking::{self, Source, lengths_of};
+use crate::keyspace::{Fields, Header, Slot, Value};
 use crate::program::{Call, Program};
+use crate::table::Verb;
+use crate::{Cells, Command, Key};
 
-/// Names a waiter within its leader's node.
+/// Nothing is held back for longer than this, since a waiter's node may be silent.
+pub const LONGEST_WAIT_MS: u64 = 3_000;
+
+/// Names a waiter's place in one key's line, within its leader's node.
 pub type WaiterId = (u64, u64);
 
-#[derive(Default)]
-pub struct Awaited(Mutex<HashMap<Source, Demand>>);
+/// A try's shard, and its turn.
+pub type TryId = (u16, u64);
 
 #[derive(Default)]
-struct Demand {
-    waiters: usize,
-    /// The tries that have been submitted, in turn, each with the date until which it may run.
-    tries: Vec<(WaiterId, Command, u64)>,
+pub struct Awaited {
+    state: Mutex<State>,
+    /// How many keys have waiters. It spares the workers the lock while nobody waits.
+    keys: AtomicUsize,
+}
+
+#[derive(Default)]
+struct State {
+    is_heeded: bool,
+    waiters: HashMap<Source, BTreeSet<WaiterId>>,
+    tries: BTreeMap<TryId, Try>,
+    last_turn: u64,
+}
+
+/// A pop that has accepted an offer.
+pub struct Try {
+    pub attempt: Command,
+    /// The date until which it may run.
+    pub until_ms: u64,
+    pub places: Vec<(Source, WaiterId)>,
 }
 
 /// Whom a command would get ahead of.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Overtaken {
-    /// The waiters for that key.
-    Waiters(Source),
+    /// The waiters for one of its keys.
+    Waiters,
     /// The same, by a blocking pop, which can join their line.
     Line,
     /// An element that may yet be put back, since the command gives its key another type.
@@ -36,65 +58,184 @@ pub enum Overtaken {
 }
 
 impl Awaited {
-    pub fn set_waiters(&self, source: &Source, waiters: usize) {
-        match waiters {
-            0 => drop(self.lock().remove(source)),
-            _ => self.lock().entry(source.clone()).or_default().waiters = waiters,
+    /// No waiter counts before this is called. It needs version 0.5.
+    pub fn heed(&self) {
+        self.lock().is_heeded = true;
+    }
+
+    pub fn join(&self, source: &Source, id: WaiterId) {
+        let waiters = &mut self.lock().waiters;
+        waiters.entry(source.clone()).or_default().insert(id);
+        self.keys.store(waiters.len(), Relaxed);
+    }
+
+    pub fn leave(&self, source: &Source, id: WaiterId) {
+        let waiters = &mut self.lock().waiters;
+        if waiters.get_mut(source).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+            waiters.remove(source);
+            self.keys.store(waiters.len(), Relaxed);
         }
     }
 
     /// Lets the leader run this try itself. Its submission may be stuck in its session, behind the
-    /// very command that waits for it. All its keys must be in the shard of `source`.
-    pub fn add_try(&self, source: &Source, id: WaiterId, attempt: Command, until_ms: u64) {
-        self.lock().entry(source.clone()).or_default().tries.push((id, attempt, until_ms));
+    /// very command that waits for it. All its keys must be in `shard`.
+    pub fn add_try(&self, shard: u16, accepted: Try) -> TryId {
+        let state = &mut *self.lock();
+        state.last_turn += 1;
+        state.tries.insert((shard, state.last_turn), accepted);
+        (shard, state.last_turn)
     }
 
     /// False if the leader has taken it.
-    pub fn remove_try(&self, source: &Source, id: WaiterId) -> bool {
-        let mut demands = self.lock();
-        let Some(Demand { tries, .. }) = demands.get_mut(source) else { return false };
-        tries.extract_if(.., |(other, ..)| *other == id).next().is_some()
+    pub fn remove_try(&self, id: TryId) -> bool {
+        self.lock().tries.remove(&id).is_some()
     }
 
-    /// Takes the tries that may still run.
-    pub fn take_tries(&self, source: &Source, now_ms: u64) -> Vec<Command> {
-        let tries = self.lock().get_mut(source).map(|demand| std::mem::take(&mut demand.tries));
-        let due = tries.into_iter().flatten().filter(|&(.., until_ms)| now_ms < until_ms);
-        due.map(|(_, attempt, _)| attempt).collect()
-    }
-
-    /// For a program that has left its slots so.
-    pub(crate) fn overtaken(
+    /// Gives `run` the shard's tries that are due, in turn. It answers whether the try has served
+    /// its pop, or `None` if it cannot run yet. Returns whether any pop was served.
+    pub fn run_tries(
         &self,
-        program: &Program,
-        slots: &[Slot],
+        shard: u16,
         now_ms: u64,
-    ) -> Option<Overtaken> {
-        let mut changed = slots.iter().filter(|slot| slot.changed && !program.has_waited);
-        changed.find_map(|slot| {
-            let [before, after] = [slot.stored(), &slot.header].map(|it| lengths_of(&it.value));
-            if after == [0; 2] && slot.exists() && slot.header.has_fresh_loan(now_ms) {
-                return Some(Overtaken::PutBack);
+        mut run: impl FnMut(&Command) -> Option<bool>,
+    ) -> bool {
+        let mut has_served = false;
+        let all =
+            Vec::from_iter(self.lock().tries.extract_if((shard, 0)..=(shard, !0), |_, _| true));
+        for (id, due) in all.into_iter().filter(|(_, it)| now_ms < it.until_ms) {
+            let Some(is_served) = run(&due.attempt) else {
+                self.lock().tries.insert(id, due);
+                continue;
+            };
+            if is_served {
+                due.places.iter().for_each(|(source, id)| self.leave(source, *id));
+                has_served = true;
             }
-            // A block or a script may have added as many elements as it has removed, or more.
-            let kind = (0..2).find(|&kind| match after[kind].cmp(&before[kind]) {
-                _ if before[kind] == 0 => false,
-                Ordering::Less => true,
-                Ordering::Equal => !slot.edits.is_empty(),
-                Ordering::Greater => slot.edits.values().any(Option::is_none),
-            })?;
-            let source = Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
-            self.lock().get(&source).filter(|demand| after[kind] < demand.waiters)?;
-            let blocks = matches!(&program.calls[..], [Call::Run(spec, _)] if spec.blocks());
-            Some(if blocks && !program.is_block {
-                Overtaken::Line
-            } else {
-                Overtaken::Waiters(source)
-            })
-        })
+        }
+        has_served
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashMap<Source, Demand>> {
-        self.0.lock().expect("nothing panics under this lock")
+    /// Whether the key is past its time, but is kept for its waiters.
+    pub fn delays_expiry(&self, key: &Key, cells: &dyn Cells, now_ms: u64) -> bool {
+        let slot = Slot::load(key, cells);
+        outlasts_deadline(&slot, self.waiters_for(&slot), now_ms)
     }
+
+    /// How many wait for the elements that the key has.
+    pub(crate) fn waiters_for(&self, slot: &Slot) -> usize {
+        let kind = lengths_of(&slot.header.value).iter().position(|&length| length > 0);
+        let source = |kind| Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
+        kind.map_or(0, |kind| self.waiters(&source(kind)))
+    }
+
+    /// How many wait for the key, for either kind of element.
+    pub(crate) fn all_waiters(&self, key: &Key) -> usize {
+        let of_kind = |is_sorted_set| self.waiters(&Source { key: key.clone(), is_sorted_set });
+        if self.keys.load(Relaxed) == 0 { 0 } else { of_kind(false) + of_kind(true) }
+    }
+
+    pub(crate) fn waiters(&self, source: &Source) -> usize {
+        let state = self.lock();
+        state.waiters.get(source).filter(|_| state.is_heeded).map_or(0, BTreeSet::len)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// Follows a key that pops wait for through the commands of a block.
+#[derive(Clone)]
+pub struct AwaitedSlot {
+    index: usize,
+    reserved: usize,
+    /// As the last command has left it.
+    value: Value,
+    has_grown: bool,
+}
+
+impl AwaitedSlot {
+    /// None unless the program is divisible, since nobody is served within a real block.
+    pub(crate) fn among<'s>(
+        slots: impl IntoIterator<Item = &'s Slot<'s>>,
+        program: &Program,
+        waiters: impl Fn(&Key) -> usize,
+    ) -> Vec<AwaitedSlot> {
+        let slots = slots.into_iter().enumerate().take_while(|_| program.is_divisible);
+        let follow = |(index, slot): (_, &Slot)| {
+            let reserved = Some(reserved(program, waiters(slot.key))).filter(|&count| count > 0)?;
+            Some(AwaitedSlot {
+                index,
+                reserved,
+                value: slot.header.value.clone(),
+                has_grown: false,
+            })
+        };
+        slots.filter_map(follow).collect()
+    }
+
+    /// Whether the last command has taken from the waiters what an earlier one had added.
+    pub(crate) fn is_overtaken(&mut self, slots: &[Slot]) -> bool {
+        let value = &slots[self.index].header.value;
+        let [before, after] = [&self.value, value].map(|it| lengths_of(it).iter().sum::<usize>());
+        let takes = self.has_grown && *value != self.value && after <= before;
+        (self.value, self.has_grown) = (value.clone(), self.has_grown || after > before);
+        takes && after < self.reserved
+    }
+}
+
+/// Whether a key that is past its time is still there for the tries of its `waiters`. They began
+/// before that time, since every other command waits until the key has gone. So their pops can
+/// count as having come before it too.
+pub(crate) fn outlasts_deadline(slot: &Slot, waiters: usize, now_ms: u64) -> bool {
+    let late_ms = slot.expire_at_ms().map(|at_ms| now_ms.saturating_sub(at_ms));
+    waiters > 0 && late_ms.is_some_and(|late_ms| (1..LONGEST_WAIT_MS).contains(&late_ms))
+}
+
+/// How many elements the program must leave for so many waiters. A pop may have those that are
+/// over. But a trim would drop elements for which there is room once the waiters have been served.
+fn reserved(program: &Program, waiters: usize) -> usize {
+    let may_trim = |call: &Call| match call {
+        Call::Run(spec, _) => {
+            spec.is_script() || matches!(spec.verb, Verb::LTrim | Verb::ZRemRangeByRank)
+        }
+        Call::Constant(_) => false,
+    };
+    if waiters > 0 && program.calls.iter().any(may_trim) { usize::MAX } else { waiters }
+}
+
+/// Whether the program is a try that may [outlast](outlasts_deadline) the key's deadline.
+pub(crate) fn has_waited_for(program: &Program, key: &Key) -> bool {
+    program.has_waited && blocking::rank_of_source(program, key).is_some()
+}
+
+/// For a program that has found a key with this header and these edits, and has left it as `slot`.
+pub(crate) fn overtaken(
+    program: &Program,
+    (found, found_edits): (&Header, &Fields),
+    slot: &Slot,
+    now_ms: u64,
+    waiters: impl FnOnce(&Source) -> usize,
+) -> Option<Overtaken> {
+    if !slot.changed || program.has_waited {
+        return None;
+    }
+    let [before, after] = [found, &slot.header].map(|it| lengths_of(&it.value));
+    if slot.exists()
+        && slot.header.fresh_loan(now_ms).is_some_and(|it| after[it.is_of_sorted_set as usize] == 0)
+    {
+        return Some(Overtaken::PutBack);
+    }
+    // A block or a script may have added as many elements as it has removed, or more.
+    let mut edits = slot.edits.iter().filter(|&(name, edit)| found_edits.get(name) != Some(edit));
+    let kind = (0..2).find(|&kind| match after[kind].cmp(&before[kind]) {
+        _ if before[kind] == 0 => false,
+        Ordering::Less => true,
+        Ordering::Equal => edits.next().is_some(),
+        Ordering::Greater => edits.any(|(_, edit)| edit.is_none()),
+    })?;
+    let source = Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
+    let blocks = matches!(&program.calls[..], [Call::Run(spec, _)] if spec.blocks());
+    let overtaken = if blocks && !program.is_block { Overtaken::Line } else { Overtaken::Waiters };
+    (after[kind] < reserved(program, waiters(&source))).then_some(overtaken)
 }

@@ -16,11 +16,12 @@ use crate::keyspace::{Header, Value, layout};
 use crate::meter::Meter;
 use crate::op::Form;
 use crate::ops::{self, Pop};
+use crate::program::{Call, Program};
 use crate::table::Verb;
 use crate::{Command, Key, Moment, Once, Op, Reply, Watch, limits, program, sha1_hex};
 
-/// How long a [receipt] is kept.
-const RECEIPT_MS: u64 = 30 * 86_400_000;
+/// Begins a [drawn token](drawn_token).
+const DRAWN: &[u8] = b"\0pop";
 
 /// Such a command, whose arguments are right.
 pub struct BlockingPop {
@@ -74,6 +75,11 @@ impl Terms {
     }
 }
 
+/// Whether the try with this encoded reply has left a loan.
+pub fn has_loan(reply: &Bytes) -> bool {
+    Terms::split(reply).0.is_some()
+}
+
 /// What the caller is told of the encoded reply that its pop's token keeps.
 pub fn answer_of(reply: &Bytes) -> Reply {
     Some(Terms::split(reply).1).filter(|it| *it != ENDED).unwrap_or(Reply::NilArray)
@@ -85,6 +91,25 @@ pub fn in_turn(attempt: &Command) -> Command {
     let mut attempt = attempt.clone();
     program::set_flag(&mut attempt.program, program::HAS_WAITED);
     attempt
+}
+
+/// How many keys the pop looks at before `key`. `None` unless it is a pop from that key.
+pub(crate) fn rank_of_source(program: &Program, key: &Key) -> Option<usize> {
+    let [Call::Run(spec, args)] = &program.calls[..] else { return None };
+    let pop = Pop::parse(spec.verb, args)?.ok()?;
+    pop.sources().iter().position(|&name| Some(name) == key.user_name())
+}
+
+/// The token of a pop whose caller at `node` gave none. Nobody else can ask what that pop has
+/// taken, so its shard keeps the token for as long as the node is out of reach.
+pub fn drawn_token(node: u16, random: [u8; 16]) -> Bytes {
+    [DRAWN, &node.to_be_bytes(), &random].concat().into()
+}
+
+/// The node that has drawn this token, if it is such a one.
+pub(crate) fn drawer_of(key: &Key) -> Option<u16> {
+    let rest = key.is_token().then(|| key.name().strip_prefix(DRAWN))??;
+    rest.first_chunk().copied().map(u16::from_be_bytes)
 }
 
 /// A token that every send of the pop has in common, for one `purpose`.
@@ -108,7 +133,7 @@ pub fn note(attempt: &Command, purpose: &str, value: &Reply, life_ms: u64) -> Co
 /// The note that keeps a reply for longer than the pop's token, for a waiter that is out of reach.
 /// `wait` tells it from other waits under that token.
 pub fn receipt(attempt: &Command, wait: (u64, u64), reply: &Reply) -> Command {
-    note(attempt, &format!("receipt:{}:{}", wait.0, wait.1), reply, RECEIPT_MS)
+    note(attempt, &format!("receipt:{}:{}", wait.0, wait.1), reply, limits::PUT_BACK_MS)
 }
 
 /// Answers 1 if the token of the try has a reply, and else 0.
@@ -153,9 +178,11 @@ impl BlockingPop {
         Command::single(&self.op, Some(once), moment)
     }
 
-    /// Has the try leave a loan, unless it is a move. It needs version 0.5.
-    pub fn lend(&self, attempt: &mut Command) {
+    /// Has the try leave a loan to `node`, unless it is a move. It needs version 0.5.
+    pub fn lend(&self, attempt: &mut Command, node: u16) {
         if self.undo.is_some() {
+            // A pop draws no random numbers, and the form of a program has no other room.
+            program::set_seed(&mut attempt.program, node.into());
             program::set_flag(&mut attempt.program, program::HAS_LOAN);
         }
     }
@@ -215,6 +242,17 @@ fn flatten(reply: Reply, words: &mut Vec<Bytes>) {
 impl Source {
     fn name(&self) -> &[u8] {
         self.key.user_name().expect("only users' keys are waited for")
+    }
+
+    /// Whether the try with this encoded reply has taken from another key.
+    pub fn is_passed_over_in(&self, reply: &Bytes) -> bool {
+        let Reply::Array(items) = answer_of(reply) else { return false };
+        matches!(items.first(), Some(Reply::Bulk(key)) if key != self.name())
+    }
+
+    /// Whether the try would rather take from another key.
+    pub fn is_fallback_of(&self, attempt: &Command) -> bool {
+        Program::decode(&attempt.program).and_then(|it| rank_of_source(&it, &self.key)) > Some(0)
     }
 
     /// Answers how many elements it has.

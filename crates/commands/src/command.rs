@@ -265,6 +265,14 @@ impl Command {
         self
     }
 
+    /// Says of a block that its commands were not sent as one. It then fails as a whole, and is to
+    /// be run in parts, if waiters should be served between two of them. It needs version 0.5.
+    pub fn allow_division(&mut self) {
+        if self.program.first() == Some(&kind::BLOCK) {
+            program::set_flag(&mut self.program, program::IS_DIVISIBLE);
+        }
+    }
+
     /// The same command with one more key, which it [turned out to need](crate::Outcome::Unnamed).
     pub fn with_key(&self, key: Key) -> Command {
         let mut command = self.clone();

@@ -71,8 +71,11 @@ pub const TRANSACTION_BYTES: usize = 4 << 20;
 /// A WATCH of a key that does not exist holds for this long. After that, EXEC fails as if it had
 /// changed.
 pub const WATCH_ABSENT_MS: u64 = 600_000;
-/// How long a key that has stayed empty takes a blocking pop's elements back. A WATCH replaces its
-/// timer.
+/// How long a node that was out of reach may take to learn what a pop has taken, and to put it
+/// back.
+pub const PUT_BACK_MS: u64 = 30 * 86_400_000;
+/// How long a key that has stayed empty takes a blocking pop's elements back from a node that is
+/// within reach. A WATCH replaces its timer.
 pub const LOAN_MS: u64 = WATCH_ABSENT_MS;
 
 /// How long the record of an abort is kept if its coordinator never comes back for it.

@@ -57,6 +57,8 @@ const KNOWS_JOBS: u8 = 8;
 pub const IS_OF_0_5: u8 = 128;
 pub const HAS_LOAN: u8 = 16;
 pub const HAS_WAITED: u8 = 32;
+/// Only a block has this, and only a lone command has waited, so they share a bit.
+pub const IS_DIVISIBLE: u8 = 32;
 
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
@@ -95,6 +97,8 @@ pub struct Program<'a> {
     pub has_loan: bool,
     /// It is a blocking pop [whose turn has come](crate::blocking::in_turn).
     pub has_waited: bool,
+    /// See [`crate::Command::allow_division`].
+    pub is_divisible: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
     pub sent_hash: Option<u64>,
     /// Key names, each with the mark that it must still have.
@@ -218,7 +222,8 @@ impl<'a> Program<'a> {
             knows_jobs: flags & KNOWS_JOBS != 0,
             is_of_0_5: flags & IS_OF_0_5 != 0,
             has_loan: flags & HAS_LOAN != 0,
-            has_waited: flags & HAS_WAITED != 0,
+            has_waited: !is_block && flags & HAS_WAITED != 0,
+            is_divisible: is_block && flags & IS_DIVISIBLE != 0,
             sent_hash,
             watches,
             text,
@@ -264,6 +269,17 @@ pub fn set_flag(program: &mut Bytes, flag: u8) {
         bytes[flags_at] |= flag;
         *program = bytes.into();
     }
+}
+
+/// Replaces the seed of a user's program.
+pub fn set_seed(program: &mut Bytes, seed: u64) {
+    let mut reader = Reader(&program[1..]);
+    let (Some(now_ms), Some(_seed)) = (reader.number(), reader.number()) else { return };
+    let mut bytes = vec![program[0]];
+    bytes.put_number(now_ms);
+    bytes.put_number(seed);
+    bytes.extend_from_slice(reader.0);
+    *program = bytes.into();
 }
 
 /// A guess at what a program will do, from its first bytes.

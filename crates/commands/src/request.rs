@@ -101,6 +101,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
             }
         };
         scope.meter.running()?;
+        scope.check_waiters()?;
         scope.published[published..].iter_mut().for_each(|it| it.position = position);
         let reply = answer.unwrap_or_else(|error| error);
         reply_bytes += reply.size();

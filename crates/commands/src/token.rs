@@ -19,7 +19,7 @@ use crate::keyspace::{Header, Slot, Value, layout};
 use crate::op::hash_of_call;
 use crate::program::{Call, Program};
 use crate::wire::{Put, Reader};
-use crate::{Cell, Key, Reply, scratch};
+use crate::{Cell, Key, Reply, blocking, scratch};
 
 pub const REUSED: &str =
     "ERR this ONCE token was used with a different command; nothing was changed";
@@ -101,7 +101,9 @@ impl Keep {
     pub fn of((cell, value): &(Cell, Option<Bytes>)) -> Option<Keep> {
         if let [layout::TIMER_INDEX, rest @ ..] = &cell[..] {
             let (life_ms, key) = rest.split_first_chunk()?;
-            let key = Some(Key::from_bytes(key)).filter(Key::is_token)?;
+            // A pack is dropped as a whole, and a drawn token may have to stay.
+            let key = Some(Key::from_bytes(key))
+                .filter(|key| key.is_token() && blocking::drawer_of(key).is_none())?;
             return Some(Keep::Timed {
                 id: TokenId::of(&key),
                 life_ms: u64::from_be_bytes(*life_ms),

@@ -3,9 +3,12 @@
 mod common;
 
 use common::Shard;
+use onetrip_commands::awaited::Overtaken;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::{Gate, GateState};
-use onetrip_commands::{Command, Key, Reply, limits, tag_of_cell};
+use onetrip_commands::{
+    Command, Deadlines, Key, Once, Reply, Spared, blocking, limits, tag_of_cell,
+};
 
 /// Pops `a`, runs `meanwhile`, puts `a` back, and gives the shard.
 fn put_back_after(filling: &[&str], pop: &str, meanwhile: impl FnOnce(&mut Shard)) -> Shard {
@@ -33,7 +36,7 @@ fn a_loan_outlasts_pushes_and_pops_but_no_deletion() {
         (&["RPUSH k b", "LPOP k"], "a"),
         (&["DEL k"], ""),
         (&["UNLINK k", "RPUSH k b"], "b"),
-        (&["RPUSH k b", "RENAME k other"], ""),
+        (&["RPUSH k b", "RENAME k other"], "a"),
         (&["RPUSH other b", "RENAME other k"], "b"),
         (&["HSET k f v", "HDEL k f"], ""),
     ] {
@@ -95,4 +98,44 @@ fn the_loan_of_an_empty_key_leaves_nothing_behind() {
     shard.now_ms += 2 * limits::LOAN_MS;
     shard.sweep();
     assert!(shard.cells.keys().all(|cell| tag_of_cell(cell).is_none()));
+}
+
+#[test]
+fn a_loan_and_a_drawn_token_last_while_their_node_cannot_come_for_them() {
+    let absent = |absent_nodes| Spared { absent_nodes, ..Spared::default() };
+    let closed = Spared { has_closed_tag: true, ..Spared::default() };
+    // The borrower is node 1. It has one more life after its return.
+    for (lives, is_kept) in [
+        (&[absent(&[1]), absent(&[1, 2]), absent(&[])][..], true),
+        (&[closed, closed, absent(&[])], true),
+        (&[absent(&[1]), absent(&[]), absent(&[])], false),
+        (&[absent(&[2])], false),
+    ] {
+        let after = list_after(|shard| {
+            let token = blocking::drawn_token(1, [0; 16]);
+            let once = Once::with_life(token.clone(), 1000);
+            shard.submit(&Command::settle(b"k", &once, Reply::OK, shard.moment()).unwrap());
+            for &spared in lives {
+                shard.now_ms += limits::LOAN_MS + 1;
+                let (now_ms, cells) = (shard.now_ms, &shard.cells);
+                let sweep =
+                    shard.executor.sweep_sparing(spared, Deadlines::Timers, now_ms, &[], 9, cells);
+                shard.apply(sweep.effects);
+            }
+            let is_used = shard.submit(&Command::is_token_used(&token, b"k").unwrap());
+            assert_eq!(is_used, Reply::Int(is_kept.into()));
+        });
+        assert_eq!(after, list(if is_kept { "a" } else { "" }));
+    }
+}
+
+#[test]
+fn a_sorted_set_does_not_take_the_place_of_a_list_whose_element_may_come_back() {
+    for (line, expected) in [("ZADD k 1 b", Some(Overtaken::PutBack)), ("RPUSH k b", None)] {
+        let mut shard = Shard::default();
+        shard.run("RPUSH k a");
+        shard.borrow("BLPOP k 0", "token");
+        shard.run(line);
+        assert_eq!(shard.executor.take_overtaken(), expected);
+    }
 }

@@ -235,6 +235,10 @@ breaks! {
     ReplayBeforeLastExpiry,
     /// A write may be fast though it found a key alive that has expired by its client's clock.
     KeptKeyIsFast,
+    /// A write, a decision or an expiry takes an element that a blocking pop waits for.
+    WaiterIsOvertaken,
+    /// A pop that is told to join the line of waiters may complete by the fast path.
+    DeferralIsFast,
     /// A request expires a key before the barrier, where the date of that cannot be logged.
     EarlyExpiryIsUndated,
     /// A scan hides an overdue key, and logs no date for that.

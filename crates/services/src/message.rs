@@ -1,5 +1,7 @@
 //! What nodes say to each other on a [line](crate::line).
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use onetrip_commands::Command;
 use onetrip_commands::blocking::Source;
@@ -42,6 +44,9 @@ pub enum Message {
     /// As `Wait`, but the pop is run only for an `Offer` that has been accepted. Since 0.5.
     Join(u64, Wait),
     Accept(u64),
+    /// Asks for a `Clear` once these keys of one shard have served the waiters that have an offer
+    /// now, and that began before this [time](Wait::since). It may get an `Elsewhere`.
+    Yield(u64, Vec<Source>, (u64, u64)),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,12 +59,13 @@ pub enum Answer {
     Offer,
     /// The pop has found nothing after all, and the waiter keeps its turn.
     Missed,
+    Clear,
 }
 
 impl Answer {
     /// Whether its request gets no further one.
     pub fn is_last(&self) -> bool {
-        matches!(self, Answer::Served(_) | Answer::Elsewhere(_))
+        matches!(self, Answer::Served(_) | Answer::Elsewhere(_) | Answer::Clear)
     }
 }
 
@@ -107,7 +113,8 @@ pub struct Wait {
     /// When the caller began to wait, by the cluster's time, and a number that breaks ties.
     pub since: (u64, u64),
     /// The caller's pop. It has a token, so it takes an element once however often it is run.
-    pub attempt: Command,
+    /// Its places share it, since it has all their keys.
+    pub attempt: Arc<Command>,
 }
 
 #[derive(Serialize, Deserialize)]

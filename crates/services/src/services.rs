@@ -108,6 +108,9 @@ impl Services {
             Message::Wait(number, wait) => self.queues.handle_wait(line, number, wait, false),
             Message::Join(number, wait) => self.queues.handle_wait(line, number, wait, true),
             Message::Accept(number) => self.queues.handle_accept(line, number),
+            Message::Yield(number, sources, since) => {
+                self.queues.handle_yield(line, number, sources, since)
+            }
             Message::Withdraw(number) => self.queues.handle_withdraw(line, number),
             Message::Refresh(asked_us) => self.checkpoints.handle_refresh(line, asked_us),
             Message::Fresh { asked_us, shard, index } => {

@@ -7,8 +7,11 @@
 use bytes::Bytes;
 
 use super::{Header, Slot, garbage, layout, timer};
+use crate::awaited::{self, Awaited};
 use crate::meter::Meter;
-use crate::{Cells, Deadlines, Effects, Key, Sweep, late, limits, panics, transaction};
+use crate::{
+    Cells, Deadlines, Effects, Key, Spared, Sweep, blocking, late, limits, panics, transaction,
+};
 
 /// A lock holds off expiry, so a locked key is looked at again after this.
 const LOCKED_RETRY_MS: u64 = 1_000;
@@ -44,18 +47,34 @@ fn remove(mut slot: Slot, meter: &Meter, effects: &mut Effects) {
     slot.flush_expired(effects);
 }
 
+fn is_awaited(slot: &Slot, awaited: &Awaited, now_ms: u64) -> bool {
+    awaited::outlasts_deadline(slot, awaited.waiters_for(slot), now_ms)
+}
+
+impl Spared<'_> {
+    /// Whether it is a loan or a pop's token, for which its node cannot come just now.
+    fn keeps(&self, slot: &Slot) -> bool {
+        let (drawer, header) = (blocking::drawer_of(slot.key), &slot.header);
+        self.has_closed_tag && (drawer.is_some() || header.loan.is_some())
+            || self
+                .absent_nodes
+                .iter()
+                .any(|&node| drawer == Some(node) || header.has_lent_to(node))
+    }
+}
+
 /// Removes those of `keys` that are overdue, as far as one request may read.
 ///
 /// It leaves transactions' records to the sweep. Removing one moves the [`transaction::horizon`],
 /// which must stand still while a new leader has decisions to replay.
-pub fn expire_among(keys: &[Key], now_ms: u64, cells: &dyn Cells) -> Sweep {
+pub fn expire_among(keys: &[Key], awaited: &Awaited, now_ms: u64, cells: &dyn Cells) -> Sweep {
     let (mut sweep, meter, loading) = (Sweep::default(), Meter::default(), Meter::default());
     // From the same end as a request loads them, so that it gets at least as far.
     for key in keys.iter().rev().filter(|key| !transaction::is_record(key)) {
         or_skip(&mut sweep, |sweep| {
             let slot = Slot::load(key, cells);
             _ = loading.charge_store(slot.load_steps());
-            if slot.header.is_overdue(now_ms) {
+            if slot.header.is_overdue(now_ms) && !is_awaited(&slot, awaited, now_ms) {
                 remove(slot, &meter, &mut sweep.effects);
                 sweep.expired.push(key.clone());
             }
@@ -71,7 +90,8 @@ pub fn expire_among(keys: &[Key], now_ms: u64, cells: &dyn Cells) -> Sweep {
 }
 
 pub fn sweep(
-    job_keys: &[Key],
+    spared: Spared,
+    awaited: &Awaited,
     deadlines: Deadlines,
     now_ms: u64,
     from: &[u8],
@@ -98,13 +118,14 @@ pub fn sweep(
     }
     let mut sweep = Sweep::default();
     if deadlines == Deadlines::Expiries {
-        or_skip(&mut sweep, |sweep| garbage::collect(job_keys, now_ms, cells, sweep));
+        or_skip(&mut sweep, |sweep| garbage::collect(spared.job_keys, now_ms, cells, sweep));
     }
     let (mut bytes, meter) = (0, Meter::default());
     for (seen, (cell, value)) in due.into_iter().enumerate() {
         if seen == limit || bytes > STEP_BYTES {
             return Sweep { resume_from: cell, more: true, ..sweep };
         }
+        let mut awaited_cell = None;
         or_skip(&mut sweep, |sweep| {
             let first_effect = sweep.effects.len();
             let key = layout::key_of_expiry_cell(&cell);
@@ -116,8 +137,24 @@ pub fn sweep(
                 Deadlines::Timers => timer::is_current(header, &value).then_some(0),
             };
             match ends_ms {
+                Some(_)
+                    if deadlines == Deadlines::Expiries && is_awaited(&slot, awaited, now_ms) =>
+                {
+                    awaited_cell = Some(cell);
+                    return;
+                }
                 Some(at_ms) if at_ms >= now_ms || header.holder.is_some() => {
                     let later_ms = if at_ms < now_ms { now_ms + LOCKED_RETRY_MS } else { at_ms };
+                    sweep
+                        .effects
+                        .push((layout::index_cell(index, later_ms, key.as_bytes()), Some(value)));
+                }
+                Some(_)
+                    if deadlines == Deadlines::Timers
+                        && let Some(timer) = header.timer
+                        && let Some(value) = timer.renewal(&value, spared.keeps(&slot)) =>
+                {
+                    let later_ms = now_ms.saturating_add(timer.life_ms);
                     sweep
                         .effects
                         .push((layout::index_cell(index, later_ms, key.as_bytes()), Some(value)));
@@ -148,6 +185,9 @@ pub fn sweep(
             bytes +=
                 sweep.effects[first_effect..].iter().map(|(cell, _)| cell.len()).sum::<usize>();
         });
+        if let Some(resume_from) = awaited_cell {
+            return Sweep { resume_from, ..sweep };
+        }
     }
     Sweep {
         more: sweep.more || paused_at.is_some(),

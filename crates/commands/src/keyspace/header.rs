@@ -211,10 +211,12 @@ impl Header {
             prefix.put_number(self.staged);
             out.insert_from_slice(0, &prefix);
         }
-        if let Some(Loan { id, latest_ms }) = self.loan {
+        if let Some(Loan { id, latest_ms, is_of_sorted_set, borrowers }) = self.loan {
             let mut prefix = LOAN.to_vec();
             prefix.put_number(id);
             prefix.put_number(latest_ms);
+            prefix.push(is_of_sorted_set.into());
+            prefix.put_number(borrowers);
             out.insert_from_slice(0, &prefix);
         }
         let span_ms = self.expire_at_ms.map_or(0, |_| self.span_ms);
@@ -236,7 +238,9 @@ impl Header {
         let (loan, flags) = match flags {
             GENERATION if reader.0.starts_with(&LOAN[1..]) => {
                 reader.take(LOAN.len() - 1)?;
-                (Some(Loan { id: reader.number()?, latest_ms: reader.number()? }), reader.byte()?)
+                let (id, latest_ms) = (reader.number()?, reader.number()?);
+                let (is_of_sorted_set, borrowers) = (reader.byte()? == 1, reader.number()?);
+                (Some(Loan { id, latest_ms, is_of_sorted_set, borrowers }), reader.byte()?)
             }
             flags => (None, flags),
         };

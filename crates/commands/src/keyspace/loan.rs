@@ -3,7 +3,8 @@
 //! Had the pop not run, whatever removed the key since would have removed those elements too. So
 //! the pop leaves a *loan* in the key's header, and they go back only while that loan is there. It
 //! outlasts pushes and pops, even that of the last element. It ends when the key is deleted,
-//! flushed, replaced or restored, or expires.
+//! flushed, replaced or restored, or expires. RENAME removes no element, so its source keeps the
+//! loan.
 
 use super::collection::{Kind, Summary};
 use super::timer::Timer;
@@ -19,26 +20,41 @@ pub struct Loan {
     pub id: u64,
     /// The latest pop's time. It names the timer, so that an earlier pop's does not end the loan.
     pub latest_ms: u64,
+    /// Otherwise the elements are a list's.
+    pub is_of_sorted_set: bool,
+    /// A [bit](bit_of) for each node whose callers have taken elements under it.
+    pub borrowers: u64,
+}
+
+/// Nodes may share one, which only keeps a loan for longer.
+fn bit_of(node: u64) -> u64 {
+    1 << (node % u64::from(u64::BITS))
 }
 
 impl Header {
-    /// Returns the loan's id.
-    pub fn lend(&mut self, pop: u64, now_ms: u64) -> u64 {
-        let id = self.loan.map_or(pop, |loan| loan.id);
-        self.loan = Some(Loan { id, latest_ms: now_ms });
+    /// Called when a pop has taken elements for a caller of `node`. Returns the loan's id.
+    pub fn lend(&mut self, pop: u64, is_of_sorted_set: bool, node: u64, now_ms: u64) -> u64 {
+        let (id, borrowers) = self.loan.map_or((pop, 0), |loan| (loan.id, loan.borrowers));
+        let borrowers = borrowers | bit_of(node);
+        self.loan = Some(Loan { id, latest_ms: now_ms, is_of_sorted_set, borrowers });
         id
     }
 
-    /// Whether an element was lent so lately that it may be on its way back.
-    pub fn has_fresh_loan(&self, now_ms: u64) -> bool {
-        self.loan.is_some_and(|loan| now_ms < loan.latest_ms + FRESH_MS)
+    /// The loan, if an element was lent so lately that it may be on its way back.
+    pub fn fresh_loan(&self, now_ms: u64) -> Option<Loan> {
+        self.loan.filter(|loan| now_ms < loan.latest_ms + FRESH_MS)
+    }
+
+    pub(super) fn has_lent_to(&self, node: u16) -> bool {
+        self.loan.is_some_and(|loan| loan.borrowers & bit_of(node.into()) != 0)
     }
 
     /// Called before the header is stored. An empty key keeps its loan only for a while.
     pub(super) fn settle_loan(&mut self) {
-        let Some(Loan { latest_ms, .. }) = self.loan else { return };
+        let Some(Loan { latest_ms, is_of_sorted_set, .. }) = self.loan else { return };
         match self.value {
-            Value::List(_) | Value::Collection(Summary { kind: Kind::Sorted, .. }) => {}
+            Value::List(_) if !is_of_sorted_set => {}
+            Value::Collection(Summary { kind: Kind::Sorted, .. }) if is_of_sorted_set => {}
             Value::Absent => {
                 self.timer.get_or_insert(Timer { life_ms: limits::LOAN_MS, id: latest_ms });
             }

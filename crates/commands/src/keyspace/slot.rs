@@ -103,7 +103,7 @@ impl<'a> Slot<'a> {
     }
 
     /// The same for a key that goes with its last element, and so keeps its [loan](super::loan).
-    pub(super) fn empty(&mut self, meter: &Meter) -> Result<bool, Reply> {
+    pub fn empty(&mut self, meter: &Meter) -> Result<bool, Reply> {
         let existed = self.exists();
         if existed {
             self.delete_all_fields(meter)?;

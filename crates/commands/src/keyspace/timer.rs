@@ -27,11 +27,22 @@ impl Timer {
         let id = scratch::copy(&self.id.to_be_bytes());
         (layout::index_cell(layout::TIMER_INDEX, self.life_ms, key.as_bytes()), Some(id))
     }
+
+    /// The value of its next index cell, if it must run again now that the one with `value` is due.
+    /// It does while it `is_needed`, and then once more, so that a whole life follows the need.
+    pub(super) fn renewal(self, value: &[u8], is_needed: bool) -> Option<Bytes> {
+        const WAS_NEEDED: &[u8] = &[1];
+        let id = self.id.to_be_bytes();
+        match is_needed {
+            true => Some(scratch::concat(&id, WAS_NEEDED)),
+            false => (value.strip_prefix(&id) == Some(WAS_NEEDED)).then(|| scratch::copy(&id)),
+        }
+    }
 }
 
-/// Whether the index cell with the value `id` is that of the header's present timer.
-pub fn is_current(header: &Header, id: &[u8]) -> bool {
-    header.timer.is_some_and(|timer| timer.id.to_be_bytes() == id)
+/// Whether the index cell with this value is that of the header's present timer.
+pub fn is_current(header: &Header, value: &[u8]) -> bool {
+    header.timer.is_some_and(|timer| value.starts_with(&timer.id.to_be_bytes()))
 }
 
 /// Starts the timers among a command's effects, at the shard's age. Says whether there were any.

@@ -118,7 +118,7 @@ pub fn rename(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
     if from != to {
         replace(scope, from, to)?;
         let meter = scope.meter;
-        scope.slot(from)?.delete(meter)?;
+        scope.slot(from)?.empty(meter)?;
     }
     if only_new { count(1) } else { Ok(Reply::OK) }
 }

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Answer, Pop, Scope};
 use crate::blocking::Terms;
 use crate::program::{Call, Program, malformed};
-use crate::{Reply, limits};
+use crate::{Moment, Reply, limits};
 
 /// For a program that [has a loan](Program::has_loan) or [has waited](Program::has_waited).
 pub fn run(program: &Program, scope: &mut Scope) -> Answer {
@@ -40,7 +40,8 @@ fn try_pop(program: &Program, mut pop: Pop, scope: &mut Scope) -> Answer {
     scope.meter.check("the reply's size in bytes", reply.size(), limits::REPLY_BYTES)?;
     let Some((key, expire_at_ms)) = lender else { return Ok(reply) };
     let token = xxh3_64(scope.slots.last().expect("it has a token").key.as_bytes());
-    let loan = scope.slot(key)?.header.lend(token, program.moment.now_ms);
+    let Moment { now_ms, seed: node } = program.moment;
+    let loan = scope.slot(key)?.header.lend(token, pop.is_of_sorted_sets(), node, now_ms);
     Ok(Terms { loan, expire_at_ms }.wrap(reply))
 }
 

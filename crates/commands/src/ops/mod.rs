@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::collections::{algebra, sets, sorted};
 use self::large::{Deferral, Recipe};
+use crate::awaited::AwaitedSlot;
 use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::meter::{Meter, cost};
@@ -58,6 +59,9 @@ pub struct Scope<'s, 'a> {
     /// The slots of the keys that its scripts have built so far.
     built: BTreeSet<usize>,
     pub deferral: Deferral<'s>,
+    /// The keys that pops wait for, if the request is a [divisible](crate::Command::allow_division)
+    /// block.
+    pub awaited: Vec<AwaitedSlot>,
     /// What the request has published so far.
     pub published: Vec<Published>,
     published_bytes: usize,
@@ -105,11 +109,22 @@ impl<'s, 'a> Scope<'s, 'a> {
             unnamed: None,
             built: BTreeSet::new(),
             deferral: Deferral::default(),
+            awaited: Vec::new(),
             published: Vec::new(),
             published_bytes: 0,
             has_one_tag: None,
             spans,
         }
+    }
+
+    /// Called after each command of a block. Fails if waiters should have been served before it.
+    pub fn check_waiters(&mut self) -> Result<(), Reply> {
+        if !self.awaited.iter_mut().any(|awaited| awaited.is_overtaken(self.slots)) {
+            return Ok(());
+        }
+        // A replay heeds no waiters.
+        self.date.go_by();
+        Err(Reply::error("ERR these commands must run apart, since pops wait for their key"))
     }
 
     /// Whether the request was too old for a span that it gave to count from its own time.

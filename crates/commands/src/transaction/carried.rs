@@ -36,6 +36,8 @@ pub struct Carried {
     pub(super) told_ms: Option<u64>,
     /// The key is absent, and may have been expired by this date.
     pub(super) gone_by_ms: Option<u64>,
+    /// How many blocking pops wait for the key.
+    pub(super) waiters: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -89,6 +91,7 @@ impl Carried {
                 whole,
                 told_ms: None,
                 gone_by_ms: None,
+                waiters: 0,
             })
         };
         if wanted.parts == Parts::Headers && slot.exists() && slot.key.user_name().is_some() {
@@ -140,7 +143,7 @@ impl Carried {
 
     /// The value alone. A replay may come before other keys' expiries, and so give an earlier date.
     pub fn undated(self) -> Carried {
-        Carried { gone_by_ms: None, ..self }
+        Carried { gone_by_ms: None, waiters: 0, ..self }
     }
 
     pub fn key(&self) -> &Key {

@@ -16,11 +16,12 @@ use super::{
     AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, ShardLock, StepReply, Stop,
     Wanted, earliest_stamp_ms, encode, horizon, is_record, is_too_long, lock, require,
 };
+use crate::awaited::{AwaitedSlot, Overtaken};
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
 use crate::program::Program;
-use crate::{Command, Key, Reply, executor, late, limits};
+use crate::{Command, Key, Reply, blocking, executor, late, limits};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
@@ -107,7 +108,8 @@ impl<'a> Run<'a> {
         if meter.running().is_err() {
             return Ok(StepReply::TooLarge);
         }
-        if let Some(slot) = slots.iter().find(|slot| slot.header.is_overdue(self.date.now_ms)) {
+        let is_overdue = |slot: &&Slot| self.has_expired(slot, self.date.now_ms, requests);
+        if let Some(slot) = slots.iter().find(is_overdue) {
             return Err(Stop::Overdue(slot.key.clone()));
         }
         let (mut blocker, mut claimed_bytes) = (None, 0);
@@ -126,6 +128,8 @@ impl<'a> Run<'a> {
             return Ok(StepReply::Blocked(blocker));
         }
 
+        let awaited = carried.iter().filter(|it| it.waiters > 0);
+        self.carried_waiters = awaited.map(|it| (it.key.clone(), it.waiters)).collect();
         let stand_ins: Vec<_> =
             carried.iter().map(StandIn::new).collect::<Option<_>>().ok_or(Stop::Malformed)?;
         slots.extend(stand_ins.iter().map(StandIn::slot));
@@ -135,7 +139,7 @@ impl<'a> Run<'a> {
         let now_ms = self.date.now_ms;
         let date_ms =
             expiries_ms.map(|ms| crate::expiry_date_ms(now_ms, ms)).fold(now_ms, u64::max);
-        if slots.iter().any(|slot| slot.header.is_overdue(date_ms)) {
+        if slots.iter().any(|slot| self.has_expired(slot, date_ms, requests)) {
             return Err(Stop::Lapsed);
         }
         slots.sort_by_key(|slot| slot.key);
@@ -218,12 +222,25 @@ impl<'a> Run<'a> {
 
             let originals: Vec<_> = indexes.iter().map(|&index| &slots[index]).collect();
             let mut trial = Trial::new(&program, &originals, stand_ins, self.date, lua);
+            let waiters = |key: &_| self.waiters(key);
+            trial.awaited = AwaitedSlot::among(originals.iter().copied(), &program, waiters);
             let (reply, copies) = trial.run(&request.program, &mut missing);
             (steps, bytes) = (steps + trial.steps, bytes + trial.bytes);
             // A request that builds a key is within one shard, and was here only to stay behind
             // others. Once they are done, its client sends it as a plain command.
             if trial.has_unnamed_key || missing.is_some() && !looks_ahead {
                 break;
+            }
+            match self.overtaken_by(&program, (&originals, &copies)) {
+                None => {}
+                Some(Overtaken::Line) => {
+                    replies.push(blocking::DEFERRED.encode());
+                    continue;
+                }
+                // The leader can only refuse a whole decision, so it must be the first of its
+                // batch.
+                Some(_) if !replies.is_empty() => break,
+                overtaken => self.overtaken.set(overtaken),
             }
             // Decoding it and copying its keys' edits were work too.
             let copied: usize = copies.iter().map(|copy| copy.edits.len()).sum();

@@ -19,6 +19,7 @@ enum Extent {
     Whole,
     Told { told_ms: u64, whole: bool },
     Gone { gone_by_ms: u64, told_ms: Option<u64> },
+    Awaited { waiters: usize, gone_by_ms: Option<u64>, told_ms: Option<u64>, whole: bool },
 }
 
 /// What follows the key of a [`Change`].
@@ -33,6 +34,12 @@ enum Update<U> {
 impl Serialize for Carried {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let extent = match (self.told_ms, self.whole) {
+            (told_ms, whole) if self.waiters > 0 => Extent::Awaited {
+                waiters: self.waiters,
+                gone_by_ms: self.gone_by_ms,
+                told_ms,
+                whole,
+            },
             (told_ms, _) if let Some(gone_by_ms) = self.gone_by_ms => {
                 Extent::Gone { gone_by_ms, told_ms }
             }
@@ -47,13 +54,17 @@ impl Serialize for Carried {
 impl<'de> Deserialize<'de> for Carried {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Carried, D::Error> {
         let (key, header, fields, extent): (_, _, Pairs, _) = Deserialize::deserialize(from)?;
-        let (told_ms, whole, gone_by_ms) = match extent {
-            Extent::Part => (None, false, None),
-            Extent::Whole => (None, true, None),
-            Extent::Told { told_ms, whole } => (Some(told_ms), whole, None),
-            Extent::Gone { gone_by_ms, told_ms } => (told_ms, true, Some(gone_by_ms)),
+        let (told_ms, whole, gone_by_ms, waiters) = match extent {
+            Extent::Part => (None, false, None, 0),
+            Extent::Whole => (None, true, None, 0),
+            Extent::Told { told_ms, whole } => (Some(told_ms), whole, None, 0),
+            Extent::Gone { gone_by_ms, told_ms } => (told_ms, true, Some(gone_by_ms), 0),
+            Extent::Awaited { waiters, gone_by_ms, told_ms, whole } => {
+                (told_ms, whole, gone_by_ms, waiters)
+            }
         };
-        Ok(Carried { key, header, fields: Fields::from_iter(fields), whole, told_ms, gone_by_ms })
+        let fields = Fields::from_iter(fields);
+        Ok(Carried { key, header, fields, whole, told_ms, gone_by_ms, waiters })
     }
 }
 

@@ -49,7 +49,7 @@ impl Run<'_> {
         let (mut slots, mut carried, mut bytes, mut blocker) = (Vec::new(), Vec::new(), 0, None);
         for key in self.keys {
             let mut slot = Slot::load(key, self.cells);
-            if slot.header.is_overdue(self.date.now_ms) {
+            if self.has_expired(&slot, self.date.now_ms, &[]) {
                 return Err(Stop::Overdue(key.clone()));
             }
             if spare_busy && slot.header.traffic.is_busy(self.now_ms) {
@@ -68,7 +68,8 @@ impl Run<'_> {
                     return Ok(StepReply::TooLarge);
                 };
                 bytes += value.size();
-                carried.push(value.with_times(&slot, wanted, self.date));
+                let waiters = self.waiters(key);
+                carried.push(Carried { waiters, ..value.with_times(&slot, wanted, self.date) });
             }
             // The header is written again, with any short string that is in it.
             let is_written = meter.charge_write(slot.header.value.string_bytes()).is_ok();

@@ -34,7 +34,11 @@ mod snapshot;
 mod staging;
 mod stand_in;
 mod trial;
+mod waiters;
 mod wanted;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,6 +54,7 @@ pub use self::shard_lock::{SHARD_LOCK_CELL, ShardLock};
 pub use self::snapshot::{LastPeek, Seen};
 pub use self::staging::Receipt;
 pub use self::wanted::Wanted;
+use crate::awaited::{Awaited, Overtaken};
 use crate::date::Date;
 use crate::key::Space;
 use crate::lua::Interpreter;
@@ -119,7 +124,8 @@ impl AttemptId {
             && key.as_bytes().len() == key.tag_range().end + ATTEMPT_NAME_BYTES
     }
 
-    fn born_ms(&self) -> u64 {
+    /// The date at which its client began its first attempt.
+    pub fn born_ms(&self) -> u64 {
         self.name().iter().take(6).fold(0, |ms, &byte| ms << 8 | u64::from(byte))
     }
 
@@ -330,6 +336,12 @@ struct Run<'a> {
     /// The step's own clock.
     now_ms: u64,
     effects: Effects,
+    /// `None` in a replay.
+    awaited: Option<&'a Awaited>,
+    /// How many pops wait for those of a decision's carried keys that have any.
+    carried_waiters: BTreeMap<Key, usize>,
+    /// Whom a decision's first request gets ahead of.
+    overtaken: Cell<Option<Overtaken>>,
 }
 
 /// Why a step has no reply.
@@ -347,10 +359,20 @@ pub(crate) fn execute<'a>(
     keys: &'a [Key],
     cells: &'a dyn Cells,
     date: &'a Date<'a>,
+    awaited: Option<&'a Awaited>,
     lua: &mut Interpreter,
-) -> Option<Outcome> {
+) -> Option<(Outcome, Option<Overtaken>)> {
     let mut step = Reader(step);
-    let mut run = Run { keys, cells, date, now_ms: step.number()?, effects: Effects::new() };
+    let mut run = Run {
+        keys,
+        cells,
+        date,
+        now_ms: step.number()?,
+        effects: Effects::new(),
+        awaited,
+        carried_waiters: BTreeMap::new(),
+        overtaken: Cell::new(None),
+    };
     let reply = match Step::decode(step.0)? {
         Step::Lock { stamp_ms, .. } if late::refuses(stamp_ms, cells, &mut lua.allowance) => {
             Ok(StepReply::Late)
@@ -373,7 +395,7 @@ pub(crate) fn execute<'a>(
         Step::Peek { wanted } => run.peek(&wanted, lua),
         Step::Evaluate { requests, seen, at } => run.evaluate(&requests, &seen, at, lua),
     };
-    match reply {
+    let outcome = match reply {
         Ok(reply) => Some(Outcome::Done { reply: reply.encode(), effects: run.effects }),
         Err(Stop::Overdue(key)) => Some(Outcome::Overdue(key)),
         Err(Stop::Lapsed) => Some(Outcome::Lapsed),
@@ -383,7 +405,8 @@ pub(crate) fn execute<'a>(
             Some(Outcome::Done { reply: StepReply::GaveWay.encode(), effects: Effects::new() })
         }
         Err(Stop::Malformed) => None,
-    }
+    };
+    Some((outcome?, run.overtaken.get()))
 }
 
 fn encode(value: &impl Serialize) -> Bytes {

@@ -160,7 +160,13 @@ impl Run<'_> {
             return Ok(StepReply::Unassisted);
         }
         // The requests run as of that instant, and not of this later one.
-        let then = Run { date: &Date::new(date_ms, None), effects: Effects::new(), ..*self };
+        let then = Run {
+            date: &Date::new(date_ms, None),
+            effects: Effects::new(),
+            overtaken: None.into(),
+            carried_waiters: Default::default(),
+            ..*self
+        };
         let (replies, missing) = then.run_requests(requests, &mut slots, &stand_ins, true, lua)?;
         Ok(StepReply::Evaluated { replies, missing, at })
     }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::stand_in::StandIn;
 use super::{Wanted, rehearsal};
+use crate::awaited::AwaitedSlot;
 use crate::date::Date;
 use crate::keyspace::Slot;
 use crate::lua::Interpreter;
@@ -37,6 +38,8 @@ pub struct Trial<'t, 'a, 'p> {
     stand_ins: &'t [StandIn<'t>],
     date: &'t Date<'t>,
     lua: &'t mut Interpreter,
+    /// For [`Scope::awaited`].
+    pub awaited: Vec<AwaitedSlot>,
     fixed_time_ms: Option<u64>,
     /// What TIME answered in the last run.
     told_ms: Option<u64>,
@@ -64,6 +67,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             stand_ins,
             date,
             lua,
+            awaited: Vec::new(),
             fixed_time_ms,
             told_ms,
             has_caught_up: false,
@@ -156,6 +160,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         // Its keys count against it as they would on one shard. If they are too much, it is halted.
         _ = meter.charge_store(copies.iter().map(Slot::load_steps).sum());
         let mut scope = Scope::new(&mut copies, &meter, self.program.moment, date);
+        scope.awaited = self.awaited.clone();
         scope.fixed_time_ms = self.fixed_time_ms;
         if self.fixed_time_ms.is_some() {
             scope.moment.now_ms = date.steady_start_ms(scope.moment.now_ms);

@@ -160,7 +160,8 @@ impl Shard {
     pub fn step_job(&mut self, job: &mut Job) {
         self.apply(job.step(self.job_step.unwrap(), &self.cells).effects);
         let (keys, cells) = (job.keys(), &self.cells);
-        let sweep = self.executor.sweep_beside_job(keys, Deadlines::Expiries, 0, &[], 1, cells);
+        let spared = onetrip_commands::Spared { job_keys: keys, ..Default::default() };
+        let sweep = self.executor.sweep_sparing(spared, Deadlines::Expiries, 0, &[], 1, cells);
         self.apply(sweep.effects);
     }
 
@@ -177,7 +178,7 @@ impl Shard {
     pub fn borrow(&mut self, line: &str, token: &'static str) -> Command {
         let pop = BlockingPop::new(ops(&[line]).remove(0)).unwrap();
         let mut attempt = pop.attempt(&Once::with_life(token.into(), 1000), self.moment()).unwrap();
-        pop.lend(&mut attempt);
+        pop.lend(&mut attempt, 1);
         let reply = self.submit(&blocking::in_turn(&attempt));
         pop.undo(&attempt, &reply.encode(), 1000, self.now_ms).unwrap()
     }

@@ -8,16 +8,24 @@
 //! has replies to, and gets further than the send whose deadline it follows.
 
 use onetrip_commands::published::Published;
-use onetrip_commands::{Reply, token};
+use onetrip_commands::{Once, Op, Reply, token};
 
 use super::batch::SKIPPED;
-use super::requests::as_final;
+use super::requests::{Request, as_final};
 use super::state::Session;
 use crate::members::Members;
 use crate::replies::{Purpose, invites_repeat};
 use crate::resp::Version;
 
 impl Session {
+    pub(super) fn group_of(&self, ops: &[Op], once: &Once) -> Result<Request, Reply> {
+        let mut request = self.block_of(ops, &[], Some(once))?;
+        if self.is_under_0_5() {
+            request.command.allow_division();
+        }
+        Ok(request)
+    }
+
     /// Takes the reply that was just popped. Returns the first member's answer, if it has one yet.
     pub(super) fn handle_group(
         &mut self,
@@ -70,7 +78,7 @@ impl Session {
         let ops = Vec::from_iter(members.waiting.range(..running).map(|it| it.1.clone()));
         let once =
             self.once_at(&members.token, format_args!("{}:{}", members.waiting[0].0, ops.len()));
-        let request = self.block_of(&ops, &[], Some(&once));
+        let request = self.group_of(&ops, &once);
         let arrived_after = std::mem::replace(&mut self.arrived_after, members.arrived_after);
         match request {
             Ok(request) => {

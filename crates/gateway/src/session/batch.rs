@@ -269,7 +269,7 @@ impl Session {
             let once = self.token_for(&ops, places[0]);
             // Only a block's token is blind to whether the script of an EVALSHA is known.
             if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || ops[0].is_script()) {
-                let (at, block) = (places[0] - first, self.block_of(&ops, &[], Some(once)));
+                let (at, block) = (places[0] - first, self.group_of(&ops, once));
                 let members = Members {
                     blocks: vec![ops.len()],
                     answered,

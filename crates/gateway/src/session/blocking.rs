@@ -67,6 +67,17 @@ impl Session {
         })
     }
 
+    /// `GIVEUP token pop...`, for a pop that was the only command of the batch with that token.
+    pub(super) fn give_up_pop(&mut self, mut args: Vec<Bytes>) -> Handled {
+        let once = self.once_at(&args.remove(0), 1);
+        let op = Some(Op::parse(args)?).filter(Op::blocks).ok_or_else(|| {
+            Reply::error("ERR GIVEUP takes a batch's token, and then that batch's blocking pop")
+        })?;
+        let (pop, sent) = (BlockingPop::new(op)?, self.arrival_of_write()?);
+        let waiters = self.shared.services.waiters.clone();
+        self.answer_in_turn(async move { waiters.give_up(&pop, &once, sent).await })
+    }
+
     /// The connection has just found its client to be there whenever this takes an event.
     fn follow_pop(&mut self, mut events: mpsc::UnboundedReceiver<PopEvent>) -> Handled {
         let shared = self.shared.clone();

@@ -189,6 +189,7 @@ impl Session {
                 return self.answer_read(args[1].clone(), read);
             }
             Verb::Batch => return self.begin_batch(&args),
+            Verb::GiveUp => return self.give_up_pop(args),
             Verb::Exec => return self.exec(None),
             Verb::Watch => return self.watch_in_turn(args),
             Verb::Function => return self.function(args),

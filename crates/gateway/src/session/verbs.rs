@@ -84,6 +84,7 @@ verbs! {
     Once "once", -3, Some(ReadWrite), Immediate, Data;
     OnceUsed "onceused", 3, Some(ReadWrite), Refused, Read;
     Batch "batch", -3, Some(ReadOnly), Immediate, Anew;
+    GiveUp "giveup", -5, Some(ReadWrite), Refused, Data;
     Multi "multi", 1, Some(ReadOnly), Immediate, Anew;
     Exec "exec", 1, Some(ReadOnly), Immediate, Data;
     Discard "discard", 1, Some(ReadOnly), Immediate, Anew;

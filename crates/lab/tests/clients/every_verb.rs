@@ -19,6 +19,7 @@ const SETTLED: &[&str] = &[
     "FCALL pay 1 gold",
     "FCALL_RO pay 1 gold; PING",
     "ONCEUSED order gold",
+    "GIVEUP batch BLPOP jobs 0",
     "ONCE order INCR gold",
     "ONCE call FCALL pay 1 gold",
     "MULTI; INCR gold; EXEC",

@@ -123,6 +123,24 @@ fn an_element_outlasts_a_long_cut_that_begins_as_it_is_taken() {
 }
 
 #[test]
+fn an_element_goes_back_after_a_cut_that_outlasts_its_pops_token() {
+    let cluster = start();
+    push(&cluster, "q", "first");
+    let mut caller = cluster.client(FAR);
+    cluster.insist(FAR, &["ONCE", "warm", "SET", "{q}warm", "1"]);
+    // The first try takes the element, so the leader knows of no waiter, and writes no receipt.
+    let slowness = Slowness { fsync: 700, ..Slowness::default() };
+    cluster.apply(Fault::Slow { nodes: vec![WEST.into()], slowness });
+    cluster.apply(Fault::HangDisk { nodes: vec![FAR.into()] });
+    send(&mut caller, &["BLPOP q 0"]);
+    sleep(Duration::from_millis(200));
+    cluster.apply(Fault::cut(["eu"], false));
+    (0..2).for_each(|_| outlive_tokens(&cluster, "q"));
+    cluster.apply(Fault::Heal);
+    assert_served_or_kept(&cluster, &mut caller, "q", "first");
+}
+
+#[test]
 fn a_repeat_that_waits_beside_its_first_send_gets_the_same_element() {
     let cluster = TestCluster::on("three-regions");
     let mut sends = [FAR, WEST].map(|node| block(&cluster, node, "q", "ONCE pop BLPOP q 0"));
@@ -166,6 +184,27 @@ fn a_batch_that_is_given_up_returns_its_element_once() {
         hang_up_behind(&cluster, &["BATCH t 1 AGAIN 1 0", "BLPOP q 0", "QUIT t"]);
         assert_eq!(jobs(&cluster, "q"), r#"["a"]"#);
     }
+}
+
+#[test]
+fn a_pop_that_is_given_up_elsewhere_returns_its_element_once_and_takes_no_other() {
+    let cluster = TestCluster::on("three-regions");
+    push(&cluster, "q", "a");
+    let pop = |token: &str| {
+        let header = format!("BATCH {token} 1 AGAIN 1 0");
+        eventually("the pop is answered", || {
+            let mut caller = cluster.client(FAR);
+            send(&mut caller, &[&header, "BLPOP q 0"]);
+            caller.receive().and_then(|_| caller.receive()).ok().filter(|it| !is_unsettled(it))
+        })
+    };
+    assert_eq!(pop("early").to_string(), r#"["q", "a"]"#);
+    for token in ["early", "early", "late"] {
+        cluster.insist(WEST, &["GIVEUP", token, "BLPOP", "q", "0"]);
+    }
+    assert_eq!(pop("late"), Value::Nil);
+    hang_up_behind(&cluster, &["BATCH early 1 AGAIN 1 0", "BLPOP q 0", "QUIT early"]);
+    assert_eq!(jobs(&cluster, "q"), r#"["a"]"#);
 }
 
 #[test]

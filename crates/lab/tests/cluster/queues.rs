@@ -183,13 +183,72 @@ fn a_waiter_outlives_its_leader() {
 
 #[test]
 fn a_waiter_is_served_before_the_command_behind_the_push() {
+    const LONG_DELETION: &str = "EVAL for\ti=1,1e5\tdo\tend;redis.call('DEL',KEYS[1]) 1 q";
     let cluster = lost_waiters::start();
     for producer in [LEADER, FAR] {
-        for rival in ["LTRIM q 1 0", "DEL q", "LPOP q", "BLPOP q 0.01"] {
+        for rival in ["LTRIM q 1 0", LONG_DELETION, "DEL q", "LPOP q", "BLPOP q 0.01"] {
             let mut waiter = block(&cluster, FAR, "q", "BLPOP q 20");
             say(&mut cluster.client(producer), &["RPUSH q job", rival]);
             assert_eq!(answer(&mut waiter), r#"["q", "job"]"#, "{rival} at {producer}");
         }
+    }
+}
+
+#[test]
+fn a_waiter_is_served_before_a_command_across_shards() {
+    let cluster = lost_waiters::start();
+    for rival in ["DEL q a b c", "DEL a b c q", "LMOVE q a LEFT LEFT", "BLPOP b c d q 0.01"] {
+        let mut waiter = block(&cluster, FAR, "q", "BLPOP q 20");
+        say(&mut cluster.client(LEADER), &["RPUSH q job", rival]);
+        assert_eq!(answer(&mut waiter), r#"["q", "job"]"#, "{rival}");
+    }
+}
+
+#[test]
+fn a_waiter_is_served_before_its_element_expires() {
+    let cluster = lost_waiters::start();
+    for pop in ["BLPOP q 20", "BLPOP a b c q 20", "BLPOP q a b c 20"] {
+        let mut waiter = block(&cluster, FAR, "q", pop);
+        let producer = &mut cluster.client(LEADER);
+        say(producer, &["MULTI", "RPUSH q job rest", "PEXPIRE q 1", "EXEC"]);
+        eventually("the rest has expired", || {
+            producer.call(&["LLEN", "q"]).unwrap().int().filter(|&it| it == 0)
+        });
+        assert_eq!(answer(&mut waiter), r#"["q", "job"]"#, "{pop}");
+    }
+}
+
+#[test]
+fn a_near_waiter_for_two_keys_does_not_overtake_an_older_one() {
+    let cluster = lost_waiters::start();
+    for [first, second] in [["{q}a", "{q}b"], ["a", "b"]] {
+        for pushed in [[first, second], [second, first]] {
+            let older = block(&cluster, FAR, first, &format!("BLPOP {first} 20"));
+            let younger = block(&cluster, LEADER, first, &format!("BLPOP {first} {second} 20"));
+            let [one, other] = pushed.map(|key| format!("RPUSH {key} job"));
+            say(&mut cluster.client(LEADER), &["MULTI", &one, &other, "EXEC"]);
+            let expected = [first, second].map(|key| format!(r#"[{key:?}, "job"]"#));
+            assert_eq!([older, younger].each_mut().map(answer), expected);
+        }
+    }
+}
+
+#[test]
+fn waiters_for_two_keys_are_served_before_a_deletion() {
+    let cluster = lost_waiters::start();
+    let mut waiters = [(); 2].map(|()| block(&cluster, FAR, "q", "BLPOP {q}a {q}b 20"));
+    say(&mut cluster.client(LEADER), &["RPUSH {q}a job", "RPUSH {q}b job", "DEL {q}b"]);
+    assert_eq!(waiters.each_mut().map(answer), [r#"["{q}a", "job"]"#, r#"["{q}b", "job"]"#]);
+}
+
+#[test]
+fn a_waiter_is_served_between_the_commands_of_a_batch() {
+    let cluster = lost_waiters::start();
+    for rival in ["LTRIM q -1 -1", "DEL q a b c"] {
+        let mut waiter = block(&cluster, FAR, "q", "BLPOP q 20");
+        let batch = [&format!("BATCH {} 3", &rival[..3]), "RPUSH q first second", rival, "DEL q"];
+        say(&mut cluster.client(LEADER), &batch);
+        assert_eq!(answer(&mut waiter), r#"["q", "first"]"#, "{rival}");
     }
 }
 

@@ -11,9 +11,11 @@
 //! - [`waiters`] is the caller's side. It runs the pop once, has it [`waiting`] in line, and ends
 //!   it. The connection takes part through its [`caller`].
 //! - [`serving`] runs beside each shard's leader. It watches the log for elements, offers them to
-//!   those whose turn it is in their [`queue`], and runs the pops of those that accept.
+//!   those whose turn it is in their [`queue`], and runs the pops of those that accept their
+//!   [`offers`].
 
 mod caller;
+mod offers;
 mod queue;
 mod serving;
 mod waiters;

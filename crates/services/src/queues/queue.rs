@@ -1,12 +1,14 @@
 //! The callers that wait for one key, and how many of them it is worth running a pop for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// `P` is a waiter's place in line.
 pub struct Queue<P> {
     idle: BTreeSet<P>,
-    /// How many waiters' pops are under way.
-    popping: usize,
+    /// The waiters whose pops are under way, each with the round in which that began.
+    popping: BTreeMap<P, u64>,
+    /// How many pops have been in vain since the key last gave an element.
+    wasted: usize,
     /// The key's elements, as last seen in the log or read.
     length: usize,
     /// How many of those no pop has been begun for.
@@ -17,7 +19,14 @@ pub struct Queue<P> {
 
 impl<P: Copy + Ord> Queue<P> {
     pub fn new() -> Queue<P> {
-        Queue { idle: BTreeSet::new(), popping: 0, length: 0, new_elements: 0, changes: 0 }
+        Queue {
+            idle: BTreeSet::new(),
+            popping: BTreeMap::new(),
+            wasted: 0,
+            length: 0,
+            new_elements: 0,
+            changes: 0,
+        }
     }
 
     pub fn join(&mut self, place: P) {
@@ -30,7 +39,7 @@ impl<P: Copy + Ord> Queue<P> {
     }
 
     pub fn waiters(&self) -> usize {
-        self.idle.len() + self.popping
+        self.idle.len() + self.popping.len()
     }
 
     pub fn changes(&self) -> u64 {
@@ -38,6 +47,9 @@ impl<P: Copy + Ord> Queue<P> {
     }
 
     pub fn note_change(&mut self, length: usize) {
+        if length < self.length || self.length == 0 {
+            self.wasted = 0;
+        }
         self.new_elements = length.min(self.new_elements + length.saturating_sub(self.length));
         (self.length, self.changes) = (length, self.changes + 1);
     }
@@ -52,8 +64,17 @@ impl<P: Copy + Ord> Queue<P> {
 
     /// A pop that is under way may have taken its element already, so a new element needs another.
     /// And one that has ended may have taken none of this key's, so the rest need theirs still.
+    ///
+    /// Another leader may be serving the head of the line faster than we hear of it. So each wasted
+    /// pop adds one more, until they reach a waiter that is really idle.
     fn wanted_pops(&self) -> usize {
-        self.new_elements.max(self.length.saturating_sub(self.popping))
+        let wanted = if self.length > 0 { self.length + self.wasted } else { 0 };
+        self.new_elements.max(wanted.saturating_sub(self.popping.len()))
+    }
+
+    /// Whether a pop from `round` or earlier is under way for a waiter that is ahead of `place`.
+    pub fn is_serving_before(&self, place: P, round: u64) -> bool {
+        self.popping.range(..place).any(|(_, &began)| began <= round)
     }
 
     pub fn wants_pop(&self) -> bool {
@@ -61,17 +82,18 @@ impl<P: Copy + Ord> Queue<P> {
     }
 
     /// Takes the first waiters that are fit, one for each pop that is wanted.
-    pub fn begin_pops(&mut self, is_fit: impl FnMut(&P) -> bool) -> Vec<P> {
+    pub fn begin_pops(&mut self, round: u64, is_fit: impl FnMut(&P) -> bool) -> Vec<P> {
         let fit = self.idle.iter().copied().filter(is_fit);
         let places = Vec::from_iter(fit.take(self.wanted_pops()));
         places.iter().for_each(|place| _ = self.idle.remove(place));
-        self.popping += places.len();
+        self.popping.extend(places.iter().map(|&place| (place, round)));
         self.new_elements = self.new_elements.saturating_sub(places.len());
         places
     }
 
-    pub fn end_pop(&mut self) {
-        self.popping -= 1;
+    pub fn end_pop(&mut self, place: &P, is_wasted: bool) {
+        self.popping.remove(place);
+        self.wasted += usize::from(is_wasted);
     }
 }
 
@@ -86,7 +108,7 @@ mod tests {
     }
 
     fn pops(queue: &mut Queue<u8>) -> Vec<u8> {
-        queue.begin_pops(|_| true)
+        queue.begin_pops(0, |_| true)
     }
 
     #[test]
@@ -108,18 +130,31 @@ mod tests {
         let mut queue = queue_of(&[1, 2, 3]);
         queue.note_change(1);
         assert_eq!(pops(&mut queue), [1]);
-        queue.end_pop();
+        queue.end_pop(&1, false);
         assert_eq!(pops(&mut queue), [2]);
-        queue.end_pop();
+        queue.end_pop(&2, false);
         queue.note_found(0, queue.changes());
         assert!(pops(&mut queue).is_empty());
+    }
+
+    #[test]
+    fn offers_outrun_another_leader_that_serves_the_same_waiters() {
+        let mut queue = queue_of(&Vec::from_iter(1..10));
+        queue.note_change(1);
+        for expected in [&[1][..], &[2, 3], &[4, 5, 6, 7]] {
+            assert_eq!(pops(&mut queue), expected);
+            expected.iter().for_each(|place| queue.end_pop(place, true));
+        }
+        queue.note_change(0);
+        queue.note_change(1);
+        assert_eq!(pops(&mut queue), [8]);
     }
 
     #[test]
     fn the_waiters_of_a_silent_node_are_passed_over_only_once() {
         let (mut queue, mut looks) = (queue_of(&[1, 2, 3, 4, 5, 6]), 0);
         queue.note_change(3);
-        let begun = queue.begin_pops(|&place| {
+        let begun = queue.begin_pops(0, |&place| {
             looks += 1;
             place > 2
         });
@@ -132,7 +167,7 @@ mod tests {
         queue.note_found(1, 0);
         assert_eq!(pops(&mut queue), [1]);
         queue.note_change(1);
-        queue.end_pop();
+        queue.end_pop(&1, false);
         queue.note_found(0, 0);
         queue.join(1);
         assert_eq!(pops(&mut queue), [1]);

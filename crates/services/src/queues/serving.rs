@@ -1,15 +1,15 @@
 //! Serves the callers that wait for the keys of the shards which this node leads.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::awaited::WaiterId;
+use onetrip_commands::awaited::{LONGEST_WAIT_MS, Try, TryId, WaiterId};
 use onetrip_commands::blocking::{self, Source};
 use onetrip_commands::restore::{GATE_CELL, Gate, GateState};
-use onetrip_commands::{Key, Placement, Reply};
+use onetrip_commands::{Command, Key, Placement, Reply};
 use onetrip_driver::{Pending, Sent, StreamId, Uptime};
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::ShardId;
@@ -18,9 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::offers::{LOG_LAG, Offer, Offers};
 use super::queue::Queue;
-use super::waiters::{RETRY_AFTER, final_reply, insist};
-use crate::line::{Line, SUSPECT_AFTER};
+use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply, insist};
+use crate::line::Line;
 use crate::message::{Answer, Message, Wait};
 use crate::node::Node;
 
@@ -28,7 +29,7 @@ const TICK: Duration = Duration::from_millis(100);
 
 /// [`Wait::since`] comes first, so this sorts by turn. The id is that of the waiter's line, and the
 /// number of its request there.
-type Place = ((u64, u64), WaiterId);
+pub(super) type Place = ((u64, u64), WaiterId);
 
 pub struct Queues {
     node: Arc<Node>,
@@ -36,6 +37,8 @@ pub struct Queues {
     /// By shard. Workers lock only these, since `state` is held for long when many wait.
     watches: Vec<Mutex<Watch>>,
     has_work: Notify,
+    /// Keeps the tries on each tag in order.
+    stream: StreamId,
 }
 
 #[derive(Default)]
@@ -54,8 +57,20 @@ struct State {
     /// The same, by token. A repeat may wait beside the send that its caller has left.
     by_token: BTreeSet<(Key, WaiterId)>,
     counters: HashMap<Source, Counter>,
-    /// The queues that may want a pop, or have an offer out.
+    /// The queues that may want a pop.
     hungry: HashSet<Source>,
+    offers: Offers,
+    yields: BTreeMap<WaiterId, Yield>,
+    /// Counts the turns of [`Queues::keep_serving`] that have ended.
+    round: u64,
+}
+
+/// A [`Message::Yield`] that has no answer yet.
+struct Yield {
+    line: Arc<Line>,
+    sources: Vec<Source>,
+    since: (u64, u64),
+    round: u64,
 }
 
 struct Waiter {
@@ -65,16 +80,13 @@ struct Waiter {
     is_asked_first: bool,
     /// From an offer until its try has ended.
     has_offer: bool,
-    has_accepted: bool,
 }
 
 /// Where one key's waiters are served.
 struct Counter {
     queue: Queue<Place>,
-    /// Keeps its pops in order.
-    stream: StreamId,
-    /// In turn, each with its time. Their pops count as under way.
-    offers: VecDeque<(WaiterId, Uptime)>,
+    /// Its first waiter, which tells it from a later one of the same key.
+    opener: WaiterId,
 }
 
 impl Wait {
@@ -88,10 +100,29 @@ impl Wait {
     }
 }
 
+impl State {
+    fn answer_yields(&mut self) {
+        self.yields.retain(|&(_, number), Yield { line, sources, since, round }| {
+            let mut counters = sources.iter().filter_map(|source| self.counters.get(source));
+            let waits = counters.any(|it| it.queue.is_serving_before((*since, (0, 0)), *round));
+            if !waits {
+                line.send(&Message::Answer(number, Answer::Clear));
+            }
+            waits
+        });
+    }
+}
+
 impl Queues {
     pub fn new(node: Arc<Node>) -> Queues {
         let watches = (0..node.client.map().shards()).map(|_| Mutex::default()).collect();
-        Queues { node, state: Mutex::default(), watches, has_work: Notify::new() }
+        Queues {
+            node,
+            state: Mutex::default(),
+            watches,
+            has_work: Notify::new(),
+            stream: StreamId::fresh(),
+        }
     }
 
     fn shard_of(&self, source: &Source) -> ShardId {
@@ -106,36 +137,60 @@ impl Queues {
         self: &Arc<Self>,
         line: &Arc<Line>,
         number: u64,
-        wait: Wait,
+        mut wait: Wait,
         is_asked_first: bool,
     ) {
         let (state, id) = (&mut *self.state.lock(), (line.id, number));
+        if let Some((_, other)) = state.by_token.range(wait.places()).next_back()
+            && state.waiters[other].wait.attempt == wait.attempt
+        {
+            wait.attempt = state.waiters[other].wait.attempt.clone();
+        }
         let counter = state.counters.entry(wait.source.clone()).or_insert_with(|| {
             // From now on the log is watched. A read finds what came before.
             self.watch_of(&wait.source).lock().sources.insert(wait.source.clone());
-            let stream = StreamId::fresh();
-            tokio::spawn(self.clone().read_length(wait.source.clone(), stream));
-            Counter { queue: Queue::new(), stream, offers: VecDeque::new() }
+            tokio::spawn(self.clone().read_length(wait.source.clone(), id));
+            Counter { queue: Queue::new(), opener: id }
         });
         counter.queue.join((wait.since, id));
+        self.node.host.awaited().join(&wait.source, id);
         self.review(state, &wait.source);
         state.by_token.insert((wait.token(), id));
         let line = line.clone();
-        state.waiters.insert(
-            id,
-            Waiter { line, wait, is_asked_first, has_offer: false, has_accepted: false },
-        );
+        state.waiters.insert(id, Waiter { line, wait, is_asked_first, has_offer: false });
     }
 
     pub fn handle_accept(&self, line: &Line, number: u64) {
-        if let Some(waiter) = self.state.lock().waiters.get_mut(&(line.id, number)) {
-            waiter.has_accepted = true;
+        let state = &mut *self.state.lock();
+        if let Some(waiter) = state.waiters.get(&(line.id, number)) {
+            state.offers.accept((waiter.wait.since, (line.id, number)));
             self.has_work.notify_one();
         }
     }
 
+    pub fn handle_yield(
+        &self,
+        line: &Arc<Line>,
+        number: u64,
+        sources: Vec<Source>,
+        since: (u64, u64),
+    ) {
+        let leaders = self.node.host.leaders();
+        let leader =
+            sources.first().and_then(|source| leaders.get(&self.shard_of(source)).copied());
+        if leader != Some(self.node.identity.node) {
+            return line.send(&Message::Answer(number, Answer::Elsewhere(leader)));
+        }
+        let state = &mut *self.state.lock();
+        let asked = Yield { line: line.clone(), sources, since, round: state.round };
+        state.yields.insert((line.id, number), asked);
+        self.has_work.notify_one();
+    }
+
     pub fn handle_withdraw(&self, line: &Line, number: u64) {
-        self.remove(&mut self.state.lock(), (line.id, number));
+        let (state, id) = (&mut *self.state.lock(), (line.id, number));
+        state.yields.remove(&id);
+        self.remove(state, id);
     }
 
     pub fn handle_closed(&self, line: &Line) {
@@ -184,9 +239,13 @@ impl Queues {
     }
 
     pub async fn keep_serving(self: Arc<Self>) {
-        let mut checked_lead = Uptime::now();
+        let (mut checked_lead, mut pause) = (Uptime::now(), TICK);
         loop {
-            _ = timeout(TICK, self.has_work.notified()).await;
+            _ = timeout(pause, self.has_work.notified()).await;
+            // A gateway of 0.4.0 would not understand a try that is deferred.
+            if self.node.client.version().has(Version::V0_5) {
+                self.node.host.awaited().heed();
+            }
             let state = &mut *self.state.lock();
             self.learn_from_log(state);
             if !state.counters.is_empty() && checked_lead.elapsed() >= TICK / 2 {
@@ -194,8 +253,14 @@ impl Queues {
                 self.send_away_unless_leading(state);
             }
             for source in std::mem::take(&mut state.hungry) {
-                self.begin_pops(state, source);
+                self.make_offers(state, source);
             }
+            for (place, offer) in state.offers.take_decided(|id| state.waiters.contains_key(id)) {
+                self.act_on_offer(state, place, offer);
+            }
+            state.answer_yields();
+            state.round += 1;
+            pause = if state.offers.is_empty() { TICK } else { LOG_LAG };
         }
     }
 
@@ -218,8 +283,8 @@ impl Queues {
         leaving.into_iter().for_each(|(id, answer)| self.dismiss(state, id, answer));
     }
 
-    /// Offers each element to a waiter, and runs the pops of those that have accepted, in turn.
-    fn begin_pops(self: &Arc<Self>, state: &mut State, source: Source) {
+    /// Offers each element to a waiter.
+    fn make_offers(&self, state: &mut State, source: Source) {
         let Some(counter) = state.counters.get_mut(&source) else { return };
         // A pop takes from one key, so a second offer to it would keep an element from the others.
         let is_free = |(_, id): &Place| {
@@ -227,66 +292,76 @@ impl Queues {
             line.is_responsive()
                 && state.by_token.range(wait.places()).all(|(_, it)| !state.waiters[it].has_offer)
         };
-        for (_, id) in counter.queue.begin_pops(is_free) {
-            let waiter = state.waiters.get_mut(&id).expect("it was in line");
-            (waiter.has_offer, waiter.has_accepted) = (true, !waiter.is_asked_first);
-            if waiter.is_asked_first {
-                counter.offers.push_back((id, Uptime::now()));
-                waiter.line.send(&Message::Answer(id.1, Answer::Offer));
-            } else {
-                counter.offers.push_back((id, waiter.line.heard_until()));
+        for place @ (_, id) in counter.queue.begin_pops(state.round, is_free) {
+            state.waiters.get_mut(&id).expect("it was in line").has_offer = true;
+            let Waiter { line, wait, is_asked_first, .. } = &state.waiters[&id];
+            let ids = state.by_token.range(wait.places());
+            let places = ids.map(|(_, id)| (state.waiters[id].wait.source.clone(), *id)).collect();
+            let made = if *is_asked_first { Uptime::now() } else { line.heard_until() };
+            if *is_asked_first {
+                line.send(&Message::Answer(id.1, Answer::Offer));
             }
+            let (is_accepted, is_fallback) =
+                (!is_asked_first, source.is_fallback_of(&wait.attempt));
+            state.offers.add(
+                place,
+                Offer { source: source.clone(), places, made, is_accepted, is_fallback },
+            );
         }
-        let mut passed_over = Vec::new();
-        while let Some(&(id, offered)) = counter.offers.front() {
-            match state.waiters.get(&id) {
-                Some(Waiter { line, wait, has_accepted: true, .. }) => {
-                    let is_shown = self.show_to_leader(id, wait, offered);
-                    let pending = self.submit(counter.stream, wait, offered);
-                    let (waiter, changes) =
-                        ((id, line.clone(), wait.clone()), counter.queue.changes());
-                    tokio::spawn(self.clone().finish_pop(waiter, changes, pending, is_shown));
-                }
-                Some(_) if offered.elapsed() < SUSPECT_AFTER => break,
-                _ => {
-                    counter.queue.end_pop();
-                    passed_over.push(id);
-                }
-            }
-            counter.offers.pop_front();
+        // Waiters whose nodes are silent are looked at again with the next tick.
+        if counter.queue.wants_pop() {
+            state.hungry.insert(source);
         }
-        // Open offers, and waiters whose nodes are silent, are looked at again with the next tick.
-        if counter.queue.wants_pop() || !counter.offers.is_empty() {
-            state.hungry.insert(source.clone());
-        }
-        for id in passed_over {
+    }
+
+    /// Runs the waiter's pop if it has accepted, and otherwise passes it over.
+    fn act_on_offer(self: &Arc<Self>, state: &mut State, place @ (_, id): Place, offer: Offer) {
+        let queue =
+            &mut state.counters.get_mut(&offer.source).expect("its offer has kept it").queue;
+        let Some(Waiter { line, wait, .. }) = state.waiters.get(&id).filter(|_| offer.is_accepted)
+        else {
+            queue.end_pop(&place, true);
             self.have_rejoin(state, id);
-            self.review(state, &source);
+            return self.review(state, &offer.source);
+        };
+        let shown = self.show_to_leader(wait, offer.places, offer.made);
+        let pending = self.submit(wait, offer.made);
+        let waiter = (id, line.clone(), wait.clone());
+        tokio::spawn(self.clone().finish_pop(waiter, queue.changes(), pending, shown));
+    }
+
+    fn attempt_of(&self, wait: &Wait) -> Command {
+        match self.node.client.version().has(Version::V0_5) {
+            true => blocking::in_turn(&wait.attempt),
+            false => Command::clone(&wait.attempt),
         }
     }
 
     /// Lets the leader run the try ahead of a write that waits for it, unless it spans shards.
-    fn show_to_leader(&self, id: WaiterId, wait: &Wait, offered: Uptime) -> bool {
+    fn show_to_leader(
+        &self,
+        wait: &Wait,
+        places: Vec<(Source, WaiterId)>,
+        offered: Uptime,
+    ) -> Option<TryId> {
         let (client, shards) = (&self.node.client, self.watches.len() as u16);
-        let is_shown = client.version().has(Version::V0_5)
-            && wait.attempt.placement(shards) != Placement::Several;
-        if is_shown {
-            let left =
-                SUSPECT_AFTER.min(client.request_timeout()).saturating_sub(offered.elapsed());
-            let until_ms = client.date_ms() + left.as_millis() as u64;
-            let attempt = blocking::in_turn(&wait.attempt);
-            self.node.host.awaited().add_try(&wait.source, id, attempt, until_ms);
+        if !client.version().has(Version::V0_5)
+            || wait.attempt.placement(shards) == Placement::Several
+        {
+            return None;
         }
-        is_shown
+        let left = Duration::from_millis(LONGEST_WAIT_MS)
+            .min(client.request_timeout())
+            .saturating_sub(offered.elapsed());
+        let until_ms = client.date_ms() + left.as_millis() as u64;
+        let accepted =
+            Try { attempt: self.attempt_of(wait).dated(client.date_ms()), until_ms, places };
+        Some(self.node.host.awaited().add_try(self.shard_of(&wait.source), accepted))
     }
 
     /// Its deadline counts from a time after which the caller was still waiting.
-    fn submit(&self, stream: StreamId, wait: &Wait, offered: Uptime) -> Pending {
-        let attempt = match self.node.client.version().has(Version::V0_5) {
-            true => blocking::in_turn(&wait.attempt),
-            false => wait.attempt.clone(),
-        };
-        self.node.client.submit_on_at(stream, attempt, Sent::after(offered))
+    fn submit(&self, wait: &Wait, offered: Uptime) -> Pending {
+        self.node.client.submit_on_at(self.stream, self.attempt_of(wait), Sent::after(offered))
     }
 
     async fn finish_pop(
@@ -294,7 +369,7 @@ impl Queues {
         (id, line, wait): (WaiterId, Arc<Line>, Wait),
         changes: u64,
         mut pending: Pending,
-        is_shown: bool,
+        shown: Option<TryId>,
     ) {
         // A pop that has failed may have taken an element. A gateway of 0.4 must be told.
         let reply: Option<Bytes> = loop {
@@ -306,25 +381,27 @@ impl Queues {
             if state.waiters.get(&id).is_none_or(|waiter| waiter.is_asked_first) {
                 break None;
             }
-            pending = self.submit(state.counters[&wait.source].stream, &wait, line.heard_until());
+            pending = self.submit(&wait, line.heard_until());
         };
         // The leader's own run may have come after the one that has found nothing.
-        let was_run = is_shown && !self.node.host.awaited().remove_try(&wait.source, id);
+        let was_run = shown.is_some_and(|shown| !self.node.host.awaited().remove_try(shown));
         let reply = reply.filter(|reply| !(was_run && blocking::found_nothing(reply)));
+        // A try from before the upgrade was finalized is not known to have waited.
+        let reply = reply.filter(|reply| *reply != blocking::DEFERRED.encode());
         self.end_pop(id, &wait, changes, reply.as_ref());
         // The waiter's node may stay out of reach for longer than the token is kept.
         if let Some(reply) = reply.filter(|reply| !blocking::found_nothing(reply))
             && !line.is_all_received().await
         {
             let receipt = blocking::receipt(&wait.attempt, wait.since, &Reply::decode(&reply));
-            insist(&self.node.client, receipt, Uptime::now()).await;
+            insist(&self.node.client, receipt, Uptime::now() + PERSISTENCE).await;
         }
     }
 
     fn end_pop(&self, id: WaiterId, wait: &Wait, changes: u64, reply: Option<&Bytes>) {
         let state = &mut *self.state.lock();
         let queue = &mut state.counters.get_mut(&wait.source).expect("its pop has kept it").queue;
-        queue.end_pop();
+        queue.end_pop(&(wait.since, id), reply.is_some_and(|it| wait.source.is_passed_over_in(it)));
         match reply {
             Some(reply) if blocking::found_nothing(reply) => {
                 queue.note_found(0, changes);
@@ -347,13 +424,12 @@ impl Queues {
         self.review(state, &wait.source);
     }
 
-    /// `stream` tells the queue from a later one of the same key.
-    async fn read_length(self: Arc<Self>, source: Source, stream: StreamId) {
+    async fn read_length(self: Arc<Self>, source: Source, opener: WaiterId) {
         loop {
             let outcome = self.node.client.submit(source.length_command()).await;
             {
                 let state = &mut *self.state.lock();
-                let counter = state.counters.get_mut(&source).filter(|it| it.stream == stream);
+                let counter = state.counters.get_mut(&source).filter(|it| it.opener == opener);
                 let Some(counter) = counter else { return };
                 if outcome.as_ref().is_ok_and(|done| done.reply == Gate::refusal()) {
                     return self.end_waits(state, |it| self.shard_of(it) == self.shard_of(&source));
@@ -379,8 +455,12 @@ impl Queues {
     }
 
     fn remove(&self, state: &mut State, id: WaiterId) {
-        let Some(Waiter { wait, .. }) = state.waiters.remove(&id) else { return };
+        let Some(Waiter { wait, has_offer, .. }) = state.waiters.remove(&id) else { return };
         state.by_token.remove(&(wait.token(), id));
+        self.node.host.awaited().leave(&wait.source, id);
+        if has_offer {
+            self.has_work.notify_one();
+        }
         if let Some(counter) = state.counters.get_mut(&wait.source) {
             counter.queue.leave(&(wait.since, id));
             self.review(state, &wait.source);
@@ -389,18 +469,14 @@ impl Queues {
 
     /// Called after each change of a queue.
     fn review(&self, state: &mut State, source: &Source) {
-        let Some(Counter { queue, offers, .. }) = state.counters.get(source) else { return };
-        // A gateway of 0.4.0 would not understand a try that is deferred.
-        if self.node.client.version().has(Version::V0_5) {
-            self.node.host.awaited().set_waiters(source, queue.waiters());
-        }
+        let Some(Counter { queue, .. }) = state.counters.get(source) else { return };
         if queue.waiters() == 0 {
             state.counters.remove(source);
             let mut watch = self.watch_of(source).lock();
             watch.sources.remove(source);
             // A later queue would take these for newer than what it reads.
             watch.lengths.retain(|(other, _)| other != source);
-        } else if queue.wants_pop() || !offers.is_empty() {
+        } else if queue.wants_pop() {
             state.hungry.insert(source.clone());
             self.has_work.notify_one();
         }

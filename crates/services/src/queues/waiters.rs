@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use onetrip_commands::blocking::BlockingPop;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
 use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
@@ -22,8 +23,12 @@ use crate::node::Node;
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The packages take a node that is silent for much longer to be dead.
 const LONGEST_WAIT_IN_BATCH: Duration = Duration::from_secs(10);
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// For so long a pop tries to learn what it has taken, and then to put that back.
-const PERSISTENCE: Duration = Duration::from_millis(limits::LOAN_MS);
+pub(super) const PERSISTENCE: Duration = Duration::from_millis(limits::PUT_BACK_MS);
+/// A shard that stays down leaves ever more pops in doubt. Beyond so many, they persist only for as
+/// long as a loan usually lasts.
+const PERSISTING_POPS: usize = 20_000;
 /// The packages look for these words.
 const STILL_WAITING: &str = "still waiting";
 const STOPPING: &str = "this node is shutting down; use another";
@@ -35,16 +40,28 @@ pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
 }
 
 /// Repeats a write that is right however late it runs, and whose token outlasts [`PERSISTENCE`].
-pub(super) async fn insist(client: &Client, command: Command, from: Uptime) -> Option<Bytes> {
+pub(super) async fn insist(client: &Client, command: Command, until: Uptime) -> Option<Bytes> {
+    let mut pause = RETRY_AFTER;
     loop {
-        let sent = Some(Sent::own_work()).filter(|now| now.time() - from < PERSISTENCE)?;
+        let sent = Some(Sent::own_work()).filter(|now| now.time() < until)?;
         if let Some(reply) =
             final_reply(client.submit_despite_full_disks(command.clone(), sent).await)
         {
             return Some(reply);
         }
-        sleep(RETRY_AFTER).await;
+        sleep(pause).await;
+        pause = LONGEST_RETRY_AFTER.min(2 * pause);
     }
+}
+
+/// Uses up the pop's token, unless a try has.
+fn closing(attempt: &Command) -> Command {
+    attempt.refused_with(&blocking::ENDED).expect("it has a token")
+}
+
+/// A put-back's token outlasts every send that can have found the pop's, which is kept so long.
+fn undo_life_ms(kept_ms: u64) -> u64 {
+    kept_ms.saturating_add(limits::PUT_BACK_MS)
 }
 
 fn has_ended(reply: &Bytes) -> bool {
@@ -58,6 +75,7 @@ pub struct Waiters {
     pub(super) leaders: Mutex<BTreeMap<ShardId, NodeId>>,
     last_serial: AtomicU64,
     count: AtomicUsize,
+    persisting: Semaphore,
     is_stopping: watch::Sender<bool>,
 }
 
@@ -89,7 +107,14 @@ pub(super) enum Interruption {
 impl Waiters {
     pub(crate) fn new(node: Arc<Node>) -> Waiters {
         let (leaders, last_serial, count, is_stopping) = Default::default();
-        Waiters { node, leaders, last_serial, count, is_stopping }
+        Waiters {
+            node,
+            leaders,
+            last_serial,
+            count,
+            persisting: Semaphore::new(PERSISTING_POPS),
+            is_stopping,
+        }
     }
 
     /// Starts a pop, in a task of its own, since it must tidy up after a caller that has gone.
@@ -99,14 +124,14 @@ impl Waiters {
     ) -> Result<mpsc::UnboundedReceiver<PopEvent>, Reply> {
         let client = &self.node.client;
         let once = request.token.shared().cloned().unwrap_or_else(|| {
-            let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
+            let token = blocking::drawn_token(self.node.identity.node, rand::random());
             Once::with_life(token, client.longest_once_ttl_ms())
         });
         let mut attempt = request.pop.attempt(&once, moment())?;
         if client.version().has(Version::V0_5)
             && !matches!(request.token, PopToken::OfApplication(_))
         {
-            request.pop.lend(&mut attempt);
+            request.pop.lend(&mut attempt, self.node.identity.node);
         }
         let (sender, events) = mpsc::unbounded_channel();
         let mut call = Call {
@@ -125,6 +150,34 @@ impl Waiters {
             call.waiters.count.fetch_sub(1, Relaxed);
         });
         Ok(events)
+    }
+
+    /// Makes sure that the pop takes nothing from now on, and puts back what it has taken. Its
+    /// caller must never have got a reply, nor ask for one again.
+    pub async fn give_up(
+        &self,
+        pop: &BlockingPop,
+        once: &Once,
+        sent: Sent,
+    ) -> Result<Reply, Reply> {
+        let client = &self.node.client;
+        if !client.version().has(Version::V0_5) {
+            return Err(Reply::error("ERR GIVEUP needs the upgrade to 0.5.0 to be finalized"));
+        }
+        let run = async |command| {
+            let reply = client.submit_despite_full_disks(command, sent).await?.reply;
+            Some(Reply::decode(&reply)).filter(Reply::is_error).map_or(Ok(reply), Err)
+        };
+        let attempt = pop.attempt(once, moment())?;
+        let reply = run(closing(&attempt)).await?;
+        // Without a loan, a node of 0.4.0 may have put it back already, under another token.
+        if blocking::has_loan(&reply)
+            && let Some(undo) =
+                pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms), client.date_ms())
+        {
+            run(undo).await?;
+        }
+        Ok(Reply::OK)
     }
 
     /// How many pops are under way.
@@ -203,23 +256,29 @@ impl Call {
         self.since.0 = self.since.0.saturating_sub(waited_ms);
         let longest = self.request.pop.timeout.unwrap_or(Duration::MAX);
         let time_is_up = sleep(longest.saturating_sub(Duration::from_millis(waited_ms)));
-        let deferred_at = match self.try_now(self.attempt.clone(), self.request.sent).await? {
-            Ok(reply) if blocking::found_nothing(&reply) => None,
-            Ok(reply) if reply == blocking::DEFERRED.encode() => Some(Uptime::now()),
+        let is_deferred = match self.try_now(self.attempt.clone(), self.request.sent).await? {
+            Ok(reply) if blocking::found_nothing(&reply) => false,
+            Ok(reply) if reply == blocking::DEFERRED.encode() => true,
             answer => return Ok(answer),
         };
+        // The offers that have deferred it end by themselves within a longer wait.
+        let yields =
+            is_deferred && time_is_up.deadline() < tokio::time::Instant::now() + SUSPECT_AFTER;
+        let sources = self.request.pop.sources().filter(|_| yields).collect();
+        let yielded = self.yield_to_older(sources, SUSPECT_AFTER);
+        let time_is_up = async { tokio::join!(time_is_up, yielded) };
         let (caller, mut is_stopping) = (self.caller.clone(), self.waiters.is_stopping.subscribe());
         let why = tokio::select! {
-            biased;
-            served = self.wait_in_lines() => return served.map(Ok),
-            why = caller.gives_up() => why,
-            () = async { _ = is_stopping.wait_for(|&is| is).await } => STOPPING,
-            () = time_is_up => match deferred_at {
-                Some(at) => return self.try_at_last(at).await,
-                None => return Err(Interruption::TimedOut),
+                    biased;
+                    served = self.wait_in_lines() => return served.map(Ok),
+                    why = caller.gives_up() => why,
+                    () = async { _ = is_stopping.wait_for(|&is| is).await } => STOPPING,
+        _ = time_is_up => match is_deferred {
+                true => return self.try_at_last().await,
+                false => return Err(Interruption::TimedOut),
             },
-            () = time_to_repeat => STILL_WAITING,
-        };
+                    () = time_to_repeat => STILL_WAITING,
+                };
         if why == STILL_WAITING && self.request.follows_a_pop {
             _ = timeout(LONGEST_WAIT_IN_BATCH / 5, self.began_ms()).await;
         }
@@ -240,12 +299,9 @@ impl Call {
     }
 
     /// A pop may be answered with nil only if it has found its keys empty. A busy key may never be,
-    /// since there is always an offer under way. So once the offers from before `deferred_at` have
-    /// ended, it takes an element out of turn.
-    async fn try_at_last(
-        &mut self,
-        deferred_at: Uptime,
-    ) -> Result<Result<Bytes, Error>, Interruption> {
+    /// since there is always an offer under way. Those that have deferred it have ended by now,
+    /// so it then takes an element out of turn.
+    async fn try_at_last(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
         let (sent, mut attempt) = (Sent::after(Uptime::now()), self.attempt.clone());
         while self.client().check_deadline(sent).is_ok()
             && !(self.is_in_doubt() && self.unused_at.elapsed() >= self.life())
@@ -254,10 +310,7 @@ impl Call {
             match self.try_now(attempt.clone(), sent).await? {
                 Ok(reply) if blocking::found_nothing(&reply) => return Err(Interruption::TimedOut),
                 Ok(reply) if reply == blocking::DEFERRED.encode() => {
-                    match deferred_at.elapsed() < SUSPECT_AFTER {
-                        true => sleep(RETRY_AFTER).await,
-                        false => attempt = blocking::in_turn(&attempt),
-                    }
+                    attempt = blocking::in_turn(&attempt);
                 }
                 Ok(reply) => return Ok(Ok(reply)),
                 Err(_) => break,
@@ -284,10 +337,13 @@ impl Call {
         if !self.is_in_doubt() {
             return Ok(blocking::ENDED.encode());
         }
+        let permit = self.waiters.persisting.try_acquire();
+        let until = Uptime::now()
+            + if permit.is_ok() { PERSISTENCE } else { Duration::from_millis(limits::LOAN_MS) };
         let ask = async |command| {
-            insist(self.client(), command, Uptime::now()).await.ok_or(Error::Unknown(FORGOTTEN))
+            insist(self.client(), command, until).await.ok_or(Error::Unknown(FORGOTTEN))
         };
-        let closing = self.attempt.refused_with(&blocking::ENDED).expect("it has a token");
+        let closing = closing(&self.attempt);
         let reply = if spares_token { blocking::ENDED.encode() } else { ask(closing).await? };
         if !has_ended(&reply) || !(spares_token || self.may_be_forgotten()) {
             return Ok(reply);
@@ -311,10 +367,12 @@ impl Call {
         let (client, PopRequest { pop, token, .. }) = (self.client(), &self.request);
         // Another send of a batch may have put it back, up to a token's life before this one came.
         let from = token.shared().map_or_else(Uptime::now, |_| self.unused_at);
-        let life_ms = self.kept_ms.saturating_add(limits::LOAN_MS);
+        let life_ms = undo_life_ms(self.kept_ms);
         if !token.may_be_repeated()
             && let Some(undo) = pop.undo(&self.attempt, reply, life_ms, client.date_ms())
-            && insist(client, undo, from).await.is_none_or(|it| Reply::decode(&it).is_error())
+            && insist(client, undo, from + PERSISTENCE)
+                .await
+                .is_none_or(|it| Reply::decode(&it).is_error())
         {
             tracing::warn!("could not put back an element whose caller had gone");
         }

@@ -1,13 +1,15 @@
 //! A pop's time in line: it follows each key's leader, and decides whether to accept an offer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use onetrip_commands::blocking::Source;
 use onetrip_commands::restore::{Gate, GateState, Inspection, RESTORING};
 use onetrip_commands::{Command, Reply, blocking};
 use onetrip_driver::Uptime;
-use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::version::Version;
 use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, oneshot};
@@ -16,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::caller::Caller;
 use super::waiters::{Call, Interruption, RETRY_AFTER, Waiters, final_reply};
+use crate::line::SUSPECT_AFTER;
 use crate::message::{Answer, Message, Wait};
 
 /// How often a waiter that is in doubt reads its token, at the least.
@@ -26,8 +29,8 @@ const MAY_HAVE_MISSED_RESTORE: &str = "this node was out of touch as the wait be
 
 /// What a pop hears from its place in one key's line.
 enum News {
-    /// An element has come. The place was taken at that time. Dropping the sender declines.
-    Offer(Uptime, oneshot::Sender<()>),
+    /// The key has an element. The place was taken at that time. Dropping the sender declines.
+    Offer(Source, Uptime, oneshot::Sender<()>),
     /// The try of an accepted offer has found nothing.
     Missed,
     /// The place is lost, and is being taken again.
@@ -47,10 +50,11 @@ impl Call {
         // Leaders of 0.4.0 may run a try at any time.
         self.open_tries += usize::from(!is_asked_first);
         let (mut places, (sender, news)) = (JoinSet::new(), mpsc::channel(1));
+        let attempt = Arc::new(self.attempt.clone());
         for source in self.request.pop.sources() {
             let place = Place {
                 waiters: self.waiters.clone(),
-                wait: Wait { source, since: self.since, attempt: self.attempt.clone() },
+                wait: Wait { source, since: self.since, attempt: attempt.clone() },
                 request: if is_asked_first { Message::Join } else { Message::Wait },
                 caller: self.caller.clone(),
                 news: sender.clone(),
@@ -82,7 +86,8 @@ impl Call {
                 None if gate_in < token_in => self.look_at_gate(&mut seen).await?,
                 None | Some(News::Lost) => self.look_at_token().await?,
                 Some(News::Missed) => self.open_tries -= 1,
-                Some(News::Offer(joined, acceptance)) => {
+                Some(News::Offer(source, joined, acceptance)) => {
+                    self.yield_to_older(self.preferred_elsewhere(&source), SUSPECT_AFTER / 2).await;
                     // A restore keeps the gates shut for a timeout, and ends the waits in line.
                     if joined >= seen.at + longest / 2 {
                         self.look_at_gate(&mut seen).await?;
@@ -98,6 +103,29 @@ impl Call {
                 }
             }
         }
+    }
+
+    /// The keys that the pop prefers to `offered`, and of whose offers its leader knows nothing.
+    fn preferred_elsewhere(&self, offered: &Source) -> Vec<Source> {
+        let leader_of = |source: &Source| self.waiters.leader_of(self.waiters.shard_of(source));
+        let preferred = self.request.pop.sources().take_while(|source| source != offered);
+        preferred.filter(|source| leader_of(source) != leader_of(offered)).collect()
+    }
+
+    /// Waits until the older waiters to whom these keys' elements are on offer have been served.
+    pub(super) fn yield_to_older(
+        &self,
+        sources: Vec<Source>,
+        longest: Duration,
+    ) -> impl Future<Output = ()> + use<> {
+        let (mut by_shard, mut questions) = (BTreeMap::<_, Vec<_>>::new(), JoinSet::new());
+        for source in sources {
+            by_shard.entry(self.waiters.shard_of(&source)).or_default().push(source);
+        }
+        for (shard, sources) in by_shard {
+            questions.spawn(self.waiters.clone().yield_at(shard, sources, self.since));
+        }
+        async move { _ = timeout(longest, questions.join_all()).await }
     }
 
     fn look_every(&self) -> Duration {
@@ -150,6 +178,43 @@ impl Call {
     }
 }
 
+impl Waiters {
+    fn shard_of(&self, source: &Source) -> ShardId {
+        source.key.shard(self.node.client.map().shards())
+    }
+
+    fn leader_of(&self, shard: ShardId) -> NodeId {
+        *self.leaders.lock().entry(shard).or_insert_with(|| self.node.owner(shard))
+    }
+
+    /// `asked` has not answered as the shard's leader, and may have `named` another.
+    fn note_other_leader(&self, shard: ShardId, asked: NodeId, named: Option<NodeId>) {
+        let map = self.node.client.map();
+        let next = named.or_else(|| map.owners(shard).choose(&mut rand::rng()).copied());
+        // Another waiter may have found the leader meanwhile.
+        if let Some(known) = self.leaders.lock().get_mut(&shard).filter(|it| **it == asked) {
+            *known = next.expect("a shard has owners");
+        }
+    }
+
+    async fn yield_at(self: Arc<Self>, shard: ShardId, sources: Vec<Source>, since: (u64, u64)) {
+        loop {
+            let line = self.node.line_to(self.leader_of(shard));
+            line.wait_for_room().await;
+            let named = match line
+                .request(|number| Message::Yield(number, sources.clone(), since))
+                .next()
+                .await
+            {
+                Some(Answer::Clear) => return,
+                Some(Answer::Elsewhere(named)) => named,
+                _ => None,
+            };
+            self.note_other_leader(shard, line.peer, named);
+        }
+    }
+}
+
 /// A pop's place in the line for one key.
 struct Place {
     waiters: Arc<Waiters>,
@@ -162,19 +227,12 @@ struct Place {
 impl Place {
     /// Follows the key's leader until it has served the wait.
     async fn keep(self) -> Bytes {
-        let Waiters { node, leaders, .. } = &*self.waiters;
-        let shard = self.wait.source.key.shard(node.client.map().shards());
+        let shard = self.waiters.shard_of(&self.wait.source);
         loop {
-            let leader = *leaders.lock().entry(shard).or_insert_with(|| node.owner(shard));
-            let named = match self.wait_at(leader).await {
+            let leader = self.waiters.leader_of(shard);
+            match self.wait_at(leader).await {
                 Ok(reply) => return reply,
-                Err(named) => named,
-            };
-            let map = node.client.map();
-            let next = named.or_else(|| map.owners(shard).choose(&mut rand::rng()).copied());
-            // Another waiter may have found the leader meanwhile.
-            if let Some(known) = leaders.lock().get_mut(&shard).filter(|it| **it == leader) {
-                *known = next.expect("a shard has owners");
+                Err(named) => self.waiters.note_other_leader(shard, leader, named),
             }
             // If other news is waiting, the next regular look will do.
             _ = self.news.try_send(News::Lost);
@@ -191,10 +249,12 @@ impl Place {
             match place.next().await.ok_or(None)? {
                 Answer::Served(reply) => return Ok(reply),
                 Answer::Elsewhere(named) => return Err(named),
+                Answer::Clear => return Err(None),
                 Answer::Missed => _ = self.news.send(News::Missed).await,
                 Answer::Offer => {
                     let (acceptance, is_accepted) = oneshot::channel();
-                    _ = self.news.send(News::Offer(joined, acceptance)).await;
+                    let source = self.wait.source.clone();
+                    _ = self.news.send(News::Offer(source, joined, acceptance)).await;
                     if is_accepted.await.is_err() {
                         break;
                     }

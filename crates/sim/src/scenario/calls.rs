@@ -70,7 +70,11 @@ impl Calls {
             let command = Command::parse(&argv, Default::default()).expect("it is a command");
             let caller = Caller { gateway, stream: 1 };
             let ticket = self.recorder.send_unrecorded(world, command, caller);
-            self.expected.insert(ticket, words.word().parse().map_or(Reply::OK, Reply::Int));
+            let expected = match &Vec::from_iter(words.by_ref())[..] {
+                [word] => word.parse().map_or(Reply::OK, Reply::Int),
+                items => Reply::Array(items.iter().map(Reply::bulk).collect()),
+            };
+            self.expected.insert(ticket, expected);
             return self.lines.push(words.line.into());
         }
         let stream = if verb == "aside" { 2 } else { 1 };

@@ -6,6 +6,7 @@
 
 mod calls;
 mod stage;
+mod waiters;
 mod words;
 
 use std::path::{Path, PathBuf};

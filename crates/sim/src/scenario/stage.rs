@@ -8,6 +8,7 @@ use onetrip_protocol::node::{MapChange, MemberState, Node};
 use onetrip_protocol::settings::{LocalReads, WritePath};
 
 use super::calls::Calls;
+use super::waiters;
 use super::words::Words;
 use crate::check::Violation;
 use crate::ending::settle_and_check;
@@ -126,6 +127,8 @@ impl<'a> Stage<'a> {
                 self.elect(0)?;
                 self.run(3_000_000, |_| false)?;
             }
+            "waiter" => waiters::join(&self.world, words.word()),
+            "accept" => waiters::accept(&self.world, words.word()),
             "finalize" => self.world.env.finalized_us = self.world.env.now_us,
             "wait" => {
                 let time = words.word();

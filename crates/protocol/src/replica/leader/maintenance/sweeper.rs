@@ -4,7 +4,7 @@
 //! start, a few entries at each step, and remembers how far it has got.
 
 use onetrip_commands::transaction::HORIZON_CELL;
-use onetrip_commands::{Cell, Deadlines};
+use onetrip_commands::{Cell, Deadlines, Spared};
 
 use crate::ids::Now;
 use crate::replica::leader::shard::{Cold, Shard};
@@ -82,9 +82,14 @@ impl Sweeper {
             Deadlines::Timers => shard.tail.age_ms(now),
         };
         cx.store.allow_disk_reads(is_warmed);
-        let (job_keys, cells) = (shard.keys_of_job(), &shard.tail.over(cx.store));
+        let spared = Spared {
+            job_keys: shard.keys_of_job(),
+            absent_nodes: &cx.surroundings.health.of(core.id.node()).unreachable,
+            has_closed_tag: !shard.gate.allows_fast_path(core),
+        };
+        let cells = &shard.tail.over(cx.store);
         let mut sweep =
-            cx.executor.sweep_beside_job(job_keys, deadlines, now_ms, &self.cursor, limit, cells);
+            cx.executor.sweep_sparing(spared, deadlines, now_ms, &self.cursor, limit, cells);
         if let Err(Cold(id)) = shard.warming.check(cx) {
             let work = WarmWork::Sweep { deadlines, now_ms, from: self.cursor.clone(), limit };
             cx.out.tasks.push(Task::Warm(Warm { id, work }));

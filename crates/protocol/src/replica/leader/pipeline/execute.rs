@@ -119,6 +119,10 @@ impl Pipeline<'_, '_> {
                 }
                 Outcome::Overdue(key) => key,
             };
+            if self.is_kept_for_waiters(&overdue, now_ms)? {
+                let refusal = give_way_or_wait(command, Blocker::Waiters)?;
+                return Ok(Output { depends_on_our_clock: true, ..refusal });
+            }
             let expiry = self.cx.executor.expire(&overdue, &self.shard.tail.over(self.cx.store));
             self.shard.warming.check(self.cx)?;
             if self.phase.has_logged_barrier() {

@@ -120,6 +120,9 @@ impl Pipeline<'_, '_> {
             outcome = self.run(&work, ExecutionMode { is_long: false, ..mode });
         }
         self.cx.executor.set_steady_time(None);
+        if outcome == Err(Blocker::Waiters) && self.serve_waiters() {
+            return self.attempt(work, ExecutionMode::PLAIN);
+        }
         if let Err(blocker) = outcome {
             if let (Blocker::Disk(id), true) = (&blocker, mode.is_long) {
                 self.throttles.costly.note_warming_long(*id);

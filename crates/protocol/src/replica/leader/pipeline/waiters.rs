@@ -1,16 +1,16 @@
-//! Keeps a write from getting ahead of the [waiters](onetrip_commands::awaited) for its keys.
+//! Keeps writes and expiries from getting ahead of a key's [waiters](onetrip_commands::awaited).
 
-use onetrip_commands::awaited::Overtaken;
-use onetrip_commands::{Command, blocking};
+use onetrip_commands::awaited::{LONGEST_WAIT_MS, Overtaken};
+use onetrip_commands::transaction::{Step, StepReply};
+use onetrip_commands::{Command, Key, blocking};
 
 use super::{ExecutionMode, Pipeline};
 use crate::deadline::TermTime;
 use crate::replica::leader::parked::{Blocker, Write};
 use crate::replica::leader::shard::Output;
+use crate::sabotage::{Break, broken};
 
-/// A write goes ahead once it has waited this long, since a waiter's node may be silent,
-const LONGEST_WAIT_US: u64 = 3_000_000;
-/// or once its deadline is this near.
+/// A write waits no longer once its deadline is this near.
 const DEADLINE_MARGIN_MS: u64 = 500;
 
 impl Pipeline<'_, '_> {
@@ -22,29 +22,47 @@ impl Pipeline<'_, '_> {
     ) -> Result<Output, Blocker> {
         let output = self.execute(write.command(), Some(write.request.id), mode)?;
         let overtaken = self.cx.executor.take_overtaken();
-        // A long script is too costly to run again at each tick.
-        match overtaken
-            .filter(|_| !output.effects.is_empty() && !mode.is_long && self.may_wait(write))
-        {
+        let born_ms =
+            overtaken.and_then(|_| Step::heading(write.command())).map(|it| it.id.born_ms());
+        let may_wait = match born_ms {
+            Some(born_ms) => self.cx.now.wall_ms.abs_diff(born_ms) < LONGEST_WAIT_MS,
+            // A job keeps the waiters' pops off its keys until it has ended.
+            None => self.shard.job.as_ref().is_none_or(|job| job.writer != write.request.id),
+        };
+        // A successor knows of no waiters, so its replay would take the element.
+        let refusal = |reply| Output {
+            depends_on_our_clock: !broken(Break::DeferralIsFast),
+            ..Output::reply_only(reply)
+        };
+        match overtaken.filter(|_| !output.effects.is_empty() && may_wait && self.may_wait(write)) {
             None => Ok(output),
-            Some(Overtaken::PutBack) => Err(Blocker::Waiters),
-            Some(Overtaken::Line) => {
-                // A successor knows of no waiters, so its replay would take the element.
-                let deferral = Output::reply_only(blocking::DEFERRED.encode());
-                Ok(Output { depends_on_our_clock: true, ..deferral })
-            }
-            Some(Overtaken::Waiters(source)) => {
-                let tries = self.cx.executor.awaited().take_tries(&source, self.cx.now.wall_ms);
-                tries.iter().for_each(|attempt| self.run_try(attempt));
-                Err(Blocker::Waiters)
-            }
+            Some(_) if broken(Break::WaiterIsOvertaken) => Ok(output),
+            Some(Overtaken::Line) => Ok(refusal(blocking::DEFERRED.encode())),
+            // A decision must free its locks, or the waiters could not be served.
+            Some(_) if born_ms.is_some() => Ok(refusal(StepReply::GaveWay.encode())),
+            Some(_) => Err(Blocker::Waiters),
         }
+    }
+
+    /// Whether a key that is past its time must not be removed yet.
+    pub(super) fn is_kept_for_waiters(&mut self, key: &Key, now_ms: u64) -> Result<bool, Blocker> {
+        let cells = &self.shard.tail.over(self.cx.store);
+        let is_kept = self.cx.executor.awaited().delays_expiry(key, cells, now_ms);
+        self.shard.warming.check(self.cx)?;
+        Ok(is_kept && !broken(Break::WaiterIsOvertaken))
+    }
+
+    /// Runs the pops that have accepted an offer. Returns whether any has got its element.
+    pub(super) fn serve_waiters(&mut self) -> bool {
+        let (awaited, now_ms) = (self.cx.executor.awaited().clone(), self.cx.now.wall_ms);
+        self.phase.is_serving(self.core)
+            && awaited.run_tries(self.core.shard, now_ms, |attempt| self.run_try(attempt))
     }
 
     fn may_wait(&self, write: &Write) -> bool {
         let now = self.core.deadline_clock(self.cx.now);
         self.phase.is_serving(self.core)
-            && !write.wait.has_lasted(LONGEST_WAIT_US, self.cx.now)
+            && !write.wait.has_lasted(LONGEST_WAIT_MS * 1000, self.cx.now)
             && !write
                 .request
                 .deadline
@@ -53,15 +71,21 @@ impl Pipeline<'_, '_> {
 
     /// Like an expiry, it has no session and no witness, and nobody is told of it. The try's own
     /// request later gets the reply from its token, or else does the work.
-    fn run_try(&mut self, attempt: &Command) {
-        let mode = ExecutionMode { may_read_disk: true, is_long: false };
-        if self.transactions.passable_locks(attempt).is_empty()
-            && !self.shard.tail.is_full(self.core)
-            && let Ok(Output { mut effects, .. }) = self.execute(attempt, None, mode)
-            && !effects.is_empty()
+    fn run_try(&mut self, attempt: &Command) -> Option<bool> {
+        let is_in_job = |key| self.shard.keys_of_job().contains(key);
+        if !self.transactions.passable_locks(attempt).is_empty()
+            || attempt.keys.iter().any(is_in_job)
+            || self.shard.tail.is_full(self.core)
         {
+            return None;
+        }
+        let mode = ExecutionMode { may_read_disk: true, is_long: false };
+        let Output { mut effects, .. } = self.execute(attempt, None, mode).ok()?;
+        let is_served = !effects.is_empty();
+        if is_served {
             self.shard.tail.log_timers_and_tokens(self.core, self.cx.now, &mut effects);
             self.shard.log_removal(self.core, self.cx, &attempt.keys, effects);
         }
+        Some(is_served)
     }
 }

@@ -1,0 +1,53 @@
+//! What a transaction's steps know of the [waiters](crate::awaited) for their keys.
+//!
+//! Only the decision sees what a request does to a key. So a lock counts the key's waiters, and
+//! that number travels with the value. Whatever it changes completes by the ordered path, since a
+//! replay heeds no waiters.
+
+use super::Run;
+use crate::awaited::{self, Overtaken};
+use crate::keyspace::Slot;
+use crate::program::Program;
+use crate::{Command, Key};
+
+impl Run<'_> {
+    /// How many pops of either kind wait for the key, here or where it was locked.
+    pub(super) fn waiters(&self, key: &Key) -> usize {
+        let Some(awaited) = self.awaited.filter(|_| key.user_name().is_some()) else { return 0 };
+        self.carried_waiters.get(key).copied().unwrap_or_else(|| awaited.all_waiters(key))
+    }
+
+    /// Whether the key is past its time at `date_ms`, unless it is kept for its waiters, and each
+    /// of the `requests` is one of theirs.
+    pub(super) fn has_expired(&self, slot: &Slot, date_ms: u64, requests: &[Command]) -> bool {
+        if !slot.header.is_overdue(date_ms) {
+            return false;
+        }
+        let has_waited = |request: &Command| {
+            Program::decode(&request.program)
+                .is_some_and(|it| awaited::has_waited_for(&it, slot.key))
+        };
+        let is_kept = slot.header.value.members() > 0
+            && awaited::outlasts_deadline(slot, self.waiters(slot.key), date_ms)
+            && requests.iter().all(has_waited);
+        if is_kept {
+            self.date.go_by();
+        }
+        !is_kept
+    }
+
+    /// Whom the program would get ahead of by turning the `originals` into the `copies`.
+    pub(super) fn overtaken_by(
+        &self,
+        program: &Program,
+        (originals, copies): (&[&Slot], &[Slot]),
+    ) -> Option<Overtaken> {
+        self.awaited?;
+        let overtaken = originals.iter().zip(copies).find_map(|(found, slot)| {
+            let (found, waiters) = ((&found.header, &found.edits), |_: &_| self.waiters(slot.key));
+            awaited::overtaken(program, found, slot, self.date.now_ms, waiters)
+        })?;
+        self.date.go_by();
+        Some(overtaken)
+    }
+}
