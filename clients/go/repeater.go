@@ -11,6 +11,12 @@ import (
 
 type dialer func(context.Context) (net.Conn, error)
 
+// Half of a token's usual life.
+const giveUpFor = 5 * time.Minute
+
+// Each pop that is being given up has a connection, and a place here.
+var givingUp = make(chan struct{}, 256)
+
 // A repeater sends batches until they are answered, through as many sockets as that takes.
 //
 // Invariant: between two calls of run, its socket is nil or owes no reply.
@@ -78,6 +84,9 @@ func (r *repeater) repeat(b *batch) error {
 				r.socket.quit()
 			}
 			r.hangUp()
+			if b.sends > 0 && b.commands[0].isPop() {
+				r.giveUp(b)
+			}
 			return b.problem
 		}
 		if err != nil {
@@ -94,6 +103,26 @@ func (r *repeater) repeat(b *batch) error {
 		case <-r.life.Done():
 		}
 		b.pause = min(max(2*b.pause, firstPause), time.Second)
+	}
+}
+
+// giveUp has the element of an unanswered pop put back. A QUIT needs a sound connection for that,
+// and comes too late for a reply that is on its way.
+func (r *repeater) giveUp(b *batch) {
+	words := []any{"GIVEUP", b.token}
+	for _, word := range b.commands[0].words {
+		words = append(words, string(word))
+	}
+	twin := &repeater{dial: r.dial, login: r.login, repeatFor: giveUpFor, life: context.Background()}
+	twin.greeting = slices.Clone(r.greeting)
+	select {
+	case givingUp <- struct{}{}:
+		go func() {
+			twin.run(new(splitter).add(command(words...)), time.Time{})
+			twin.hangUp()
+			<-givingUp
+		}()
+	default:
 	}
 }
 

@@ -4,6 +4,7 @@
 
 const { Command, Redis: PlainRedis, ReplyError } = require("ioredis");
 const { Batch, ENDS_BLOCK, Watch, isFinal } = require("./batch");
+const { giveUp } = require("./giving-up");
 const { Lanes, callOf, isPop, unitOf } = require("./lanes");
 const { Subscriptions } = require("./subscriptions");
 
@@ -135,6 +136,7 @@ class Redis extends PlainRedis {
     if (batch.calls[0].name === "quit") await this.#quit(batch);
     else await this.#repeat(batch);
     this.#batches.delete(batch);
+    if (isPop(batch.calls[0].name) && batch.sends > 0 && batch.unanswered.size > 0) giveUp(this.options, batch);
     // A caller whose WATCH has failed sends no UNWATCH. A block that did not wait to hear so is aborted.
     if (batch.beginsWatch && batch.unanswered.size > 0) {
       this.#watch.isLost = true;

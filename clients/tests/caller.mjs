@@ -122,6 +122,6 @@ for await (const line of createInterface({ input: process.stdin })) {
   const reply = await (async () => verbs[verb](...commands))().catch((error) => error);
   if (["watch", "unwatch", "block"].includes(verb)) isWatching = verb === "watch" && reply === "OK";
   clearTimeout(timer);
-  if (ended) await ended.then(() => store.connect());
+  if (ended) await ended.then(() => store.connect()).catch(() => {});
   console.log(text(reply));
 }

@@ -303,6 +303,24 @@ def pop_that_is_given_up_leaves_its_element(do, stage):
 
 
 @case()
+def pop_that_is_given_up_with_no_connection_leaves_its_element(do, stage):
+    do("call", "RPUSH @ job")
+    stage.relay.at("BLPOP", then_turn_away(cut_at_reply(1), 600))
+    assert do("pop", "@ 0", limit_ms=2000).startswith("-")
+    until(lambda: stage.ask("LLEN @") == 0)
+    stage.relay.turn_away(0)
+    until(lambda: stage.ask("LRANGE @ 0 -1") == ["job"])
+
+
+@case()
+def pop_that_is_given_up_with_its_reply_on_the_way_leaves_its_element(do, stage):
+    do("call", "RPUSH @ job")
+    stage.relay.at("BLPOP", mute)
+    assert do("pop", "@ 0", limit_ms=2000).startswith("-")
+    until(lambda: stage.ask("LRANGE @ 0 -1") == ["job"])
+
+
+@case()
 def watch_that_is_given_up_aborts_no_later_block(do, stage):
     stage.relay.at("WATCH", mute)
     assert do("watch", "@", limit_ms=2000).startswith("-")

@@ -47,12 +47,19 @@ class _Repeating(Repeating):
             return
         if self._call:
             self._reset()
+        call = self._begin_call(command)
         try:
-            self._run(self._begin_call(command))
+            self._run(call)
         except BaseException:
             self._reset()
             raise
+        finally:
+            self._give_up(call)
         self._call = None
+
+    def _send_alone(self, command: bytes) -> None:
+        self.send_packed_command(command)
+        self.disconnect()
 
     def read_response(self, disable_decoding: bool = False, *args: Any, **options: Any) -> Any:
         if self._is_direct:

@@ -9,7 +9,7 @@ from typing import Any
 
 from redis.exceptions import ConnectionError, RedisError, ResponseError
 
-from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, split
+from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, prefixed, split
 from ._errors import UnknownOutcome, invites_repeat, is_outage, text_of
 
 # A node answers by itself after 10 s, unless its machine has gone.
@@ -191,6 +191,13 @@ class Call:
 
     def is_popping(self) -> bool:
         return len(self.batch.commands) == 1 and self.batch.commands[0].name in BLOCKING_POPS
+
+    def giving_up(self) -> bytes | None:
+        """The command that has the element put back, if the call ends with a pop that is unanswered."""
+        batch = self.batch
+        if self.is_popping() and batch.sends and not batch.is_answered():
+            return prefixed(batch.commands[0].packed, "GIVEUP", batch.token)
+        return None
 
     def finish(self) -> None:
         """Leaves a reply for each of the caller's commands, or raises an error if none was sent."""

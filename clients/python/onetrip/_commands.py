@@ -35,6 +35,12 @@ def pack(*words: str | int) -> bytes:
     return (f"*{len(words)}\r\n" + "".join(f"${len(str(word))}\r\n{word}\r\n" for word in words)).encode()
 
 
+def prefixed(packed: bytes, *words: str) -> bytes:
+    """The command with these words before its own."""
+    count, at = _number(packed, 0)
+    return b"*%d\r\n" % (len(words) + count) + pack(*words).split(b"\r\n", 1)[1] + packed[at:]
+
+
 def _number(packed: bytes, at: int) -> tuple[int, int]:
     """The number on the line that begins here, and where the next line begins."""
     end = packed.index(b"\r\n", at)

@@ -1,12 +1,19 @@
 """What the blocking and the asyncio connections share."""
 
+import contextlib
 import functools
+import threading
 from typing import Any
 
 from redis.backoff import NoBackoff
 
 from ._batches import REPEAT_FOR_S, SILENCE_S, Call, Conversation
 from ._errors import Base, FallibleCredentials, KeepingText
+
+# Half of a token's usual life.
+_GIVE_UP_FOR_S = 300.0
+# Each pop that is being given up has a thread and a connection.
+_room_to_give_up = threading.Semaphore(256)
 
 
 class Repeating(Base):  # type: ignore[misc]
@@ -15,6 +22,7 @@ class Repeating(Base):  # type: ignore[misc]
     Invariant: while `_call` is None, the socket is closed or owes no reply."""
 
     def __init__(self, *args: Any, repeat_for_s: float = REPEAT_FOR_S, **options: Any) -> None:
+        self._new_twin = functools.partial(type(self), *args, repeat_for_s=_GIVE_UP_FOR_S, **options)
         options["socket_timeout"] = max(options.get("socket_timeout") or 0, SILENCE_S)
         if provider := options.get("credential_provider"):
             options["credential_provider"] = FallibleCredentials(provider)
@@ -64,6 +72,19 @@ class Repeating(Base):  # type: ignore[misc]
         """It copies the bytes, since the caller may change a buffer of its own before a repeat."""
         self._call = Call(self._conversation, packed if isinstance(packed, bytes) else b"".join(packed))
         return self._call
+
+    def _give_up(self, call: Call) -> None:
+        """A QUIT needs a sound connection, and comes too late for a reply that is on its way."""
+        if command := call.giving_up():
+            # No thread starts once the program is ending.
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self._send_if_room, args=(command,), daemon=True).start()
+
+    def _send_if_room(self, command: bytes) -> None:
+        if _room_to_give_up.acquire(blocking=False):
+            with contextlib.suppress(Exception):
+                self._new_twin()._send_alone(command)
+            _room_to_give_up.release()
 
     def _call_outlives_disconnect(self) -> bool:
         """Another thread or task may close the pool. That ends a wait, but leaves no write in doubt."""

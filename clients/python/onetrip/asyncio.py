@@ -45,12 +45,24 @@ class _Repeating(Repeating):
             return
         if self._call:
             await self._reset()
+        call = self._begin_call(command)
         try:
-            await self._run(self._begin_call(command))
+            await self._run(call)
         except BaseException:
             await self._reset()
             raise
+        finally:
+            self._give_up(call)
         self._call = None
+
+    def _send_alone(self, command: bytes) -> None:
+        """It has an event loop of its own, since the application's may be closing."""
+
+        async def send() -> None:
+            await self.send_packed_command(command)
+            await self.disconnect()
+
+        asyncio.run(send())
 
     async def read_response(self, disable_decoding: bool = False, *args: Any, **options: Any) -> Any:
         if self._is_direct:

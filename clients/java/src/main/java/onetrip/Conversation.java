@@ -11,7 +11,7 @@ import redis.clients.jedis.CommandArguments;
 /** What a connection remembers from one batch to the next. */
 final class Conversation {
     private static final Set<String> ENDS_BLOCK = Set.of("EXEC", "DISCARD", "RESET");
-    private static final Set<String> BLOCKING_POPS =
+    static final Set<String> BLOCKING_POPS =
         Set.of("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP");
     /** A batch is written before any reply is read, and a node stops reading if too many are unread. */
     private static final int BATCH_BYTES = 4 << 20;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Connection;
@@ -22,6 +23,11 @@ import redis.clients.jedis.exceptions.JedisDataException;
  * <p>Invariant: after a flush, each command has a reply and the link owes none, or else this is broken.
  */
 final class RepeatingConnection extends Connection {
+    /** Half of a token's usual life. */
+    private static final Duration GIVE_UP_FOR = Duration.ofMinutes(5);
+    /** Each pop that is being given up has a thread and a connection. */
+    private static final Semaphore ROOM_TO_GIVE_UP = new Semaphore(256);
+
     private final HostAndPort node;
     private final JedisClientConfig config;
     private final Duration repeatFor;
@@ -122,6 +128,7 @@ final class RepeatingConnection extends Connection {
             if (!batch.isAnswered() && (isGivenUp || !batch.mayGoOn(repeatFor))) {
                 if (link != null) link.quit();
                 hangUp();
+                giveUp(batch);
                 return;
             }
             if (!isLinkSound) hangUp();
@@ -131,6 +138,25 @@ final class RepeatingConnection extends Connection {
             }
             LockSupport.parkNanos(batch.nextPauseMs() * 1_000_000);
         }
+    }
+
+    /**
+     * Has the element of an unanswered pop put back. A QUIT needs a sound connection for that, and comes too
+     * late for a reply that is on its way.
+     */
+    private void giveUp(Batch batch) {
+        var pop = batch.commands.get(0);
+        if (!batch.wasSent || !Conversation.BLOCKING_POPS.contains(Conversation.nameOf(pop))) return;
+        var command = new CommandArguments(() -> "GIVEUP".getBytes(UTF_8)).add(batch.token);
+        for (var word : pop) command.add(word.getRaw().clone());
+        var thread = new Thread(() -> {
+            var twin = new RepeatingConnection(node, config, protocol, GIVE_UP_FOR);
+            twin.repeat(new Batch(twin.conversation, List.of(command)));
+            twin.hangUp();
+            ROOM_TO_GIVE_UP.release();
+        }, "onetrip-giving-up");
+        thread.setDaemon(true);
+        if (ROOM_TO_GIVE_UP.tryAcquire()) thread.start();
     }
 
     /** Returns whether it has read a reply to every command. */
