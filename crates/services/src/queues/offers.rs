@@ -24,6 +24,8 @@ pub struct Offer {
     pub is_accepted: bool,
     /// Its pop prefers another key, which may have been filled together with this one.
     pub is_fallback: bool,
+    /// Another leader may serve its pop.
+    pub waits_elsewhere: bool,
 }
 
 /// In the order in which their waiters began.

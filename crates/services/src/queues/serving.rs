@@ -101,6 +101,12 @@ impl Wait {
 }
 
 impl State {
+    /// Whether the pop has keys for which it does not wait at this node.
+    fn waits_elsewhere(&self, wait: &Wait) -> bool {
+        let keys = wait.attempt.keys.len() - 1;
+        self.by_token.range(wait.places()).count() < keys && keys > 1
+    }
+
     fn answer_yields(&mut self) {
         self.yields.retain(|&(_, number), Yield { line, sources, since, round }| {
             let mut counters = sources.iter().filter_map(|source| self.counters.get(source));
@@ -292,7 +298,12 @@ impl Queues {
             line.is_responsive()
                 && state.by_token.range(wait.places()).all(|(_, it)| !state.waiters[it].has_offer)
         };
-        for place @ (_, id) in counter.queue.begin_pops(state.round, is_free) {
+        let begun = counter.queue.begin_pops(state.round, is_free);
+        // Waiters whose nodes are silent are looked at again with the next tick.
+        if counter.queue.wants_pop() {
+            state.hungry.insert(source.clone());
+        }
+        for place @ (_, id) in begun {
             state.waiters.get_mut(&id).expect("it was in line").has_offer = true;
             let Waiter { line, wait, is_asked_first, .. } = &state.waiters[&id];
             let ids = state.by_token.range(wait.places());
@@ -303,14 +314,18 @@ impl Queues {
             }
             let (is_accepted, is_fallback) =
                 (!is_asked_first, source.is_fallback_of(&wait.attempt));
+            let waits_elsewhere = state.waits_elsewhere(wait);
             state.offers.add(
                 place,
-                Offer { source: source.clone(), places, made, is_accepted, is_fallback },
+                Offer {
+                    source: source.clone(),
+                    places,
+                    made,
+                    is_accepted,
+                    is_fallback,
+                    waits_elsewhere,
+                },
             );
-        }
-        // Waiters whose nodes are silent are looked at again with the next tick.
-        if counter.queue.wants_pop() {
-            state.hungry.insert(source);
         }
     }
 
@@ -320,7 +335,7 @@ impl Queues {
             &mut state.counters.get_mut(&offer.source).expect("its offer has kept it").queue;
         let Some(Waiter { line, wait, .. }) = state.waiters.get(&id).filter(|_| offer.is_accepted)
         else {
-            queue.end_pop(&place, true);
+            queue.end_pop(&place, offer.waits_elsewhere);
             self.have_rejoin(state, id);
             return self.review(state, &offer.source);
         };
@@ -400,8 +415,10 @@ impl Queues {
 
     fn end_pop(&self, id: WaiterId, wait: &Wait, changes: u64, reply: Option<&Bytes>) {
         let state = &mut *self.state.lock();
+        let is_wasted = reply.is_some_and(|it| wait.source.is_passed_over_in(it))
+            && state.waits_elsewhere(wait);
         let queue = &mut state.counters.get_mut(&wait.source).expect("its pop has kept it").queue;
-        queue.end_pop(&(wait.since, id), reply.is_some_and(|it| wait.source.is_passed_over_in(it)));
+        queue.end_pop(&(wait.since, id), is_wasted);
         match reply {
             Some(reply) if blocking::found_nothing(reply) => {
                 queue.note_found(0, changes);
