@@ -41,16 +41,21 @@ fn command(number: usize) -> Vec<String> {
 }
 
 /// Sends the command until it gets an answer that is no error.
-fn insist<A: AsRef<[u8]>>(node: &Node, command: &[A]) -> Result<Value> {
+pub fn insist<A: AsRef<[u8]>>(node: &Node, command: &[A]) -> Result<Value> {
     let call = || Client::connect(&node.resp)?.call(command);
     let answer = wait_for(PATIENCE, || Ok(call().ok().filter(|reply| !reply.is_error(""))))?;
     answer.with_context(|| format!("{} does not answer", node.name))
 }
 
-pub fn check(options: UpOptions) -> Result<Option<Violation>> {
+/// A cluster with short-lived tokens.
+pub fn start(options: UpOptions) -> Result<Lab> {
     let lab = Lab::start(&options.set("once_ttl_s", LIFE.as_secs()))?;
     health::wait_until(&lab, "every shard serves and is whole", Status::is_whole, || Ok(()))?;
-    let (nodes, status) = (health::running(&lab)?, Status::of(&lab)?);
+    Ok(lab)
+}
+
+pub fn check(lab: &Lab) -> Result<Option<Violation>> {
+    let (nodes, status) = (health::running(lab)?, Status::of(lab)?);
     let leads = |node: &&Node| status.leaders().iter().any(|it| it.region == node.region);
     let holder = nodes.iter().rev().min_by_key(leads).context("no node runs")?;
     let other = nodes.iter().find(|it| it.region != holder.region).context("too few regions")?;
@@ -60,7 +65,7 @@ pub fn check(options: UpOptions) -> Result<Option<Violation>> {
         .try_for_each(|at| insist(holder, &["ONCE", "early", "DEL", &wallet(at)]).map(drop))?;
     let mut lines: Vec<_> =
         (0..SENDS).map(|_| Client::connect(&holder.resp)).collect::<Result<_, _>>()?;
-    let timeout = health::request_timeout(&lab)?;
+    let timeout = health::request_timeout(lab)?;
     lab.fault(Fault::cut([&holder.region], false))?;
     let began = Instant::now();
     for (number, line) in lines.iter_mut().enumerate() {
@@ -97,7 +102,7 @@ pub fn check(options: UpOptions) -> Result<Option<Violation>> {
         line.set_timeout(PATIENCE)?;
         _ = line.receive().and_then(|_| line.receive());
     }
-    health::wait_until(&lab, "the witnesses are empty", Status::is_idle, || Ok(()))?;
+    health::wait_until(lab, "the witnesses are empty", Status::is_idle, || Ok(()))?;
 
     for number in 0..SENDS {
         if insist(other, &["GET", &save(number)])?.bytes() != Some(b"new") {

@@ -5,11 +5,12 @@
 //! once more, the cluster must settle, and the [`judge`] holds the history against the promises. A
 //! round that passes is forgotten, so a long run needs no more memory than a short one. Meanwhile
 //! the [`feed_checker`] reads the change feed. Last, a second cluster with short-lived tokens is
-//! given [`held_sends`].
+//! given [`hang_ups`] and [`held_sends`].
 
 mod clients;
 mod evidence;
 mod feed_checker;
+mod hang_ups;
 pub mod health;
 mod held_sends;
 mod history;
@@ -107,13 +108,18 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(violation) = coverage.shortfall(fast_path) {
         bail!("{violation}\nThe logs are in {}", dir.display());
     }
-    if let Some(violation) = held_sends::check(UpOptions { dir: dir.join("held"), ..options })? {
+    if let Some(violation) = check_second_cluster(UpOptions { dir: dir.join("held"), ..options })? {
         println!("BROKEN {violation}");
         bail!("see the logs in {}", dir.join("held").display());
     }
     std::fs::remove_dir_all(dir)?;
     println!("Every promise held. {coverage}");
     Ok(())
+}
+
+fn check_second_cluster(options: UpOptions) -> Result<Option<Violation>> {
+    let lab = held_sends::start(options)?;
+    hang_ups::check(&lab)?.map_or_else(|| held_sends::check(&lab), |violation| Ok(Some(violation)))
 }
 
 struct Check {
