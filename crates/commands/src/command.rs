@@ -187,26 +187,6 @@ impl Command {
         program::is_users_program(&self.program) && effects.iter().any(|(cell, _)| is_users(cell))
     }
 
-    /// Whether it may add more than a few bytes to the stored data. Every write may, unless it is
-    /// listed here.
-    pub fn may_grow(&self) -> bool {
-        match self.program.first().copied() {
-            _ if self.read_only => false,
-            Some(kind::SINGLE | kind::BLOCK) => Program::decode(&self.program).is_some_and(|it| {
-                let has_token = it.token_life_ms.is_some();
-                it.calls
-                    .iter()
-                    .any(|call| matches!(call, Call::Run(spec, _) if spec.may_grow(has_token)))
-            }),
-            Some(kind::RESTORE) => crate::restore::Gate::is_write(self),
-            // Removals need these, and so does an operator who adds nodes.
-            Some(
-                kind::WATCH | kind::SWAP | kind::REFUSED | kind::FLUSH | kind::COUNT | kind::STEP,
-            ) => false,
-            _ => true,
-        }
-    }
-
     /// Whether it has a script or a read, whose answer a client may keep.
     pub fn may_read(&self) -> bool {
         let reads =

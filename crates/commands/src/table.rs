@@ -306,36 +306,27 @@ impl Spec {
         self.is_among(Verb::BLPop, Verb::BZMPop)
     }
 
-    /// A token is stored with its whole reply, so under one a read stores a copy of what it finds.
-    pub(crate) fn may_grow(&self, has_token: bool) -> bool {
+    /// Whether it may add to the keys. A blocking move does not, and lets workers drain a queue.
+    pub(crate) fn may_grow(&self) -> bool {
         use Verb::*;
         let only_removes = matches!(
             self.verb,
-            Del | Unlink
-                | GetDel
-                | HDel
-                | SRem
-                | SPop
-                | ZRem
-                | LPop
-                | RPop
-                | LRem
-                | LTrim
-                | LMPop
-                | BLPop
-                | BRPop
+            Del | Unlink | GetDel | HDel | SRem | SPop | ZRem | LPop | RPop | LRem | LTrim | LMPop
         ) || self.is_among(Expire, PExpireAt)
             || self.is_among(ZRemRangeByRank, ZMPop)
-            || self.is_among(BLMPop, BZMPop);
+            || self.blocks();
+        self.writes && !only_removes && !self.publishes()
+    }
+
+    /// Whether it only reads, and may have a long reply.
+    pub(crate) fn reads_values(&self) -> bool {
+        use Verb::*;
         let has_short_reply = matches!(self.verb, Exists | Type | Touch | Ping | Time | StrLen)
             || matches!(self.verb, HExists | HLen | HStrLen | GetBit | BitCount | BitPos)
             || matches!(self.verb, SIsMember | SCard | SInterCard | ZScore | ZInterCard | LLen)
             || self.is_among(Ttl, PExpireTime)
             || self.is_among(ZCard, ZLexCount);
-        match self.writes {
-            true => !only_removes && !self.publishes(),
-            false => has_token && !has_short_reply,
-        }
+        !self.writes && !has_short_reply
     }
 
     pub(crate) fn publishes(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The handle that callers share.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::raise::Raise;
 use onetrip_protocol::settings::LiveSettings;
+use onetrip_protocol::spare::Spare;
 use onetrip_protocol::version::ActiveVersion;
 use onetrip_transport::{Endpoint, IoThread};
 
@@ -72,14 +73,20 @@ impl Client {
         self.shards.avoid(nodes);
     }
 
-    /// From now on, refuses the writes that may grow these shards.
-    pub fn set_full_shards(&self, shards: BTreeSet<ShardId>) {
+    /// From now on, refuses the writes that may grow these shards by more than they can spare.
+    pub fn set_full_shards(&self, shards: BTreeMap<ShardId, Spare>) {
         self.shards.full.set(shards);
     }
 
-    /// Whether it is one of those.
-    pub fn is_full(&self, shard: ShardId) -> bool {
-        self.shards.full.contains(shard)
+    /// What it can spare, if it is one of those.
+    pub fn spare(&self, shard: ShardId) -> Option<Spare> {
+        self.shards.full.spare([shard])
+    }
+
+    /// Takes the room to store so much with this key for a while, if its shard can spare it.
+    pub fn claim_room(&self, key: &onetrip_commands::Key, bytes: usize) -> bool {
+        let spare = self.spare(key.shard(self.shards.count()));
+        spare.is_none_or(|spare| self.shards.full.spend(spare, bytes))
     }
 
     /// The newest cluster map that the client has seen.

@@ -22,7 +22,7 @@ use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
 use parking_lot::Mutex;
 
 use crate::admission::Admission;
-use crate::full_shards::{DISKS_ARE_FULL, FullShards};
+use crate::full_shards::FullShards;
 use crate::links::Links;
 use crate::live::Live;
 use crate::stats::LiveStats;
@@ -106,7 +106,7 @@ impl Shards {
             stats: LiveStats::default(),
             live: Live::new(settings),
             admission: Admission::new(map.shards(), refusals_bytes),
-            full: FullShards::default(),
+            full: FullShards::new(),
         });
         shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));
         shards.links.host.pool().spawn(keep_ticking(Arc::downgrade(&shards)));
@@ -226,9 +226,9 @@ impl Shards {
     /// Refuses a write that may grow a full shard. That is no sign of an overload, so it comes
     /// before the command counts as under way.
     pub fn check_room(&self, command: &Command) -> Result<(), Error> {
-        if self.full.refuses(command, self.count) {
+        if let Some(why) = self.full.refusal(command, self.count) {
             self.note_refused(1);
-            return Err(Error::TryAgain(DISKS_ARE_FULL));
+            return Err(Error::TryAgain(why));
         }
         Ok(())
     }

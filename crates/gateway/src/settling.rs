@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Once, Reply, limits};
+use onetrip_commands::{Command, Key, Once, Reply, limits};
 use onetrip_driver::{Client, Sent, moment};
 use tokio::time::{sleep, timeout};
 
@@ -54,7 +54,8 @@ impl Place {
     pub async fn first_reply(mut self, name: &str, reply: Reply) -> Result<Reply, Reply> {
         // A read such as KEYS may take longer than a timeout.
         self.sent = Sent::own_work();
-        if reply.size() <= SETTLED_BYTES {
+        let bytes = reply.size();
+        if bytes <= SETTLED_BYTES && self.client.claim_room(&Key::user(&self.batch), bytes) {
             return self.settle(name, reply).await;
         }
         let stand_in = Reply::error(format!(

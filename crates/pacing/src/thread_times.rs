@@ -57,10 +57,10 @@ pub fn cpu_time() -> Duration {
     read_clock(ClockId::CLOCK_PROCESS_CPUTIME_ID)
 }
 
-/// The clocks of the threads that run only on cores which no other thread wants.
+/// The clocks of the threads that get little of a core which another thread wants.
 static YIELDING: Mutex<Vec<ClockId>> = Mutex::new(Vec::new());
 
-/// Says that the calling thread has the lowest priority, and lasts as long as the process.
+/// Says that the calling thread has a low priority, and lasts as long as the process.
 pub fn note_yielding_thread() {
     let mut clock = 0;
     // SAFETY: the thread exists, and the call writes only that integer.

@@ -67,6 +67,7 @@ pub mod sabotage;
 mod seq_set;
 pub mod settings;
 pub mod shard_message;
+pub mod spare;
 pub mod state;
 mod token_headers;
 pub mod tokens;

@@ -15,6 +15,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
 use onetrip_protocol::replica::raft::Entry;
 use onetrip_protocol::replica::{ApplyBatch, LogReader, Saved, Store as _, StreamBatch};
+use onetrip_protocol::spare::Spare;
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::SavedTokens;
 use onetrip_protocol::version::{ActiveVersion, Version};
@@ -23,7 +24,7 @@ use crate::alarm::Alarm;
 use crate::background::BackgroundThread;
 use crate::log::{Change, Log};
 use crate::originals::Originals;
-use crate::space::{Fullness, Purpose, Space, Usage};
+use crate::space::{Capacity, Fullness, Purpose, Space, Usage};
 use crate::store::{Store, Threads};
 use crate::watchdog::Probe;
 use crate::{
@@ -392,6 +393,16 @@ impl Disk {
         self.space.fullness()
     }
 
+    /// What it could spare then.
+    pub fn spare(&self) -> Spare {
+        self.space.spare()
+    }
+
+    /// How much data it could take then, if that is known.
+    pub fn capacity(&self) -> Option<Capacity> {
+        self.space.capacity()
+    }
+
     /// How much of the file system was free then, if that is known.
     pub fn free_bytes(&self) -> Option<u64> {
         self.space.free_bytes()
@@ -407,8 +418,8 @@ impl Disk {
         self.store.compact();
     }
 
-    /// While this is set, the log writes nothing, just as if the disk hung. Only for a
-    /// [removal](Disk::remove) does it write what is queued, since that gives space back.
+    /// While this is set, the log confirms nothing, just as if the disk hung, but it still gives up
+    /// old entries. Only for a [removal](Disk::remove) does it write all that is queued.
     pub fn hold_writes(&self, is_held: bool) {
         self.log.hold_writes(is_held);
     }

@@ -2,17 +2,24 @@
 //!
 //! A disk has a *reserve*, which is what its log and its store may need for their own work. As that
 //! is used up, the node first stops keeping its log for others, and then becomes [nearly
-//! full](Fullness). Next it takes no more copies of shards, and at last its log waits, whoever
-//! needs the node. What is left then is for the work that gives space back.
+//! full](Fullness). Next it takes no more copies of shards, and has no [room to spare](Spare). At
+//! its *last stop* the log waits, whoever needs the node. What is left then is for the work that
+//! gives space back.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use crate::DiskSettings;
+use onetrip_protocol::ids::Index;
+use onetrip_protocol::spare::Spare;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
 use crate::background::BackgroundThread;
+use crate::{CellsId, DiskSettings};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How often a writer that waits for room asks again.
@@ -26,6 +33,10 @@ const SWEPT_SHARE: u64 = 7;
 const SMALL_RESERVE_BYTES: u64 = 256 << 20;
 /// The log leaves at most this much to the writers that are under way when it stops.
 const LAST_STOP_BYTES: u64 = 256 << 20;
+/// A file of the log grows by this much at a time.
+const LOG_STEP_BYTES: u64 = 2 << 20;
+/// On a disk that is [tight](Space::is_tight), the log keeps one part in this many of its bound.
+const TIGHT_LOG_SHARE: u64 = 2;
 const UNKNOWN: u64 = u64::MAX;
 
 /// How much of a disk's reserve is left.
@@ -46,8 +57,17 @@ pub enum Purpose {
     /// shard may bring the node's other shards to a stop.
     Copy,
     Log,
-    /// The log, if it then gives up entries or a replica. That cannot overtake the earlier saves.
-    Release,
+}
+
+/// How much data a disk can take before it is running out.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capacity {
+    /// Beside what its store holds.
+    pub more_bytes: u64,
+    /// In the place of that.
+    pub emptied_bytes: u64,
+    /// With this much less than either, it would not be nearly full.
+    pub margin_bytes: u64,
 }
 
 /// What a node has on its disk, or will have.
@@ -64,10 +84,17 @@ pub struct Space {
     found: [AtomicU64; 3],
     /// What the store has yet to write: its buffers at the last look, and all claims since.
     owed_bytes: AtomicU64,
+    /// The entries that are logged and not yet stored, in runs. Each has its last index and its
+    /// size.
+    unapplied: Mutex<BTreeMap<CellsId, VecDeque<(Index, u64)>>>,
+    unapplied_bytes: AtomicU64,
+    /// What the log has taken since it came to its last stop.
+    overdrawn_bytes: AtomicU64,
     /// The sum of all [`Reservation`]s.
     working_bytes: AtomicU64,
     least_reserved_bytes: u64,
     compaction_bytes: u64,
+    most_log_bytes: u64,
 }
 
 /// The room of some work that is under way, which no claim gets until this is dropped.
@@ -92,6 +119,10 @@ impl Space {
             total_bytes: sizes.map(|(_, total)| total),
             found: [sizes.map_or(UNKNOWN, |(free, _)| free), 0, 0].map(AtomicU64::new),
             owed_bytes: AtomicU64::new(0),
+            unapplied: Mutex::default(),
+            unapplied_bytes: AtomicU64::new(0),
+            overdrawn_bytes: AtomicU64::new(0),
+            most_log_bytes: settings.log_bytes,
             working_bytes: AtomicU64::new(0),
             least_reserved_bytes: settings.least_reserved_bytes(),
             compaction_bytes: COMPACTED_WRITE_BUFFERS * settings.write_buffer_bytes() as u64,
@@ -126,11 +157,34 @@ impl Space {
 
     /// What is free and promised to nobody, if that is known. It may block.
     pub fn unclaimed_bytes(&self) -> Option<u64> {
-        let promised_bytes = self.owed_bytes.load(Relaxed) + self.working_bytes.load(Relaxed);
+        let promised_bytes = self.unwritten_bytes() + self.working_bytes.load(Relaxed);
         Some(self.free_bytes_now()?.saturating_sub(promised_bytes))
     }
 
-    /// For work that was sized by [`Space::unclaimed_bytes`], or whose data the log has claimed.
+    /// The data that is on its way to the store's files.
+    fn unwritten_bytes(&self) -> u64 {
+        self.owed_bytes.load(Relaxed) + self.unapplied_bytes.load(Relaxed)
+    }
+
+    /// Keeps the store's room for entries that the log has taken, however long they wait there.
+    pub fn note_logged(&self, cells: CellsId, last: Index, bytes: u64) {
+        self.unapplied_bytes.fetch_add(bytes, Relaxed);
+        self.unapplied.lock().entry(cells).or_default().push_back((last, bytes));
+    }
+
+    /// The entries through `index` are in the store's buffers, or never will be.
+    pub fn note_applied(&self, cells: CellsId, index: Index) {
+        let mut unapplied = self.unapplied.lock();
+        let Some(runs) = unapplied.get_mut(&cells) else { return };
+        while let Some((_, bytes)) = runs.pop_front_if(|(last, _)| *last <= index) {
+            self.unapplied_bytes.fetch_sub(bytes, Relaxed);
+        }
+        if runs.is_empty() {
+            unapplied.remove(&cells);
+        }
+    }
+
+    /// For work that was sized by [`Space::unclaimed_bytes`].
     pub fn reserve(self: &Arc<Space>, bytes: u64) -> Reservation {
         self.working_bytes.fetch_add(bytes, Relaxed);
         Reservation { space: self.clone(), bytes }
@@ -144,28 +198,85 @@ impl Space {
     /// Takes the room for so many bytes of new data, unless too little would be left. It may block.
     pub fn claim(&self, bytes: u64, purpose: Purpose) -> bool {
         let Some(free_bytes) = self.free_bytes_now() else { return true };
-        self.claim_from(free_bytes.saturating_sub(self.working_bytes.load(Relaxed)), bytes, purpose)
+        let kept_bytes = self.working_bytes.load(Relaxed) + self.unapplied_bytes.load(Relaxed);
+        self.claim_from(free_bytes.saturating_sub(kept_bytes), bytes, purpose)
     }
 
     fn claim_from(&self, free_bytes: u64, bytes: u64, purpose: Purpose) -> bool {
-        let last_stop_bytes = (self.least_free_bytes() / 4).min(LAST_STOP_BYTES);
-        let kept_bytes = match purpose {
-            Purpose::Copy => self.least_free_bytes() / 4 * 3,
-            // Its data is written twice: now to the log, and later to the store.
-            Purpose::Log => bytes + last_stop_bytes,
-            Purpose::Release => bytes + last_stop_bytes / 2,
+        let take_leaving = |kept_bytes| {
+            let add = |owed: u64| Some(owed + bytes).filter(|owed| owed + kept_bytes <= free_bytes);
+            self.owed_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
         };
-        let add = |owed: u64| Some(owed + bytes).filter(|owed| owed + kept_bytes <= free_bytes);
-        self.owed_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
+        if let Purpose::Copy = purpose {
+            return take_leaving(self.least_free_bytes() / 4 * 3);
+        }
+        // The log's data is written twice: now to the log, and later to the store.
+        if take_leaving(bytes + self.last_stop_bytes()) {
+            self.overdrawn_bytes.store(0, Relaxed);
+            return true;
+        }
+        // Other programs can fill a disk past the last stop, and then only deletions help. So the
+        // log may take a small part of whatever is left.
+        let overdrawn_bytes = self.overdrawn_bytes.load(Relaxed) + bytes;
+        let is_granted = take_leaving(LOG_STEP_BYTES + 4 * overdrawn_bytes);
+        if is_granted {
+            self.overdrawn_bytes.store(overdrawn_bytes, Relaxed);
+        }
+        is_granted
+    }
+
+    fn last_stop_bytes(&self) -> u64 {
+        (self.least_free_bytes() / 4).min(LAST_STOP_BYTES)
+    }
+
+    /// As of the last look. Work that is under way does not count, since it gives its room back.
+    pub fn spare(&self) -> Spare {
+        let left_bytes = self.found[0].load(Relaxed).saturating_sub(self.unwritten_bytes());
+        Spare {
+            bytes: left_bytes.saturating_sub(self.least_free_bytes() / 2),
+            for_removals_bytes: left_bytes.saturating_sub(self.last_stop_bytes() / 4 * 5),
+        }
+    }
+
+    /// Whether so little is left to spare that the log should give back all that it can.
+    pub fn is_tight(&self) -> bool {
+        self.fullness() > Fullness::HasRoom && self.spare().bytes < self.least_free_bytes() / 8
+    }
+
+    /// The size beyond which the log frees its old files.
+    pub fn most_log_bytes(&self) -> u64 {
+        self.most_log_bytes / if self.is_tight() { TIGHT_LOG_SHARE } else { 1 }
+    }
+
+    /// As of the last look, if the free space is known.
+    pub fn capacity(&self) -> Option<Capacity> {
+        let [_, log_bytes, store_bytes] = self.found.each_ref().map(|it| it.load(Relaxed));
+        let free_bytes = self.free_bytes()?;
+        let margin_bytes = self.least_free_beside(free_bytes + store_bytes) / 2;
+        let log_growth_bytes = (self.most_log_bytes / TIGHT_LOG_SHARE).saturating_sub(log_bytes);
+        let data_in = |bytes: u64| {
+            let usable_bytes = bytes.saturating_sub(margin_bytes);
+            usable_bytes - log_growth_bytes.min(usable_bytes / 2)
+        };
+        // It takes some room to delete data.
+        let can_empty = free_bytes > self.last_stop_bytes();
+        Some(Capacity {
+            more_bytes: data_in(free_bytes.saturating_sub(self.unwritten_bytes())),
+            emptied_bytes: if can_empty { data_in(free_bytes + store_bytes) } else { 0 },
+            margin_bytes,
+        })
     }
 
     pub fn free_bytes(&self) -> Option<u64> {
         Some(self.found[0].load(Relaxed)).filter(|&bytes| bytes != UNKNOWN)
     }
 
-    /// No compaction needs more than the store's own size, so a small store has a small reserve.
     pub fn reserve_bytes(&self) -> u64 {
-        let store_bytes = self.found[2].load(Relaxed);
+        self.reserve_beside(self.found[2].load(Relaxed))
+    }
+
+    /// No compaction needs more than the store's own size, so a small store has a small reserve.
+    fn reserve_beside(&self, store_bytes: u64) -> u64 {
         let for_compactions = store_bytes.min(self.compaction_bytes).max(store_bytes / SWEPT_SHARE);
         self.least_reserved_bytes.max(for_compactions)
     }
@@ -182,8 +293,12 @@ impl Space {
 
     /// The disk is nearly full while less than this is free.
     pub fn least_free_bytes(&self) -> u64 {
-        let used_bytes = self.found[1].load(Relaxed) + self.found[2].load(Relaxed);
-        self.reserve_bytes().min(used_bytes + SMALL_RESERVE_BYTES) / 4 * 3
+        self.least_free_beside(self.found[2].load(Relaxed))
+    }
+
+    fn least_free_beside(&self, store_bytes: u64) -> u64 {
+        let used_bytes = self.found[1].load(Relaxed) + store_bytes;
+        self.reserve_beside(store_bytes).min(used_bytes + SMALL_RESERVE_BYTES) / 4 * 3
     }
 
     pub fn fullness(&self) -> Fullness {
@@ -237,6 +352,28 @@ mod tests {
         assert!(!space.claim(1, Purpose::Log));
         drop(compaction);
         assert!(space.claim(1, Purpose::Log));
+    }
+
+    #[test]
+    fn entries_keep_their_room_until_they_are_stored() {
+        let space = Space::new(Path::new("."), &DiskSettings::new(8 << 20));
+        space.note_logged(CellsId(1), 7, space.total_bytes.unwrap());
+        space.note(Usage { log_bytes: 0, store_bytes: 0, unflushed_bytes: 0 });
+        space.note_applied(CellsId(1), 6);
+        space.note_applied(CellsId(2), 7);
+        assert!(!space.claim(1, Purpose::Log));
+        space.note_applied(CellsId(1), 7);
+        assert!(space.claim(1, Purpose::Log));
+    }
+
+    #[test]
+    fn past_its_last_stop_the_log_takes_only_a_small_part_of_what_is_left() {
+        let space = space([0, 2, 918]);
+        let is_granted = |_: &u32| {
+            space.owed_bytes.store(0, Relaxed);
+            space.claim_from(43 << 20, 1 << 20, Purpose::Log)
+        };
+        assert_eq!((0..40).filter(is_granted).count(), 10);
     }
 
     #[test]

@@ -30,7 +30,7 @@ pub fn check_store(dir: &Path, log: &Log) -> Result<(), StorageError> {
             && index < given_up
         {
             return Err(StorageError::Corrupt(format!(
-                "the store has shard {shard} as of entry {index}, but its log goes on from {given_up}"
+                "the store has shard {shard} as of entry {index}, but its log follows {given_up}"
             )));
         }
     }

@@ -213,8 +213,9 @@ impl Gate {
             && matches!(&command.keys[..], [key] if key.is_system())
     }
 
-    pub(crate) fn is_write(command: &Command) -> bool {
-        command.program.starts_with(&[kind::RESTORE, WRITE])
+    /// Whether it writes a backup's data, behind a gate that is shut or into a tag that is closed.
+    pub(crate) fn is_restoring(command: &Command) -> bool {
+        command.program.starts_with(&[kind::RESTORE, WRITE]) || pass_of(command).is_some()
     }
 
     /// Whether it carries many cells. A shut gate allows no fast path, so sending it to the

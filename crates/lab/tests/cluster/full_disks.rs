@@ -19,8 +19,11 @@ struct Disks(TempDir);
 
 impl Disks {
     fn leave_free(&self, cluster: &TestCluster, node: &str, share: f64) {
+        self.leave_bytes(cluster, node, gauge(cluster, node, "disk_least_free_bytes") * share);
+    }
+
+    fn leave_bytes(&self, cluster: &TestCluster, node: &str, bytes: f64) {
         let file = tempfile::NamedTempFile::new_in(&self.0).unwrap();
-        let bytes = gauge(cluster, node, "disk_least_free_bytes") * share;
         file.as_file().set_len(bytes as u64).unwrap();
         file.persist(self.file_of(cluster, node)).unwrap();
         eventually("the node has noticed", || {
@@ -58,6 +61,10 @@ fn gauge(cluster: &TestCluster, node: &str, name: &str) -> f64 {
     lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
 }
 
+fn random_text(bytes: usize) -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), bytes)
+}
+
 fn wait_for_full_shards(cluster: &TestCluster, node: &str) {
     eventually("a shard is full", || (gauge(cluster, node, "full_shards") > 0.0).then_some(()));
 }
@@ -69,13 +76,13 @@ fn a_full_minority_waits_and_a_full_majority_takes_only_reads_and_deletions() {
     let status = || outcome(&mut cluster.tool(&nodes[2..], &["status"])).unwrap_or_default();
     cluster.insist(&nodes[2], &["ONCE", "1", "MSET", "{a}gold", "1", "{a}junk", "1"]);
 
-    disks.leave_free(&cluster, &nodes[0], RUNNING_OUT);
+    disks.leave_bytes(&cluster, &nodes[0], 0.0);
     eventually("the node is stalled", || {
         assert!(cluster.insist(&nodes[2], &["SET", "{a}gold", "2"]).is_ok());
         Some(status()).filter(|it| it.contains("stalled") && it.contains("nearly full"))
     });
 
-    disks.leave_free(&cluster, &nodes[1], RUNNING_OUT);
+    disks.leave_bytes(&cluster, &nodes[1], 0.0);
     let is_refused = |command: &[&str]| {
         let reply = cluster.client(&nodes[2]).call(command).unwrap();
         reply.is_error("TRYAGAIN this shard's disks are nearly full").then_some(())
@@ -100,10 +107,10 @@ fn deletions_make_room_though_nothing_else_is_written() {
     };
     let keys = ["a", "b", "c", "d"];
     for key in keys {
-        let value = Alphanumeric.sample_string(&mut rand::rng(), 1 << 20);
+        let value = random_text(1 << 20);
         assert!(cluster.insist(&node.name, &["SET", key, &value]).is_ok());
     }
-    disks.leave_free(&cluster, &node.name, RUNNING_OUT);
+    disks.leave_bytes(&cluster, &node.name, f64::from(5 << 20));
     eventually("the values are in the store's files", || (store_bytes() > 2 << 20).then_some(()));
     keys.iter().for_each(|key| _ = cluster.insist(&node.name, &["DEL", key]));
     eventually("their space is given back", || (store_bytes() < 1 << 20).then_some(()));
@@ -118,21 +125,21 @@ fn a_full_shard_stores_no_script_no_copy_of_a_value_and_no_result_of_a_job() {
         let members = numbers.iter().flat_map(|number| [number.as_str(); 2]);
         cluster.insist(node, &Vec::from_iter(["ZADD", "board"].into_iter().chain(members)));
     }
-    cluster.insist(node, &["SET", "save", "large"]);
-    disks.leave_free(&cluster, node, NEARLY_FULL);
+    cluster.insist(node, &["SET", "save", &random_text(10_000)]);
+    disks.leave_free(&cluster, node, RUNNING_OUT);
     wait_for_full_shards(&cluster, node);
 
     let mut client = cluster.client(node);
     assert!(client.call(&["SCRIPT", "LOAD", "return 1"]).unwrap().is_error(REFUSAL));
     let mut read_and_prolong = |verb| {
-        client.send(&["BATCH", verb, "2"]);
+        client.send(&["BATCH", &random_text(16), "2"]);
         client.send(&[verb, "save"]);
         client.send(&["EXPIRE", "save", "3600"]);
         client.flush().unwrap();
         let [_, read, _] = [(); 3].map(|()| client.receive().unwrap());
         read
     };
-    assert!(read_and_prolong("GET").is_error(REFUSAL));
+    eventually("the leader refuses", || read_and_prolong("GET").is_error(REFUSAL).then_some(()));
     assert!(!read_and_prolong("STRLEN").is_error(REFUSAL));
 
     let trim = ["ONCE", "1", "ZREMRANGEBYRANK", "board", "0", "999"];
@@ -155,7 +162,10 @@ fn a_node_with_no_room_left_waits_for_some_though_its_shards_need_it() {
     let node = &cluster.names()[0];
     cluster.insist(node, &["SET", "junk", "1"]);
     disks.leave_free(&cluster, node, 0.0);
-    let (mut client, deletion) = (cluster.client(node), ["ONCE", "1", "DEL", "junk"]);
+    // It is too large for the blocks that the log's file has already.
+    let absent = Vec::from_iter((0..2000).map(|_| format!("{{junk}}{}", random_text(1000))));
+    let words = ["ONCE", "1", "DEL", "junk"].into_iter().chain(absent.iter().map(String::as_str));
+    let (mut client, deletion) = (cluster.client(node), Vec::from_iter(words));
     client.set_timeout(std::time::Duration::from_secs(1)).unwrap();
     assert_eq!(client.call(&deletion).ok().and_then(|reply| reply.int()), None);
     disks.give_room(&cluster, node);
@@ -186,5 +196,67 @@ fn two_nodes_that_are_running_out_go_on_serving_the_shards_that_they_share() {
     }
     for key in 0..40 {
         assert_eq!(cluster.insist("us-east-1", &["DEL", &key.to_string()]).int(), Some(0));
+    }
+}
+
+#[test]
+fn a_full_shard_serves_moves_and_the_reads_under_tokens_that_fit() {
+    let (disks, cluster) = with_small_disks("single-node", 1);
+    let node = &cluster.names()[0];
+    cluster.insist(node, &["MSET", "gold", "5", "save", &random_text(10_000)]);
+    cluster.insist(node, &["SET", &random_text(1000), "1"]);
+    cluster.insist(node, &["RPUSH", "{q}jobs", "7"]);
+    let mut client = cluster.client(node);
+    let mut first_reply = |batch: &[&str], read: &[&str]| {
+        [batch, read, &["PING"]].iter().for_each(|command| client.send(command));
+        client.flush().unwrap();
+        let [_, read, _] = [(); 3].map(|()| client.receive().unwrap());
+        read
+    };
+    disks.leave_free(&cluster, node, NEARLY_FULL);
+    wait_for_full_shards(&cluster, node);
+    for read in [&["GET", "save"][..], &["MGET", "gold", "save", "a", "b"]] {
+        assert!(!first_reply(&["BATCH", read[0], "2"], read).is_error(REFUSAL));
+    }
+
+    disks.leave_free(&cluster, node, RUNNING_OUT);
+    eventually("a large reply is refused", || {
+        let reply = first_reply(&["BATCH", &random_text(16), "2"], &["GET", "save"]);
+        reply.is_error(REFUSAL).then_some(())
+    });
+    assert_eq!(cluster.insist(node, &["ONCE", "1", "GET", "gold"]).int(), Some(5));
+    let take_job = ["ONCE", "2", "BLMOVE", "{q}jobs", "{q}taken", "LEFT", "RIGHT", "0"];
+    assert_eq!(cluster.insist(node, &take_job).int(), Some(7));
+    let token = eventually("KEYS is answered", || {
+        let token = random_text(16);
+        (!first_reply(&["BATCH", &token, "2"], &["KEYS", "*"]).is_error("")).then_some(token)
+    });
+    eventually("a repeat finds that its reply was not stored", || {
+        let repeat = first_reply(&["BATCH", &token, "2", "AGAIN", "1", "0"], &["KEYS", "*"]);
+        repeat.is_error("ERR this read's first reply was too large").then_some(())
+    });
+}
+
+#[test]
+fn a_restore_on_nearly_full_disks_either_ends_or_changes_nothing() {
+    let (disks, cluster) = with_small_disks("single-node", 1);
+    let (nodes, backup) = (cluster.names(), format!("{}/backup/", cluster.dir().display()));
+    let node = &nodes[0];
+    for item in 0..40 {
+        cluster.insist(node, &["SET", &format!("{{guild}}{item}"), &random_text(100_000)]);
+    }
+    cluster.insist(node, &["SET", "{guild}gold", "1"]);
+    outcome(&mut cluster.tool(&nodes, &["backup", "--to", &backup])).unwrap();
+    for (share, gold) in [(RUNNING_OUT, 2), (NEARLY_FULL, 1)] {
+        for how in [&["--replace"][..], &["--match", "{guild}*"]] {
+            cluster.insist(node, &["SET", "{guild}gold", "2"]);
+            disks.leave_free(&cluster, node, share);
+            wait_for_full_shards(&cluster, node);
+            let restored = outcome(cluster.tool(&nodes, &["restore", "--from", &backup]).args(how));
+            let is_refused = restored.as_ref().is_err_and(|it| it.contains("free some space"));
+            assert!(if gold == 1 { restored.is_ok() } else { is_refused }, "{restored:?}");
+            assert_eq!(cluster.insist(node, &["GET", "{guild}gold"]).int(), Some(gold));
+            disks.give_room(&cluster, node);
+        }
     }
 }

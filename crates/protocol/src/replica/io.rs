@@ -67,8 +67,8 @@ pub struct Surroundings {
     pub cache_bytes: Option<usize>,
     /// The same for the bounds that depend on how many replicas the host has.
     pub memory: Option<crate::settings::ShardMemory>,
-    /// Whether the shard may not grow, since disks that it needs are nearly full.
-    pub has_full_disks: bool,
+    /// Set if the shard may not grow, since disks that it needs are nearly full.
+    pub full_disks: Option<crate::spare::Spare>,
 }
 
 /// The host empties this after each step, or after several steps of the same replica.

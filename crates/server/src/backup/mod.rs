@@ -22,6 +22,7 @@
 //!
 //! - [`take`] and [`load`]: what the node at `--at` does for the operator's tool.
 //! - [`uploads`]: requests of a restore that arrive in parts.
+//! - [`room`]: whether a restore would fit.
 //! - [`contents`]: which cells a backup has.
 //! - [`mod@file`] and [`folder`]: the two forms in which a backup is stored.
 //! - [`objects`]: the requests to a folder's disk, or to S3.
@@ -41,6 +42,7 @@ mod moments;
 mod objects;
 pub mod overlay;
 pub mod points;
+pub mod room;
 mod take;
 mod uploads;
 
@@ -112,6 +114,8 @@ pub enum Request {
     NameTag { shard: ShardId, closed: ClosedTag },
     /// As `Prepare`, from a program that knows version 0.5.
     PrepareFinalized,
+    /// Answers [`room::Rooms`]. It may also have the nodes give back the space of deleted data.
+    Rooms { compacts: bool },
 }
 
 /// The program of 0.4.0 would empty the cluster, and only then find that it cannot read its status.
@@ -144,6 +148,7 @@ pub async fn answer(
         Request::Begin => codec::encode(&take::begin(server, feed, moments, false).await?),
         Request::BeginForCursor => codec::encode(&take::begin(server, feed, moments, true).await?),
         Request::Age { backup } => codec::encode(&moments.age_ms(backup)),
+        Request::Rooms { compacts } => codec::encode(&room::Rooms::ask(server, compacts).await?),
         Request::Gates => codec::encode(&load::tags::gates(server).await?),
         Request::ChangeTagGate { shard, from, to } => {
             codec::encode(&load::tags::change(server, sent, shard, (from, to)).await?)

@@ -33,6 +33,12 @@ impl Question {
                 start.iter().for_each(|&shard| server.shards.request_digest(shard, id));
                 Answer::Digests(DigestReport::all_of(server, id))
             }
+            Question::Capacity { compacts } => {
+                if compacts {
+                    server.disk.compact();
+                }
+                Answer::Capacity(server.disk.capacity())
+            }
             Question::Hashing(id) => Answer::Hashing(server.shards.digest_progress(id)),
             Question::UnfinishedDigests => {
                 Answer::UnfinishedDigests(server.shards.unfinished_digests())

@@ -1,22 +1,26 @@
 //! Keeps a disk that fills from ending its node.
 //!
-//! A node whose disk is nearly full keeps telling all the others. Once no majority of a shard's
-//! nodes is up and has room, every gateway refuses the writes that may grow that shard. Until then
-//! the shard must go on without such a node, so one that is about to run out holds its log, and is
-//! stalled like a node whose disk hangs. All of a node's shards share that log. So it is not held
-//! while any of them needs the node, and then none of them may grow. The disk itself has the last
-//! word: it writes nothing that it has no room for, whoever needs the node.
+//! A node whose disk is nearly full keeps telling the others what it can spare. Once no majority
+//! of a shard's nodes is up and has room, every gateway refuses the writes that may grow that
+//! shard. Until then the shard must go on without such a node, so one that is about to run out
+//! holds its log, and is stalled like a node whose disk hangs. All of a node's shards share that
+//! log. So it is not held while any of them needs the node, and then none of them may grow. The
+//! disk itself has the last word: it writes nothing that it has no room for, whoever needs the
+//! node.
 //!
 //! It is writes that make a store compact. So while they are refused, we have it compact from time
 //! to time, or deleting keys would never make room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use onetrip_protocol::ids::{NodeId, ShardId, majority};
+use onetrip_protocol::ids::{NodeId, majority};
+use onetrip_protocol::spare::Spare;
+use onetrip_protocol::version::Version;
 use onetrip_storage::Fullness;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use super::{NodeMessage, Server};
 
@@ -27,13 +31,14 @@ const COMPACT_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct FullDisks {
-    heard_at: Mutex<BTreeMap<NodeId, Instant>>,
-    full_shards: RwLock<BTreeSet<ShardId>>,
+    /// When each node last said so, and what it could spare. Version 0.4 does not tell that.
+    heard: Mutex<BTreeMap<NodeId, (Instant, Option<Spare>)>>,
+    full_shard_count: AtomicUsize,
 }
 
 impl FullDisks {
-    pub fn hear(&self, node: NodeId) {
-        self.heard_at.lock().insert(node, Instant::now());
+    pub fn hear(&self, node: NodeId, spare: Option<Spare>) {
+        self.heard.lock().insert(node, (Instant::now(), spare));
     }
 
     pub fn is_nearly_full(&self, node: NodeId) -> bool {
@@ -41,13 +46,19 @@ impl FullDisks {
     }
 
     pub fn nearly_full(&self) -> BTreeSet<NodeId> {
-        let mut heard_at = self.heard_at.lock();
-        heard_at.retain(|_, heard_at| heard_at.elapsed() < HEARD_FOR);
-        heard_at.keys().copied().collect()
+        let mut heard = self.heard.lock();
+        heard.retain(|_, (at, _)| at.elapsed() < HEARD_FOR);
+        heard.keys().copied().collect()
+    }
+
+    /// The least that any of these is known to spare.
+    fn spare_of(&self, nodes: &[NodeId]) -> Spare {
+        let heard = self.heard.lock();
+        nodes.iter().filter_map(|node| heard.get(node)?.1).reduce(Spare::least).unwrap_or_default()
     }
 
     pub fn full_shard_count(&self) -> usize {
-        self.full_shards.read().len()
+        self.full_shard_count.load(Relaxed)
     }
 
     /// Runs for ever.
@@ -77,24 +88,31 @@ impl FullDisks {
     fn look(&self, server: &Server, fullness: Fullness) {
         let node_state = server.node_state();
         if fullness >= Fullness::NearlyFull {
-            self.hear(server.id);
-            server.tell_others(&NodeMessage::DiskNearlyFull);
+            let spare = server.disk.spare();
+            self.hear(server.id, Some(spare));
+            server.tell_others(&match server.version.has(Version::V0_5) {
+                true => NodeMessage::DiskCanSpare(spare),
+                false => NodeMessage::DiskNearlyFull,
+            });
         }
         let nearly_full = self.nearly_full();
-        let (mut full, mut must_hold) = (BTreeSet::new(), false);
+        let (mut full, mut must_hold) = (BTreeMap::new(), false);
         if let Some(map) = node_state.map.as_ref().filter(|_| !nearly_full.is_empty()) {
             let needed_by =
                 |shard| needed_despite_disks(map.owners(shard), &node_state.up, &nearly_full);
             let needed: BTreeSet<NodeId> = (0..map.shards()).flat_map(needed_by).collect();
-            let is_full = |&shard: &ShardId| map.owners(shard).iter().any(|it| needed.contains(it));
-            full.extend((0..map.shards()).filter(is_full));
+            for shard in 0..map.shards() {
+                let owners = map.owners(shard).iter().copied();
+                let needed = Vec::from_iter(owners.filter(|node| needed.contains(node)));
+                full.extend((!needed.is_empty()).then(|| (shard, self.spare_of(&needed))));
+            }
             must_hold = fullness == Fullness::RunningOut
                 && !needed.contains(&server.id)
                 && map.shards_of(server.id).next().is_some();
         }
         server.disk.hold_writes(must_hold);
         server.client().inspect(|client| client.set_full_shards(full.clone()));
-        *self.full_shards.write() = full;
+        self.full_shard_count.store(full.len(), Relaxed);
     }
 }
 

@@ -7,7 +7,9 @@ use onetrip_commands::activity::Report;
 use onetrip_gateway::{RedisAddress, WatchClaim};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use onetrip_protocol::node::{BootId, ConfigText, Heartbeat};
+use onetrip_protocol::spare::Spare;
 use onetrip_protocol::version::Version;
+use onetrip_storage::Capacity;
 use serde::{Deserialize, Serialize};
 
 use super::recent::Latencies;
@@ -28,6 +30,8 @@ pub enum NodeMessage {
     /// The sender's is. See [`super::FullDisks`].
     DiskNearlyFull,
     WatchClaim(WatchClaim),
+    /// Takes the place of `DiskNearlyFull` from version 0.5 on.
+    DiskCanSpare(Spare),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.
@@ -93,6 +97,10 @@ pub enum Question {
     UsesLibrariesOlderThan(Duration),
     /// Has the node store this script of an EVAL, since its own node has not managed to yet.
     KeepScript(Bytes),
+    /// How much data its disk can take. It may be told to give back the space of deleted data too.
+    Capacity {
+        compacts: bool,
+    },
 }
 
 impl Question {
@@ -102,6 +110,8 @@ impl Question {
             Question::TrustDiskOf { .. } => Version::V0_5,
             Question::Backup(BackupQuestion::LogMarkerForCursor { .. }) => Version::V0_5,
             Question::UsesLibrariesOlderThan(_) | Question::KeepScript(_) => Version::V0_5,
+            Question::UsesLibrariesOlderThan(_) => Version::V0_5,
+            Question::Capacity { .. } => Version::V0_5,
             _ => Version::V0_4,
         }
     }
@@ -130,6 +140,7 @@ pub enum Answer {
         /// The nodes that it has not heard for longer than any of their calls can last.
         long_silent: Vec<NodeId>,
     },
+    Capacity(Option<Capacity>),
 }
 
 /// Asks one node for the changes in some of its shards.

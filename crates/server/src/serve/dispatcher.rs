@@ -41,7 +41,8 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::Serving(address)) => {
                 server.directory.announce(from, address, Instant::now())
             }
-            Ok(NodeMessage::DiskNearlyFull) => server.full_disks.hear(from),
+            Ok(NodeMessage::DiskNearlyFull) => server.full_disks.hear(from, None),
+            Ok(NodeMessage::DiskCanSpare(spare)) => server.full_disks.hear(from, Some(spare)),
             Ok(NodeMessage::WatchClaim(claim)) => _ = server.watch_turns.hear(claim),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),

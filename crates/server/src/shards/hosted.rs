@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use onetrip_protocol::entry::Marker;
-use onetrip_protocol::ids::{ReplicaId, ShardId};
+use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
 use onetrip_protocol::message::{ClientBody, ToClient};
 use onetrip_protocol::replica::{ApplyBatch, Save, Status, Task};
 use onetrip_storage::{CellsId, CellsView, ShardSave, Staged, Watcher};
@@ -30,6 +30,8 @@ pub struct HostedReplica {
     /// What the replica reads, and where its apply batches go.
     pub cells: CellsView,
     watcher: Watcher,
+    /// The cells that were last flushed, and the entry that they had reached.
+    pub durable: Option<(CellsId, Index)>,
     /// A snapshot's cells, while the replica is shown it. The save that installs them takes them.
     pub offered: Option<(Staged, Option<Backfill>)>,
     pub transfers: Arc<Transfers>,
@@ -42,6 +44,7 @@ impl HostedReplica {
             id,
             cells: host.disk.view(cells),
             watcher: watcher(host, shard, id, cells),
+            durable: None,
             offered: None,
             transfers: host.snapshots.register(shard, id),
         }

@@ -200,8 +200,11 @@ impl Worker {
             let memory = Some(round.host.shard_memory());
             machine.surroundings_mut().for_each(|(shard, it)| {
                 (it.cache_bytes, it.memory) = (cache_bytes, memory);
-                it.has_full_disks = host.client.get().is_some_and(|client| client.is_full(shard));
+                it.full_disks = host.client.get().and_then(|client| client.spare(shard));
             });
+            if !host.disk.has_room() {
+                give_up_kept_logs(machine, round);
+            }
             machine.tick(round);
         }
         machine.end_round(round);
@@ -362,6 +365,18 @@ fn answer_feed(machine: &mut Machine, round: &mut Round, shard: ShardId, query: 
     }
 }
 
+/// The logs that are kept for other members cannot wait for the next flush, which may never come
+/// once writes are refused.
+fn give_up_kept_logs(machine: &mut Machine, round: &mut Round) {
+    let durable = round.replicas.iter().flatten().filter_map(|hosted| {
+        let (_, index) = hosted.durable.filter(|&(cells, _)| cells == hosted.cells.id())?;
+        Some((hosted.shard, index))
+    });
+    for (shard, index) in Vec::from_iter(durable) {
+        machine.step(round, shard, |replica, _| replica.handle_durable(index, false));
+    }
+}
+
 fn handle_done(
     machine: &mut Machine,
     round: &mut Round,
@@ -374,7 +389,8 @@ fn handle_done(
         Done::ApplyBatch(_, Progress::Stored(index)) => {
             machine.step(round, shard, |replica, cx| replica.handle_stored(cx, index));
         }
-        Done::ApplyBatch(_, Progress::Durable(index)) => {
+        Done::ApplyBatch(cells, Progress::Durable(index)) => {
+            hosted.durable = Some((cells, index));
             let has_room = round.host.disk.has_room();
             machine.step(round, shard, |replica, _| replica.handle_durable(index, has_room));
         }
@@ -416,6 +432,6 @@ fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {
         // Each tick sets these.
         cache_bytes: None,
         memory: None,
-        has_full_disks: false,
+        full_disks: None,
     }
 }

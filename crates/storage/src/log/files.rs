@@ -374,6 +374,8 @@ impl Write for FileWriter {
         // the last. A torn one before it would replace the entries that it was copied from.
         if handle.holds_copies {
             handle.sync()?;
+        } else {
+            handle.space.note_append(end, self.length);
         }
         let blocks_bytes = Appender::reach(end) - Appender::block_start(*offset);
         self.bytes_written.fetch_add(blocks_bytes, Ordering::Relaxed);

@@ -270,7 +270,7 @@ impl Log {
             self.shared.has_room.wait(&mut queue);
         }
         if !queue.closed {
-            queue.release = changes.iter().map(Change::release).fold(queue.release, Ord::max);
+            queue.has_removal |= changes.iter().any(|it| matches!(it, Change::Remove { .. }));
             queue.changes.extend(changes);
             queue.waiters.push(synced);
             queue.bytes += bytes;

@@ -18,7 +18,7 @@ use onetrip_protocol::replica::raft::Entry;
 
 use super::shared::Shared;
 use crate::background::Sleeper;
-use crate::{DiskSettings, Fullness, StorageError};
+use crate::{DiskSettings, StorageError};
 
 /// The bound is this many files.
 pub const FILES: u64 = 32;
@@ -109,17 +109,19 @@ impl Copies {
 
 /// Purges while the log is over its bound. That can take long, so it has a thread of its own.
 pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Option<()> {
-    let (Shared { engine, space, totals, alarm, .. }, most_bytes) = (shared, settings.log_bytes);
+    let Shared { engine, space, totals, alarm, disk_space, .. } = shared;
     let (mut released_by_last_purge, mut copies) = (0, Copies::default());
     let trim_spares = || {
         let failed = |error| alarm.raise(StorageError::io("deleting a spare log file", &error));
-        let is_running_out = shared.disk_space.fullness() == Fullness::RunningOut;
-        space.trim_spares(if is_running_out { 0 } else { most_bytes / 8 * 9 }).map_err(failed).ok()
+        space
+            .trim_spares(if disk_space.is_tight() { 0 } else { settings.log_bytes / 8 * 9 })
+            .map_err(failed)
+            .ok()
     };
     loop {
         trim_spares()?;
         sleeper.sleep(settings.purge_every)?;
-        let used_bytes = space.used_bytes();
+        let (used_bytes, most_bytes) = (space.used_bytes(), disk_space.most_log_bytes());
         if used_bytes <= most_bytes {
             continue;
         }
@@ -135,8 +137,9 @@ pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Optio
             // A purge copies live entries before it frees their files. It spares the newest three
             // tenths of the files, where most of them are.
             let spared_bytes = used_bytes.saturating_sub(space.copies_bytes()) / 10 * 3;
-            let copied_bytes = live.saturating_sub(spared_bytes).clamp(most_bytes / 4, most_bytes);
-            let Some(room) = shared.disk_space.try_reserve(copied_bytes.min(live)) else {
+            let copied_bytes =
+                live.saturating_sub(spared_bytes).clamp(most_bytes / 4, settings.log_bytes);
+            let Some(room) = disk_space.try_reserve(copied_bytes.min(live)) else {
                 continue;
             };
             released_by_last_purge = released;

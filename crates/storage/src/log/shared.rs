@@ -1,5 +1,6 @@
 //! What the log's threads share: the engine, and the queue of changes that wait for the writer.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -14,7 +15,7 @@ use super::purging;
 use super::space::Space;
 use crate::CellsId;
 use crate::alarm::Alarm;
-use crate::space::{Purpose, RECHECK_ROOM};
+use crate::space::Purpose;
 use crate::stats::SyncCounters;
 use crate::watchdog::Stopwatch;
 
@@ -39,44 +40,58 @@ pub(crate) enum Change {
     Hold(Holds),
     Backfill { cells: CellsId, entries: Vec<Entry> },
     DropBackfill { cells: CellsId },
-}
-
-/// What a change gives up, and so gives the space of back.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Release {
-    #[default]
     Nothing,
-    Entries,
-    Replica,
 }
 
 impl Change {
-    pub fn release(&self) -> Release {
-        match self {
-            Change::Remove { .. } => Release::Replica,
-            Change::Save(it) if it.save.compact_log_below.is_some() => Release::Entries,
-            _ => Release::Nothing,
-        }
-    }
-
     pub fn bytes(&self) -> usize {
         let save = match self {
             Change::Save(ShardSave { save, .. }) => save,
             Change::Records(batch) => return size_of::<Change>() + batch.records.len(),
+            Change::Backfill { entries, .. } => return data_bytes(entries),
+            Change::Put { key, value } => return key.len() + value.len(),
             _ => return 0,
         };
-        let entries: usize = save.entries.iter().map(|entry| entry.data.len()).sum();
-        size_of::<Change>() + entries + save.records.as_ref().map_or(0, |(_, batch)| batch.len())
+        let records = save.records.as_ref().map_or(0, |(_, batch)| batch.len());
+        size_of::<Change>() + data_bytes(&save.entries) + records
     }
+}
+
+pub fn data_bytes(entries: &[Entry]) -> usize {
+    entries.iter().map(|entry| entry.data.len()).sum()
+}
+
+/// Takes out of `changes` what only gives up old entries, so that it can be written ahead of them.
+///
+/// Those entries are in the store, and so were in the log before any of these saves was made. That
+/// holds for a shard until its replica or its cells are replaced, and then it joins `replaced`.
+pub fn take_releases(changes: &mut VecDeque<Change>, replaced: &mut Vec<ShardId>) -> Vec<Change> {
+    let mut releases = Vec::new();
+    for change in changes {
+        match change {
+            // A hold must stay ahead of the compactions behind it.
+            Change::Hold(_) => releases.push(std::mem::replace(change, Change::Nothing)),
+            Change::Create { shard, .. } | Change::Remove { shard } => replaced.push(*shard),
+            Change::Save(it) if it.save.install_snapshot.is_some() => replaced.push(it.shard),
+            Change::Save(it) if !replaced.contains(&it.shard) => {
+                releases.extend(it.save.compact_log_below.take().map(|below| {
+                    let save = Save { compact_log_below: Some(below), ..Save::default() };
+                    Change::Save(ShardSave { shard: it.shard, save, snapshot_cells: None })
+                }))
+            }
+            _ => {}
+        }
+    }
+    releases
 }
 
 #[derive(Default)]
 pub struct Queue {
-    pub changes: Vec<Change>,
+    pub changes: VecDeque<Change>,
     pub waiters: Vec<Synced>,
     pub bytes: usize,
-    /// The most that any of the changes gives up.
-    pub release: Release,
+    /// One of the changes removes a replica.
+    pub has_removal: bool,
     /// The log has ended, is being dropped or has failed. Nothing more is accepted.
     pub closed: bool,
 }
@@ -105,17 +120,12 @@ impl Shared {
         self.has_room.notify_all();
     }
 
-    /// Blocks until a batch of this size may be written. A removal cannot overtake the saves before
-    /// it, so it lifts a hold for them too. Only closing the log ends the wait for room.
-    pub fn wait_for_room(&self, bytes: usize, release: Release) {
-        let must_wait = || {
-            let release = release.max(self.queue.lock().release);
-            let purpose = if release == Release::Nothing { Purpose::Log } else { Purpose::Release };
-            self.is_held.load(Ordering::Relaxed) && release < Release::Replica
-                || !self.disk_space.claim(bytes as u64, purpose)
-        };
-        while must_wait() && !self.queue.lock().closed {
-            std::thread::sleep(RECHECK_ROOM);
-        }
+    /// Whether a batch of this size may be written now. A removal cannot overtake the saves before
+    /// it, so it lifts a hold for them too. A log that is being closed waits for nothing.
+    pub fn may_write(&self, bytes: u64, has_removal: bool) -> bool {
+        let is_held =
+            self.is_held.load(Ordering::Relaxed) && !has_removal && !self.queue.lock().has_removal;
+        !is_held && (self.disk_space.claim(bytes, Purpose::Log) || self.space.has_blocks_for(bytes))
+            || self.queue.lock().closed
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -20,11 +21,26 @@ pub struct Space {
     in_use: Mutex<BTreeMap<FileName, u64>>,
     /// Each with its length.
     spares: Mutex<Vec<(PathBuf, u64)>>,
+    /// What can be appended to the newest file before it must grow, or the next must be made.
+    allotted_bytes: AtomicU64,
 }
 
 impl Space {
     pub fn new(file_bytes: u64) -> Space {
-        Space { file_bytes, in_use: Mutex::default(), spares: Mutex::default() }
+        let (in_use, spares, allotted_bytes) = Default::default();
+        Space { file_bytes, in_use, spares, allotted_bytes }
+    }
+
+    /// The newest file has blocks for all its `length`, and is written up to `offset`.
+    pub fn note_append(&self, offset: u64, length: u64) {
+        self.allotted_bytes.store(length.min(self.file_bytes).saturating_sub(offset), Relaxed);
+    }
+
+    /// Whether a batch with changes of this size would take no more of the disk.
+    pub fn has_blocks_for(&self, bytes: u64) -> bool {
+        /// Far more than a batch's own records take.
+        const SLACK_BYTES: u64 = 64 << 10;
+        2 * bytes + SLACK_BYTES < self.allotted_bytes.load(Relaxed)
     }
 
     pub fn is_spare(path: &Path) -> bool {

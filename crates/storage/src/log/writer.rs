@@ -4,6 +4,7 @@
 //! then tells the submitters. Every batch also rewrites the catalog's head, which holds its log
 //! sequence number (LSN).
 
+use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -21,8 +22,9 @@ use super::engine::RaftEntry;
 use super::history::{History, Holds};
 use super::purging::GroupSizes;
 use super::segments::{Segments, Span};
-use super::shared::{Change, Release, ShardSave, Shared, Synced};
+use super::shared::{Change, ShardSave, Shared, Synced, data_bytes, take_releases};
 use super::watermarks::LsnWatermark;
+use crate::space::RECHECK_ROOM;
 use crate::{CellsId, StorageError};
 
 /// To read one entry, raft-engine reads and checks the whole batch that it came in. So a large
@@ -49,8 +51,8 @@ pub struct Writer {
     sizes: GroupSizes,
     history: History,
     stream: StreamIndex,
-    /// The most that any of the changes which are being written gives up.
-    release: Release,
+    /// One of the changes that are being written removes a replica.
+    has_removal: bool,
 }
 
 impl Writer {
@@ -69,12 +71,12 @@ impl Writer {
             sizes,
             history,
             stream,
-            release: Release::Nothing,
+            has_removal: false,
         }
     }
 
     pub fn run(mut self) {
-        let (mut changes, mut waiters) = (Vec::new(), Vec::new());
+        let (mut changes, mut waiters) = (VecDeque::new(), Vec::new());
         let mut affinity = Affinity::of_this_thread();
         while self.take_work(&mut changes, &mut waiters) {
             if let Err(error) = self.commit(&mut changes) {
@@ -86,7 +88,7 @@ impl Writer {
         }
     }
 
-    fn take_work(&mut self, changes: &mut Vec<Change>, waiters: &mut Vec<Synced>) -> bool {
+    fn take_work(&mut self, changes: &mut VecDeque<Change>, waiters: &mut Vec<Synced>) -> bool {
         let mut queue = self.shared.queue.lock();
         self.shared
             .has_work
@@ -94,27 +96,68 @@ impl Writer {
         mem::swap(changes, &mut queue.changes);
         mem::swap(waiters, &mut queue.waiters);
         queue.bytes = 0;
-        self.release = mem::take(&mut queue.release);
+        self.has_removal = mem::take(&mut queue.has_removal);
         self.shared.has_room.notify_all();
         !waiters.is_empty()
     }
 
-    fn commit(&mut self, changes: &mut Vec<Change>) -> Result<(), StorageError> {
-        let may_be_nothing =
-            |change: &Change| matches!(change, Change::Hold(_) | Change::Records(_));
+    fn commit(&mut self, changes: &mut VecDeque<Change>) -> Result<(), StorageError> {
+        let may_be_nothing = |change: &Change| {
+            matches!(change, Change::Hold(_) | Change::Records(_) | Change::Nothing)
+        };
         let may_skip = !changes.is_empty() && changes.iter().all(may_be_nothing);
-        for change in changes.drain(..) {
-            if matches!(change, Change::Save(_) | Change::Records(_))
-                && self.batch.approximate_size() >= self.full_batch_bytes()
-            {
-                self.write_batch()?;
+        loop {
+            let count = self.wait_for_room(changes)?;
+            changes.drain(..count).try_for_each(|change| self.add(change))?;
+            if changes.is_empty() {
+                break;
             }
-            self.add(change)?;
+            self.write_batch()?;
         }
         self.drop_needless_records();
         // A node sets its holds before its peers have vouched for its disk, and until then the
         // LSN must not rise.
         if may_skip && self.batch.is_empty() { Ok(()) } else { self.write_batch() }
+    }
+
+    /// How many of `changes` make the next batch, if that may be written now.
+    fn try_next_batch(&self, changes: &VecDeque<Change>) -> Option<usize> {
+        let (mut bytes, full_bytes) = (0, self.full_batch_bytes());
+        let batch = changes.iter().take_while(|change| {
+            let joins =
+                bytes < full_bytes || !matches!(change, Change::Save(_) | Change::Records(_));
+            bytes += if joins { change.bytes() } else { 0 };
+            joins
+        });
+        let count = batch.count();
+        self.shared.may_write(bytes as u64, self.has_removal).then_some(count)
+    }
+
+    /// The same, but it waits. The room may be taken by entries that the waiting changes give up,
+    /// so that is done meanwhile.
+    fn wait_for_room(&mut self, changes: &mut VecDeque<Change>) -> Result<usize, StorageError> {
+        if let Some(count) = self.try_next_batch(changes) {
+            return Ok(count);
+        }
+        self.shared.clone().stopwatch.time(|| {
+            loop {
+                let replaced = &mut Vec::new();
+                let mut releases = take_releases(changes, replaced);
+                releases.extend(take_releases(&mut self.shared.queue.lock().changes, replaced));
+                releases.into_iter().try_for_each(|release| self.add(release))?;
+                if !self.batch.is_empty() {
+                    self.sync_batch()?;
+                }
+                std::thread::sleep(RECHECK_ROOM);
+                if let Some(count) = self.try_next_batch(changes) {
+                    return Ok(count);
+                }
+            }
+        })
+    }
+
+    fn write_batch(&mut self) -> Result<(), StorageError> {
+        self.shared.clone().stopwatch.time(|| self.sync_batch())
     }
 
     fn full_batch_bytes(&self) -> usize {
@@ -123,16 +166,13 @@ impl Writer {
 
     /// Invariant: each batch is synced before the next is written. On opening, raft-engine looks
     /// for a torn write only in the last one, and a hole in an earlier one would look like damage.
-    fn write_batch(&mut self) -> Result<(), StorageError> {
+    fn sync_batch(&mut self) -> Result<(), StorageError> {
         self.shared.alarm.check()?;
         let (started, lsn) =
             (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark)?);
-        self.shared.stopwatch.time(|| {
-            self.shared.wait_for_room(self.batch.approximate_size(), self.release);
-            self.shared.engine.write(&mut self.batch, true)?;
-            self.shared.counters.record(started.elapsed());
-            self.watermark.raise(lsn)
-        })?;
+        self.shared.engine.write(&mut self.batch, true)?;
+        self.shared.counters.record(started.elapsed());
+        self.watermark.raise(lsn)?;
         self.last_sync = started.elapsed();
         // Before anyone is told, so that no message about this batch can carry an older LSN.
         let previous = self.shared.lsn.swap(lsn, Ordering::Release);
@@ -161,6 +201,7 @@ impl Writer {
                     Some(ReplicaRecord::new(id, cells, has_state)),
                 );
             }
+            Change::Nothing => {}
             Change::Hold(holds) => self.hold(holds),
             Change::Backfill { cells, entries } => {
                 let mut span = self.history.backfills.remove(&cells).unwrap_or_default();
@@ -199,6 +240,8 @@ impl Writer {
             deletions.extend(record.entries.continue_at(first.index).into_iter().map(clean));
             let (group, span) = record.entries.newest_mut();
             self.append(group, span, &save.entries)?;
+            let (last, bytes) = (span.next - 1, data_bytes(&save.entries) as u64);
+            self.shared.disk_space.note_logged(record.cells, last, bytes);
         }
         if let Some(state) = save.hard_state {
             (record.term, record.vote, record.commit) = (state.term, state.vote, state.commit);

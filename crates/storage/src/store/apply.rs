@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use onetrip_protocol::ids::Index;
 use rust_rocksdb::WriteBatch;
 
 use super::Store;
@@ -29,21 +30,23 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
         for (cells, job) in jobs {
             batch.clear();
             match job {
-                Job::ApplyBatch(apply_batch, watcher, room) => {
+                Job::ApplyBatch(apply_batch, watcher) => {
                     // Overwritten values count too: what matters is how much log waits for the
                     // flush.
-                    let logged = room.bytes as usize;
+                    let logged: usize = apply_batch.entries.iter().map(|it| it.len()).sum();
                     fill(&mut batch, store, cells, sorter.newest_in_order(apply_batch.writes()));
                     queue.stopwatch.time(|| {
-                        wait_for_room(store, queue);
+                        wait_for_room(store, queue, batch.size_in_bytes());
                         store.db.write(&batch)
                     })?;
+                    store.db.space.note_applied(cells, apply_batch.index);
                     watcher(Progress::Stored(apply_batch.index));
                     let bytes = logged.max(batch.size_in_bytes());
                     store.flusher.note(&store.db, bytes, Some((cells, apply_batch.index, watcher)));
                 }
                 Job::Freeze(then) => then(Frozen::new(store.db.clone(), cells)),
                 Job::Discard => {
+                    store.db.space.note_applied(cells, Index::MAX);
                     batch.delete_range(cells.prefix(), cells.next().prefix());
                     queue.stopwatch.time(|| store.db.write(&batch))?;
                     store.flusher.note(&store.db, batch.size_in_bytes(), None);
@@ -55,8 +58,12 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
 }
 
 /// RocksDB flushes a full write buffer by itself, whether or not there is room.
-fn wait_for_room(Store { db, .. }: &Store, queue: &Queue) {
-    while db.space.is_within_reserve() && !db.has_room_to_flush() && !queue.is_closed() {
+fn wait_for_room(Store { db, flusher, .. }: &Store, queue: &Queue, bytes: usize) {
+    while db.space.is_within_reserve()
+        && !db.has_room_to_flush(bytes as u64)
+        && flusher.would_fill_a_buffer(db, bytes)
+        && !queue.is_closed()
+    {
         thread::sleep(RECHECK_ROOM);
     }
 }

@@ -12,6 +12,8 @@ use crate::StorageError;
 use crate::alarm::Alarm;
 use crate::space::Space;
 
+pub const BUFFER_BYTES: &str = "rocksdb.cur-size-all-mem-tables";
+
 pub struct Database {
     pub rocks: DB,
     pub write_options: WriteOptions,
@@ -20,6 +22,8 @@ pub struct Database {
     pub alarm: Arc<Alarm>,
     pub space: Arc<Space>,
     pub compression: Compression,
+    /// The memory of a write buffer with nothing in it, which is megabytes for its filter.
+    pub empty_buffer_bytes: u64,
 }
 
 impl Database {
@@ -34,12 +38,12 @@ impl Database {
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
-        self.property("rocksdb.cur-size-all-mem-tables")
+        self.property(BUFFER_BYTES).saturating_sub(self.empty_buffer_bytes)
     }
 
     /// That room was claimed with the data, but another program may have taken it since.
-    pub fn has_room_to_flush(&self) -> bool {
-        self.space.free_bytes_now().is_none_or(|free| free >= self.unflushed_bytes())
+    pub fn has_room_to_flush(&self, more_bytes: u64) -> bool {
+        self.space.free_bytes_now().is_none_or(|free| free >= self.unflushed_bytes() + more_bytes)
     }
 
     pub fn set_option(&self, name: &str, value: &str) -> Result<(), StorageError> {

@@ -115,6 +115,10 @@ impl Flusher {
         }
     }
 
+    pub fn would_fill_a_buffer(&self, db: &Database, bytes: usize) -> bool {
+        db.unflushed_bytes() as usize + bytes >= self.most_bytes
+    }
+
     /// A flush has taken longer than it takes to fill the next buffer.
     fn is_behind(&self, unflushed_bytes: usize) -> bool {
         unflushed_bytes > self.most_bytes * 5 / 4
@@ -146,7 +150,7 @@ impl Flusher {
         if *flushed > earlier {
             return Ok(());
         }
-        while !db.has_room_to_flush() && !self.unflushed.lock().closed {
+        while !db.has_room_to_flush(0) && !self.unflushed.lock().closed {
             std::thread::sleep(RECHECK_ROOM);
         }
         let (newest, number) = {

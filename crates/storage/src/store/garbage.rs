@@ -17,12 +17,14 @@ use parking_lot::Mutex;
 use super::database::Database;
 use super::tuning::MIN_BLOB_BYTES;
 use crate::space::Reservation;
-use crate::{DiskSettings, StorageError};
+use crate::{DiskSettings, Fullness, StorageError};
 
 /// Each of these is a part of the live data. With this much garbage, a store counts as overwritten.
 const OVERWRITTEN_PARTS: u64 = 100;
 /// With this much a sweep begins.
 const TOLERATED_PARTS: u64 = 5;
+/// On a nearly full disk it begins with this much, since deletions must give room back.
+const TOLERATED_PARTS_IF_FULL: u64 = 50;
 /// A sweep copies this much at a time. The old files stay until all of it has been copied.
 const STEP_PARTS: u64 = 10;
 
@@ -88,7 +90,11 @@ impl Collector {
         let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
         // A sweep that has begun goes on to well below the bounds.
         let bound = |most: u64| if *cutoff > 0.0 { most * 3 / 4 } else { most };
-        let tolerated_bytes = u64::max(2 * self.buffer_bytes, live_bytes / TOLERATED_PARTS);
+        let parts = match db.space.fullness() {
+            Fullness::HasRoom => TOLERATED_PARTS,
+            _ => TOLERATED_PARTS_IF_FULL,
+        };
+        let tolerated_bytes = u64::max(2 * self.buffer_bytes, live_bytes / parts);
         // No sweep lowers the number of files that the data itself needs.
         let full_files = db.property("rocksdb.live-blob-file-size") / self.file_bytes;
         let is_due = garbage_bytes > bound(tolerated_bytes)

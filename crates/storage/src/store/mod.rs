@@ -21,6 +21,7 @@
 //! - [`write_limit`]: how fast flushes and compactions may write.
 //! - [`manifest`]: damage that would hang RocksDB, and power cuts that it would take for damage.
 //! - [`timed_wait`]: RocksDB's waits, when the wall clock is set back.
+//! - [`trial`]: how much room some cells would take.
 //! - [`tuning`]: RocksDB's options.
 
 mod apply;
@@ -43,6 +44,7 @@ mod sorting;
 mod staged;
 #[cfg(target_env = "gnu")]
 mod timed_wait;
+mod trial;
 mod tuning;
 mod view;
 mod write_limit;
@@ -73,6 +75,7 @@ use self::queue::{Job, Queue};
 pub(crate) use self::read_only::ReadOnlyStore;
 use self::reclaim::Reclaimer;
 pub use self::staged::Staged;
+pub use self::trial::TrialStore;
 pub use self::view::CellsView;
 use self::write_limit::WriteLimit;
 use crate::alarm::Alarm;
@@ -118,6 +121,7 @@ impl Store {
         let headroom = Headroom::install(&mut options, space.unclaimed_bytes());
         options.add_event_listener(Compactions::new(space.clone()));
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
+        let empty_buffer_bytes = rocks.property_int_value(database::BUFFER_BYTES)?.unwrap_or(0);
         let compression = Compression::default();
         Ok(Arc::new(Store {
             db: Arc::new(Database {
@@ -128,6 +132,7 @@ impl Store {
                 alarm,
                 space,
                 compression,
+                empty_buffer_bytes,
             }),
             page_cache: match settings.tries_page_cache {
                 true => PageCache::probe(&dir.join("CURRENT")),
@@ -177,9 +182,7 @@ impl Store {
     }
 
     pub fn apply_batch(&self, cells: CellsId, apply_batch: ApplyBatch, watcher: Watcher) {
-        let room =
-            self.db.space.reserve(apply_batch.entries.iter().map(|it| it.len() as u64).sum());
-        self.enqueue(cells, Job::ApplyBatch(apply_batch, watcher, room));
+        self.enqueue(cells, Job::ApplyBatch(apply_batch, watcher));
     }
 
     pub fn freeze(&self, cells: CellsId, then: Box<dyn FnOnce(Frozen) + Send>) {

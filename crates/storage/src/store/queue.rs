@@ -8,11 +8,10 @@ use parking_lot::{Condvar, Mutex};
 use super::flush::Watcher;
 use super::frozen::Frozen;
 use super::id::CellsId;
-use crate::space::Reservation;
 use crate::watchdog::Stopwatch;
 
 pub enum Job {
-    ApplyBatch(ApplyBatch, Watcher, Reservation),
+    ApplyBatch(ApplyBatch, Watcher),
     Freeze(Box<dyn FnOnce(Frozen) + Send>),
     Discard,
 }

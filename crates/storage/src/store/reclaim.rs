@@ -129,7 +129,7 @@ impl Reclaimer {
     /// None once closed.
     fn wait_for_enough(&self, db: &Database) -> Option<Due> {
         // A compaction of a range begins with a flush.
-        let may_compact = db.has_room_to_flush();
+        let may_compact = db.has_room_to_flush(0);
         let mut state = self.state.lock();
         while !state.closed {
             if !may_compact {

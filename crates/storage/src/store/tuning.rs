@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
     WriteBufferManager, WriteOptions,
 };
 
@@ -18,6 +18,9 @@ const MIB: u64 = 1 << 20;
 pub const MANY_NEW_FILES: u64 = 14;
 /// A ninth of a share. Flushing is little work, but comes all at once.
 const FLUSH_NICER_BY: i32 = 10;
+/// The same share. With less, compactions starve on a machine that has no idle core, and the files
+/// that they would have replaced fill the disk.
+const COMPACTION_NICER_BY: i32 = 10;
 /// A value of this size goes to a blob file.
 pub const MIN_BLOB_BYTES: usize = 512;
 /// The quickest level that codes single bytes too, which is much of the gain on one value.
@@ -36,7 +39,7 @@ pub fn options(
     let level = format!("blob_compression_opts={{level={ZSTD_LEVEL}}}");
     let mut options = Options::default().get_options_from_string(level)?;
     set_memory(&mut options, settings, cache);
-    set_compaction(&mut options, settings)?;
+    set_compaction(&mut options, settings);
     set_blobs(&mut options, settings, cache);
     options.set_block_based_table_factory(&table_options(cache));
     // Each is turned off while the values do not compress: see [`super::compression`].
@@ -77,7 +80,7 @@ fn set_memory(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
     options.set_memtable_prefix_bloom_ratio(0.01);
 }
 
-fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), StorageError> {
+fn set_compaction(options: &mut Options, settings: &DiskSettings) {
     let buffer_bytes = settings.write_buffer_bytes() as u64;
     options.set_level_zero_file_num_compaction_trigger(8);
     options.set_level_zero_slowdown_writes_trigger(32);
@@ -98,10 +101,6 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) -> Result<(), 
     // Written back as it is made, so that an fsync of the log never queues behind a whole file.
     options.set_bytes_per_sync(MIB);
     options.set_strict_bytes_per_sync(true);
-    let mut env = Env::new()?;
-    env.lower_thread_pool_cpu_priority();
-    options.set_env(&env);
-    Ok(())
 }
 
 /// Large values go to files of their own. Compaction then moves mostly keys, and the tables that
@@ -150,6 +149,7 @@ struct PlaceThreads(Arc<IoPriority>);
 impl EventListener for PlaceThreads {
     fn on_compaction_begin(&self, _: &CompactionJobInfo) {
         self.0.register_thread();
+        onetrip_pacing::lower_priority(COMPACTION_NICER_BY);
         onetrip_pacing::note_yielding_thread();
     }
 
@@ -175,5 +175,35 @@ impl EventListener for CountWrites {
         let blobs: u64 =
             compaction.blob_file_addition_infos().map(|blob| blob.total_blob_bytes()).sum();
         self.0.fetch_add(compaction.total_output_bytes() + blobs, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    struct TellPolicy(mpsc::Sender<libc::c_int>);
+
+    impl EventListener for TellPolicy {
+        fn on_compaction_completed(&self, _: &CompactionJobInfo) {
+            // SAFETY: it takes only an integer.
+            _ = self.0.send(unsafe { libc::sched_getscheduler(0) });
+        }
+    }
+
+    #[test]
+    fn a_compaction_does_not_wait_for_an_idle_core() {
+        let (dir, (tell, policies)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let (settings, cache) = (DiskSettings::new(8 << 20), Cache::new_lru_cache(1 << 20));
+        let mut options = options(&settings, &cache, Arc::default(), Arc::default()).unwrap();
+        options.create_if_missing(true);
+        options.add_event_listener(TellPolicy(tell));
+        let db = rust_rocksdb::DB::open(&options, dir.path()).unwrap();
+        db.put("gold", "1").unwrap();
+        db.compact_range(Some("a"), Some("z"));
+        // SAFETY: as above.
+        assert_eq!(policies.recv().unwrap(), unsafe { libc::sched_getscheduler(0) });
     }
 }

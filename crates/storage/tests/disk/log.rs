@@ -285,3 +285,25 @@ fn a_log_that_has_ended_opens_at_the_lsn_that_it_gave() {
     assert_eq!(disk.lsn(), lsn);
     assert_eq!((disk.get("before"), disk.get("after")), (Some(b"kept".into()), None));
 }
+
+#[test]
+fn a_log_that_waits_gives_up_old_entries_but_none_that_are_held() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    save(&disk, 0, Save { entries: entries(1..=9, 1), ..Save::default() });
+    disk.hold_writes(true);
+    disk.hold_log([(0, 4)].into());
+    let later =
+        Save { entries: entries(10..=12, 1), compact_log_below: Some(8), ..Save::default() };
+    disk.save(vec![ShardSave { shard: 0, save: later, snapshot_cells: None }], || {});
+    let began = Instant::now();
+    while disk.log_spans() == [(0, (1, 9))] && began.elapsed() < Duration::from_secs(60) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(disk.log_spans(), [(0, (5, 9))]);
+    assert_eq!(open(copy_folder(dir.path()).path()).log_spans(), [(0, (5, 9))]);
+    disk.hold_writes(false);
+    save(&disk, 0, Save::default());
+    assert_eq!(disk.log_spans(), [(0, (5, 12))]);
+}

@@ -1,5 +1,6 @@
 //! `onetrip restore`. It reads the backup twice: to check all of it, and then to write it.
 
+mod fitting;
 mod matching;
 mod writing;
 
@@ -95,7 +96,13 @@ pub fn run(args: Args) -> Result<()> {
     starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
     check_version(&target, backup.summary.version())?;
     let ready = target.keep_asking(for_up_to(KEEP_TRYING), prepare)?;
+    // Once a restore has begun, the old data is gone, and nothing is lost by trying.
+    let needs = match ready.first_gate.under_way() {
+        Some(_) => Default::default(),
+        None => fitting::check_backup(&target, &backup).context("no key was changed")?,
+    };
     load(&target, &ready, replace, backup.checksum, |restore| {
+        needs.wait_for_room(&target);
         super::settings::follow_backup(&target, &backup.summary)?;
         writing::write(&target, restore, &backup)?;
         if backup.plan.has_libraries && ready.first_gate != GateState::Awaiting {

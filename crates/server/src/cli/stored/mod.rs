@@ -70,10 +70,15 @@ impl Checked {
         }
     }
 
+    /// Whether the parts can be read in any order, and more than once. Those of a pipe cannot.
+    pub fn can_seek(&self) -> bool {
+        !matches!(&self.places, Places::File(records) if !records.can_seek)
+    }
+
     /// The parts' numbers in an order that keeps all shards and nodes busy from start to end.
     pub fn spread(&self) -> Vec<usize> {
         let mut numbers = Vec::from_iter(0..self.parts.len());
-        if matches!(&self.places, Places::File(records) if !records.can_seek) {
+        if !self.can_seek() {
             return numbers;
         }
         let mut counts = vec![0u64; self.summary.shards.max(1).into()];

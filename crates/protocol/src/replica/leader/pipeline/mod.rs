@@ -18,6 +18,7 @@ mod deduplicate;
 mod execute;
 mod read;
 mod resume;
+mod room;
 #[cfg(test)]
 mod tests;
 mod throttles;

@@ -280,3 +280,23 @@ fn a_read_of_a_token_waits_for_a_cutoff_like_that_of_a_key() {
         assert!(matches!(shard.read_with(read)[..], [(_, Ordered)]));
     }
 }
+
+#[test]
+fn full_disks_refuse_only_a_new_token_with_a_large_reply_and_never_by_the_fast_path() {
+    let (mut shard, save) = (Leading::serving(), "x".repeat(1000));
+    shard.write(request(id(1, 1), &format!("SET save {save}")));
+    let mut get = |seq, key: &'static str, token: &'static str, spare_bytes| {
+        let op = onetrip_commands::Op::parse(vec!["GET".into(), key.into()]).unwrap();
+        let once = onetrip_commands::Once::with_life(token.into(), 60_000);
+        let command = Command::single(&op, Some(&once), Default::default()).unwrap();
+        let spare = crate::spare::Spare { bytes: spare_bytes, for_removals_bytes: 1 << 20 };
+        shard.host.surroundings.full_disks = Some(spare);
+        shard.commit();
+        shard.write(Request { command, ..request(id(1, seq), "GET save") }).remove(0)
+    };
+    assert_eq!(get(2, "absent", "first", 0).0, Reply::Nil);
+    let (refusal, rule) = get(3, "save", "second", 0);
+    assert!(refusal.is_error() && rule == Ordered);
+    assert_eq!(get(4, "save", "second", 1 << 20).0, Reply::bulk(save.clone()));
+    assert_eq!(get(5, "save", "second", 0).0, Reply::bulk(save));
+}

@@ -89,7 +89,10 @@ impl Pipeline<'_, '_> {
                 Output::reply_only(Reply::error(format!("TRYAGAIN {why}")).encode())
             }
             true => Output::reply_only(logged_reads::cut_short()),
-            false => self.execute_behind_waiters(write, mode)?,
+            false => {
+                let output = self.execute_behind_waiters(write, mode)?;
+                self.within_room(write, output)
+            }
         };
         let depends_on_our_clock = output.depends_on_our_clock;
         let is_long_read = is_cut_short

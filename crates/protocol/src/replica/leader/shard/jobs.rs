@@ -95,7 +95,7 @@ impl Shard {
             self.parked.note_refusal(running.writer, crate::deadline::REFUSAL);
             return self.drop_job();
         }
-        if cx.surroundings.has_full_disks && !running.job.is_done() {
+        if cx.surroundings.full_disks.is_some() && !running.job.is_done() {
             self.parked.note_refusal(running.writer, NO_ROOM);
             return self.drop_job();
         }

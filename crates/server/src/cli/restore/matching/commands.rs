@@ -79,6 +79,12 @@ impl TagKeys {
         self.keys.values().filter(|contents| contents.writes.is_empty()).count()
     }
 
+    /// About how much they take, before compression.
+    pub fn written_bytes(&self) -> u64 {
+        let writes = self.keys.values().flat_map(|contents| &contents.writes);
+        writes.map(|write| size(write) as u64).sum()
+    }
+
     /// A key's time to live comes last, since the next write would make an expired key again.
     pub fn commands(&self) -> Vec<Words> {
         let mut commands = Vec::new();

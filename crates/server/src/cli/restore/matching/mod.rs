@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::commands::{TagKeys, words};
 use self::putting::Putter;
+use super::fitting;
 use super::writing::keep_trying;
 use crate::backup::Request;
 use crate::cli::choosing::{KEEP_TRYING, for_up_to};
@@ -198,6 +199,8 @@ impl<'a> Matches<'a> {
             ensure!(!is_told_to_stop(), STOPPED);
             let name = tag.escape_ascii();
             if putter.can_close {
+                fitting::check_tag(putter.target, tag, keys.written_bytes())
+                    .with_context(|| format!("the tag {{{name}}} was left as it is"))?;
                 let put = putter.put_closed(tag, keys);
                 put.with_context(|| format!("the tag {{{name}}} may be closed"))?;
             } else {

@@ -97,13 +97,8 @@ impl Putter<'_> {
         let shard = shard_of_tag(tag, gates.len() as u16);
         let (from, to) = (gates[usize::from(shard)], GateState::TagClosed(closed));
         ensure!(!gates.iter().any(|gate| gate.is_shut()), RESTORING);
-        match from.closed_tag() {
-            Some(other) => self.patterns.check_may_finish(other, tag, keys)?,
-            // A shard that is short of room refuses this, as it would the blocks.
-            None => {
-                let probe = [words(&[b"EVAL", b"return 0", b"1", tag])];
-                self.target.ask(|node| node.run(&probe))?;
-            }
+        if let Some(other) = from.closed_tag() {
+            self.patterns.check_may_finish(other, tag, keys)?;
         }
         let change = Request::ChangeTagGate { shard, from, to };
         ensure!(

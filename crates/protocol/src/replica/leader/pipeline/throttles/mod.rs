@@ -14,12 +14,15 @@ use crate::message::Class;
 use crate::replica::Core;
 use crate::replica::leader::parked::{Blocker, Parked};
 use crate::replica::leader::tail::Tail;
+use crate::spare::Spender;
 
 /// One shard's throttles.
 #[derive(Default)]
 pub struct Throttles {
     pub(super) costly: RateLimiter,
     pub(super) bulk: BulkThrottle,
+    /// Of the room that nearly full disks can spare: for reads, and for removals.
+    pub(super) spenders: [Spender; 2],
 }
 
 impl Throttles {
