@@ -15,10 +15,10 @@ const RUNNING_OUT: f64 = 0.45;
 const REFUSAL: &str = "TRYAGAIN this shard's disks are nearly full";
 
 /// A node has as many bytes free as the file in this folder that is named after its pid is long.
-struct Disks(TempDir);
+pub struct Disks(TempDir);
 
 impl Disks {
-    fn leave_free(&self, cluster: &TestCluster, node: &str, share: f64) {
+    pub fn leave_free(&self, cluster: &TestCluster, node: &str, share: f64) {
         self.leave_bytes(cluster, node, gauge(cluster, node, "disk_least_free_bytes") * share);
     }
 
@@ -41,15 +41,21 @@ impl Disks {
 }
 
 fn with_small_disks(topology: &str, nodes_per_region: u16) -> (Disks, TestCluster) {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = TestCluster::with(|options| UpOptions {
+    small_disks_and(|options| UpOptions {
         topology: Some(topology.into()),
         nodes_per_region: Some(nodes_per_region),
+        ..options.set("shards", 8)
+    })
+}
+
+pub fn small_disks_and(adjust: impl FnOnce(UpOptions) -> UpOptions) -> (Disks, TestCluster) {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = TestCluster::with(|options| UpOptions {
         env: vec![
             preload("small_disk", dir.path()),
             format!("SMALL_DISK={}", dir.path().display()),
         ],
-        ..options.set("shards", 8)
+        ..adjust(options)
     });
     (Disks(dir), cluster)
 }

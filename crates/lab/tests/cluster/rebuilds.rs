@@ -6,6 +6,7 @@ use std::thread;
 use onetrip_lab::{Fault, UpOptions};
 use rand::distr::{Alphanumeric, SampleString};
 
+use crate::full_disks::small_disks_and;
 use crate::harness::{TestCluster, eventually, is_unsettled};
 use crate::load::Ending;
 use crate::membership::{change, get};
@@ -78,6 +79,39 @@ fn a_rebuild_sends_each_snapshot_once_however_much_is_logged_meanwhile() {
         assert_eq!(total(&cluster, &node, "late_snapshots"), 0);
     }
     assert_eq!(total(&cluster, "eu-1", "snapshots_installed"), SHARDS);
+    cluster.assert_settles();
+}
+
+/// The index of expiries and the tokens each take 10 s to copy, in which more is logged than is kept.
+#[test]
+fn a_rebuild_of_expiring_keys_and_tokens_ends_though_little_log_is_kept() {
+    let (disks, cluster) = small_disks_and(|options| {
+        let options = options.set("shards", 1).set("log_mb", 16).set("snapshot_mb_per_s", 1);
+        let options = options.set("leader_regions", "us-east").set("election_timeout_ms", 5000);
+        UpOptions { topology: Some("three-regions".into()), ..options.set("memory_mb", 256) }
+    });
+    let text = |bytes| Alphanumeric.sample_string(&mut rand::rng(), bytes);
+    cluster.insist("us-east-1", &["SET", "save", &text(1000)]);
+    let add_sessions_and_tokens = |count| {
+        let mut client = cluster.client("us-east-1");
+        for _ in 0..count {
+            client.send(&["SET", &format!("{{session}}{}", text(1000)), "1", "EX", "86400"]);
+            client.send(&["ONCE", &text(16), "GET", "save"]);
+        }
+        (0..2 * count).for_each(|_| _ = client.receive().unwrap());
+    };
+    (0..20).for_each(|_| add_sessions_and_tokens(500));
+    ["us-east-1", "us-west-1"].iter().for_each(|node| disks.leave_free(&cluster, node, 1.25));
+    cluster.apply(Fault::wipe(["eu-1"]));
+    let play = |_| {
+        add_sessions_and_tokens(5);
+        write(&cluster, 0..24, plain_value);
+        thread::sleep(std::time::Duration::from_millis(200));
+    };
+    beside(play, || {
+        cluster.apply(Fault::start(["eu-1"]));
+        cluster.wait_until("eu-1 has the shard again", |status| status.is_whole());
+    });
     cluster.assert_settles();
 }
 

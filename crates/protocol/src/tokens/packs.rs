@@ -142,8 +142,13 @@ impl SavedTokens {
 
     /// `cells` must be allowed to wait for the disk.
     pub fn read(cells: &dyn Cells, seed: u64) -> SavedTokens {
+        SavedTokens::read_beside(cells.get(STATE_CELL).as_deref(), cells, seed)
+    }
+
+    /// The same for a snapshot's cells, which get their `state` last.
+    pub fn read_beside(state: Option<&[u8]>, cells: &dyn Cells, seed: u64) -> SavedTokens {
         let mut saved = SavedTokens::new(seed);
-        cells.get(STATE_CELL).inspect(|state| saved.note(STATE_CELL, state));
+        state.inspect(|state| saved.note(STATE_CELL, state));
         cells.scan(PACK_CELLS.0, PACK_CELLS.1, &mut |cell, value| {
             saved.note(cell, value);
             true

@@ -10,9 +10,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use onetrip_commands::token::PACK_CELLS;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
 use onetrip_protocol::lineage::HistoryId;
+use onetrip_protocol::replica::Store;
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::SavedTokens;
 use onetrip_storage::{Disk, Staged, StorageError};
@@ -48,7 +50,6 @@ pub struct Filling {
     /// That of the earlier sources' cells, until the present source is known to share it.
     unchecked: Option<Origin>,
     state: Option<Bytes>,
-    tokens: SavedTokens,
 }
 
 impl Filling {
@@ -67,8 +68,7 @@ impl Filling {
     }
 
     fn with(cells: Staged, note: CopyNote) -> Filling {
-        let tokens = SavedTokens::new(rand::random());
-        Filling { cells, note, origin: None, unchecked: None, state: None, tokens }
+        Filling { cells, note, origin: None, unchecked: None, state: None }
     }
 
     /// False if some of its cells are of a history that nobody has named.
@@ -87,7 +87,12 @@ impl Filling {
 
     /// Drops all that its position does not cover, since the next source will not put that right.
     pub fn prepare_to_resume(&mut self) -> Result<(), StorageError> {
-        (self.state, self.tokens) = (None, SavedTokens::new(rand::random()));
+        self.state = None;
+        // The next source cannot tell which packs of tokens have changed.
+        if self.note.position.next[..] > *PACK_CELLS.0 {
+            self.note.position.next = PACK_CELLS.0.into();
+            self.save_note()?;
+        }
         self.unchecked = self.origin;
         self.cells.retain(KEYS.0..&self.note.position.next)
     }
@@ -118,7 +123,6 @@ impl Filling {
                     self.check_origin(&codec::decode(state)?)?;
                     self.state = Some(Bytes::copy_from_slice(state));
                 }
-                cells.iter().for_each(|(name, value)| self.tokens.note(name, value));
                 self.cells.write(cells)?;
             }
             Part::Begin(_) | Part::End(_) => bail!("its parts are out of order"),
@@ -146,14 +150,17 @@ impl Filling {
     }
 
     /// Call after the last part. Returns the state cell, and the tokens among the cells.
-    pub fn finish(&mut self) -> Result<(Bytes, SavedTokens)> {
+    pub fn finish(&mut self, disk: &Disk) -> Result<(Bytes, SavedTokens)> {
         let state = self.state.take().context("it has no state cell")?;
         let index = codec::decode::<State>(&state)?.index;
         ensure!(
             [self.note.position.index, self.note.newest_index] == [index; 2],
             "its cells are not all of one moment"
         );
-        Ok((state, std::mem::take(&mut self.tokens)))
+        let view = disk.view(self.cells.id());
+        view.allow_disk_reads(true);
+        let tokens = SavedTokens::read_beside(Some(&state), &view, rand::random());
+        Ok((state, tokens))
     }
 }
 

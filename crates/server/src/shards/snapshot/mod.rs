@@ -40,8 +40,8 @@ use serde::{Deserialize, Serialize};
 pub use self::offer::send;
 use super::host::Host;
 
-/// The first name among users' keys, and the first after them. Those are nearly all of a shard, and
-/// only they are copied in steps, since the log names every one that changes.
+/// The first name among users' keys, and the first after them. All that grows with the data is from
+/// the former on, and is copied in steps.
 const KEYS: (&[u8], &[u8]) = (&[TAGS], &[TAGS + 1]);
 /// A third of a share, as for the store's own threads.
 const NICER_BY: i32 = 5;
@@ -86,7 +86,7 @@ pub struct Request {
 /// How far a copy has got.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Position {
-    /// The receiver has the [`KEYS`] before this name.
+    /// The receiver has the cells from the first of the [`KEYS`] until this name.
     pub next: Vec<u8>,
     /// Those that no later entry has changed are right.
     pub index: Index,
@@ -103,7 +103,7 @@ pub enum Part {
     Deleted,
     /// Those were all of them.
     Advanced,
-    /// The next of the [`KEYS`].
+    /// The next of the cells that are copied in steps.
     Keys,
     /// The next of the other cells, which come last and are all of one moment. Before those, a
     /// state cell alone names the history of the keys that follow it.

@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use onetrip_commands::token::{PACK_CELLS, pack_cell};
 use onetrip_protocol::ids::Index;
 use onetrip_protocol::lineage::Lineage;
 use onetrip_protocol::state::{STATE_CELL, State};
+use onetrip_protocol::tokens::Periods;
+use onetrip_protocol::version::Version;
 use onetrip_protocol::{codec, entry};
 use onetrip_storage::{CellsId, Frozen, LogPage};
 use onetrip_transport::Stream;
@@ -41,9 +44,10 @@ pub async fn serve(host: Arc<Host>, request: Request, stream: Stream) {
 async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usize> {
     let mut moment = Moment::wait_for(host, &request).await?;
     let outlet = Outlet::new(host, request.to, stream);
-    let mut source = Source { host, request: &request, outlet, hasher: Box::new(Xxh3::new()) };
+    let mut source =
+        Source { host, request: &request, outlet, hasher: Box::new(Xxh3::new()), grown_bytes: 0 };
     let mut position = match request.resume.clone() {
-        Some(position) if source.send_changes(&position, &moment).await? => {
+        Some(position) if source.send_changes(&position, &moment, []).await? => {
             Position { index: moment.index, ..position }
         }
         _ => {
@@ -53,16 +57,18 @@ async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usiz
         }
     };
 
+    // A receiver of 0.4.0 looks for packs of tokens only among the cells that come last.
+    let steps_end = (!host.disk.version().has(Version::V0_5)).then_some(PACK_CELLS.0);
     let mut step_began = Instant::now();
-    while source.send_piece(Part::Keys, &moment, &mut position.next, Some(KEYS.1)).await? {
+    while source.send_piece(Part::Keys, &moment, &mut position.next, steps_end).await? {
         if step_began.elapsed() < STEP_TIME {
             continue;
         }
         let newer = Moment::wait_for(host, &request).await?;
-        if source.send_changes(&position, &newer).await? {
+        if source.send_changes(&position, &newer, newer.packs_changed_since(&moment)).await? {
             newer.frozen.replace(&mut moment.frozen);
             (moment.cells, moment.index, position.index) = (newer.cells, newer.index, newer.index);
-            moment.lineage = newer.lineage;
+            (moment.lineage, moment.tokens) = (newer.lineage, newer.tokens);
         } else {
             // The earlier moment is still good, but holds on to all that has been overwritten
             // since.
@@ -70,7 +76,9 @@ async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usiz
         }
         step_began = Instant::now();
     }
-    for (from, until) in [(&[][..], Some(KEYS.0)), (KEYS.1, None)] {
+    for (from, until) in
+        [(&[][..], Some(KEYS.0))].into_iter().chain(steps_end.map(|end| (end, None)))
+    {
         let mut next = from.to_vec();
         while source.send_piece(Part::Others, &moment, &mut next, until).await? {}
     }
@@ -90,9 +98,16 @@ struct Moment {
     frozen: Frozen,
     index: Index,
     lineage: Lineage,
+    tokens: Periods,
 }
 
 impl Moment {
+    /// Their numbers. The log does not name packs, but they are filled and dropped in order.
+    fn packs_changed_since(&self, earlier: &Moment) -> impl Iterator<Item = u64> + use<> {
+        let (then, now) = (&earlier.tokens, &self.tokens);
+        (then.first_pack..now.first_pack).chain(then.open_pack..=now.open_pack)
+    }
+
     /// The newest cells, once they are new enough and have the receiver as a member.
     async fn wait_for(host: &Host, request: &Request) -> Result<Moment> {
         let began = Instant::now();
@@ -103,9 +118,9 @@ impl Moment {
             host.disk.freeze(cells, |frozen| drop(tell.send(frozen)));
             let frozen = frozen.await?;
             let state = frozen.get(STATE_CELL)?.context("this replica has no cells")?;
-            let State { index, members, lineage, .. } = codec::decode(&state)?;
+            let State { index, members, lineage, tokens, .. } = codec::decode(&state)?;
             if index >= request.least_index && members.contains(request.to) {
-                return Ok(Moment { cells, frozen, index, lineage });
+                return Ok(Moment { cells, frozen, index, lineage, tokens });
             }
             ensure!(began.elapsed() < STORE_LAG, "this replica is too far behind");
             sleep(Duration::from_millis(20)).await;
@@ -118,6 +133,9 @@ struct Source<'a> {
     request: &'a Request,
     outlet: Outlet<'a>,
     hasher: Box<Xxh3>,
+    /// What the last step added to the indexes and packs that are yet to be sent. They grow at their
+    /// ends, so that much is sent as changes are, or the copy might never catch up.
+    grown_bytes: usize,
 }
 
 /// A message to which cells may be added.
@@ -140,6 +158,11 @@ impl Source<'_> {
         Ok(self.outlet.send(&message.bytes).await?)
     }
 
+    async fn send_unthrottled(&mut self, message: Chunk) -> Result<()> {
+        self.hasher.update(&message.bytes);
+        Ok(self.outlet.send_changes(&message.bytes).await?)
+    }
+
     /// Sends some cells from `next` on and short of `until`, and moves `next` past them. False if
     /// those were the last.
     async fn send_piece(
@@ -160,15 +183,26 @@ impl Source<'_> {
         })?;
         if piece.cells > 0 {
             *next = name_after(&last);
-            self.send(piece).await?;
+            if self.grown_bytes > 0 {
+                self.grown_bytes = self.grown_bytes.saturating_sub(piece.bytes.len());
+                self.send_unthrottled(piece).await?;
+            } else {
+                self.send(piece).await?;
+            }
         }
         Ok(more.is_some_and(|name| is_wanted(&name)))
     }
 
     /// Brings what the receiver has from `position` up to `moment`. False, with nothing sent, if
     /// the log cannot tell what has changed.
-    async fn send_changes(&mut self, position: &Position, moment: &Moment) -> Result<bool> {
-        let Some(names) = self.changed_names(position, moment)? else { return Ok(false) };
+    async fn send_changes(
+        &mut self,
+        position: &Position,
+        moment: &Moment,
+        packs: impl IntoIterator<Item = u64>,
+    ) -> Result<bool> {
+        let Some(mut names) = self.changed_names(position, moment)? else { return Ok(false) };
+        names.extend(packs.into_iter().map(pack_cell).filter(|name| *name < position.next));
         self.send(history_of(moment.index, &moment.lineage)).await?;
         self.send(message(Part::Advancing(moment.index))).await?;
         let mut names = names.into_iter().peekable();
@@ -184,27 +218,31 @@ impl Source<'_> {
                 }
             }
             for piece in [changed, deleted] {
-                self.hasher.update(&piece.bytes);
-                self.outlet.send_changes(&piece.bytes).await?;
+                self.send_unthrottled(piece).await?;
             }
         }
         self.send(message(Part::Advanced)).await?;
         Ok(true)
     }
 
-    /// The keys before `position` that the entries after it, and up to `moment`, have written.
+    /// The cells before `position` that the entries after it, and up to `moment`, have written.
     fn changed_names(
-        &self,
+        &mut self,
         position: &Position,
         moment: &Moment,
     ) -> Result<Option<BTreeSet<Vec<u8>>>> {
         ensure!(position.index <= moment.index, "this replica is behind the copy");
         let (mut names, mut bytes, mut from) = (BTreeSet::new(), 0, position.index + 1);
         let (replica, sent) = ((self.request.shard, moment.cells), KEYS.0..&position.next[..]);
+        let mut grown_bytes = 0;
         while from <= moment.index {
             let page = self.host.disk.read_log(replica, (from, moment.index + 1), 1 << 20)?;
             let LogPage::Entries(entries) = page else { return Ok(None) };
-            for (name, _) in entries.iter().flat_map(|it| entry::effects(entry::data_of(it))) {
+            grown_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+            for (name, value) in entries.iter().flat_map(|it| entry::effects(entry::data_of(it))) {
+                if name < sent.end {
+                    grown_bytes -= name.len() + value.map_or(0, <[u8]>::len);
+                }
                 if sent.contains(&name) && names.insert(name.to_vec()) {
                     bytes += name.len() + NAME_OVERHEAD_BYTES;
                 }
@@ -214,6 +252,7 @@ impl Source<'_> {
             }
             from += entries.len() as Index;
         }
+        self.grown_bytes = if sent.end > KEYS.1 { grown_bytes } else { 0 };
         Ok(Some(names))
     }
 }
