@@ -6,15 +6,17 @@ O1811 in [bugs/](bugs/) came from writers that each spent the same reserve.
 ## What is built
 
 `Space`, in `storage/src/space.rs`, is the account. The unclaimed room is what the file system calls
-free at that moment, less the write buffers, the claims since the last look, and the reservations of
-work that is under way.
+free at that moment, less the write buffers, the entries that are yet to be stored, the claims since
+the last look, and the reservations of work that is under way.
 
 | Writer | What it asks | If there is no room |
 |---|---|---|
-| A client's write, a script's source, a restore | `Command::may_grow`, in the driver | TRYAGAIN |
-| A job | `Surroundings::has_full_disks`, before each step | TRYAGAIN |
+| A client's write, a script's source | `growth::of_request`, in the driver | TRYAGAIN |
+| A restore, or the stored reply of `KEYS` | The gateway's `Spender`, which leaves 3/8 of the reserve | It waits, or is not stored |
+| A long reply under a token | The leader's `Spender`, which leaves the same, or less for a pop | TRYAGAIN |
+| A job | `Surroundings::full_disks`, before each step | TRYAGAIN |
 | A copy of a shard | A claim for each chunk, which leaves 9/16 of the reserve | It is given up, and pauses |
-| The log | A claim for each batch, which leaves 3/16 of the reserve or 256 MiB, and half of that if a queued change gives space back | It waits |
+| The log | A claim for each batch, which leaves 3/16 of the reserve or 256 MiB. Past that it takes a quarter of what is left at most | It waits, and gives up old entries |
 | Apply batches and flushes | Whether the write buffers fit | They wait |
 | A compaction | Three quarters of the unclaimed room, and it reserves its inputs' size | It is put off |
 | A sweep | A third of the unclaimed room, which it reserves | Its step shrinks |
@@ -22,31 +24,20 @@ work that is under way.
 
 Putting a popped element back is exempt from the driver's check, since a refusal would lose it.
 
+A nearly full node tells the others what it can spare, ten times a second. A mere flag would come too
+late, since a pipeline can store tens of megabytes between two messages. So each spender takes only
+its share of a quarter of that room in a second, and the room falls ever more slowly to nothing.
+
 ## What remains
 
-First comes [the stall after a rollback](bugs/H1800-rollback-fills-the-disk.md#what-is-still-open):
-the account misses entries that are logged and not yet queued for the store. The rest follows.
-
-1. **A restore should check for room before it clears anything.** One that cannot fit now fails with
-   the gates shut, and must be run again on larger disks. Each node's report needs its free bytes.
-2. **A pipeline that reads values and removes is refused** under a token. The leader could instead
-   judge the size of the reply, and refuse only large ones.
-3. **Pops and GETDEL under tokens store what they take** until the token ends. Enough of them bring
-   a majority to its last stop, where reads and deletions wait for the operator. A second message,
-   for a disk that is running out, would let gateways refuse them before that.
-4. **A node that was held, and is needed again, catches up until its last stop.** It stays alive,
-   but its shards then lack a majority. The changes that give up entries or a replica wait behind
-   the queued saves, which may not fit in the margin of a disk of a few hundred MiB. They could
-   overtake, if the log claimed its room before it built a batch. raft-engine's
-   `must_purge_all_stale` is no way out, since it drops tombstones.
-5. **Nodes that share a disk do not see each other's reservations.** A running compaction can still
-   meet a full disk, which ends the node. RocksDB can resume after that error, and the alarm could
-   leave it to do so.
-6. **A copy does not know its size in advance,** so one that cannot fit is tried for ever. The
+1. **A node that was held, and is needed again, catches up until its last stop.** It stays alive,
+   but its shards then lack a majority. If the data that it missed does not fit, nothing can help.
+2. **Nodes that share a disk do not see each other's reservations.** A running compaction can still
+   meet a full disk, which ends the node.
+3. **A copy does not know its size in advance,** so one that cannot fit is tried for ever. The
    source could tell it, and `node remove` and `shard move` could refuse.
-7. **Deleting less than a fifth may give no room back.** While shards are full, a sweep could begin
-   with less garbage.
-8. **A store that is overwritten evenly can grow to 2.4 times its data** on a machine with no idle
-   core. See [garbage.md](garbage.md). It then refuses writes early.
-9. **The repository has no test on a real small disk.** Its tests fake the free space, so sweeps,
-   compactions and restores at the limit were checked only by outside scripts, on 400 to 800 MiB.
+4. **A restore reserves nothing.** Other programs can take its room after the check, and with
+   `--match` so can clients.
+5. **The reply of a read across shards counts as 128 KiB,** whatever its size.
+6. **The repository has no test on a real small disk.** Its tests fake the free space, so sweeps,
+   compactions and restores at the limit were checked only by outside scripts, on 200 to 800 MiB.

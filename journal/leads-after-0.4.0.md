@@ -31,7 +31,6 @@ Second readers found that these are not as strict as before.
 
 - The simulator's operator empties a waiting old disk where the run used to fail, since seed 375.
   It also names running nodes as lost, which the real command refuses.
-- Two tests of full disks were given more room: see [O1851](bugs/O1851-full-disks-refuse-too-much.md).
 - `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
   forms now, so it could use the default again.
 

@@ -26,25 +26,19 @@ kept as spares. Both copies now reserve their room, and the spares go between th
 repository fills a real disk, since that needs a mount. The outside script that showed the bug was
 rerun.
 
+## The stall that remained
+
+No node exited after that, but in three runs of six a node stayed stalled at 99% full. Its log had
+grown to four times its bound for a follower that was held, and the store lagged 55 MB behind it.
+The account forgot those entries, so the store used the log's margin, and the log could no longer
+save the change that gives its entries up. Four changes mend that:
+
+1. Entries keep their room until they are stored (`entries_keep_their_room_until_they_are_stored`).
+2. The log that is kept for others is given up as soon as the disk is within its reserve.
+3. A log that waits still gives up old entries
+   (`a_log_that_waits_gives_up_old_entries_but_none_that_are_held`).
+4. If the backup needs the cleared data's space, the tool has the nodes compact before it writes.
+
 ## The cost
 
-A restore pauses while the disks are nearly full. One that cannot fit is still found out only after
-the clearing.
-
-## What is still open
-
-No node exited in seven runs with the whole fix. But six of those were looked at again after 70 s,
-and in three a node was still stalled at 99% full. In one, two nodes of three were, and reads failed.
-
-One such node was traced. While the disk had room, its log grew to 200 MB against a bound of 50 MB,
-probably because it was kept for a follower that was held. The store lagged about 55 MB behind the
-log. The account forgets a claim at the next look, and sees the data again only once it is queued
-for the store. So the store used the log's margin, down to 2 MB, and the log could no longer save
-the change that gives its entries up.
-
-Three steps should mend it, and none has been tried:
-
-1. Keep the log's claim until its entries have been applied or dropped.
-2. Give up the log that is kept for others as soon as the unclaimed room is within the reserve,
-   and not only with the next flush.
-3. Let a change that gives entries up overtake the queued saves.
+A restore pauses for that compaction, and slows down while the disks are nearly full.

@@ -11,7 +11,8 @@ A token is stored with its whole reply, and `may_grow` looked only at whether a 
 
 ## The fix
 
-Under a token, a read grows unless its reply is known to be short.
+At first every such read was refused. Since [O1851](O1851-full-disks-refuse-too-much.md), its reply
+is judged by its size.
 
 ## The test
 
@@ -19,4 +20,4 @@ Under a token, a read grows unless its reply is known to be short.
 
 ## The cost
 
-Such a pipeline is refused on a full shard, though each of its commands would be served alone.
+Such a pipeline is refused once its replies no longer fit.

@@ -1,21 +1,24 @@
-# H2102: batches of KEYS fill nearly full disks
+# H2102: Batches of KEYS fill nearly full disks
 
-This bug is open. Release 0.4.0 does not have it.
+## How it showed
 
-## How it shows
-
-A second test of the fixes for full disks found it. With 31 MiB free on each disk, seven or eight
-batches of `KEYS` and `DBSIZE` stalled all three nodes. `GET` and `DEL` still failed 30 s later.
+A second test of the fixes for full disks. With 31 MiB free on each disk, seven or eight batches of
+`KEYS` and `DBSIZE` stalled all three nodes.
 
 ## The cause
 
-Such a read stores its whole reply under a token if more of its batch follows
-(`Place::first_reply`), and `Command::may_grow` lets that write through.
+Such a read stores its whole reply under a token if more of its batch follows, and that write did
+not count as growth.
 
-## What might fix it
+## The fix
 
-Count a stored reply of more than a few bytes as growth.
+The gateway claims the reply's room from [what can be spared](../full-disks.md). Without it, the
+reply is treated like one that is too large to keep.
 
 ## The test
 
-`known-issues/slow/H2102-kept-scans-fill-the-disks.py`, which is expected to fail.
+`a_full_shard_serves_moves_and_the_reads_under_tokens_that_fit`.
+
+## The cost
+
+The repeat of such a read gets an error, if its first reply was lost.

@@ -1,21 +1,24 @@
 # H2103: `restore --match` closes a tag that it cannot write
 
-This bug is open. Release 0.4.0 finished the same restore, and we have not traced why.
+## How it showed
 
-## How it shows
-
-A second test of the fixes for full disks found it. The disks became nearly full halfway through a
-tag, and the command still waited after 80 s. Reads and deletions of the tag failed meanwhile, as
-did `KEYS`, `FLUSHDB` and backups.
+A second test of the fixes for full disks. The disks became nearly full halfway through a tag, which
+stayed closed, so that `KEYS`, `FLUSHDB` and backups failed too.
 
 ## The cause
 
-The tag is closed without asking for room, and its writes are then refused.
+The tag was closed without asking for its room, and its writes were then refused.
 
-## What might fix it
+## The fix
 
-Ask for the tag's room before closing it, or let the writes to a closed tag finish.
+The tool checks that the tag fits before it closes it, and the writes to a closed tag may use [the
+room that can be spared](../full-disks.md).
 
 ## The test
 
-`known-issues/slow/H2103-match-closes-a-tag-that-it-cannot-write.py`, which is expected to fail.
+`a_restore_on_nearly_full_disks_either_ends_or_changes_nothing`.
+
+## The cost
+
+The tag must fit beside its old keys, uncompressed. So the case that showed the bug is now refused,
+though 0.4.0 got through it.

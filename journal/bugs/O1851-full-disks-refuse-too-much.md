@@ -1,24 +1,30 @@
-# O1851: nearly full disks refuse requests that fit
+# O1851: Nearly full disks refuse requests that fit
 
-This bug is open, and came with [the account of the room](../full-disks.md).
+## How it showed
 
-## How it shows
-
-A test of the fixes for full disks found `BLMOVE` and a one-byte `ONCE token GET` refused. With 5
-MiB free, a `DEL` got `UNKNOWN` and a read got `TRYAGAIN`. A second test found batches of reads
-refused. 0.4.0 served all of these.
+Tests of the fixes for full disks found `BLMOVE`, a one-byte `ONCE token GET` and batches of reads
+refused. With 5 MiB free, a `DEL` got `UNKNOWN`. 0.4.0 served all of these.
 
 ## The cause
 
-Moves that block, and reads under tokens, count as growth. The log's last stop is above 5 MiB. Two
-tests in `crates/lab/tests/cluster/full_disks.rs` required deletions with less room than that. They
-were given more room along with the fix, and so are weaker than they were.
+Gateways judged a token's reply by its verb, and the log's last stop was absolute. The account also
+took a write buffer's filter, of up to 4 MiB, for data.
 
-## What might fix it
+## The fix
 
-List the blocking moves as not growing, judge a read by its reply's size, and lower the last stop.
-Then give those tests their former sizes.
+The leader judges a reply by its size. Past its last stop, the log may take a small part of what is
+left, and may always fill the blocks that its file has already. See [the design](../full-disks.md).
 
 ## The test
 
-The four programs `known-issues/slow/O1851-*`, which are expected to fail.
+`a_full_shard_serves_moves_and_the_reads_under_tokens_that_fit`, and the leader's
+`full_disks_refuse_only_a_new_token_with_a_large_reply_and_never_by_the_fast_path`. The two cluster
+tests that had been given more room have their former sizes, 0 and 5 MiB. The first of them requires
+a small `DEL` to be served with nothing free, and
+`a_node_with_no_room_left_waits_for_some_though_its_shards_need_it` required it to wait. That one
+now sends a `DEL` that cannot fit.
+
+## The cost
+
+A file system that copies on write may fail a write to blocks that a file has, once it is wholly
+full. The node then exits, as in 0.4.0.

@@ -82,7 +82,8 @@ fn a_rebuild_sends_each_snapshot_once_however_much_is_logged_meanwhile() {
     cluster.assert_settles();
 }
 
-/// The index of expiries and the tokens each take 10 s to copy, in which more is logged than is kept.
+/// The index of expiries and the tokens each take 10 s to copy, in which more is logged than is
+/// kept.
 #[test]
 fn a_rebuild_of_expiring_keys_and_tokens_ends_though_little_log_is_kept() {
     let (disks, cluster) = small_disks_and(|options| {

@@ -133,8 +133,8 @@ struct Source<'a> {
     request: &'a Request,
     outlet: Outlet<'a>,
     hasher: Box<Xxh3>,
-    /// What the last step added to the indexes and packs that are yet to be sent. They grow at their
-    /// ends, so that much is sent as changes are, or the copy might never catch up.
+    /// What the last step added to the indexes and packs that are yet to be sent. They grow at
+    /// their ends, so that much is sent as changes are, or the copy might never catch up.
     grown_bytes: usize,
 }
 
