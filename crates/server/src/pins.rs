@@ -35,6 +35,7 @@ fn pins_node_messages() {
     pins.sent::<backup::changes::ChangesPage>("backup::ChangesPage");
     pins.sent::<backup::Begun>("backup::Begun");
     pins.sent::<backup::Readiness>("backup::Readiness");
+    pins.sent::<backup::room::Rooms>("backup::Rooms");
     pins.check();
 }
 

@@ -110,7 +110,6 @@ impl Question {
             Question::TrustDiskOf { .. } => Version::V0_5,
             Question::Backup(BackupQuestion::LogMarkerForCursor { .. }) => Version::V0_5,
             Question::UsesLibrariesOlderThan(_) | Question::KeepScript(_) => Version::V0_5,
-            Question::UsesLibrariesOlderThan(_) => Version::V0_5,
             Question::Capacity { .. } => Version::V0_5,
             _ => Version::V0_4,
         }
