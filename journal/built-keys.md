@@ -74,5 +74,5 @@ the tags was charged for each key, so each run drew another number. That check i
 is free.
 
 Two limits remain. A long script runs once for each key, so 255 keys took 4.5 s, and one that names
-a key after the microsecond of `TIME` meets the limit. And such a script [joins no
+a key after the microsecond of `TIME` meets the limit. And such a script [joined no
 batch](bugs/H900-some-commands-join-no-batch.md).

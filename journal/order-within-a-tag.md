@@ -87,7 +87,7 @@ of one tag, in every pair of eleven kinds, and compared the two releases. There 
 |---|---|---|
 | Writes between reads across shards | A read without locks takes no write along. | Reads between two writes take locks, and the attempt takes both kinds. |
 | A few commands for each key, then the next key | An attempt left out a job that shared a key with it, trusting that key to be hot. | It leaves such a job out only if one of its keys is busy. |
-| WATCH between commands across shards | No decision can run a WATCH. | [Open](bugs/H900-some-commands-join-no-batch.md). |
+| WATCH between commands across shards | No decision can run a WATCH. | [Now one can](bugs/H900-some-commands-join-no-batch.md). |
 
 In the simulator, 300 commands of the first kind were refused from the 58th on, and the first fix
 alone had them answered in 0.7 s. Of 450 of the second kind only 81 were answered with the first

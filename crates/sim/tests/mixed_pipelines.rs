@@ -32,8 +32,11 @@ fn pipeline(lines: &[&str], gap_us: u64) -> Vec<Reply> {
         let (member, line) = (ticket / lines.len(), lines[ticket % lines.len()]);
         let line = line.replace('#', &member.to_string()).replace('+', &(member + 1).to_string());
         let moment = Moment { now_ms: world.gateway_clock_ms(2), seed: 0 };
-        let command = Command::parse(&Vec::from_iter(line.split(' ')), moment).unwrap();
-        world.submit(2, 0, command, ticket);
+        let command = match line.strip_prefix("WATCH ") {
+            Some(key) => Command::watch(key.as_bytes(), moment),
+            None => Command::parse(&Vec::from_iter(line.split(' ')), moment),
+        };
+        world.submit(2, 0, command.unwrap(), ticket);
     }
     let end_us = world.env.now_us + 20_000_000;
     run_until(&mut world, end_us);
@@ -86,10 +89,68 @@ fn trades_between_reads_across_shards() {
     assert_each_member_gets(&lines, &[Reply::OK, Reply::Int(1), Reply::Int(2)]);
 }
 
-/// A known issue: such a script joins no batch.
 #[test]
-#[should_panic(expected = "in time")]
 fn scripts_that_build_keys_between_trades() {
     let lines = ["MSET {g}# 1 {p#} 1", "EVAL return(redis.call('INCR','{g}#')) 1 {g}"];
     assert_each_member_gets(&lines, &[Reply::OK, Reply::Int(2)]);
+}
+
+#[test]
+fn scripts_that_number_their_keys_between_trades_of_a_busy_key() {
+    let script = "EVAL return(redis.call('INCR','{g}n'..redis.call('INCR',KEYS[1]))) 1";
+    for trade in ["MSET {g}gold 1 {p#} 1", "MSET {g} # {p#} 1", "MSET {g}# 1 {bank} 1"] {
+        assert_each_member_gets(&[trade, &format!("{script} {{g}}")], &[Reply::OK, Reply::Int(1)]);
+    }
+}
+
+#[test]
+fn writes_between_trades_of_the_same_two_keys() {
+    for write in ["SET {g} 1", "SET {bank} 1"] {
+        for trade in ["MSET {g} 2 {bank} 2", "MSET {g} 2 {p#} 2"] {
+            assert_each_member_gets(&[write, trade], &[Reply::OK, Reply::OK]);
+        }
+    }
+}
+
+#[test]
+fn watches_between_trades_get_a_new_mark_after_each_change_and_only_then() {
+    for key in ["{g}", "{g}#", "{p#}"] {
+        let (watch, trade) = (format!("WATCH {key}"), "MSET {g} 1 {g}# 1 {p#} 1");
+        let lines = [&watch, "MSET {g}other 1 {p#}other 1", &watch, trade, &watch];
+        for gap_us in [0, 20_000] {
+            for replies in pipeline(&lines, gap_us).chunks(lines.len()) {
+                assert!(replies[0] == replies[2] && replies[2] != replies[4], "{key}: {replies:?}");
+            }
+        }
+    }
+}
+
+/// A known issue: no attempt can foresee such a key.
+#[test]
+#[should_panic(expected = "in time")]
+fn scripts_that_name_keys_after_the_time_between_trades() {
+    let script = "EVAL return(redis.call('SET','{g}'..redis.call('TIME')[2],1)) 1 {g}";
+    assert_each_member_gets(&["MSET {g}# 1 {p#} 1", script], &[Reply::OK, Reply::OK]);
+}
+
+#[test]
+fn watches_and_guessed_keys_change_no_reply() {
+    // The script's key depends on a built key's value, so some guesses are wrong.
+    let script = "EVAL return(redis.call('RPUSH','{g}l'..redis.call('INCR','{g}n')%3,#)) 1 {g}";
+    let lines = [
+        "HINCRBY {g}bag f# 2",
+        "MSET {g}name a# {bank} #",
+        script,
+        "WATCH {g}bag",
+        "WATCH {g}name",
+        "WATCH {g}l1",
+        "LMOVE {g}l1 {bank}log LEFT RIGHT",
+        "HLEN {g}bag",
+        "MGET {g}name {g}n {bank}",
+    ];
+    let [together, one_by_one] = [0, 500_000].map(|gap_us| {
+        let replies = pipeline(&lines, gap_us).into_iter().zip(lines.iter().cycle());
+        Vec::from_iter(replies.filter(|(_, line)| !line.starts_with("WATCH")))
+    });
+    assert_eq!(together, one_by_one);
 }

@@ -14,14 +14,15 @@ use super::stand_in::StandIn;
 use super::trial::Trial;
 use super::{
     AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, ShardLock, StepReply, Stop,
-    Wanted, earliest_stamp_ms, encode, horizon, is_record, is_too_long, lock, require,
+    Wanted, built_keys, earliest_stamp_ms, encode, hash, horizon, is_record, is_too_long, is_watch,
+    lock, require,
 };
 use crate::awaited::{AwaitedSlot, Overtaken};
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
 use crate::program::Program;
-use crate::{Command, Key, Reply, blocking, executor, late, limits};
+use crate::{Command, Key, Reply, Version, blocking, executor, late, limits};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
@@ -144,7 +145,8 @@ impl<'a> Run<'a> {
         }
         slots.sort_by_key(|slot| slot.key);
         require(slots.is_sorted_by(|left, right| left.key < right.key))?;
-        let (replies, missing) = self.run_requests(requests, &mut slots, &stand_ins, false, lua)?;
+        let (replies, missing) =
+            self.run_requests(requests, &mut slots, &stand_ins, Some(id), lua)?;
 
         let is_staged = !receipts.is_empty();
         require(!is_staged || !is_too_long(id, own_keys))?;
@@ -185,14 +187,14 @@ impl<'a> Run<'a> {
     /// Stops before the first request that lacks something, or when the batch has done enough for
     /// one step.
     ///
-    /// With `looks_ahead`, which is for reads, what the later ones lack is added too. Otherwise a
+    /// With no `decision`, which is for reads, what the later ones lack is added too. Otherwise a
     /// pipeline would learn it at one request a round trip.
     pub(super) fn run_requests(
         &self,
         requests: &[Command],
         slots: &mut [Slot],
         stand_ins: &[StandIn],
-        looks_ahead: bool,
+        decision: Option<&AttemptId>,
         lua: &mut Interpreter,
     ) -> Result<(Vec<Bytes>, Option<Wanted>), Stop> {
         let (mut replies, mut missing, mut steps, mut bytes) = (Vec::new(), None, 0, 0);
@@ -208,6 +210,14 @@ impl<'a> Run<'a> {
             if ShardLock::is_flush_all(request) {
                 indexes.into_iter().for_each(|index| slots[index].changed = true);
                 replies.push(Reply::OK.encode());
+                continue;
+            }
+            if let (true, Some(id), &[index]) = (is_watch(request), decision, &indexes[..]) {
+                let (client, seq) = (hash(id.0.as_bytes()), replies.len() as u64);
+                let writer = Version { client, born_ms: id.born_ms(), seq };
+                replies.push(executor::watch(&mut slots[index], writer).encode());
+                // The mark must go back to a locked key's shard.
+                slots[index].changed = true;
                 continue;
             }
             let program = Program::decode(&request.program).ok_or(Stop::Malformed)?;
@@ -228,7 +238,13 @@ impl<'a> Run<'a> {
             (steps, bytes) = (steps + trial.steps, bytes + trial.bytes);
             // A request that builds a key is within one shard, and was here only to stay behind
             // others. Once they are done, its client sends it as a plain command.
-            if trial.has_unnamed_key || missing.is_some() && !looks_ahead {
+            let has_built_a_key = trial.unnamed_key.is_some();
+            if has_built_a_key && decision.is_some() && program.is_of_0_5 {
+                let rest = &requests[replies.len()..requests.len().min(STEP_BATCH)];
+                let built = built_keys::foresee(rest, slots, stand_ins, self.date.now_ms, lua);
+                missing = Some(built).filter(|it| !it.keys_built_by(0).is_empty());
+            }
+            if has_built_a_key || missing.is_some() && decision.is_some() {
                 break;
             }
             match self.overtaken_by(&program, (&originals, &copies)) {
@@ -242,9 +258,7 @@ impl<'a> Run<'a> {
                 Some(_) if !replies.is_empty() => break,
                 overtaken => self.overtaken.set(overtaken),
             }
-            // Decoding it and copying its keys' edits were work too.
-            let copied: usize = copies.iter().map(|copy| copy.edits.len()).sum();
-            steps += request.program.len() / 2 + copied * cost::CELL_VISITED;
+            steps += steps_of_copying(request, &copies);
             indexes.into_iter().zip(copies).for_each(|(index, copy)| slots[index] = copy);
             replies.extend(missing.is_none().then_some(reply));
         }
@@ -286,6 +300,12 @@ impl<'a> Run<'a> {
         }
         Ok(StepReply::Done)
     }
+}
+
+/// Decoding a request and copying its keys' edits are work too.
+pub(super) fn steps_of_copying(request: &Command, copies: &[Slot]) -> usize {
+    let copied: usize = copies.iter().map(|copy| copy.edits.len()).sum();
+    request.program.len() / 2 + copied * cost::CELL_VISITED
 }
 
 #[test]

@@ -20,6 +20,7 @@
 //! answer that this did not happen.
 
 mod beneath;
+mod built_keys;
 mod carried;
 mod decide;
 mod encoding;
@@ -312,6 +313,11 @@ pub fn too_large() -> Reply {
 pub fn can_run(request: &Command) -> bool {
     matches!(request.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
         || ShardLock::is_flush_all(request)
+}
+
+/// A decision can run a WATCH too, but not one of release 0.4.0.
+pub fn is_watch(request: &Command) -> bool {
+    request.program.first() == Some(&kind::WATCH)
 }
 
 /// The earliest [stamp](crate::late) of those requests whose tokens are `here`.

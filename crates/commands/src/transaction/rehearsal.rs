@@ -48,7 +48,7 @@ const STEPS_PER_MEMBER: usize = 500;
 pub struct Rehearsal {
     pub(super) key: Key,
     /// A hash of the request, by which a better guess replaces a worse one.
-    request: u64,
+    pub(super) request: u64,
     /// For each call: its seed, its verb, and its arguments after the key.
     calls: Bytes,
 }
@@ -99,6 +99,12 @@ impl Calls {
 }
 
 impl Rehearsal {
+    /// One that says only that a request builds the key. It goes by the request's position and not
+    /// its hash, since equal requests may build different keys. No shard is ever given it.
+    pub(super) fn of_built(key: Key, position: usize) -> Rehearsal {
+        Rehearsal { key, request: position as u64, calls: Bytes::new() }
+    }
+
     /// What can be told from the request's text.
     pub fn guess(program: &Program, request: &[u8]) -> Vec<Rehearsal> {
         let mut by_key: BTreeMap<&[u8], Calls> = BTreeMap::new();

@@ -167,7 +167,7 @@ impl Run<'_> {
             carried_waiters: Default::default(),
             ..*self
         };
-        let (replies, missing) = then.run_requests(requests, &mut slots, &stand_ins, true, lua)?;
+        let (replies, missing) = then.run_requests(requests, &mut slots, &stand_ins, None, lua)?;
         Ok(StepReply::Evaluated { replies, missing, at })
     }
 }

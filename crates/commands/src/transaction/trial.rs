@@ -13,7 +13,7 @@ use crate::lua::Interpreter;
 use crate::meter::Meter;
 use crate::ops::Scope;
 use crate::program::{Call, Program};
-use crate::{limits, request};
+use crate::{Key, limits, request};
 
 /// Both of the numbers that TIME answers are others this much later.
 const LATER_MS: u64 = 1_001;
@@ -45,8 +45,8 @@ pub struct Trial<'t, 'a, 'p> {
     told_ms: Option<u64>,
     /// Whether TTL, PTTL or a time to live went by the date in it.
     has_caught_up: bool,
-    /// A script has built a key that the request does not name.
-    pub has_unnamed_key: bool,
+    /// A key that a script has built, and that the request does not name.
+    pub unnamed_key: Option<Key>,
     /// What all its runs have taken, and have written and answered.
     pub steps: usize,
     pub bytes: usize,
@@ -71,7 +71,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             fixed_time_ms,
             told_ms,
             has_caught_up: false,
-            has_unnamed_key: false,
+            unnamed_key: None,
             steps,
             bytes,
         }
@@ -97,7 +97,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
                 outcome = self.run_again_at(later_ms);
             }
         }
-        if self.has_unnamed_key {
+        if self.unnamed_key.is_some() {
             self.stand_ins.iter().for_each(StandIn::forget_misses);
             return outcome;
         }
@@ -150,7 +150,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         self.run_once()
     }
 
-    fn run_once(&mut self) -> (Bytes, Vec<Slot<'a>>) {
+    pub fn run_once(&mut self) -> (Bytes, Vec<Slot<'a>>) {
         self.run_by(self.date)
     }
 
@@ -168,7 +168,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         self.stand_ins.iter().for_each(StandIn::forget_calls);
         let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
         let reply = request::run(self.program, &mut scope, self.lua, undo);
-        self.has_unnamed_key |= scope.unnamed.is_some();
+        self.unnamed_key = self.unnamed_key.take().or(scope.unnamed.take());
         (self.told_ms, self.fixed_time_ms) = (scope.told_ms, scope.fixed_time_ms);
         self.has_caught_up = scope.has_caught_up || scope.has_put_off_a_span();
         self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();

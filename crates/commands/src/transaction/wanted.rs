@@ -106,6 +106,17 @@ impl Wanted {
         }
     }
 
+    /// The keys that a request was seen to build. `position` counts from the first that has
+    /// not run.
+    pub fn keys_built_by(&self, position: usize) -> BTreeSet<Key> {
+        let built = self.rehearsals.iter().filter(|it| it.request == position as u64);
+        built.map(|it| it.key.clone()).collect()
+    }
+
+    pub(super) fn note_built(&mut self, position: usize, key: Key) {
+        self.rehearsals.push(Rehearsal::of_built(key, position));
+    }
+
     /// Whether the request asks the time. It then needs locks even if it only reads: they keep
     /// others from being told a later time meanwhile, and their releases bring its own back.
     pub fn has_times(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use onetrip_commands::transaction::{Tries, Wanted};
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
@@ -28,6 +28,8 @@ pub type JobId = u64;
 pub struct Job<T> {
     pub stream: u64,
     pub command: Command,
+    /// Those of its keys that it has only since its script is expected to build them.
+    pub built_keys: BTreeSet<Key>,
     /// `None` once the caller has been told that the outcome is unknown.
     pub token: Option<T>,
     /// When it got its place in the queue.
@@ -109,6 +111,8 @@ pub struct Queue<T> {
     /// Has exactly the keys of the jobs.
     keys: HashMap<Key, KeyUse>,
     by_line: LineIndex,
+    /// The lines in which a job has had built keys since they were last empty.
+    building: HashSet<Line>,
     bytes: usize,
     readers: ReadersPart,
 }
@@ -120,6 +124,7 @@ impl<T> Default for Queue<T> {
             next_id: 0,
             keys: HashMap::default(),
             by_line: LineIndex::default(),
+            building: HashSet::default(),
             bytes: 0,
             readers: ReadersPart::default(),
         }
@@ -154,13 +159,7 @@ impl<T> Queue<T> {
         let Place { id, since } =
             kept.filter(|_| is_alone()).unwrap_or(Place { id: self.next_id, since: now });
         self.next_id += 1;
-        self.bytes += size(&command);
-        self.readers.add(stream, size(&command));
-        for key in &command.keys {
-            let usage = self.keys.entry(key.clone()).or_default();
-            usage.jobs += 1;
-            usage.waiting.insert(id);
-        }
+        self.list(id, stream, &command);
         Line::all(stream, &command.keys).for_each(|line| self.by_line.insert(line, id));
         let wanted = Wanted::guess(&command);
         let to_peek =
@@ -170,6 +169,7 @@ impl<T> Queue<T> {
             Job {
                 stream,
                 command,
+                built_keys: BTreeSet::new(),
                 token: Some(token),
                 born: since,
                 arrived_us: now.mono_us,
@@ -196,12 +196,38 @@ impl<T> Queue<T> {
         id
     }
 
-    pub fn remove(&mut self, id: JobId) -> Job<T> {
-        let job = self.jobs.remove(&id).expect("the job is queued");
-        self.bytes -= size(&job.command);
-        self.readers.remove(job.stream, size(&job.command));
-        Line::all(job.stream, &job.command.keys).for_each(|line| self.by_line.remove(line, id));
-        for key in &job.command.keys {
+    /// Replaces a waiting job's built keys. They have a tag that it names, and so add no line.
+    pub fn set_built_keys(&mut self, id: JobId, built_keys: BTreeSet<Key>) {
+        if self[id].built_keys == built_keys {
+            return;
+        }
+        let mut job = self.jobs.remove(&id).expect("the job is queued");
+        assert!(job.attempt.is_none(), "an attempt's keys do not change");
+        self.unlist(id, job.stream, &job.command);
+        job.command.keys.retain(|key| !job.built_keys.contains(key));
+        job.command.keys.extend(built_keys.iter().cloned());
+        job.command.keys.sort_unstable();
+        job.built_keys = built_keys;
+        self.building.extend(Line::all(job.stream, &job.command.keys));
+        self.list(id, job.stream, &job.command);
+        self.jobs.insert(id, job);
+    }
+
+    /// Counts a waiting job's size, and notes its use of its keys.
+    fn list(&mut self, id: JobId, stream: u64, command: &Command) {
+        self.bytes += size(command);
+        self.readers.add(stream, size(command));
+        for key in &command.keys {
+            let usage = self.keys.entry(key.clone()).or_default();
+            usage.jobs += 1;
+            usage.waiting.insert(id);
+        }
+    }
+
+    fn unlist(&mut self, id: JobId, stream: u64, command: &Command) {
+        self.bytes -= size(command);
+        self.readers.remove(stream, size(command));
+        for key in &command.keys {
             let Some(usage) = self.keys.get_mut(key) else { continue };
             usage.jobs -= 1;
             usage.waiting.remove(&id);
@@ -209,7 +235,20 @@ impl<T> Queue<T> {
                 self.keys.remove(key);
             }
         }
+    }
+
+    /// Its command is again as it was pushed.
+    pub fn remove(&mut self, id: JobId) -> Job<T> {
+        let mut job = self.jobs.remove(&id).expect("the job is queued");
+        self.unlist(id, job.stream, &job.command);
+        for line in Line::all(job.stream, &job.command.keys) {
+            self.by_line.remove(line, id);
+            if self.builds_keys(line) && self.first_in(line).is_none() {
+                self.building.remove(&line);
+            }
+        }
         assert!(!self.jobs.is_empty() || self.keys.is_empty() && self.bytes == 0);
+        job.command.keys.retain(|key| !job.built_keys.contains(key));
         job
     }
 
@@ -242,6 +281,12 @@ impl<T> Queue<T> {
     /// The oldest job of that line.
     pub fn first_in(&self, line: Line) -> Option<JobId> {
         self.by_line.before(line, 1).or_else(|| self.by_line.after(line, 0))
+    }
+
+    /// Whether its scripts build keys. Its decisions then often stop short, and any that followed
+    /// them would fail again and again, each with too few jobs to learn anything.
+    pub fn builds_keys(&self, line: Line) -> bool {
+        self.building.contains(&line)
     }
 
     /// Whether the line has a job behind `id`.

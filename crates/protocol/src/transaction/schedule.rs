@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use onetrip_commands::limits::REQUEST_KEYS;
-use onetrip_commands::transaction::{AttemptId, ShardLock, Wanted, can_run};
+use onetrip_commands::transaction::{AttemptId, ShardLock, Wanted, can_run, is_watch};
 use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
@@ -22,6 +22,7 @@ use crate::client::{Failure, is_readers};
 use crate::ids::ShardId;
 use crate::line::Line;
 use crate::sabotage::{Break, broken};
+use crate::version::Version;
 
 pub const BATCH_JOBS: usize = onetrip_commands::transaction::STEP_BATCH;
 pub const BATCH_BYTES: usize = 1 << 20;
@@ -231,7 +232,7 @@ impl<T> Coordinator<T> {
             attempt.wanted.add(&self.queue[id].wanted);
             self.queue.assign(id, Some(batch.serial));
             self.queue.wake_neighbours(id, &mut self.woken);
-            for next in self.next_in_line(id) {
+            for next in self.next_in_line(id, batch.home) {
                 candidates.insert(next);
                 next_in_line.insert(next);
             }
@@ -254,15 +255,20 @@ impl<T> Coordinator<T> {
     }
 
     /// The waiting jobs that are right behind this one in its lines. Each might choose a home of
-    /// its own, and cost a round trip. Those that share a key with it and have a busy one are left
-    /// out, since that key gives them their home.
-    fn next_in_line(&self, id: JobId) -> impl Iterator<Item = JobId> {
+    /// its own, and cost a round trip. A transaction that shares a key with it and has a busy one
+    /// is left out, since that key gives it its home, unless it would only follow a plain command
+    /// here.
+    fn next_in_line(&self, id: JobId, home: ShardId) -> impl Iterator<Item = JobId> {
         let is_ours = move |key| self.queue[id].command.keys.binary_search(key).is_ok();
+        let is_plain = |id| self.queue[id].command.placement(self.shards) != Placement::Several;
         BTreeSet::from_iter(self.queue.successors(id)).into_iter().filter(move |&next| {
             let Job { attempt, command, .. } = &self.queue[next];
             attempt.is_none()
-                && (!command.keys.iter().any(is_ours)
-                    || command.keys.iter().all(|key| self.hot_keys.is_cool(key)))
+                && (is_plain(next)
+                    || !command.keys.iter().any(is_ours)
+                    || command.keys.iter().all(|key| self.hot_keys.is_cool(key))
+                    || is_plain(id)
+                        && self.hot_keys.hottest(&command.keys).shard(self.shards) == home)
         })
     }
 
@@ -295,6 +301,7 @@ impl<T> Coordinator<T> {
             Some(serial) if serial == batch.serial => true,
             Some(serial) => {
                 earlier < batch.first
+                    && !self.queue.builds_keys(Line::of(job.stream, key))
                     && self.attempts[&serial].home == batch.home
                     && !self.attempts[&serial].may_stage
                     && key.shard(self.shards) == batch.home
@@ -307,7 +314,8 @@ impl<T> Coordinator<T> {
         let can_lock_meanwhile =
             |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
         let is_flush = |id: JobId| ShardLock::is_flush_all(&self.queue[id].command);
-        can_run(&job.command)
+        (can_run(&job.command)
+            || is_watch(&job.command) && self.settings.version.has(Version::V0_5))
             && is_flush(id) == is_flush(batch.first)
             && !job.is_overdue(cx.now)
             && job.unstamped_since_us.is_none()

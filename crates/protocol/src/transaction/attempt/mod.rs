@@ -390,6 +390,7 @@ impl<T> Coordinator<T> {
             later.iter().for_each(|&job| self.queue[job].wanted.share_times(missing));
         }
         match (rest, missing) {
+            (_, Some(missing)) if self.learn_built_keys(rest, &missing) => self.requeue(cx, rest),
             ([job, later @ ..], Some(missing)) if !self.widen(cx.now, *job, &missing) => {
                 self.refuse(cx, *job, &transaction::too_large());
                 self.requeue(cx, later);

@@ -1,7 +1,9 @@
 //! What an attempt does when it is blocked, or is too large: wait, start again, or give up.
 
-use onetrip_commands::Reply;
+use std::collections::BTreeSet;
+
 use onetrip_commands::transaction::{self, AttemptId, Wanted};
+use onetrip_commands::{Reply, limits};
 
 use super::{Attempt, Phase};
 use crate::client::{Completion, Failure, Path};
@@ -17,6 +19,8 @@ const RENEW_AFTER_US: u64 = 1_500_000;
 /// may itself be waiting, by way of other clients, for those very locks. It is three times what
 /// they took to get, and at most this.
 const READY_TIMEOUT_US: u64 = 500_000;
+/// Wrong guesses must not bring a script near its limit on built keys.
+const KEYS_WITH_GUESSES: usize = limits::KEYS_WITH_BUILT / 4;
 
 impl Attempt {
     fn ready_timeout_us(&self, ready_us: u64) -> u64 {
@@ -152,6 +156,21 @@ impl<T> Coordinator<T> {
         job.tries.widen(&mut job.wanted, missing)
     }
 
+    /// Gives these jobs the keys that their scripts were seen to build. False if there are none.
+    pub(super) fn learn_built_keys(&mut self, jobs: &[JobId], missing: &Wanted) -> bool {
+        let mut has_learned = false;
+        for (position, &id) in jobs.iter().enumerate() {
+            let job = &self.queue[id];
+            let mut keys = missing.keys_built_by(position);
+            has_learned |= !keys.is_empty();
+            if job.command.keys.len() + keys.len() <= KEYS_WITH_GUESSES {
+                keys.extend(job.built_keys.iter().cloned());
+                self.queue.set_built_keys(id, keys);
+            }
+        }
+        has_learned
+    }
+
     pub(super) fn split_or_refuse(&mut self, cx: &mut Context<T>, serial: Serial) {
         let jobs = self.release(cx, serial);
         if let [job] = jobs[..] {
@@ -172,6 +191,11 @@ impl<T> Coordinator<T> {
     /// job keeps its place meanwhile, so that what its stream sends next sees whatever that answer
     /// tells of.
     pub(in crate::transaction) fn refuse(&mut self, cx: &mut Context<T>, id: JobId, error: &Reply) {
+        // The guesses may be what made it too large.
+        if !self.queue[id].built_keys.is_empty() {
+            self.queue.set_built_keys(id, BTreeSet::new());
+            return self.requeue(cx, &[id]);
+        }
         let job = &mut self.queue[id];
         match job.command.refused_with(error).filter(|_| job.token.is_some()) {
             Some(command) => {
