@@ -10,7 +10,7 @@ use bytes::Bytes;
 use onetrip_commands::published::{self, Publication, Published};
 use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_driver::Pending;
-use onetrip_driver::{Completion, Error, Outcome, Path, Recipient};
+use onetrip_driver::{Completion, Error, Outcome, Path, Recipient, Sent};
 use onetrip_pacing::Wait;
 use onetrip_protocol::prefetch::{prefetch, prefetch_at, prefetch_value};
 use onetrip_services::{Handover, TopicKind};
@@ -57,8 +57,9 @@ pub enum Purpose {
     Popped(Handover),
     /// Its command has changed subscriptions.
     Confirm(Box<Confirmation>),
-    /// The message is to be published, and the number of its receivers answered.
-    Publish(Box<Publication>),
+    /// The message is to be published, and the number of its receivers answered, unless it is
+    /// past its deadline by then.
+    Publish(Box<Publication>, Sent),
     /// A [`Signal`] says OK if a batch's next messages may go out, or else gives their answer.
     Turn,
     /// It is one of those messages.
@@ -94,7 +95,7 @@ impl Purpose {
                 let names = confirmation.changes.iter().filter_map(|(name, _)| name.as_ref());
                 size_of_val(&confirmation.changes[..]) + names.map(Bytes::len).sum::<usize>()
             }
-            Purpose::Publish(publication) | Purpose::PublishInTurn(publication) => {
+            Purpose::Publish(publication, _) | Purpose::PublishInTurn(publication) => {
                 publication.bytes()
             }
             Purpose::Member(published) => published.iter().map(|it| it.publication.bytes()).sum(),

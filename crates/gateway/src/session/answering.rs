@@ -133,7 +133,9 @@ impl Session {
                     self.write_messages(cx, output, end_bytes);
                     None
                 }
-                Purpose::Publish(publication) => Some(self.publish(*publication)),
+                Purpose::Publish(publication, sent) => {
+                    Some(self.publish_in_time(*publication, sent))
+                }
                 Purpose::Turn => {
                     self.message_turns.get_or_insert_default().note_turn(reply);
                     None

@@ -51,8 +51,8 @@ pub(super) struct Batch {
     pub role: Role,
     /// The place of the last PUBLISH, and whether this send may publish it.
     pub last_message: Option<(usize, Permission)>,
-    /// This repeat has found that no earlier send has refused an FCALL under ONCE.
-    pub has_no_refused_call: bool,
+    /// This repeat has found that no earlier send has [lacked code](super::missing_code).
+    pub has_no_refusals: bool,
     /// One of its commands so far is a blocking pop.
     pub has_pop: bool,
     /// When the first command of the round arrived, which is when its groups count as sent.
@@ -281,7 +281,7 @@ impl Session {
                 continue;
             }
             let has_failed = (ops.len() > 1).then(Arc::default);
-            for (op, place) in ops.iter().zip(places) {
+            for (op, place) in ops.iter().zip(places).filter(|&(_, place)| place > answered) {
                 let single = self.single_of(op, once.as_ref());
                 let purpose = has_failed.clone().map_or(Purpose::Answer, Purpose::OrderedRead);
                 by_place[place - first] = Some((single, purpose));

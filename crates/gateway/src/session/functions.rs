@@ -3,20 +3,15 @@
 use bytes::Bytes;
 use onetrip_commands::functions::{Function, Libraries, Library, check_key_count, failing_call};
 use onetrip_commands::{Once, Op, Reply, glob, is_option, limits};
-use onetrip_driver::{Completion, Error, Sent, Uptime};
+use onetrip_driver::{Completion, Sent, Uptime};
 use onetrip_transport::Access;
 
-use super::batch::Batch;
 use super::block::Missing;
 use super::state::{Handled, Session};
 use super::verbs::{unknown_subcommand, wrong_arity};
 use crate::libraries::{LibrariesCopy, change, outlast_earlier_calls};
 use crate::replies::{Purpose, reply_of};
-use crate::settling::{Place, in_doubt};
-
-/// The name under which a batch settles the refusal of a call under ONCE: at the call's place, and
-/// at place 0, so that a repeat usually has to ask only once.
-const REFUSAL: &str = "refusal";
+use crate::settling::in_doubt;
 
 /// An FCALL or an FCALL_RO.
 pub struct Call {
@@ -46,25 +41,10 @@ impl Session {
         if self.may_have_met_0_3() {
             return Err(in_doubt());
         }
-        let is_repeat = |batch: &Batch| batch.age.is_some() && !batch.has_no_refused_call;
-        if once.is_none() || !self.batch.as_deref().is_some_and(is_repeat) {
-            return self.run_call(call, once);
+        match once {
+            Some(_) => self.unless_refused(|session| session.run_call(call, once)),
+            None => self.run_call(call, None),
         }
-        let sent = self.time_of_sending(false)?;
-        self.shared.client.check_deadline(sent)?;
-        let place = self.place(sent);
-        let has_others = async move {
-            let has_any = Place { number: 0, ..place.clone() }.is_settled(REFUSAL).await?;
-            match has_any && place.is_settled(REFUSAL).await? {
-                true => Err(place.settle(REFUSAL, in_doubt()).await?),
-                false => Ok(has_any),
-            }
-        };
-        self.after(has_others, |session, has_others| {
-            let has_others = has_others?;
-            session.batch.iter_mut().for_each(|batch| batch.has_no_refused_call = !has_others);
-            session.run_call(call, once)
-        })
     }
 
     fn run_call(&mut self, call: Call, once: Option<Once>) -> Handled {
@@ -87,14 +67,12 @@ impl Session {
         self.time_of_sending(true)?;
         let op = self.failing(call, error)?;
         let request = self.single_of(&op, Some(once))?;
-        let place = self.batch.is_some().then(|| self.place(Sent::own_work()));
-        self.batch.iter_mut().for_each(|it| it.groups.note_sent(std::slice::from_ref(&op)));
+        let refusal = self.keep_refusal(&op, Reply::error(error));
         let question = request.command.is_own_token_used().expect("it is under ONCE");
         let (recipient, ticket) =
             self.replies.expect(Purpose::Answer, self.version, &request.command);
         let (repeat, recipient) = self.attend_to(request, recipient, ticket);
         let (shared, client) = (self.shared.clone(), self.client_of_user());
-        let refusal = Reply::error(error);
         let answer = async move {
             let is_used = |done: &Completion| Reply::decode(&done.reply) != Reply::Int(0);
             let mut found = client.submit(question.clone()).await?;
@@ -105,12 +83,7 @@ impl Session {
             if is_used(&found) {
                 return client.submit_sent_at(repeat, Sent::own_work()).await;
             }
-            let unkept = |_| Error::TryAgain("the call's refusal could not be stored");
-            let reply = match place {
-                Some(place) => keep_refusal(place, refusal).await.map_err(unkept)?,
-                None => refusal,
-            };
-            Ok(Completion { reply: reply.encode(), ..found })
+            Ok(Completion { reply: refusal.await?.encode(), ..found })
         };
         tokio::spawn(async move { recipient.complete(ticket, answer.await) });
         Ok(())
@@ -266,12 +239,6 @@ impl Session {
             ))
         })
     }
-}
-
-/// A repeat of the batch must not run the call, behind commands that were sent after it.
-async fn keep_refusal(place: Place, refusal: Reply) -> Result<Reply, Reply> {
-    Place { number: 0, ..place.clone() }.first_reply(REFUSAL, Reply::OK).await?;
-    place.first_reply(REFUSAL, refusal).await
 }
 
 fn describe(name: &str, library: &Library, with_code: bool) -> Reply {

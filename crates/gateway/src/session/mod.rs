@@ -20,6 +20,7 @@ mod groups;
 mod handshake;
 mod info;
 mod inspecting;
+mod missing_code;
 mod publishing;
 mod pubsub;
 mod refusing;
@@ -390,7 +391,10 @@ impl Session {
             return Err(refusing::GATEWAY_OVERLOADED.into());
         }
         if op.script_sha().is_some() {
-            return self.find_script(op, once);
+            return match once {
+                Some(_) => self.unless_refused(|session| session.find_script(op, once)),
+                None => self.find_script(op, None),
+            };
         }
         if let Some(source) = op.script_source().filter(|_| !op.is_function_call()) {
             self.keep_script(source)?;

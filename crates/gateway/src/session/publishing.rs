@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use onetrip_commands::Reply;
 use onetrip_commands::published::Publication;
+use onetrip_driver::Sent;
 use tokio::sync::oneshot;
 
 use super::batch::{SKIPPED, not_begun};
@@ -64,7 +65,7 @@ impl Session {
         self.send_round();
         let publication = Box::new(publication);
         let Some(batch) = &self.batch else {
-            return self.queue_message(Purpose::Publish(publication));
+            return self.queue_without_turn(publication);
         };
         let permission = match batch.last_message {
             _ if self.is_answered() => Permission::Denied,
@@ -75,7 +76,7 @@ impl Session {
         };
         self.batch.iter_mut().for_each(|it| it.last_message = Some((it.place, permission)));
         match permission {
-            Permission::Granted => self.queue_message(Purpose::Publish(publication)),
+            Permission::Granted => self.queue_without_turn(publication),
             Permission::ByTurn => self.queue_message(Purpose::PublishInTurn(publication)),
             Permission::Denied if self.is_answered() => self.answer(SKIPPED),
             Permission::Denied => self.answer(Reply::Int(0)),
@@ -122,6 +123,17 @@ impl Session {
             });
         });
         Ok(())
+    }
+
+    fn queue_without_turn(&mut self, publication: Box<Publication>) -> Handled {
+        let sent = self.arrival_of_write()?;
+        self.queue_message(Purpose::Publish(publication, sent))
+    }
+
+    /// A late message could follow one that its sender has published elsewhere since.
+    pub(super) fn publish_in_time(&mut self, publication: Publication, sent: Sent) -> Reply {
+        let in_time = self.shared.client.check_deadline(sent);
+        in_time.map_or_else(Reply::from, |()| self.publish(publication))
     }
 
     fn queue_message(&mut self, message: Purpose) -> Handled {

@@ -117,7 +117,13 @@ impl Session {
             // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL
             // refused. In a batch it is sent, or a repeat could run it after the caller's EVAL.
             (None, None) if !is_grouped => {
-                return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
+                let refusal = Reply::error("NOSCRIPT No matching script. Please use EVAL.");
+                let refusal = self.keep_refusal(&op, refusal);
+                let answer = self.replies.expect_signal(Purpose::Answer, self.version);
+                tokio::spawn(async {
+                    answer.give_reply(&refusal.await.unwrap_or_else(Reply::from))
+                });
+                return Ok(());
             }
             (None, _) => {}
         }

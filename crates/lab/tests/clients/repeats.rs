@@ -134,9 +134,9 @@ fn a_message_behind_a_failed_write_is_left_to_the_repeat() {
     cluster.fault(Fault::Resume { nodes }).unwrap();
     let replies = lines("").map(|_| wire.read().unwrap().text);
     assert!(replies[2..].iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
-    assert_eq!(heard(&mut subscriber, &mut wire), "");
     // For a moment after a pause, a node cannot tell new writes from those that lay in its sockets.
     wire.insist(&["SET", "awake", "1"]);
+    assert_eq!(heard(&mut subscriber, &mut wire), "");
     for (header, messages) in
         [("BATCH t 3 AGAIN 5 0", "ab"), ("BATCH t 3 AGAIN 6 0", ""), ("BATCH t 3 AGAIN 7 2", "")]
     {
@@ -279,4 +279,28 @@ fn a_malformed_exec_under_once_ends_its_block() {
         wire.expect(&[("MULTI", "+OK"), ("INCR n", "+QUEUED"), (exec, "-EXECABORT")]);
         wire.expect(&[("GET n", "$-1")]);
     }
+}
+
+#[test]
+fn a_script_that_was_unknown_under_its_own_token_runs_only_in_a_new_batch() {
+    let (_cluster, mut wire) = single_node();
+    let call = format!("ONCE order EVALSHA {} 1 gold", sha1_hex(b"return 7"));
+    wire.expect(&[("BATCH t 1", "+OK"), (&call, "-NOSCRIPT")]);
+    wire.call(&["SCRIPT", "LOAD", "return 7"]);
+    wire.expect(&[("BATCH t 1 AGAIN 5 0", "+OK"), (&call, "-NOSCRIPT")]);
+    wire.expect(&[("BATCH new 1 AGAIN 5 0", "+OK"), (&call, ":7")]);
+}
+
+#[test]
+fn answered_reads_are_not_read_again() {
+    let (_cluster, mut wire) = single_node();
+    wire.expect(&[("BATCH t 2 AGAIN 5 1", "+OK"), ("GET {a}1", "+SKIPPED"), ("GET {a}2", "$-1")]);
+}
+
+#[test]
+fn a_message_does_not_go_out_after_its_deadline() {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 3000));
+    let (mut wire, mut subscriber) = (Wire::open(&cluster.node(0).resp), subscribe(&cluster));
+    wire.expect(&[("BLPOP jobs 3.2", ""), ("PUBLISH news late", "-TRYAGAIN")]);
+    assert_eq!(heard(&mut subscriber, &mut wire), "");
 }
