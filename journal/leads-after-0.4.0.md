@@ -15,9 +15,7 @@ suspected, and where the checks of the fixes fall short.
 - With a timeout over 12 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
 - `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over
   the same client's next one.
-- An election while two nodes stop together may leave the first one waiting when it is back.
-- Not tried: a crash just before a clean stop is resumed, custodians that share only some shards,
-  and `--lost` beside 0.4.0.
+- Not tried: `--lost` beside 0.4.0.
 
 ## What 0.4.0 did, and this release does not
 

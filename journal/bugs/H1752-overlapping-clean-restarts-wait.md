@@ -1,6 +1,6 @@
 # H1752: overlapping clean restarts wait for a silent region
 
-This is open. An outside test cut one region of three off, stopped the other two in turn, and started
+An outside test cut one region of three off, stopped the other two in turn, and started
 them again. They served nothing, where 0.4.0 had served and had promised to.
 
 ## The cause
@@ -8,13 +8,17 @@ them again. They served nothing, where 0.4.0 had served and had promised to.
 A stop [no longer fences](H1704-clean-stops-leave-a-majority-waiting.md#the-cost) a silent region.
 The second stop voids the first one's note, and has no custodian for a note of its own.
 
-## What could be done
+## The fix
 
-After a crash of the custodian, no protocol serves both this case and the one that H1704 fixed. After
-its clean stop, one might. It could save its counts in a note, and the two could resume together.
-That needs a new rule for `trust-disks`, which could let the custodian serve with the silent region
-behind the other's back. It has not been modelled or built.
+A custodian passes its counts on in its own note, and a node that has stopped can be a custodian.
+[The design](../clean-stops.md) has the argument and the options.
 
-## The test
+## The tests
 
-`overlapping_clean_restarts_do_not_wait_for_a_silent_region` is expected to fail.
+`overlapping_clean_restarts_do_not_wait_for_a_silent_region` was expected to fail, and now passes.
+`clean_restarts_in_any_order_need_no_silent_region` draws such orders at random.
+
+## The cost
+
+A start after a clean stop takes one more write of the note. `trust-disks` needs enough custodians
+for a majority, where one did, or else `--lost`.

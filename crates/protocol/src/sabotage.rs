@@ -359,7 +359,11 @@ breaks! {
     NoteServesTwice,
     /// It counts although a custodian has restarted, and so forgotten whom it has heard.
     RestartedCustodianConfirms,
-    /// It counts although a custodian is silent.
+    /// A node leaves the counts of its last run on the disk, and goes by them again after a crash.
+    CountsServeTwice,
+    /// It goes by them even once it has caught up, though they may be from an old copy.
+    CountsOutliveRecovery,
+    /// A note counts although a custodian is silent.
     SilentCustodianConfirms,
     /// The operator's word lets a node in that no custodian has heard since its clean stop.
     TrustBehindCustodians,
@@ -373,6 +377,8 @@ breaks! {
     ResumeByBarred,
     /// It resumes by the word of a voter that may have an old disk itself.
     ResumeByDoubted,
+    /// Stopped replicas resume by each other's word, though a later run of one has been readmitted.
+    ResumeJointlyAcrossFences,
     /// A restarted replica is readmitted before the entry for that is committed.
     ReadmitBeforeCommit,
     /// A readmitted replica is sure before it has that entry.

@@ -37,22 +37,30 @@ fn four_regions_that_serve_without_the_fifth_can_lose_a_write() {
     assert_eq!(verdict("trust-disk n1 n2 n3 n4"), Err(Promise::Durable));
 }
 
-#[test]
-fn a_region_that_returns_makes_up_for_one_that_was_stopped() {
-    let script = "cluster regions=3\nwait 1s\ncut n2,c2\nwait 3s\nstop n1\nwait 5s\nheal\nwait 5s\n\
-                  c0 append red to x\nwait 3s\n---\n\nend\n";
-    let text = scenario::perform(script, false).text;
+fn assert_serves_after_a_cut_and_a_stop(then: &str) {
+    let script = format!(
+        "cluster regions=3\nwait 1s\ncut n2,c2\nwait 3s\nstop n1\nwait 5s\n{then}\nwait 5s\n\
+         c0 append red to x\nwait 3s\n---\n\nend\n"
+    );
+    let text = scenario::perform(&script, false).text;
     assert!(text.split_once("\nend\n").unwrap().0.contains("-> length 1"), "it waits");
 }
 
-/// A known issue. n0's restart voids n1's note, and nobody sees n0 stop.
+#[test]
+fn a_region_that_returns_makes_up_for_one_that_was_stopped() {
+    assert_serves_after_a_cut_and_a_stop("heal");
+}
+
+#[test]
+fn overlapping_clean_restarts_do_not_wait_for_a_silent_region() {
+    assert_serves_after_a_cut_and_a_stop("stop n0\nwait 4s\nstart n0 n1");
+}
+
+/// A known issue. To n0 and n1, n2 may have returned and served with n0, whose disk then went back.
 #[test]
 #[should_panic(expected = "it waits")]
-fn overlapping_clean_restarts_do_not_wait_for_a_silent_region() {
-    let script = "cluster regions=3\nwait 1s\ncut n2,c2\nwait 3s\nstop n1\nwait 4s\nstop n0\n\
-                  wait 4s\nstart n0 n1\nwait 5s\nc0 append red to x\nwait 3s\n---\n\nend\n";
-    let text = scenario::perform(script, false).text;
-    assert!(text.split_once("\nend\n").unwrap().0.contains("-> length 1"), "it waits");
+fn a_crash_while_a_node_is_stopped_does_not_wait_for_a_silent_region() {
+    assert_serves_after_a_cut_and_a_stop("crash n0\nstart n0 n1");
 }
 
 /// A known issue. Both machines are just as they would be if no time had passed.

@@ -31,6 +31,7 @@ enum Break {
     ResumeAfterChange,
     ResumeByBarred,
     ResumeByDoubted,
+    ResumeJointlyAcrossFences,
 }
 
 #[derive(Clone, Copy)]
@@ -46,8 +47,10 @@ struct Restarts {
     has_slow_votes: bool,
     /// Otherwise an append carries all that has been sent so far, if it arrives at all.
     has_slow_appends: bool,
-    /// One replica may stop cleanly, and leave a note.
-    has_stop: bool,
+    /// How many replicas may stop cleanly, and leave a note.
+    stops: u32,
+    /// Otherwise a disk goes back only to its clean stop.
+    has_any_copy: bool,
     /// One replica may be lost for good, and be named as such. It counts as no faulty disk.
     has_loss: bool,
     /// The last replica is no voter at first, and may replace one.
@@ -110,6 +113,20 @@ struct Replica {
     /// It has forgotten something, and is not yet sure again.
     is_faulty: bool,
     note: Option<Note>,
+}
+
+impl Replica {
+    /// Whether its custodians would confirm its note.
+    fn is_as_left(&self) -> bool {
+        let fits = |it: &Note| !it.is_spent && it.term == self.term && it.log == self.log;
+        self.standing != Standing::Gone && self.note.as_ref().is_some_and(fits)
+    }
+
+    /// Where its log has readmitted whom in its last term.
+    fn readmissions(&self) -> impl Iterator<Item = (usize, u8)> {
+        let is_one = |(_, it): &(_, &Entry)| it.term == end(&self.log).term && it.readmits != 0;
+        self.log.iter().enumerate().filter(is_one).map(|(at, it)| (at, it.readmits))
+    }
 }
 
 /// The disk as a clean stop left it. It may be put back after any other runs, of which the
@@ -244,16 +261,29 @@ impl Restarts {
     fn may_resume(&self, state: &State, at: usize) -> bool {
         let log = &state.replicas[at].log;
         let Entry { term, barred, voters, outgoing, .. } = end(log);
-        let confirming = state.those(|it| {
+        let unchanged = state.those(|it| {
             let is_readmitted = it.log.iter().skip(log.len()).any(|entry| has(entry.readmits, at));
-            let is_doubted = !matches!(it.standing, Standing::Sure | Standing::Gone);
-            (it.standing == Standing::Sure || is_doubted && self.is(Break::ResumeByDoubted))
-                && (it.term <= term || self.is(Break::ResumeAfterElection))
+            (it.term <= term || self.is(Break::ResumeAfterElection))
                 && (!is_readmitted || self.is(Break::ResumeAfterReadmission))
                 && (end(&it.log).everyone() == voters || self.is(Break::ResumeAfterChange))
         });
+        let sure = state.those(|it| {
+            it.standing == Standing::Sure
+                || it.standing != Standing::Gone && self.is(Break::ResumeByDoubted)
+        });
+        let alike = state.those(|it| {
+            (it.standing == Standing::Sure || it.is_as_left() && end(&it.log).term == term)
+                && (it.readmissions().eq(state.replicas[at].readmissions())
+                    || self.is(Break::ResumeJointlyAcrossFences))
+        });
         let counted = if self.is(Break::ResumeByBarred) { !0 } else { !barred };
-        outgoing == 0 && is_majority(confirming & counted | 1 << at, voters)
+        let suffice = |set: u8| is_majority(set & unchanged & counted | 1 << at, voters);
+        let bar_none = |set: u8| {
+            members(set).all(|it| end(&state.replicas[it].log).barred & (set | 1 << at) == 0)
+        };
+        let is_joint =
+            has(unchanged, at) && subsets(alike).any(|set| bar_none(set) && suffice(set));
+        outgoing == 0 && (suffice(sure) || is_joint)
     }
 
     /// What may befall one replica.
@@ -261,7 +291,7 @@ impl Restarts {
         let replica = &state.replicas[at];
         let faulty = (state.those(|it| it.is_faulty) | 1 << at).count_ones();
         if state.restarts > 0 && 2 * faulty < self.first_voters().count_ones() {
-            for (length, entry) in (1..).zip(&replica.log) {
+            for (length, entry) in (1..).zip(&replica.log).filter(|_| self.has_any_copy) {
                 let restart = |term| Step::Restart { replica: at, term, length };
                 steps.extend([entry.term, replica.term].map(restart));
             }
@@ -271,7 +301,9 @@ impl Restarts {
             steps.push(Step::Lose { replica: at });
         }
         if replica.standing == Standing::Sure {
-            if self.has_stop && state.those(|it| it.note.is_some()) == 0 {
+            if replica.note.is_none()
+                && state.those(|it| it.note.is_some()).count_ones() < self.stops
+            {
                 steps.push(Step::Stop { replica: at });
             }
             return;
@@ -279,8 +311,7 @@ impl Restarts {
         if !replica.is_faulty {
             steps.push(Step::Trust { replica: at });
         }
-        let fits = |it: &Note| !it.is_spent && it.term == replica.term && it.log == replica.log;
-        if replica.note.as_ref().is_some_and(fits) && self.may_resume(state, at) {
+        if replica.is_as_left() && self.may_resume(state, at) {
             steps.push(Step::Resume { replica: at });
         }
     }
@@ -648,7 +679,8 @@ pub fn checks() -> Vec<Check> {
             excused.count_ones()
         );
         let more = [
-            (model.has_stop, ", a stop"),
+            (model.stops == 1, ", a stop"),
+            (model.stops > 1, ", several stops"),
             (model.has_loss, ", a loss"),
             (model.has_spare, ", a change"),
         ];
@@ -663,7 +695,8 @@ pub fn checks() -> Vec<Check> {
         excused: 0,
         has_slow_votes: true,
         has_slow_appends: true,
-        has_stop: false,
+        stops: 0,
+        has_any_copy: true,
         has_loss: false,
         has_spare: false,
         broken: None,
@@ -678,7 +711,7 @@ pub fn checks() -> Vec<Check> {
     let fence = [Break::SendToBarred, Break::CountBarredVotes, Break::UnbarBeforeCommit];
     let plain = Restarts { has_slow_votes: false, ..three };
     let loss = Restarts { has_loss: true, excused: 0b100, ..plain };
-    let stop = Restarts { has_stop: true, leaders: 2, ..plain };
+    let stop = Restarts { stops: 1, leaders: 2, ..plain };
     let change = Restarts { replicas: 4, has_spare: true, has_slow_appends: false, ..stop };
     let prompt = Restarts { has_slow_appends: false, ..five };
     let note =
@@ -691,13 +724,9 @@ pub fn checks() -> Vec<Check> {
             Restarts { leaders: 3, entries: 1, ..stop },
             &[Break::ResumeAfterElection],
         ),
-        family(
-            Size::Quick,
-            Restarts { has_stop: true, entries: 1, ..loss },
-            &[Break::ResumeByBarred],
-        ),
+        family(Size::Quick, Restarts { stops: 1, entries: 1, ..loss }, &[Break::ResumeByBarred]),
         family(Size::Large, change, &[Break::ResumeAfterChange]),
-        family(Size::Large, Restarts { has_stop: true, ..prompt }, &[Break::ResumeByDoubted]),
+        family(Size::Large, Restarts { stops: 1, ..prompt }, &[Break::ResumeByDoubted]),
         family(
             Size::Large,
             Restarts { has_loss: true, excused: 0b11000, ..prompt },
@@ -705,15 +734,24 @@ pub fn checks() -> Vec<Check> {
         ),
         family(
             Size::Large,
-            Restarts { has_loss: true, has_stop: false, entries: 1, excused: 0b100, ..change },
+            Restarts { has_loss: true, stops: 0, entries: 1, excused: 0b100, ..change },
             &[],
         ),
+        family(Size::Large, Restarts { stops: 1, has_slow_votes: true, entries: 1, ..loss }, &[]),
+        family(Size::Large, Restarts { stops: 1, entries: 1, ..three }, &[]),
+        family(Size::Quick, Restarts { stops: 2, ..stop }, &[]),
         family(
             Size::Large,
-            Restarts { has_stop: true, has_slow_votes: true, entries: 1, ..loss },
+            Restarts { stops: 3, has_any_copy: false, leaders: 3, entries: 1, ..stop },
             &[],
         ),
-        family(Size::Large, Restarts { has_stop: true, entries: 1, ..three }, &[]),
+        family(Size::Large, Restarts { stops: 2, entries: 1, ..loss }, &[]),
+        family(Size::Large, Restarts { stops: 2, has_any_copy: false, entries: 1, ..change }, &[]),
+        family(
+            Size::Large,
+            Restarts { stops: 2, has_any_copy: false, ..prompt },
+            &[Break::ResumeJointlyAcrossFences],
+        ),
         family(Size::Quick, three, &doubt),
         family(Size::Quick, Restarts { excused: 0b100, ..three }, &fence),
         family(Size::Large, Restarts { entries: 3, ..three }, &[]),

@@ -73,7 +73,7 @@ pub enum PeerBody {
         /// The voters, for all it knows.
         voters: Vec<ReplicaId>,
     },
-    /// Answers `ResumeAt`: the sender is sure, and knows of nothing that could have done that.
+    /// No longer sent either.
     Unchanged {
         /// The run that asked.
         boot: BootId,
@@ -190,6 +190,15 @@ pub enum PeerBody {
         log_end: (Term, Index),
         /// The voters, for all it knows.
         voters: Vec<ReplicaId>,
+    },
+    /// Answers `ResumeAt`: the sender knows of nothing that could have done that.
+    UnchangedAt {
+        /// The run that asked.
+        boot: BootId,
+        /// If not, the sender's disk is as a clean stop left it.
+        is_sure: bool,
+        /// The fence at the end of the sender's log.
+        fence: Box<Fence>,
     },
 }
 

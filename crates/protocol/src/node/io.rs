@@ -9,8 +9,8 @@ use super::load::Lag;
 use super::machine::StopNote;
 use super::map::{ClusterId, ClusterMap, ConfigText};
 use crate::health::NodeHealth;
-use crate::ids::{NodeId, Region, ReplicaId, ShardId};
-use crate::replica::Status;
+use crate::ids::{Index, NodeId, Region, ReplicaId, ShardId, Term};
+use crate::replica::{Resumable, Status};
 use crate::version::{ActiveVersion, Version};
 
 /// What a node is told when it starts.
@@ -128,6 +128,8 @@ pub struct Holding {
     pub excused: usize,
     /// See [`Status::could_resume`].
     pub could_resume: bool,
+    /// See [`Status::resumable`].
+    pub resumable: Option<Resumable>,
 }
 
 impl Holding {
@@ -142,6 +144,7 @@ impl Holding {
             has_leader: status.leader.is_some(),
             excused: status.excused,
             could_resume: status.could_resume,
+            resumable: status.resumable.clone(),
         }
     }
 }
@@ -197,12 +200,16 @@ pub enum Action {
     /// advance. These, and those of [`Action::Bootstrap`], are to be trusted if
     /// [`Node::is_disk_current`](super::Node::is_disk_current).
     Run,
-    /// Call [`Replica::stop_waiting`](crate::replica::Replica::stop_waiting) on every replica.
-    TrustReplicas(Vec<NodeId>),
-    /// Delete the note of the last clean stop. That need not be durable.
+    /// Call [`Replica::stop_waiting`](crate::replica::Replica::stop_waiting).
+    #[allow(missing_docs, reason = "the fields are the replica's shard and the call's argument")]
+    TrustReplica { shard: ShardId, lost: Vec<NodeId> },
+    /// Replace the note of the last clean stop. It must be durable before the next action.
+    SaveStopNote(StopNote),
+    /// Delete that note. That need not be durable.
     DropStopNote,
-    /// Call [`Replica::resume`](crate::replica::Replica::resume) on every replica.
-    ResumeReplicas,
+    /// Call [`Replica::resume`](crate::replica::Replica::resume).
+    #[allow(missing_docs, reason = "the fields are the replica's shard and the call's argument")]
+    ResumeReplica { shard: ShardId, log_end: (Term, Index) },
     /// Create these replicas from `State::initial(voters)`. This node's id is the one of its
     /// region. Either none of them survives a crash and the LSN is still zero, or all do. Their
     /// gates are shut if [`Node::awaits_restore`](super::Node::awaits_restore).
@@ -287,6 +294,7 @@ pub(super) struct Echo {
     pub sent_us: u64,
     pub held_us: u64,
     pub opinion: Opinion,
-    /// How often the process that the sender hears from the receiver has changed.
+    /// How often the process that the sender hears from the receiver has changed, counted from a
+    /// random number.
     pub restarts: u64,
 }

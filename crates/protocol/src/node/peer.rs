@@ -1,7 +1,7 @@
 //! What a node has last heard from another.
 
 use super::bootstrap::BootstrapRequest;
-use super::disks::{Boot, Opinion};
+use super::disks::{Boot, BootId, Opinion};
 use super::io::{Echo, Heartbeat, Phase};
 use super::load::Lag;
 use super::map::ConfigText;
@@ -28,8 +28,14 @@ pub(super) struct Peer {
     pub has_answered: bool,
     /// That answer.
     pub answer: Option<Echo>,
+    /// What it last said it had counted of us, even if it has restarted since.
+    pub counted: Option<u64>,
     /// How often its heartbeat has come from another process than the one before.
     pub restarts: u64,
+    /// The first of those processes.
+    pub first_boot: BootId,
+    /// When the last of them was first heard.
+    pub since_us: u64,
     pub heard_us: u64,
     /// By its clock.
     pub sent_us: u64,
@@ -62,16 +68,21 @@ impl Peer {
             voter_of: heartbeat.voter_of.clone(),
             has_answered: answer.is_some(),
             answer,
+            counted: answer.map(|echo| echo.restarts).or(last.and_then(|last| last.counted)),
             restarts: last.map_or(0, restarts),
+            first_boot: last.map_or(heartbeat.boot.id, |last| last.first_boot),
+            since_us: last
+                .filter(|last| last.boot.id == heartbeat.boot.id)
+                .map_or(heard_us, |last| last.since_us),
             heard_us,
             sent_us: heartbeat.sent_us,
             clock: last.and_then(|last| last.clock),
         }
     }
 
-    pub fn echo(&self, now_us: u64) -> Echo {
+    pub fn echo(&self, now_us: u64, restarts: u64) -> Echo {
         let held_us = now_us.saturating_sub(self.heard_us);
-        let Peer { sent_us, opinion, restarts, .. } = *self;
+        let Peer { sent_us, opinion, .. } = *self;
         Echo { boot: self.boot.id, sent_us, held_us, opinion, restarts }
     }
 }

@@ -78,6 +78,21 @@ impl Tally {
             || missing.all(|id| fence.excused.contains(id))
     }
 
+    /// Whether the election would need voters that are [stopping](Core::is_stopping). It goes ahead
+    /// all the same if nobody is missing, or if there is a crashed voter to fence.
+    fn needs_the_stopping(&self, core: &Core, cx: &Context, fence: &Fence) -> bool {
+        let voters = &core.committed.members.voters;
+        let (present, absent): (Vec<ReplicaId>, Vec<_>) = voters
+            .iter()
+            .filter(|id| !fence.barred.contains(id))
+            .partition(|&id| *id == core.id || self.grants.contains_key(id));
+        let staying = present.iter().filter(|&&id| !core.is_stopping(cx, id)).count();
+        self.is_pre_vote
+            && staying < majority(voters.len()).min(present.len())
+            && !absent.is_empty()
+            && !absent.iter().any(|id| core.ended.has_crashed(id.node()))
+    }
+
     /// Whether a sure majority's votes give us only the right to ask for the next term.
     ///
     /// We are in just one half of a joint configuration. Some of the votes may have been forgotten
@@ -182,7 +197,10 @@ impl Replica {
     fn count_votes(&mut self, cx: &mut Context) {
         let fence = self.core.last_fence();
         let by_everybody = self.tally.has_everybody(&self.core, &fence);
-        if !by_everybody && !self.tally.has_sure_majority(&self.core, &fence) {
+        if !by_everybody
+            && (!self.tally.has_sure_majority(&self.core, &fence)
+                || self.tally.needs_the_stopping(&self.core, cx, &fence))
+        {
             return;
         }
         if !by_everybody && self.tally.must_win_again(&self.core) {

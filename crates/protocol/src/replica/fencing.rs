@@ -7,8 +7,10 @@ use super::raft::{Message, MessageType};
 use super::{Context, Core, Replica};
 use crate::entry::{self, Op};
 use crate::fence::Fence;
+use crate::health::Condition;
 use crate::ids::{Index, NodeId, Now, ReplicaId};
 use crate::sabotage::{Break, broken};
+use crate::version::Version;
 
 /// By then a node that has really ended is known to be unreachable.
 const HANG_UP_STANDS_US: u64 = 5_000_000;
@@ -24,14 +26,22 @@ struct End {
     at_us: u64,
     /// Until then it counts even if some node still seems to reach the process.
     stands_until_us: u64,
+    /// It had not been told to stop.
+    is_crash: bool,
+}
+
+impl End {
+    fn new(cx: &Context, node: NodeId, stands_us: u64) -> End {
+        let is_crash = cx.surroundings.health.condition(node) != Condition::Leaving;
+        End { at_us: cx.now.mono_us, stands_until_us: cx.now.mono_us + stands_us, is_crash }
+    }
 }
 
 impl Ended {
     /// A link that was silent before it closed has only timed out, as in a partition.
     pub fn note_hang_up(&mut self, cx: &Context, own: NodeId, node: NodeId) {
         if cx.surroundings.health.reaches(own, node) {
-            let at_us = cx.now.mono_us;
-            self.0.insert(node, End { at_us, stands_until_us: at_us + HANG_UP_STANDS_US });
+            self.0.insert(node, End::new(cx, node, HANG_UP_STANDS_US));
         }
     }
 
@@ -39,8 +49,7 @@ impl Ended {
     /// nodes have had their time to miss it, so it is not [recent](Ended::is_recent).
     fn note_absence(&mut self, cx: &Context, own: NodeId, node: NodeId) {
         if !cx.surroundings.health.reaches(own, node) {
-            let at_us = cx.now.mono_us;
-            self.0.entry(node).or_insert(End { at_us, stands_until_us: at_us });
+            self.0.entry(node).or_insert(End::new(cx, node, 0));
         }
     }
 
@@ -71,6 +80,14 @@ impl Ended {
         self.0.get(&node).is_some_and(|end| now.mono_us < end.stands_until_us)
     }
 
+    pub fn at_us(&self, node: NodeId) -> Option<u64> {
+        self.0.get(&node).map(|end| end.at_us)
+    }
+
+    pub fn has_crashed(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|end| end.is_crash)
+    }
+
     pub fn contains(&self, node: NodeId) -> bool {
         self.0.contains_key(&node)
     }
@@ -92,6 +109,15 @@ impl Core {
                 .find_map(|op| if let Op::Fence(fence) = op { Some(*fence) } else { None })
         });
         logged.unwrap_or_else(|| self.committed.fence.clone())
+    }
+
+    /// Whether the node of `id` has been told to stop, and leaves a note when it does.
+    ///
+    /// A fence, an election and a readmission each keep a stopped voter from
+    /// [resuming](super::resuming). So none of them is begun by a majority that is about to end.
+    pub(super) fn is_stopping(&self, cx: &Context, id: ReplicaId) -> bool {
+        self.settings.version.has(Version::V0_5)
+            && cx.surroundings.health.condition(id.node()) == Condition::Leaving
     }
 
     /// Whether barred voters count in an election, and the missing ones towards lifting a bar.

@@ -301,6 +301,9 @@ pub struct Status {
     /// It could resume if its node stopped cleanly now. Only its own node needs to know.
     #[serde(skip)]
     pub could_resume: bool,
+    /// It is there if this is a sure voter. Only its own node needs to know.
+    #[serde(skip)]
+    pub resumable: Option<super::Resumable>,
     /// It votes, and is doubted or lacks entries that its leader has said are committed.
     pub is_behind: bool,
     /// It leads, but may still be recovering.

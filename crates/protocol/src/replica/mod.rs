@@ -60,6 +60,7 @@ pub use self::lost::Site;
 pub use self::members_note::{LastChange, MembersNote};
 use self::raft::{Log, Raft, Role};
 use self::references::Held;
+pub use self::resuming::Resumable;
 use self::resuming::Resuming;
 use self::retention::Retention;
 use self::roll_call::RollCall;
@@ -551,6 +552,7 @@ impl Replica {
             barred: core.known_leader().map_or_else(|| core.last_fence().barred, |_| Vec::new()),
             excused: core.committed.fence.excused.len(),
             could_resume: resuming::could_resume(core),
+            resumable: Resumable::of(core),
             is_behind: core.raft.is_voter()
                 && (core.raft.last_index() < self.leader_commit || !core.is_sure()),
             voters: core.committed.members.voters.clone(),

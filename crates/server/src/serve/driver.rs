@@ -212,8 +212,15 @@ impl Driver {
                     tracing::warn!(%error, "cannot delete the note of the last clean stop");
                 }
             }
-            Action::ResumeReplicas => self.server.shards.resume_replicas(),
-            Action::TrustReplicas(lost) => self.server.shards.trust_replicas(&lost),
+            Action::SaveStopNote(note) => {
+                if let Err(error) = self.folder.save_stop_note(&note) {
+                    self.fail_stop.fail(format_args!("cannot write to {}: {error}", self.folder));
+                }
+            }
+            Action::ResumeReplica { shard, log_end } => {
+                self.server.shards.resume_replica(shard, log_end)
+            }
+            Action::TrustReplica { shard, lost } => self.server.shards.trust_replica(shard, lost),
             Action::Bootstrap(replicas) => {
                 tracing::info!(replicas = replicas.len(), "creating the cluster");
                 self.server.libraries.note_first_run();

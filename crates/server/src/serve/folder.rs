@@ -359,11 +359,15 @@ mod tests {
         });
         for (label, stop_note) in pins.samples() {
             folder.save_stop_note(&stop_note).unwrap();
-            pins.bytes(STOP_NOTE, &label, fs::read(&note).unwrap());
+            pins.bytes(STOP_NOTE, &format!("{label}-0.5"), fs::read(&note).unwrap());
+        }
+        for start in ["bytes stopped ", "type Custodian ", "type StopNote ", "type root StopNote"] {
+            pins.keep_released(start);
         }
         pins.reads(STOP_NOTE, |bytes| {
             fs::write(&note, bytes).unwrap();
-            folder.load_stop_note().unwrap().is_some()
+            // Nothing has resumed by those notes since 0.3.0, so they must count as none.
+            folder.load_stop_note().unwrap().is_none()
         });
         pins.check();
     }

@@ -30,10 +30,14 @@ pub enum Event {
     Absent(NodeId),
     /// The operator says that the disk is no old copy.
     Trust {
+        shard: ShardId,
         lost: Vec<NodeId>,
     },
     /// The disk has turned out to be as a clean stop left it.
-    Resume,
+    Resume {
+        shard: ShardId,
+        log_end: (Term, Index),
+    },
     RequestDigest {
         shard: ShardId,
         id: u64,

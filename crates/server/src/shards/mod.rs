@@ -64,7 +64,7 @@ use onetrip_driver::{Client, ClientSettings, Clock};
 use onetrip_pacing::Crew;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
-use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
+use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::replica::Replica;
@@ -238,13 +238,13 @@ impl Shards {
     }
 
     /// The operator says that the disk is no old copy.
-    pub fn trust_replicas(&self, lost: &[NodeId]) {
-        self.tell_all(|| Event::Trust { lost: lost.to_vec() });
+    pub fn trust_replica(&self, shard: ShardId, lost: Vec<NodeId>) {
+        self.host.inbox(shard).tell(Event::Trust { shard, lost });
     }
 
     /// The disk has turned out to be as a clean stop left it.
-    pub fn resume_replicas(&self) {
-        self.tell_all(|| Event::Resume);
+    pub fn resume_replica(&self, shard: ShardId, log_end: (Term, Index)) {
+        self.host.inbox(shard).tell(Event::Resume { shard, log_end });
     }
 
     /// Has every replica take up the cluster's settings, also those that are opened later.

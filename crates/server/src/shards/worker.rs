@@ -310,8 +310,12 @@ fn handle_event(
         Event::Absent(node) => {
             machine.step_all(round, |replica, cx| replica.handle_absence(cx, node))
         }
-        Event::Trust { lost } => machine.step_all(round, |replica, _| replica.stop_waiting(&lost)),
-        Event::Resume => machine.step_all(round, |replica, _| replica.resume()),
+        Event::Trust { shard, lost } => {
+            _ = machine.step(round, shard, |replica, _| replica.stop_waiting(&lost))
+        }
+        Event::Resume { shard, log_end } => {
+            _ = machine.step(round, shard, |replica, _| replica.resume(log_end))
+        }
         Event::RequestDigest { shard, id } => machine.request_digest(round, shard, id),
         // If the coordinator has given up, the pause ends at its time limit.
         Event::LogMarker { shard, id, begins_cursor, done } => {

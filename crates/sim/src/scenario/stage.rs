@@ -55,6 +55,7 @@ pub fn read_setup(mut words: Words) -> Setup {
                 setup.bootstrap_nodes.extend(vec![0; words.number(value) as usize])
             }
             ("version", "0.4") => setup.finalized_us = u64::MAX,
+            ("exits_hang_up", "yes") => {}
             ("gateways_in_nodes", "yes") => setup.gateways_in_nodes = true,
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
@@ -105,6 +106,8 @@ pub struct Stage<'a> {
     pub world: World<'a>,
     pub output: String,
     pub has_ended: bool,
+    /// An exit closes the node's links.
+    exits_hang_up: bool,
     calls: Calls,
     backups: BTreeMap<NodeId, Disk>,
 }
@@ -115,6 +118,7 @@ impl<'a> Stage<'a> {
             world,
             output: String::new(),
             has_ended: false,
+            exits_hang_up: false,
             calls: Calls::default(),
             backups: BTreeMap::new(),
         }
@@ -124,6 +128,7 @@ impl<'a> Stage<'a> {
         self.world.env.note(format_args!("> {}", words.line));
         match words.word() {
             "cluster" => {
+                self.exits_hang_up = words.line.contains("exits_hang_up=yes");
                 self.elect(0)?;
                 self.run(3_000_000, |_| false)?;
             }
@@ -140,6 +145,9 @@ impl<'a> Stage<'a> {
                 })? {
                     self.print(format!("waited in vain: {}", words.line));
                 }
+            }
+            "until" if words.line.ends_with("exit") => {
+                self.run(TIMEOUT_US, |world| world.machines.iter().any(|it| it.process.is_none()))?;
             }
             "until" => {
                 self.world.env.awaited.push(match words.line.split_whitespace().nth(1) {
@@ -279,6 +287,13 @@ impl<'a> Stage<'a> {
                 self.calls.first_after_marker = None;
             }
             "stop" => world.ask_to_stop(node),
+            "drain" => {
+                machine.drive_node(&mut world.env, |node, now_us, out| node.leave(now_us, out))
+            }
+            "stop-leading" => {
+                machine.process.as_mut()?.stop_by_us = Some(world.env.now_us);
+                world.ask_to_stop(node);
+            }
             "stall-sync" => machine.log_stalled_until_us = u64::MAX,
             "stall-store" => machine.store_stalled_until_us = u64::MAX,
             "stall-a-read" => world.env.cache.stalls_a_read.set(true),
@@ -375,7 +390,12 @@ impl<'a> Stage<'a> {
                         let line = self.calls.answer(&mut self.world, ticket, &result)?;
                         self.print(line);
                     }
-                    Notice::Exited(node) => self.print(format!("n{node} exits")),
+                    Notice::Exited(node) => {
+                        self.print(format!("n{node} exits"));
+                        if self.exits_hang_up {
+                            self.world.hang_up(node);
+                        }
+                    }
                     Notice::Broken(violation) => return Err(violation),
                     Notice::Cued(..) => {}
                 }

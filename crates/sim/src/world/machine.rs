@@ -451,13 +451,16 @@ impl Machine {
                     self.disk.heard.clone_from(&process.heard);
                 }
                 Action::Run => self.run(env),
-                Action::TrustReplicas(lost) => self.drive(env, |worker, round| {
-                    worker.step_all(round, |it, _| it.stop_waiting(&lost))
+                Action::TrustReplica { shard, lost } => self.drive(env, |worker, round| {
+                    worker.step(round, shard, |it, _| it.stop_waiting(&lost));
                 }),
+                Action::SaveStopNote(note) => self.disk.stop_note = Some(note),
                 Action::DropStopNote => self.disk.stop_note = None,
-                Action::ResumeReplicas => {
+                Action::ResumeReplica { shard, log_end } => {
                     env.coverage.count(Stat::StartsAsLeft);
-                    self.drive(env, |worker, round| worker.step_all(round, |it, _| it.resume()))
+                    self.drive(env, |worker, round| {
+                        worker.step(round, shard, |it, _| it.resume(log_end));
+                    })
                 }
                 Action::Bootstrap(replicas) => {
                     for (shard, voters) in replicas {

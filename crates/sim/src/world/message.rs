@@ -149,7 +149,8 @@ impl Message {
                 PeerBody::Welcome { .. } | PeerBody::Readmit { .. } => Kind::Welcome,
                 PeerBody::Resume { .. }
                 | PeerBody::ResumeAt { .. }
-                | PeerBody::Unchanged { .. } => Kind::Resume,
+                | PeerBody::Unchanged { .. }
+                | PeerBody::UnchangedAt { .. } => Kind::Resume,
                 PeerBody::KeepLog { .. } | PeerBody::Hurry => Kind::Heartbeat,
                 PeerBody::LacksRecord { .. } => Kind::LacksRecord,
                 PeerBody::PreVoteCatchUp(_) => Kind::PreVoteCatchUp,

@@ -201,7 +201,7 @@ impl Node {
             lag: self.monitor.load_tracker.lag,
             sent_us: now_us,
             dated: self.dates.show(now_us),
-            echo: peer.map(|peer| peer.echo(now_us)),
+            echo: peer.map(|peer| peer.echo(now_us, self.restarts_of(to, peer))),
             wants_answer: peer.is_none_or(|peer| !self.has_news_of_us(peer)),
             config_hash: self.config_hash,
             first_config: self.map().is_none().then(|| self.settings.first_config.clone()),

@@ -10,6 +10,7 @@ mod waiting;
 use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
+use self::stop_note::LastStop;
 pub use self::stop_note::StopNote;
 use super::bootstrap::BootstrapRequest;
 use super::dates::Dates;
@@ -27,6 +28,7 @@ use crate::calendar::Calendar;
 use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
 use crate::ids::{NodeId, Now, Regions, ShardId};
+use crate::replica::Resumable;
 use crate::version::Version;
 
 /// How long a joining replica may hear no leader before others go ahead of it. That is far longer
@@ -51,12 +53,11 @@ pub struct Node {
     is_disk_trusted: bool,
     /// The nodes whose data the operator has said, with that, to be lost for good.
     lost: Vec<NodeId>,
-    /// The operator's word waits for a custodian of the last clean stop.
-    is_trust_put_off: bool,
-    /// The note of that stop is still on the disk.
-    has_note: bool,
-    /// The replicas have been told that the note is confirmed.
-    has_resumed: bool,
+    /// The shards whose replicas have yet to be told of the operator's word.
+    to_trust: Vec<ShardId>,
+    /// It is `None` once the note of the last clean stop has been dropped.
+    last_stop: Option<LastStop>,
+    resumable: BTreeMap<ShardId, Resumable>,
     /// When it began to leave.
     left_us: Option<u64>,
     /// By the wall clock at the last tick, [`NodeSettings::bootstrap_before_ms`] has yet to come.
@@ -121,9 +122,9 @@ impl Node {
         let mut node = Node {
             config_hash: settings.bootstrap_config.hash(),
             doubted: settings.shards_on_disk.clone(),
-            is_trust_put_off: false,
-            has_note: settings.stop_note.is_some(),
-            has_resumed: false,
+            to_trust: Vec::new(),
+            last_stop: None,
+            resumable: BTreeMap::new(),
             monitor: Monitor::new(settings.heartbeat_us),
             settings,
             boot: Boot { id: random[1], disk: record.disk, lsn },
@@ -173,6 +174,8 @@ impl Node {
             );
         } else if fresh {
             node.save(out);
+        } else {
+            node.take_stop_note(out);
         }
         node
     }
@@ -350,6 +353,8 @@ impl Node {
         // Until then no replica is open, so none can have become sure.
         if self.phase == Phase::Running {
             self.doubted = holdings.iter().filter(|it| it.is_doubted).map(|it| it.shard).collect();
+            let resumable = |it: &Holding| Some((it.shard, it.resumable.clone()?));
+            self.resumable = holdings.iter().filter_map(resumable).collect();
         }
         let leaves_notes = self.settings.version.has(Version::V0_5);
         let at_risk = holdings

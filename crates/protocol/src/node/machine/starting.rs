@@ -226,8 +226,8 @@ impl Node {
                 self.form(Formed { bootstrap_record, map }, out);
             }
         }
-        self.drop_note_if_spent(out);
-        self.resume_if_confirmed(out);
+        self.follow_stop_note(out);
+        self.pass_trust_on(out);
         // A peer that knows the disk for an old copy gets a moment to say so before it is used.
         if self.phase == Phase::Checking {
             let answered = |&id: &NodeId| self.has_answered(id);
@@ -254,9 +254,6 @@ impl Node {
         assert_eq!(self.phase, Phase::Checking, "a disk is checked before it is used");
         self.phase = Phase::Running;
         out.push(Action::Run);
-        if self.is_disk_trusted {
-            out.push(Action::TrustReplicas(self.lost.clone()));
-        }
         let bootstrap_record =
             &self.record.formed.as_ref().expect("only a formed node is checked").bootstrap_record;
         // A log that has ever held the initial replicas has an LSN, even if they have all

@@ -34,17 +34,17 @@ impl Node {
                 voters.filter_map(|(node, _)| Some(self.map()?.node(node)?.region)).collect();
             regions.len() == self.regions() / 2
         };
-        // This start uses the last note up, and can leave another only once it has resumed.
-        let is_resuming = self.settings.stop_note.is_some() && !self.doubted.is_empty();
+        // The custodians' answers must go into the next note, or this start would use the last up.
+        let is_resuming = self.last_stop.is_some() && !self.doubted.is_empty();
         is_resuming || self.phase == Phase::Running && self.at_risk.iter().any(needs_us)
     }
 
-    /// The running members in other regions that are not leaving too.
-    pub(super) fn staying(&self, now_us: u64) -> impl Iterator<Item = (NodeId, &Peer)> {
+    /// The members in other regions that run or are about to, and are not leaving too.
+    fn staying(&self, now_us: u64) -> impl Iterator<Item = (NodeId, &Peer)> {
         let members = self.map().into_iter().flat_map(|map| map.present());
         members.filter(|node| node.region != self.settings.region).filter_map(move |node| {
             let stays = |peer: &&Peer| {
-                peer.phase == Phase::Running
+                matches!(peer.phase, Phase::Checking | Phase::Running)
                     && peer.health.condition != Condition::Leaving
                     && self.is_up(node.id, now_us)
             };

@@ -10,7 +10,8 @@ use crate::node::map::{ClusterMap, MemberState};
 use crate::sabotage::{Break, broken};
 
 const FENCE_STANDS: &str = "some of its shards need a fenced voter";
-const PUT_OFF: &str = "its disk cannot be trusted until a node that saw it stop has heard it again";
+const PUT_OFF: &str =
+    "its disk cannot be trusted until the nodes that it ran with have heard it again";
 const CLOCKS_DIFFER: &str = "it cannot learn the date, since the clocks that it hears disagree";
 const START_OR_GIVE_UP: &str = "Start the missing nodes. If one will never run on its data again, \
                                 run `onetrip trust-disks --lost NODE`";
@@ -29,20 +30,29 @@ impl Node {
     ///
     /// The nodes in `lost` will never run on their data again.
     pub fn trust_disk(&mut self, lost: &[NodeId], out: &mut Vec<Action>) -> bool {
-        (self.lost, self.is_trust_put_off) = (lost.to_vec(), false);
-        self.drop_note_if_spent(out);
-        if self.has_note && !broken(Break::TrustBehindCustodians) {
-            self.is_trust_put_off = true;
-            return true;
+        self.lost = lost.to_vec();
+        let was_waiting = self.phase == Phase::Checking
+            || self.phase == Phase::Running
+                && (!self.doubted.is_empty() || self.fenced_in_since_us.is_some());
+        if was_waiting {
+            self.is_disk_trusted = true;
+            let sure = self.held.keys().filter(|shard| !self.doubted.contains(shard));
+            self.to_trust = sure.chain(&self.doubted).copied().collect();
+            self.pass_trust_on(out);
         }
-        let has_waiting = self.phase == Phase::Running
-            && (!self.doubted.is_empty() || self.fenced_in_since_us.is_some());
-        if has_waiting {
-            out.push(Action::TrustReplicas(self.lost.clone()));
-        }
-        let was_waiting = self.phase == Phase::Checking || has_waiting;
-        self.is_disk_trusted |= was_waiting;
         was_waiting || self.dates.awaits_clocks()
+    }
+
+    /// Gives the operator's word to the replicas whose [custodians](super::stop_note) allow it.
+    pub(super) fn pass_trust_on(&mut self, out: &mut Vec<Action>) {
+        if self.phase != Phase::Running || self.to_trust.is_empty() {
+            return;
+        }
+        let put_off = Vec::from_iter(self.awaited_custodians().map(|(shard, _)| shard));
+        let is_due =
+            |shard: &mut _| !put_off.contains(shard) || broken(Break::TrustBehindCustodians);
+        let due = self.to_trust.extract_if(.., is_due);
+        out.extend(due.map(|shard| Action::TrustReplica { shard, lost: self.lost.clone() }));
     }
 
     /// The operator's own clock shows `date_ms`. If too few nodes are heard to give the date,
@@ -58,7 +68,7 @@ impl Node {
 
     /// Whether the disk cannot be an old copy, however recent. Peers cannot vouch for that.
     pub fn is_disk_current(&self) -> bool {
-        self.fresh || self.is_disk_trusted
+        self.fresh || self.is_disk_trusted && self.last_stop.is_none()
     }
 
     /// Whether the disk has done no harm and can do none, though it once was `seen` further on than
@@ -96,9 +106,9 @@ impl Node {
     }
 
     pub(super) fn why_trust_is_put_off(&self) -> Option<String> {
-        let map = self.map().filter(|_| self.has_note && self.is_trust_put_off)?;
-        let names = self.awaited_custodians().filter_map(|id| Some(&*map.node(id)?.name));
-        let names = Vec::from_iter(names).join(", ");
+        let awaited = self.awaited_custodians().filter(|(shard, _)| self.to_trust.contains(shard));
+        let awaited = Vec::from_iter(awaited.map(|(_, node)| node));
+        let names = self.names(|id, _| awaited.contains(&id))?;
         Some(format!("{PUT_OFF}. {START_OR_GIVE_UP}; no answer from: {names}"))
     }
 

@@ -175,7 +175,10 @@ impl World {
                     (host.disk.record, host.saves) = (Some(record), host.saves + 1)
                 }
                 Action::Run => host.has_run = true,
-                Action::TrustReplicas(_) | Action::DropStopNote | Action::ResumeReplicas => {}
+                Action::TrustReplica { .. }
+                | Action::SaveStopNote(_)
+                | Action::DropStopNote
+                | Action::ResumeReplica { .. } => {}
                 Action::Bootstrap(replicas) => {
                     host.disk.lsn += 1;
                     for (shard, voters) in replicas {

@@ -17,16 +17,18 @@ use super::replication::{Followers, Group};
 use crate::entry::Op;
 use crate::fence::Fence;
 use crate::health::Condition;
-use crate::ids::{Index, Now, Regions, ReplicaId, majority};
+use crate::ids::{Index, NodeId, Now, Regions, ReplicaId, majority};
 use crate::message::PeerBody;
 use crate::node::BootId;
 use crate::replica::{Context, Core, Milestone};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
-use crate::version::Version;
 
 /// Silent voters are fenced at once for this long after a resumption, which covers an election.
 const RESUMPTION_STANDS_US: u64 = 5_000_000;
+
+/// The election timeouts from a replica's first call within which it resumes, if it can.
+const RESUMING_TIMEOUTS: u64 = 2;
 
 /// What a leader goes by when it changes the fence.
 pub struct Fencer {
@@ -37,6 +39,8 @@ pub struct Fencer {
     seen_us: BTreeMap<ReplicaId, u64>,
     /// The run of each restarted member that we have logged an entry for.
     callers: BTreeMap<ReplicaId, Caller>,
+    /// The last run that has called from each node, and when it first did.
+    first_calls: BTreeMap<NodeId, (BootId, u64)>,
 }
 
 struct Caller {
@@ -87,8 +91,8 @@ fn is_majority_by_half(
 
 impl Fencer {
     pub fn new(first_index: Index, now: Now) -> Fencer {
-        let (seen_us, callers) = Default::default();
-        Fencer { changed_at: first_index, began_us: now.mono_us, seen_us, callers }
+        let (seen_us, callers, first_calls) = Default::default();
+        Fencer { changed_at: first_index, began_us: now.mono_us, seen_us, callers, first_calls }
     }
 
     /// Notes a sign of life that Raft does not see.
@@ -110,7 +114,9 @@ impl Fencer {
         for &id in members.voters.iter().chain(&members.outgoing) {
             if !fence.barred.contains(&id) && !is_stalled(id) && group.followers.is_up(core, id) {
                 let heard_us = cx.now.mono_us.saturating_sub(group.followers.silence_us(id));
-                self.seen_us.insert(id, heard_us);
+                // A new leader takes everybody for up, even a voter whose end it has seen.
+                let end_us = core.ended.at_us(id.node()).filter(|_| !has_confirmed(core, id, 1));
+                self.seen_us.insert(id, end_us.unwrap_or(heard_us));
             }
         }
         let next = self.next_fence(core, cx, group);
@@ -168,17 +174,16 @@ impl Fencer {
                 _ => {}
             }
         }
-        // A voter that has stopped may resume, and be needed in place of one that is stopping.
-        let is_stopping = |id: ReplicaId| {
-            core.settings.version.has(Version::V0_5)
-                && cx.surroundings.health.condition(id.node()) == Condition::Leaving
-        };
         for &id in members.voters.iter().chain(&members.outgoing) {
+            // One that has stopped or has just fallen silent may be back in time to take the place
+            // of one that is stopping. One that has crashed could not.
+            let may_stand_in =
+                !core.ended.has_crashed(id.node()) && !self.is_long_absent(core, cx.now, id);
             // Of several that have died together, the farthest seems to work for longest.
             let remains = |it: ReplicaId| {
                 it != id
                     && !next.barred.contains(&it)
-                    && !is_stopping(it)
+                    && !(may_stand_in && core.is_stopping(cx, it))
                     && works(core, group.followers, it)
                     && self.seen_us.get(&it).is_some_and(|&at| !core.ended.is_after(it.node(), at))
             };
@@ -204,21 +209,16 @@ impl Fencer {
         let is_of_no_use = health.condition(id.node()) == Condition::Stalled
             && !followers.is_caught_up(core, id)
             || others.clone().all(|it| !health.reaches(it.node(), id.node()));
-        let absent_us = cx.now.mono_us - self.seen_us.get(&id).unwrap_or(&self.began_us);
-        // While a stopped voter is down, the silent one may be needed in its place. Only without
-        // the notes of clean stops must it be fenced beforehand.
-        let are_others_restarting = match core.settings.version.has(Version::V0_5) {
-            true => {
-                core.resumed_us.is_some_and(|at_us| cx.now.mono_us < at_us + RESUMPTION_STANDS_US)
-            }
-            false => others.any(|it| health.condition(it.node()) == Condition::Leaving),
-        };
+        let are_others_restarting = others
+            .any(|it| health.condition(it.node()) == Condition::Leaving)
+            || core.resumed_us.is_some_and(|at_us| cx.now.mono_us < at_us + RESUMPTION_STANDS_US);
         core.ended.contains(id.node()) && !is_only_cut_from_us(core, cx, followers, id)
-            || is_of_no_use
-                && (absent_us
-                    >= core.settings.bounds.silent_voter_timeouts
-                        * core.settings.election_timeout_us
-                    || are_others_restarting)
+            || is_of_no_use && (self.is_long_absent(core, cx.now, id) || are_others_restarting)
+    }
+
+    fn is_long_absent(&self, core: &Core, now: Now, id: ReplicaId) -> bool {
+        let absent_us = now.mono_us - self.seen_us.get(&id).unwrap_or(&self.began_us);
+        absent_us >= core.settings.bounds.silent_voter_timeouts * core.settings.election_timeout_us
     }
 
     /// Readmits the run `boot` of a mute member. The leader must have logged its barrier.
@@ -237,9 +237,20 @@ impl Fencer {
                     && !core.mute_peers.contains(&id.node())
                     && (!is_stalled || group.followers.is_caught_up(core, id))
         };
+        let first_call = self.first_calls.entry(from.node()).or_insert((boot, cx.now.mono_us));
+        if first_call.0 != boot {
+            *first_call = (boot, cx.now.mono_us);
+        }
+        let may_resume =
+            cx.now.mono_us < first_call.1 + RESUMING_TIMEOUTS * core.settings.election_timeout_us;
+        let may_be_gone = |id: ReplicaId| {
+            core.is_stopping(cx, id) || !cx.surroundings.health.reaches(core.id.node(), id.node())
+        };
+        let can_confirm = |id| can_confirm(id) && !(may_resume && may_be_gone(id));
         match self.callers.get_mut(&from).filter(|caller| caller.boot == boot) {
             Some(caller) => caller.awaits_answer = true,
-            // An entry that cannot be committed would only keep the caller from resuming.
+            // An entry that cannot be committed would only keep the caller from resuming. A voter
+            // that is stopping may be gone at any moment, so resuming is given its chance first.
             None if !is_majority(core, 0, can_confirm) => {}
             None => {
                 group.tail.close(core, cx.now);
@@ -274,8 +285,10 @@ impl Fencer {
 /// end of a process at first.
 fn is_only_cut_from_us(core: &Core, cx: &Context, followers: &Followers, id: ReplicaId) -> bool {
     let (health, own) = (&cx.surroundings.health, core.id.node());
+    // A node that has just restarted has yet to miss anybody.
     let reaches_both = |it: &ReplicaId| {
         followers.is_up(core, *it)
+            && !core.ended.contains(it.node())
             && health.reaches(it.node(), own)
             && health.reaches(it.node(), id.node())
     };
