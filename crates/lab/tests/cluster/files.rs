@@ -111,6 +111,10 @@ fn a_check_refuses_what_a_start_would_and_changes_nothing() {
         fails(check(cluster, "data/a-1", ".."), "holds other files");
         fails(check(cluster, "data/a-1", "node.pem/data"), "is not a folder");
         fails(check(cluster, "node.key", "../b-1/node.key"), "do not fit together");
+        let squatter = TcpListener::bind("127.0.0.1:0").unwrap();
+        let [own, taken] =
+            [cluster.address("a-1", 8001), squatter.local_addr().unwrap().to_string()];
+        fails(check(cluster, &own, &taken), "`http_listen`");
     };
     cluster.bootstrap();
     refuses_mistakes(&cluster);

@@ -13,7 +13,7 @@ use onetrip_lab::{Fault, UpOptions};
 use rand::prelude::*;
 
 use crate::backup_folders::Running;
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, outcome};
 use crate::load::under_load;
 use crate::membership::get;
 
@@ -57,6 +57,36 @@ fn a_leader_whose_disk_hangs_stops_leading_and_is_not_ready() {
         cluster.apply(Fault::Heal);
         eventually("it is ready again", || is_ready(&cluster, &leader.name).then_some(()));
     });
+}
+
+#[test]
+fn a_node_is_not_ready_while_the_disks_of_a_majority_hang() {
+    let cluster = TestCluster::on("three-regions");
+    eventually("it is ready", || is_ready(&cluster, "eu-1").then_some(()));
+    cluster.apply(Fault::hang_disk(["us-east-1", "us-west-1"]));
+    eventually("it says why not", || {
+        get(&cluster, "eu-1", "/readyz").contains("only 1 of 3 regions").then_some(())
+    });
+    cluster.apply(Fault::Heal);
+    eventually("it is ready again", || is_ready(&cluster, "eu-1").then_some(()));
+}
+
+#[test]
+fn a_node_whose_disk_hangs_follows_a_new_setting_and_goes_on_serving() {
+    let cluster = TestCluster::on("three-regions");
+    cluster.apply(Fault::hang_disk(["eu-1"]));
+    let config = |node, words: &[&str]| outcome(&mut cluster.tool(&[node], words)).ok();
+    eventually("it is set", || config("us-east-1", &["config", "set", "feed_retention_s", "7200"]));
+    let setting = || config("eu-1", &["config", "get", "feed_retention_s"]);
+    eventually("eu-1 has the setting", || setting().filter(|it| it == "7200\n"));
+    assert!(cluster.insist("eu-1", &["ONCE", "first", "SET", "gold", "1"]).is_ok());
+
+    // It starts again from the map that it had before.
+    cluster.apply(Fault::kill(["eu-1"]));
+    cluster.apply(Fault::Heal);
+    cluster.apply(Fault::start(["eu-1"]));
+    eventually("eu-1 has the setting again", || setting().filter(|it| it == "7200\n"));
+    cluster.assert_settles();
 }
 
 #[test]

@@ -48,6 +48,18 @@ fn the_home_region_answers_while_the_setting_is_on() {
 }
 
 #[test]
+fn a_neighbour_that_holds_no_shard_lends_its_clock() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        nodes_per_region: Some(2),
+        ..options.set("local_reads", "two-clocks").set("shards", 1)
+    });
+    cluster.insist("eu-1", &["SET", "gold", "5"]);
+    let client = &mut cluster.client("eu-1");
+    assert_eq!(eventually("eu answers", || read_locally(client, &["GET gold"])), [r#""5""#]);
+}
+
+#[test]
 fn a_holder_that_was_paused_and_is_cut_off_gives_no_old_value() {
     let cluster = TestCluster::with(|options| UpOptions {
         topology: Some("three-regions".into()),

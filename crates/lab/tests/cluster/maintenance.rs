@@ -108,6 +108,11 @@ fn a_renamed_region_keeps_its_leaders_and_configs_may_have_either_name() {
     under_load(&cluster, |_| {
         tool(&cluster, "region rename us-east virginia").unwrap();
         assert_eq!(status(&cluster)["nodes"][0]["region"], "virginia");
+        let nodes = status(&cluster)["nodes"].take();
+        assert!(
+            nodes.as_array().unwrap().iter().all(|it| it["config_problem"].is_null()),
+            "{nodes}"
+        );
         assert!(tool(&cluster, "config get leader_regions").unwrap().contains("virginia"));
         assert_refused(
             &cluster,

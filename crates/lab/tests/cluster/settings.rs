@@ -187,6 +187,27 @@ fn a_restore_brings_back_no_password_that_was_revoked_after_the_backup() {
     assert_a_restore_revives_no_password(false);
 }
 
+#[test]
+fn an_old_disk_does_not_make_its_machine_forget_a_revocation() {
+    let mut cluster = Deployment::start();
+    let (folder, copy) = (cluster.path("a-1/data"), cluster.path("old-data"));
+    cluster.kill("a-1");
+    succeeds(std::process::Command::new("cp").arg("-a").args([&folder, &copy]).output().unwrap());
+    cluster.serve("a-1");
+    cluster.wait_until_whole();
+    succeeds(cluster.tool("a-1", "user remove default"));
+    let note = cluster.read("a-1/onetrip.toml.cluster");
+    FIRST_NODES.iter().for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(copy, folder).unwrap();
+    let starts = cluster.logged("a-1", "running");
+    cluster.serve("a-1");
+    eventually("it runs on the old disk", || {
+        (cluster.logged("a-1", "running") > starts).then_some(())
+    });
+    assert_eq!(cluster.read("a-1/onetrip.toml.cluster"), note);
+}
+
 /// Either the backup or one machine knows of the revocations.
 fn assert_a_restore_revives_no_password(backup_knows: bool) {
     let mut cluster = Deployment::start();

@@ -195,6 +195,7 @@ pub enum Action {
     /// Make this durable in place of the last one, atomically.
     Save(Record),
     /// The same, but later actions do not wait for it, so heartbeats go on while the disk hangs.
+    /// Whoever needs a map to outlast a crash must therefore ask the host whether it is saved.
     SaveInBackground(Record),
     /// The disk is fit for use: open the replicas on it. Until now the log's LSN must not
     /// advance. These, and those of [`Action::Bootstrap`], are to be trusted if

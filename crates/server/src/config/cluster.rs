@@ -385,12 +385,14 @@ impl Config {
 
     /// What the operator must know of this file, beside the cluster's values. It reads on from the
     /// node's name, and names no user, since the HTTP port shows it.
-    pub fn problem_beside(&self, cluster: &ClusterConfig) -> Option<String> {
+    pub fn problem_beside(&self, map: &ClusterMap) -> Option<String> {
+        let cluster = ClusterConfig::decode(&map.config)?;
         if let Err(error) = self.check_suits(&cluster.users) {
             return Some(format!("has a config that does not suit the cluster: {error}"));
         }
         let (stated, values) = (self.stated(), cluster.settings.values());
-        let differing = stated.settings.iter().filter(|(key, value)| values[*key] != **value);
+        let settings = stated.settings_for(&self.regions, &map.regions);
+        let differing = settings.iter().filter(|(key, value)| values[*key] != **value);
         let mut differences: Vec<_> = differing
             .map(|(key, own)| format!("`{key}` is {own} there and {} in the cluster", values[key]))
             .collect();

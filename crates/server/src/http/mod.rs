@@ -33,7 +33,7 @@ use tokio::sync::Mutex;
 
 use crate::admin::{ClusterStatus, Top};
 use crate::feed::Feed;
-use crate::node::Server;
+use crate::node::{NodeState, Server};
 
 const REQUEST_BYTES: usize = 32 << 10;
 const CONNECTION_LIFE: Duration = Duration::from_secs(10);
@@ -180,12 +180,14 @@ async fn why_not_ready(server: &Server) -> Option<String> {
     if !node_state.health.can_work(server.id) || server.vitals().stuck_us >= STALLED_AFTER_US {
         return Some("stalled: the disk or a worker is stuck".into());
     }
-    let reached = node_state.up.iter().filter(|&&node| node_state.health.reaches(server.id, node));
+    let NodeState { up, health, .. } = &*node_state;
+    let reached =
+        up.iter().filter(|&&node| health.reaches(server.id, node) && health.can_work(node));
     let reached: Regions =
         reached.filter_map(|&node| map.node(node)).map(|node| node.region).collect();
     if reached.len() < majority(map.regions.len()) {
         return Some(format!(
-            "only {} of {} regions can be reached",
+            "only {} of {} regions can be reached and are not stalled",
             reached.len(),
             map.regions.len()
         ));

@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use onetrip_protocol::node::ClusterId;
+use onetrip_protocol::node::{ClusterId, ClusterMap};
 use onetrip_storage::durable::replace_file;
 use onetrip_transport::PasswordHash;
 use parking_lot::Mutex;
 
 use crate::config::{ClusterConfig, Config};
 
-/// The file holds this as JSON.
-type Revoked = BTreeMap<ClusterId, Vec<PasswordHash>>;
+/// The file holds this as JSON. Each list has the version of the map that it is from.
+type Revoked = BTreeMap<ClusterId, (u64, Vec<PasswordHash>)>;
 
 pub struct ClusterNote {
     /// The note is written to the first of these that takes it.
@@ -37,13 +37,16 @@ impl ClusterNote {
         }
     }
 
-    /// Touches the disk only if there is news.
-    pub fn update(&self, cluster: ClusterId, config: &ClusterConfig) {
+    /// Touches the disk only if there is news, which the map of an old disk is not.
+    pub fn update(&self, map: &ClusterMap) {
+        let config = ClusterConfig::decode(&map.config).unwrap_or_default();
         let hashes = config.from_files.iter().filter(|hash| config.has_revoked(hash));
         let (hashes, mut revoked) = (Vec::from_iter(hashes.cloned()), self.revoked.lock());
-        if revoked.insert(cluster, hashes.clone()) == Some(hashes) {
+        let noted = revoked.get(&map.cluster);
+        if noted.is_some_and(|(version, noted)| *version > map.version || *noted == hashes) {
             return;
         }
+        revoked.insert(map.cluster, (map.version, hashes));
         let text = serde_json::to_vec(&*revoked).expect("its keys are numbers");
         drop(revoked);
         if !self.places.iter().any(|place| replace_file(place, &text).is_ok()) {
@@ -57,7 +60,7 @@ impl ClusterNote {
 
     /// What the config would begin a cluster with, but for the passwords that have been revoked.
     pub fn correct(&self, mut seed: ClusterConfig) -> ClusterConfig {
-        let revoked = Vec::from_iter(self.revoked.lock().values().flatten().cloned());
+        let revoked = Vec::from_iter(self.revoked.lock().values().flat_map(|(_, it)| it.clone()));
         seed.users.retain(|user| !revoked.contains(&user.password_hash));
         seed.note_from_files(revoked);
         seed

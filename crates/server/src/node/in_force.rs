@@ -48,7 +48,7 @@ impl Server {
 
     /// See [`Config::problem_beside`].
     pub fn config_problem(&self) -> Option<String> {
-        self.config.problem_beside(&self.cluster_config())
+        self.config.problem_beside(self.node_state().map.as_ref()?)
     }
 
     pub(super) fn take_cluster_config(&self, map: &ClusterMap) {
@@ -68,7 +68,7 @@ impl Server {
             }
             *self.in_force.config.lock() = Arc::new(config);
         }
-        self.config_problem().inspect(|problem| tracing::warn!("this node {problem}"));
+        self.config.problem_beside(map).inspect(|problem| tracing::warn!("this node {problem}"));
     }
 
     /// Passes on any change, which the mere passing of time can be. Only the driver calls this.

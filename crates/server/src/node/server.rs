@@ -52,6 +52,8 @@ pub struct Server {
     pub recent: Recent,
     /// Written by the driver alone.
     pub node_state: watch::Sender<Arc<NodeState>>,
+    /// The version of the map in the node file. The one in force may be newer.
+    saved_map: watch::Sender<u64>,
     events: SyncSender<Event>,
 }
 
@@ -98,6 +100,7 @@ impl Server {
             polls,
             recent,
             node_state,
+            saved_map: watch::Sender::new(0),
             events,
         }
     }
@@ -143,17 +146,31 @@ impl Server {
         others.for_each(|&node| self.send(node, message));
     }
 
-    /// Returns once this node has saved the map, from where it spreads by itself.
+    /// Returns once this node has saved the map, from where it spreads by itself. If the disk hangs,
+    /// the saving is left to the others.
     pub async fn spread_map(&self, map: ClusterMap) {
         let version = map.version;
         self.notify_surely(|| Event::Map(map.clone())).await;
-        self.wait_for_map(version).await;
+        tokio::select! {
+            () = self.wait_for_map(version) => {}
+            () = self.wait_for(|it| it.has_map(version) && !it.health.can_work(self.id)) => {}
+        }
     }
 
+    /// Call once the node file has the map. It may wait for the disk.
+    pub fn note_saved(&self, map: &ClusterMap) {
+        self.cluster_note.update(map);
+        self.saved_map.send_replace(map.version);
+    }
+
+    pub fn has_saved_its_map(&self) -> bool {
+        self.node_state().map.as_ref().is_some_and(|map| map.version <= *self.saved_map.borrow())
+    }
+
+    /// Until it is both saved and in force.
     pub(super) async fn wait_for_map(&self, version: u64) {
-        self.wait_for(|node_state| {
-            node_state.map.as_ref().is_some_and(|map| map.version >= version)
-        })
+        _ = self.saved_map.subscribe().wait_for(|&saved| saved >= version).await;
+        self.wait_for(|node_state| node_state.has_map(version))
         .await;
     }
 
@@ -202,7 +219,6 @@ impl Server {
     pub fn take_map(&self, map: &Arc<ClusterMap>) {
         self.endpoint.set_map(map);
         self.take_cluster_config(map);
-        self.cluster_note.update(map.cluster, &self.cluster_config());
         let settings = self.config.client_settings(&self.resources);
         self.shards.start_client(map, ClientSettings { version: self.version.clone(), ..settings });
         self.follow_settings();

@@ -33,6 +33,11 @@ pub struct Start {
 }
 
 impl NodeState {
+    /// Whether that version is in force, or a later one.
+    pub fn has_map(&self, version: u64) -> bool {
+        self.map.as_ref().is_some_and(|map| map.version >= version)
+    }
+
     /// The nodes that gateways should not forward to.
     pub fn unfit_nodes(&self) -> Vec<NodeId> {
         let nodes = self.map.iter().flat_map(|map| map.present()).map(|node| node.id);

@@ -9,43 +9,43 @@ use nix::unistd::{AccessFlags, access};
 use onetrip_storage::StorageError;
 
 use super::folder::{DataFolder, Found};
-use crate::config::{ClusterConfig, Config};
+use crate::config::Config;
 use crate::shards::check_note;
 
 /// Must be called within a runtime.
 pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     config.security()?;
-    let is_running = check_folder(config)?;
+    let folder = check_folder(config)?;
     check_note(&config.note_places()).map_err(anyhow::Error::msg)?;
     let is_taken = |error: &anyhow::Error| {
         error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::AddrInUse)
     };
     for (key, address) in config.listen_addresses() {
+        let is_own = folder.as_ref().is_some_and(|folder| folder.may_be_listening_at(address));
         match super::listen(key, address) {
-            Err(error) if !(is_running && is_taken(&error)) => return Err(error),
+            Err(error) if !(is_own && is_taken(&error)) => return Err(error),
             _ => {}
         }
     }
     Ok(())
 }
 
-/// True if a process is running on the folder.
-fn check_folder(config: &Config) -> anyhow::Result<bool> {
+/// Returns the folder, if it exists.
+fn check_folder(config: &Config) -> anyhow::Result<Option<DataFolder>> {
     let path = std::path::absolute(&config.data_dir)?;
     let nearest = path.ancestors().find(|it| it.exists()).expect("the root exists");
     let unusable = || format!("cannot use {} as the data folder", path.display());
     ensure!(nearest.is_dir(), "{}: {} is not a folder", unusable(), nearest.display());
     access(nearest, AccessFlags::W_OK | AccessFlags::X_OK).with_context(unusable)?;
     if nearest != path {
-        return config.check_users(None).map(|()| false);
+        return config.check_users(None).map(|()| None);
     }
     let folder = DataFolder::inspect(config)?;
     folder.check_contents()?;
     let found = folder.load()?;
     let map = if let Found::Saved(_, record) = &found { record.map() } else { None };
     config.check_users(map)?;
-    let cluster = map.and_then(|map| ClusterConfig::decode(&map.config));
-    if let Some(problem) = cluster.and_then(|cluster| config.problem_beside(&cluster)) {
+    if let Some(problem) = map.and_then(|map| config.problem_beside(map)) {
         eprintln!("warning: {} {problem}", config.name);
     }
     let damage = match (found, onetrip_storage::format(&path)) {
@@ -63,5 +63,5 @@ fn check_folder(config: &Config) -> anyhow::Result<bool> {
         ),
         None => {}
     }
-    Ok(folder.is_in_use())
+    Ok(Some(folder))
 }

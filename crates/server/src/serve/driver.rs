@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use onetrip_commands::restore::GateState;
 use onetrip_driver::Uptime;
 use onetrip_protocol::node::{
-    Action, BootstrapRequest, Holding, Member, Node, Phase, Sample, Told,
+    Action, BootstrapRequest, Holding, Member, Node, Phase, Record, Sample, Told,
 };
 use onetrip_storage::StorageError;
 use onetrip_transport::Peer;
@@ -45,6 +45,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn run(mut self, events: Receiver<Event>) {
+        self.node.map().inspect(|map| self.server.note_saved(map));
         self.publish();
         self.act();
         let (mut next_tick, mut next_holdings) = (Instant::now(), Instant::now());
@@ -190,7 +191,11 @@ impl Driver {
                 self.told.lock().note(&heartbeat);
                 self.server.send(to, &NodeMessage::Heartbeat(Box::new(heartbeat)))
             }
-            Action::Save(record) => {
+            Action::SaveInBackground(record) if !self.changes_versions(&record) => {
+                self.node_file.save_in_background(record);
+                self.publish();
+            }
+            Action::Save(record) | Action::SaveInBackground(record) => {
                 // Whoever hears that this node has the map relies on its refusing older programs.
                 let versions = ClusterConfig::versions_in(record.map());
                 self.server.endpoint.require_version(versions.required);
@@ -200,7 +205,6 @@ impl Driver {
                 // A new map may name nodes that the next actions send to.
                 self.publish();
             }
-            Action::SaveInBackground(record) => self.node_file.save_in_background(record),
             Action::Run => {
                 self.publish();
                 self.server.shards.open_saved(self.node.is_disk_current())?;
@@ -227,6 +231,8 @@ impl Driver {
                 let gate = self.node.awaits_restore().then_some(GateState::Awaiting);
                 self.server.shards.bootstrap(replicas, gate, self.node.is_disk_current())?;
             }
+            // It is asked for again. No replica may outlast the map that has called for it.
+            Action::Join(_) if !self.server.has_saved_its_map() => {}
             Action::Join(shard) => {
                 if let Some(replica) = self.server.shards.join(shard)? {
                     tracing::info!(shard, ?replica, "joining a shard");
@@ -240,6 +246,11 @@ impl Driver {
             )),
         }
         Ok(())
+    }
+
+    fn changes_versions(&self, record: &Record) -> bool {
+        ClusterConfig::versions_in(record.map())
+            != ClusterConfig::versions_in(self.server.node_state().map.as_deref())
     }
 
     fn holdings(&self, statuses: &[ReplicaStatus]) -> Vec<Holding> {
@@ -325,9 +336,15 @@ impl Driver {
                 );
                 server.take_map(map);
             }
-            let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
             server.client().inspect(|client| client.avoid(new.unfit_nodes()));
-            server.shards.set_surroundings(new.geography.clone(), owners, new.health.clone());
+            let owners = (0..map.shards()).map(|shard| map.owners(shard).to_vec()).collect();
+            let neighbours = map.neighbours_of(server.id).collect();
+            server.shards.set_surroundings(
+                new.geography.clone(),
+                owners,
+                neighbours,
+                new.health.clone(),
+            );
             let (was, is) = (old.health.of(server.id), new.health.of(server.id));
             if (was.condition, was.load) != (is.condition, is.load) {
                 tracing::info!(

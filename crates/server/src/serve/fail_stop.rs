@@ -7,10 +7,9 @@
 
 use std::fmt::Display;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 
 use onetrip_storage::StorageError;
 use parking_lot::Mutex;
@@ -34,19 +33,22 @@ pub fn note_signals_to_stop() -> std::io::Result<()> {
 pub struct FailStop {
     folder: Arc<DataFolder>,
     has_other_copies: bool,
-    /// Found at the start, since an upgrade may unlink the running file and put a new one in its
-    /// place.
-    program: PathBuf,
+    restarter: Restarter,
     /// Held by the first thread to meet a failure. Others wait here for the end.
     ending: Mutex<()>,
 }
 
 impl FailStop {
     pub fn new(folder: Arc<DataFolder>, regions: usize) -> std::io::Result<FailStop> {
+        // Found at the start, since an upgrade may unlink the running file and put a new one in its
+        // place.
+        let (mut command, mut arguments) =
+            (Command::new(std::env::current_exe()?), std::env::args_os());
+        command.arg0(arguments.next().unwrap_or_default()).args(arguments);
         Ok(FailStop {
             folder,
             has_other_copies: regions > 1,
-            program: std::env::current_exe()?,
+            restarter: Restarter::start(command)?,
             ending: Mutex::new(()),
         })
     }
@@ -86,21 +88,38 @@ impl FailStop {
         if let Err(error) = folder.schedule_set_aside(&why.to_string()) {
             exit_with(format_args!("cannot set the data aside: {error:#}"));
         }
-        self.start_program_again()
+        self.restarter.restart()
     }
 
     /// Starts again, under the same process id, as after a crash.
     pub fn restart(&self, why: impl Display) -> ! {
         let _only_one = self.ending.lock();
         tracing::warn!("{why}; starting again");
-        self.start_program_again()
+        self.restarter.restart()
+    }
+}
+
+/// A program inherits the cores and the priority of the thread that starts it. The one that meets a
+/// failure may be bound to one core or give way to all others, so this thread does it instead.
+struct Restarter(mpsc::Sender<()>);
+
+impl Restarter {
+    fn start(mut command: Command) -> std::io::Result<Restarter> {
+        let (ask, asked) = mpsc::channel();
+        std::thread::Builder::new().name("restarter".into()).spawn(move || {
+            if asked.recv().is_ok() {
+                let error = start_again(&mut command);
+                exit_with(format_args!("cannot restart by itself ({error}); start this node again"))
+            }
+        })?;
+        Ok(Restarter(ask))
     }
 
-    fn start_program_again(&self) -> ! {
-        let mut arguments = std::env::args_os();
-        let mut command = Command::new(&self.program);
-        let error = start_again(command.arg0(arguments.next().unwrap_or_default()).args(arguments));
-        exit_with(format_args!("cannot restart by itself ({error}); start this node again"))
+    fn restart(&self) -> ! {
+        self.0.send(()).expect("its thread waits for this");
+        loop {
+            std::thread::park();
+        }
     }
 }
 
@@ -138,10 +157,31 @@ mod tests {
 
     use super::*;
 
+    const IS_INNER: &str = "ONETRIP_TEST_RESTARTS";
+
+    fn run_in_a_second_process(test: &str) -> std::process::Output {
+        let mut inner = Command::new(std::env::current_exe().unwrap());
+        inner.arg(test).env(IS_INNER, "1").output().unwrap()
+    }
+
+    #[test]
+    fn a_restart_keeps_the_cores_and_the_priority_of_the_process() {
+        let mut report = Command::new("sh");
+        report.args(["-c", "echo with $(nproc) cores at $(nice)"]);
+        if std::env::var_os(IS_INNER).is_some() {
+            let restarter = Restarter::start(report).unwrap();
+            let (thread, core) = (nix::unistd::gettid(), onetrip_pacing::allowed_cores()[0]);
+            let confine = format!("taskset -pc {core} {thread} && renice 19 {thread}");
+            assert!(Command::new("sh").args(["-c", &confine]).status().unwrap().success());
+            restarter.restart();
+        }
+        let after = run_in_a_second_process("a_restart_keeps_the_cores");
+        assert!(after.stdout.ends_with(&report.output().unwrap().stdout), "{after:?}");
+    }
+
     /// The test runs itself in a second process, which gets the signal just before it is replaced.
     #[test]
     fn a_signal_at_the_last_moment_of_a_restart_ends_the_process() {
-        const IS_INNER: &str = "ONETRIP_TEST_RESTARTS";
         if std::env::var_os(IS_INNER).is_some() {
             note_signals_to_stop().unwrap();
             let mut command = Command::new("true");
@@ -154,8 +194,7 @@ mod tests {
             };
             panic!("{}", start_again(&mut command));
         }
-        let mut inner = Command::new(std::env::current_exe().unwrap());
-        let ended = inner.arg("at_the_last_moment_of_a_restart").env(IS_INNER, "1").output();
-        assert_eq!(ended.unwrap().status.signal(), Some(libc::SIGTERM));
+        let ended = run_in_a_second_process("at_the_last_moment_of_a_restart");
+        assert_eq!(ended.status.signal(), Some(libc::SIGTERM));
     }
 }

@@ -1,6 +1,7 @@
 //! The node's own part of the data folder. The rest belongs to `onetrip-storage`.
 //!
 //! ```text
+//! listening          the addresses that the running process has bound
 //! node               whose folder this is, the cluster map, and how far the peers' logs have got
 //! repair.password    that of the user `@node`, for as long as the process lives
 //! stopped            the note of a clean stop, until the next start has used it up
@@ -10,6 +11,7 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -26,6 +28,7 @@ use crate::config::Config;
 
 pub(super) const NODE_FILE: &str = "node";
 const STOP_NOTE: &str = "stopped";
+pub(super) const LISTENING: &str = "listening";
 pub(super) const REPAIR_PASSWORD: &str = "repair.password";
 pub const NODE_FILE_VERSION: u8 = node_file_version(Version::NEWEST);
 const SET_ASIDE: &str = "set-aside";
@@ -92,6 +95,8 @@ impl DataFolder {
         }
         folder.check_contents()?;
         folder.close_to_others();
+        let addresses = config.listen_addresses().map(|(_, address)| format!("{address}\n"));
+        folder.leave_for_tools(LISTENING, &addresses.concat());
         Ok(folder)
     }
 
@@ -116,6 +121,23 @@ impl DataFolder {
     /// Whether another process has opened the folder.
     pub fn is_in_use(&self) -> bool {
         matches!(self.handle.try_lock_shared(), Err(TryLockError::WouldBlock))
+    }
+
+    /// Whether that process can be what holds the address. One of 0.4.0 does not say which it holds.
+    pub fn may_be_listening_at(&self, address: SocketAddr) -> bool {
+        let noted = fs::read_to_string(self.path.join(LISTENING)).unwrap_or_default();
+        let overlaps = |own: SocketAddr| {
+            let is_everywhere = own.ip().is_unspecified() || address.ip().is_unspecified();
+            own == address || own.port() == address.port() && is_everywhere
+        };
+        self.is_in_use() && (noted.is_empty() || noted.lines().flat_map(str::parse).any(overlaps))
+    }
+
+    /// The node can serve without such a file, as it must on a full disk.
+    fn leave_for_tools(&self, name: &str, text: &str) {
+        if let Err(error) = fs::write(self.path.join(name), text) {
+            tracing::warn!(folder = %self, %error, "cannot write {name}");
+        }
     }
 
     /// Fails if the folder holds something other than a node's data.
@@ -223,9 +245,7 @@ impl DataFolder {
     /// A new password that only those who can read the data anyway can find.
     pub fn new_repair_password(&self) -> String {
         let password = format!("{:032x}", rand::random::<u128>());
-        if let Err(error) = fs::write(self.path.join(REPAIR_PASSWORD), &password) {
-            tracing::warn!(folder = %self, %error, "cannot write {REPAIR_PASSWORD}");
-        }
+        self.leave_for_tools(REPAIR_PASSWORD, &password);
         password
     }
 

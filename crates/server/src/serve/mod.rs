@@ -221,7 +221,8 @@ async fn start_node(
         .endpoint
         .serve(peer, Arc::new(Dispatcher { server: server.clone(), feed: feed.clone() }))?;
     site.show(server.clone(), feed.clone());
-    let node_file = node_file::NodeFileWriter::start(id, folder.clone(), fail_stop.clone())?;
+    let node_file =
+        node_file::NodeFileWriter::start(server.clone(), folder.clone(), fail_stop.clone())?;
     let driver = Driver {
         server: server.clone(),
         folder,

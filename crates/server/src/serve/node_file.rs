@@ -3,7 +3,6 @@
 
 use std::sync::{Arc, mpsc};
 
-use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::Record;
 use onetrip_storage::StorageError;
 use parking_lot::Mutex;
@@ -11,6 +10,7 @@ use parking_lot::Mutex;
 use super::fail_stop::FailStop;
 use super::folder::DataFolder;
 use crate::config::ClusterConfig;
+use crate::node::Server;
 
 pub struct NodeFileWriter {
     shared: Arc<Shared>,
@@ -18,7 +18,7 @@ pub struct NodeFileWriter {
 }
 
 struct Shared {
-    id: NodeId,
+    server: Arc<Server>,
     /// Held from taking a record until it is durable, so that an older one never replaces a newer.
     folder: Mutex<Arc<DataFolder>>,
     /// The newest record, until a save of it begins.
@@ -30,21 +30,24 @@ impl Shared {
         let folder = self.folder.lock();
         let Some(record) = self.unsaved.lock().take() else { return Ok(()) };
         let required = ClusterConfig::versions_in(record.map()).required;
-        // On failure it is put back, so that no caller takes it for saved.
-        folder.save(self.id, &record, required).map_err(|error| {
+        if let Err(error) = folder.save(self.server.id, &record, required) {
+            // It is put back, so that no caller takes it for saved.
             self.unsaved.lock().get_or_insert(record);
-            StorageError::Io(format!("saving the node file: {error}"))
-        })
+            return Err(StorageError::Io(format!("saving the node file: {error}")));
+        }
+        record.map().inspect(|map| self.server.note_saved(map));
+        Ok(())
     }
 }
 
 impl NodeFileWriter {
     pub fn start(
-        id: NodeId,
+        server: Arc<Server>,
         folder: Arc<DataFolder>,
         fail_stop: Arc<FailStop>,
     ) -> std::io::Result<NodeFileWriter> {
-        let shared = Arc::new(Shared { id, folder: Mutex::new(folder), unsaved: Mutex::default() });
+        let shared =
+            Arc::new(Shared { server, folder: Mutex::new(folder), unsaved: Mutex::default() });
         let ((wake, woken), node_file) = (mpsc::sync_channel(1), shared.clone());
         std::thread::Builder::new().name("node-save".into()).spawn(move || {
             if let Err(error) = woken.iter().try_for_each(|()| node_file.save_newest()) {

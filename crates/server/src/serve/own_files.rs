@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use onetrip_storage::durable::unseal;
 
-use super::folder::{NODE_FILE, REPAIR_PASSWORD};
+use super::folder::{LISTENING, NODE_FILE, REPAIR_PASSWORD};
 
 /// `names` are the folder's contents. Either of two files proves whose it is. Before they are
 /// written, or if both are lost, every name must be one of ours.
@@ -19,7 +19,7 @@ pub fn is_a_nodes(folder: &Path, names: &[PathBuf]) -> io::Result<bool> {
     }
     for name in names {
         let is_ours = match name.to_str().unwrap_or_default().trim_end_matches(".new") {
-            NODE_FILE | REPAIR_PASSWORD | "FORMAT" | "DAMAGED" | "stopped" => true,
+            NODE_FILE | LISTENING | REPAIR_PASSWORD | "FORMAT" | "DAMAGED" | "stopped" => true,
             "log" => file_names(&folder.join(name))?.iter().all(|name| is_of_the_log(name)),
             "store" => {
                 let store = folder.join(name);

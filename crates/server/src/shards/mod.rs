@@ -52,7 +52,6 @@ mod warm;
 mod worker;
 mod worker_time;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -252,17 +251,14 @@ impl Shards {
         self.tell_all(|| Event::Settings(live));
     }
 
-    /// `owners` is by shard, then by region.
+    /// `owners` is by shard, then by region. `neighbours` are this region's other nodes.
     pub fn set_surroundings(
         &self,
         geography: Geography,
         owners: Vec<Vec<NodeId>>,
+        neighbours: Arc<[NodeId]>,
         health: Arc<Health>,
     ) {
-        let own = self.host.settings.node;
-        let region = owners.iter().find_map(|nodes| nodes.iter().position(|&node| node == own));
-        let nodes = BTreeSet::from_iter(owners.iter().filter_map(|nodes| nodes.get(region?)));
-        let neighbours = nodes.into_iter().copied().filter(|&node| node != own).collect();
         let cluster =
             Arc::new(ClusterInfo { geography, owners: owners.into(), neighbours, health });
         self.tell_all(|| Event::ClusterInfo(cluster.clone()));

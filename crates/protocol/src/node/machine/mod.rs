@@ -417,7 +417,7 @@ impl Node {
         };
         let Some(formed) = self.record.formed.as_mut().filter(is_older) else { return false };
         formed.map = map;
-        self.save(out);
+        out.push(Action::SaveInBackground(self.record.clone()));
         true
     }
 

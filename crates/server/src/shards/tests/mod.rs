@@ -91,7 +91,7 @@ fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<
 
 fn create_replica(shards: &Shards, shard: ShardId, nodes: NodeId) {
     let owners = vec![(0..nodes).collect(); shards.host.settings.shards.into()];
-    shards.set_surroundings(Geography::default(), owners, Arc::default());
+    shards.set_surroundings(Geography::default(), owners, [].into(), Arc::default());
     let voters = (0..nodes).map(|node| ReplicaId::new(node, node as Region, 1));
     shards.bootstrap(vec![(shard, voters.collect())], None, true).unwrap();
 }
@@ -146,7 +146,12 @@ fn hand_off(nodes: &[Arc<Shards>; 3], to: NodeId) {
         (0..3)
             .filter(|&node| node != to)
             .for_each(|node| health.set_condition(node, Condition::Leaving));
-        shards.set_surroundings(Geography::default(), vec![vec![0, 1, 2]], Arc::new(health));
+        shards.set_surroundings(
+            Geography::default(),
+            vec![vec![0, 1, 2]],
+            [].into(),
+            Arc::new(health),
+        );
     }
     eventually(|| (0..).zip(nodes).all(|(node, shards)| serves(shards) == (node == to)));
 }

@@ -61,7 +61,12 @@ fn the_failure_of_an_earlier_snapshot_does_not_begin_another_beside_the_present_
     };
     // Members do not change while a majority says that it is leaving.
     let stay = |shards: &Arc<Shards>| {
-        shards.set_surroundings(Geography::default(), vec![vec![0, 1, 2]], Arc::default())
+        shards.set_surroundings(
+            Geography::default(),
+            vec![vec![0, 1, 2]],
+            [].into(),
+            Arc::default(),
+        )
     };
     hand_off(&nodes, 0);
     nodes.iter().for_each(stay);

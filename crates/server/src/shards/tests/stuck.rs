@@ -42,7 +42,12 @@ async fn a_node_whose_workers_are_stuck_still_runs_its_commands_through_the_othe
     assert_eq!(run(["INCR", "gold"]).await, Reply::Int(1));
 
     for shards in &nodes {
-        shards.set_surroundings(Geography::default(), vec![vec![0, 1, 2]], Arc::default());
+        shards.set_surroundings(
+            Geography::default(),
+            vec![vec![0, 1, 2]],
+            [].into(),
+            Arc::default(),
+        );
     }
     nodes[0].threads.stop();
     assert_eq!(run(["INCR", "gold"]).await, Reply::Int(2));
