@@ -67,6 +67,11 @@ pub(crate) fn split(encoded: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((reader.bytes()?, reader.0))
 }
 
+/// Whether an encoded reply has messages.
+pub fn are_in(reply: &[u8]) -> bool {
+    split(reply).is_some()
+}
+
 /// Takes the messages off an encoded reply.
 pub fn detach(reply: &mut Bytes) -> Vec<Published> {
     let Some((messages, rest)) = split(reply) else { return Vec::new() };

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use onetrip_commands::Reply;
 use tokio::sync::{Mutex, Notify};
+use tokio::task::spawn_blocking;
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 /// Those who may not write hold only this part of what is free.
@@ -33,12 +35,33 @@ pub struct Account {
     reservations: AtomicUsize,
     turn: Mutex<()>,
     released: Notify,
+    /// Held by the work that it runs aside.
+    aside: Arc<Mutex<()>>,
 }
 
 impl Account {
     pub fn new(may_write: bool) -> Arc<Account> {
         Arc::new(Account { may_write, ..Account::default() })
     }
+
+    /// Runs work that is too long for a network thread. A user has only one such at a time.
+    pub async fn run_aside<T: Send + 'static>(
+        &self,
+        longest_wait: Duration,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Reply> {
+        let turn =
+            timeout(longest_wait, self.aside.clone().lock_owned()).await.map_err(too_many)?;
+        let work = move || {
+            onetrip_pacing::run_on_any_core();
+            (work(), turn).0
+        };
+        Ok(spawn_blocking(work).await.expect("a panic ends the process"))
+    }
+}
+
+fn too_many(_: Elapsed) -> Reply {
+    Reply::error("TRYAGAIN too many such commands are waiting")
 }
 
 /// Bytes of the budget that are given back when it is dropped.
@@ -92,8 +115,7 @@ impl Budget {
             permit.set_bytes(count * each_bytes);
             (permit, count)
         };
-        let refusal = |_| Reply::error("TRYAGAIN too many such commands are waiting");
-        timeout(longest_wait, reservation).await.map_err(refusal)
+        timeout(longest_wait, reservation).await.map_err(too_many)
     }
 }
 

@@ -355,6 +355,16 @@ impl Replies {
         })
     }
 
+    /// Whether it has come, and brings messages to publish.
+    pub fn does_next_publish(&self) -> bool {
+        self.slots.front().is_some_and(|slot| match (&slot.purpose, &slot.state) {
+            (Purpose::Publish(_) | Purpose::PublishInTurn(_), _) => true,
+            (Purpose::Member(published), _) => !published.is_empty(),
+            (_, State::Arrived(Ok(completion))) => published::are_in(&completion.reply),
+            _ => false,
+        })
+    }
+
     /// Replaces that reply by the error that its command would have got without it.
     pub fn withhold_next(&mut self, why: &'static str) {
         self.slots[0].fail(why);

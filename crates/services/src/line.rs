@@ -11,7 +11,7 @@ use bytes::Bytes;
 use onetrip_driver::Uptime;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::NodeId;
-use onetrip_transport::{Error, Stream};
+use onetrip_transport::{BoxFuture, Error, Stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -27,7 +27,8 @@ const CONGESTED_BYTES: usize = 1 << 20;
 /// and the line closes at this much.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
-pub type Receiver = Arc<dyn Fn(&Arc<Line>, Message) + Send + Sync>;
+/// Handles a message. The line reads no more until what it returns is done.
+pub type Receiver = Arc<dyn Fn(&Arc<Line>, Message) -> Option<BoxFuture<()>> + Send + Sync>;
 
 pub struct Line {
     /// A later line has a higher one.
@@ -138,7 +139,7 @@ impl Line {
             match stream {
                 Some(stream) => self.exchange(stream, receiver).await,
                 None => loop {
-                    self.receive(&self.take_unsent().await, receiver)?;
+                    self.receive(&self.take_unsent().await, receiver).await?;
                 },
             }
         };
@@ -159,7 +160,7 @@ impl Line {
         let (mut input, mut output) = stream.split();
         let read = async {
             loop {
-                self.receive(&input.recv_within(CLOSE_AFTER_SILENCE).await?, receiver)?;
+                self.receive(&input.recv_within(CLOSE_AFTER_SILENCE).await?, receiver).await?;
             }
         };
         let write = async {
@@ -177,7 +178,8 @@ impl Line {
         unsent.into()
     }
 
-    fn receive(self: &Arc<Self>, mut chunk: &[u8], receiver: &Receiver) -> Result<(), Error> {
+    async fn receive(self: &Arc<Self>, mut chunk: &[u8], receiver: &Receiver) -> Result<(), Error> {
+        let mut pause = None;
         while !chunk.is_empty() {
             let (message, rest) = codec::decode_prefix(chunk)?;
             chunk = rest;
@@ -190,8 +192,11 @@ impl Line {
                         waker.take().into_iter().for_each(Waker::wake);
                     }
                 }
-                message => receiver(self, message),
+                message => pause = receiver(self, message).or(pause),
             }
+        }
+        if let Some(pause) = pause {
+            pause.await;
         }
         Ok(())
     }

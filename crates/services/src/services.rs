@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onetrip_driver::Client;
 use onetrip_protocol::ids::{NodeId, ShardId};
-use onetrip_transport::{Endpoint, Stream};
+use onetrip_transport::{BoxFuture, Endpoint, Stream};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -52,6 +52,7 @@ impl Services {
         });
         let pool = endpoint.pool();
         pool.spawn(services.pubsub.clone().keep_peers_informed());
+        pool.spawn(services.pubsub.clone().keep_handing_out());
         pool.spawn(services.queues.clone().keep_serving());
         pool.spawn(services.stale_reads.clone().keep_refreshing());
         pool.spawn(services.checkpoints.clone().keep_current());
@@ -99,12 +100,12 @@ impl Services {
         self.queues.handle_closed(&line);
     }
 
-    fn handle(&self, line: &Arc<Line>, message: Message) {
+    fn handle(&self, line: &Arc<Line>, message: Message) -> Option<BoxFuture<()>> {
         match message {
             Message::Interest(topic, count) => self.pubsub.handle_interest(line, topic, count),
             Message::Sync(number) => line.send(&Message::Synced(number)),
             Message::Synced(number) => self.pubsub.handle_synced(line, number),
-            Message::Publish(envelope) => self.pubsub.handle_envelope(envelope),
+            Message::Publish(envelope) => return self.pubsub.handle_envelope(envelope),
             Message::Wait(number, wait) => self.queues.handle_wait(line, number, wait, false),
             Message::Join(number, wait) => self.queues.handle_wait(line, number, wait, true),
             Message::Accept(number) => self.queues.handle_accept(line, number),
@@ -121,5 +122,6 @@ impl Services {
                 unreachable!("a line handles these itself")
             }
         }
+        None
     }
 }

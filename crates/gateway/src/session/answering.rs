@@ -54,7 +54,7 @@ impl Session {
         loop {
             self.write_invalidations(may_get_data, output);
             let is_withheld = !may_get_data && self.replies.is_next_of_shard();
-            if is_withheld && self.await_lease(cx) {
+            if is_withheld && self.await_lease(cx) || self.await_subscribers(cx) {
                 return;
             }
             let (mut published, ticket) =

@@ -12,6 +12,7 @@ mod batch;
 mod block;
 mod blocking;
 mod caching;
+mod channels;
 mod clients;
 mod cluster;
 mod describe;
@@ -232,7 +233,10 @@ impl Session {
             Verb::Unsubscribe => return self.unsubscribe(TopicKind::Channel, &args),
             Verb::PUnsubscribe => return self.unsubscribe(TopicKind::Pattern, &args),
             Verb::SUnsubscribe => return self.unsubscribe(TopicKind::ShardChannel, &args),
-            Verb::PubSub => self.describe_pubsub(&args)?,
+            Verb::PubSub => {
+                let described = self.describe_pubsub(args);
+                return self.after(described, |it, reply| it.answer_or_queue(queued_words, reply?));
+            }
             Verb::Ping if self.is_only_subscriber() && args.len() <= 1 => {
                 Reply::Array(vec![Reply::bulk("pong"), Reply::bulk(args.concat())])
             }
@@ -261,6 +265,10 @@ impl Session {
                 Reply::error("ERR this is a Redis port, not an HTTP one")
             }
         };
+        self.answer_or_queue(queued_words, reply)
+    }
+
+    fn answer_or_queue(&mut self, queued_words: Option<Vec<Bytes>>, reply: Reply) -> Handled {
         match queued_words {
             Some(words) => self.queue(Op::constant(&words, reply)),
             None => self.answer(reply),

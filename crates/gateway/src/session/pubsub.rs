@@ -5,15 +5,16 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 
 use bytes::Bytes;
 use onetrip_commands::published::{Publication, Published};
-use onetrip_commands::{Reply, glob, limits};
+use onetrip_commands::{Reply, limits};
 use onetrip_services::{Delivery, Mailbox, PubSub, Topic, TopicKind};
 
 use super::state::{Handled, Session};
-use super::verbs::{Verb, unknown_subcommand};
+use super::verbs::Verb;
 use crate::replies::{Confirmation, Purpose};
 use crate::resp::{self, Version};
 
@@ -22,7 +23,7 @@ const MAX_TOPICS_BYTES: usize = 16 << 20;
 /// About what a subscription takes beyond its name.
 const TOPIC_OVERHEAD_BYTES: usize = 128;
 /// Each is tried on every message, in a time that grows with its length.
-const PATTERN_BYTES: usize = 512;
+pub(super) const PATTERN_BYTES: usize = 512;
 /// What all the cluster's patterns may weigh. Trying them on a message then takes about 1 ms of a
 /// thread that also carries writes.
 const PATTERNS_WEIGHT: usize = 256 << 10;
@@ -133,10 +134,11 @@ impl Session {
         if self.batch.is_some() {
             return Err(Reply::error("ERR subscriptions cannot be changed inside a batch"));
         }
+        let pubsub = &self.shared.services.pubsub;
         Ok(self.subscriber.get_or_insert_with(|| {
             Box::new(Subscriber {
-                pubsub: self.shared.services.pubsub.clone(),
-                mailbox: Arc::new(Mailbox::new(self.card.id, self.replies.thread().clone())),
+                pubsub: pubsub.clone(),
+                mailbox: pubsub.new_mailbox(self.card.id, self.replies.thread().clone()),
                 wanted: Default::default(),
                 wanted_bytes: 0,
                 confirmed: HashSet::new(),
@@ -263,6 +265,16 @@ impl Session {
         self.after(async move { pubsub.wait_for_room().await }, |session, ()| then(session))
     }
 
+    /// Whether the next reply must wait, since it publishes and the subscribers here are far behind.
+    pub(super) fn await_subscribers(&mut self, cx: &mut Context) -> bool {
+        if self.turn_to_publish.is_none() && self.replies.does_next_publish() {
+            self.turn_to_publish = self.shared.services.pubsub.wait_for_subscribers();
+        }
+        let is_exiting = || self.shared.is_out_of_time.load(Relaxed);
+        self.turn_to_publish.take_if(|turn| is_exiting() || turn.as_mut().poll(cx).is_ready());
+        self.turn_to_publish.is_some()
+    }
+
     pub(super) fn publish(&self, publication: Publication) -> Reply {
         Reply::Int(self.shared.services.pubsub.publish(publication) as i64)
     }
@@ -275,36 +287,5 @@ impl Session {
                 items[position] = receivers;
             }
         }
-    }
-
-    /// PUBSUB, which describes the whole cluster.
-    pub(super) fn describe_pubsub(&self, args: &[Bytes]) -> Result<Reply, Reply> {
-        let (pubsub, subcommand) = (&self.shared.services.pubsub, args[0].to_ascii_uppercase());
-        let (kind, subcommand) = match subcommand.strip_prefix(b"SHARD") {
-            Some(rest) => (TopicKind::ShardChannel, rest),
-            None => (TopicKind::Channel, &subcommand[..]),
-        };
-        let reply = match (subcommand, &args[1..]) {
-            (b"CHANNELS", pattern @ ([] | [_])) => {
-                let pattern = pattern.first().map_or(&b"*"[..], |pattern| pattern);
-                limits::check("the pattern's size in bytes", pattern.len(), PATTERN_BYTES)?;
-                let names = pubsub.names(kind).into_iter().filter(|it| glob::matches(pattern, it));
-                Reply::Array(names.map(Reply::Bulk).collect())
-            }
-            (b"NUMSUB", names) => {
-                let count = |name: &Bytes| pubsub.subscribers(&Topic { kind, name: name.clone() });
-                let pairs = names.iter().map(|it| [Reply::bulk(it), Reply::Int(count(it) as i64)]);
-                Reply::Array(pairs.flatten().collect())
-            }
-            (b"NUMPAT", []) if kind == TopicKind::Channel => {
-                Reply::Int(pubsub.count(TopicKind::Pattern) as i64)
-            }
-            _ => {
-                let supported = "CHANNELS, NUMSUB, NUMPAT, SHARDCHANNELS and SHARDNUMSUB";
-                return Err(unknown_subcommand("PUBSUB", &args[0], supported));
-            }
-        };
-        limits::check("the reply's size in bytes", reply.size(), limits::REPLY_BYTES)?;
-        Ok(reply)
     }
 }

@@ -92,6 +92,8 @@ pub struct Session {
     pub(super) popping: Option<Box<Popping>>,
     /// Set while data is held back for want of the lease.
     pub(super) lapse: Option<Box<Lapse>>,
+    /// Set while the next reply waits to publish its messages.
+    pub(super) turn_to_publish: Option<BoxFuture<()>>,
     /// Set from the first change of subscriptions.
     pub(super) subscriber: Option<Box<Subscriber>>,
     /// Set from the first `READONLY ms`.
@@ -140,6 +142,7 @@ impl Session {
             suspended: None,
             popping: None,
             lapse: None,
+            turn_to_publish: None,
             subscriber: None,
             stale_mode: None,
             command_bytes: 0,

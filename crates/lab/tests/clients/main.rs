@@ -10,6 +10,7 @@ mod common;
 mod differential;
 mod every_verb;
 mod failed_exec;
+mod fan_out;
 mod functions;
 mod gateway;
 mod library;

@@ -1,6 +1,6 @@
 //! Who subscribes to what, on this node and on the others.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +8,7 @@ use onetrip_commands::glob;
 use onetrip_commands::published::Publication;
 use onetrip_protocol::ids::NodeId;
 
+use super::backlog::Arrival;
 use super::mailbox::Mailbox;
 use crate::{Topic, TopicKind};
 
@@ -23,10 +24,10 @@ pub enum Membership {
 /// The subscribers of one topic.
 #[derive(Default)]
 pub struct Audience {
-    /// In the order of their connections' ids.
-    pub here: Vec<Arc<Mailbox>>,
-    /// The ids of those that are leaving.
-    leaving: BTreeSet<u64>,
+    /// In the order of their connections' ids, each with the position in the backlog at which it came.
+    pub here: Vec<(Arc<Mailbox>, u64)>,
+    /// By id, the positions at which some have begun to leave.
+    leaving: BTreeMap<u64, u64>,
     /// The other nodes that have any, and how many.
     pub elsewhere: Vec<(NodeId, u32)>,
 }
@@ -39,10 +40,6 @@ impl Audience {
 
     pub fn count_here(&self) -> u32 {
         (self.here.len() - self.leaving.len()) as u32
-    }
-
-    pub fn counted_here(&self) -> impl Iterator<Item = &Arc<Mailbox>> {
-        self.here.iter().filter(|mailbox| !self.leaving.contains(&mailbox.connection))
     }
 
     fn is_empty(&self) -> bool {
@@ -71,14 +68,21 @@ pub struct Audiences {
 }
 
 impl Audiences {
-    /// Adds or removes one of this node's connections. Returns how many of those the topic now has.
-    pub fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership) -> u32 {
+    /// Adds or removes one of this node's connections, for the messages from that position on.
+    /// Returns how many of those the topic now has.
+    pub fn set_member(
+        &mut self,
+        topic: &Topic,
+        mailbox: &Arc<Mailbox>,
+        to: Membership,
+        from: u64,
+    ) -> u32 {
         self.change(topic, |audience| {
             let Audience { here, leaving, .. } = audience;
             leaving.remove(&mailbox.connection);
-            match (here.binary_search_by_key(&mailbox.connection, |other| other.connection), to) {
-                (Err(position), Membership::In) => here.insert(position, mailbox.clone()),
-                (Ok(_), Membership::Leaving) => _ = leaving.insert(mailbox.connection),
+            match (here.binary_search_by_key(&mailbox.connection, |it| it.0.connection), to) {
+                (Err(position), Membership::In) => here.insert(position, (mailbox.clone(), from)),
+                (Ok(_), Membership::Leaving) => _ = leaving.insert(mailbox.connection, from),
                 (Ok(position), Membership::Out) => drop(here.remove(position)),
                 _ => {}
             }
@@ -129,6 +133,23 @@ impl Audiences {
         TopicKind::ALL.into_iter().flat_map(|kind| {
             let own = self.of_kind(kind).iter().filter(|(_, audience)| !audience.here.is_empty());
             own.map(move |(name, _)| Topic { kind, name: name.clone() })
+        })
+    }
+
+    /// Who gets the message at that position. This node's own go to just those that they counted.
+    pub fn receivers<'a>(
+        &'a self,
+        arrival: &'a Arrival,
+        position: u64,
+    ) -> impl Iterator<Item = (&'a Topic, &'a Mailbox)> {
+        let audience = |topic: &'a Topic| Some((topic, self.of_kind(topic.kind).get(&topic.name)?));
+        arrival.topics.iter().filter_map(audience).flat_map(move |(topic, audience)| {
+            audience.here.iter().filter_map(move |(mailbox, came)| {
+                let left =
+                    audience.leaving.get(&mailbox.connection).filter(|_| arrival.origin.is_none());
+                (*came <= position && left.is_none_or(|&left| position < left))
+                    .then_some((topic, &**mailbox))
+            })
         })
     }
 

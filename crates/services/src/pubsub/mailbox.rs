@@ -1,14 +1,16 @@
 //! Where messages wait for a subscriber's connection to take them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
-use onetrip_commands::published::Publication;
 use onetrip_protocol::ids::NodeId;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
+use super::backlog::Arrival;
 use crate::Topic;
 
 /// A subscriber is disconnected once its subscriptions and unread messages take this much.
@@ -22,8 +24,8 @@ pub struct Delivery {
     pub channel: Bytes,
     /// What was published.
     pub payload: Bytes,
-    /// The node that it was published at.
-    origin: NodeId,
+    /// The other node that it was published at, if any.
+    origin: Option<NodeId>,
 }
 
 impl Delivery {
@@ -36,6 +38,8 @@ impl Delivery {
 pub struct Mailbox {
     pub(crate) connection: u64,
     thread: IoThread,
+    /// The sum of all mailboxes' [`State::untaken_bytes`].
+    all_untaken_bytes: Arc<AtomicUsize>,
     state: Mutex<State>,
 }
 
@@ -43,20 +47,29 @@ pub struct Mailbox {
 struct State {
     deliveries: VecDeque<Delivery>,
     bytes: usize,
+    /// What has come since the connection last took all that it could.
+    untaken_bytes: usize,
     waker: Option<Waker>,
 }
 
 impl Mailbox {
-    /// For the connection of that id, which runs on `thread`.
-    pub fn new(connection: u64, thread: IoThread) -> Mailbox {
-        Mailbox { connection, thread, state: Mutex::default() }
+    pub(super) fn new(
+        connection: u64,
+        thread: IoThread,
+        all_untaken_bytes: Arc<AtomicUsize>,
+    ) -> Mailbox {
+        Mailbox { connection, thread, all_untaken_bytes, state: Mutex::default() }
     }
 
-    pub(crate) fn push(&self, topic: Topic, publication: &Publication, origin: NodeId) {
-        let Publication { channel, payload, .. } = publication.clone();
-        let (delivery, mut state) =
-            (Delivery { topic, channel, payload, origin }, self.state.lock());
-        state.bytes += delivery.bytes();
+    /// Returns the size of the copy.
+    pub(super) fn push(&self, topic: &Topic, arrival: &Arrival) -> usize {
+        let (channel, payload) =
+            (arrival.publication.channel.clone(), arrival.publication.payload.clone());
+        let delivery = Delivery { topic: topic.clone(), channel, payload, origin: arrival.origin };
+        let (bytes, mut state) = (delivery.bytes(), self.state.lock());
+        state.bytes += bytes;
+        state.untaken_bytes += bytes;
+        self.all_untaken_bytes.fetch_add(bytes, Relaxed);
         state.deliveries.push_back(delivery);
         // The count stays, so that the connection closes at its next turn.
         if state.bytes > MAX_SUBSCRIBER_BYTES {
@@ -65,6 +78,7 @@ impl Mailbox {
         if let Some(waker) = state.waker.take() {
             self.thread.wake(waker);
         }
+        bytes
     }
 
     /// The oldest message, if its topic `is_due`. Otherwise the next one wakes the task.
@@ -74,6 +88,7 @@ impl Mailbox {
         match &delivery {
             Some(delivery) => state.bytes -= delivery.bytes(),
             None => {
+                self.all_untaken_bytes.fetch_sub(std::mem::take(&mut state.untaken_bytes), Relaxed);
                 state.deliveries.shrink_to(4);
                 state.waker.get_or_insert_with(|| cx.waker().clone());
             }
@@ -98,13 +113,21 @@ impl Mailbox {
     }
 }
 
+impl Drop for Mailbox {
+    fn drop(&mut self) {
+        self.all_untaken_bytes.fetch_sub(self.state.get_mut().untaken_bytes, Relaxed);
+    }
+}
+
 #[tokio::test]
 async fn a_mailbox_past_its_limit_keeps_nothing_and_stays_past_it() {
-    let mailbox = Mailbox::new(1, onetrip_transport::IoPool::current().pick().clone());
+    let mailbox =
+        Mailbox::new(1, onetrip_transport::IoPool::current().pick().clone(), Arc::default());
     let topic = Topic { kind: crate::TopicKind::Channel, name: "video".into() };
     let (channel, payload) = (topic.name.clone(), vec![0; 1 << 20].into());
-    let publication = Publication { is_sharded: false, channel, payload };
-    (0..40).for_each(|_| mailbox.push(topic.clone(), &publication, NodeId::default()));
+    let publication = super::Publication { is_sharded: false, channel, payload };
+    let arrival = Arrival { publication, topics: Vec::new(), origin: None };
+    (0..40).for_each(|_| _ = mailbox.push(&topic, &arrival));
     assert!(mailbox.pop(&Context::from_waker(Waker::noop()), |_| true).is_none());
     assert!(mailbox.held_bytes() > MAX_SUBSCRIBER_BYTES);
 }

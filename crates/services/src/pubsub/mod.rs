@@ -7,6 +7,7 @@
 //! overtakes is dropped.
 
 mod audiences;
+mod backlog;
 mod mailbox;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,10 +17,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use onetrip_commands::published::Publication;
 use onetrip_protocol::ids::NodeId;
+use onetrip_transport::{BoxFuture, IoThread};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use self::audiences::{Audience, Audiences, Membership};
+use self::backlog::{Arrival, Backlog};
 pub use self::mailbox::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox};
 use crate::line::Line;
 use crate::message::{Envelope, Message};
@@ -35,11 +39,13 @@ const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(2);
 pub struct PubSub {
     node: Arc<Node>,
     state: Mutex<State>,
+    has_backlog: Notify,
 }
 
 #[derive(Default)]
 struct State {
     audiences: Audiences,
+    backlog: Backlog,
     /// The lines on which other nodes have told us their interests.
     listeners: BTreeMap<NodeId, Arc<Line>>,
     informed: BTreeMap<NodeId, Informed>,
@@ -64,12 +70,18 @@ struct Informed {
 struct Sync {
     number: u64,
     since: Instant,
+    to: Membership,
     then: Box<dyn FnOnce() + Send>,
 }
 
 impl PubSub {
     pub(crate) fn new(node: Arc<Node>) -> PubSub {
-        PubSub { node, state: Mutex::default() }
+        PubSub { node, state: Mutex::default(), has_backlog: Notify::new() }
+    }
+
+    /// For the connection of that id, which runs on `thread`.
+    pub fn new_mailbox(&self, connection: u64, thread: IoThread) -> Arc<Mailbox> {
+        Arc::new(Mailbox::new(connection, thread, self.state.lock().backlog.untaken_bytes.clone()))
     }
 
     /// Calls `then` once all nodes that are up know of the subscriptions. It must not block.
@@ -107,7 +119,7 @@ impl PubSub {
         topics.iter().for_each(|topic| state.set_member(topic, mailbox, to));
         state.last_sync += 1;
         let number = state.last_sync;
-        state.syncs.push_back(Sync { number, since: Instant::now(), then });
+        state.syncs.push_back(Sync { number, since: Instant::now(), to, then });
         state.tell_all(&Message::Sync(number));
         self.inform_peers(state);
         self.confirm(state);
@@ -123,19 +135,39 @@ impl PubSub {
     pub fn publish(&self, publication: Publication) -> usize {
         let state = &mut *self.state.lock();
         let (own, mut receivers, mut to) = (self.node.identity, 0, Vec::new());
+        let mut topics = Vec::new();
         for (topic, audience) in state.audiences.of(&publication) {
             receivers += audience.size();
-            audience
-                .counted_here()
-                .for_each(|mailbox| mailbox.push(topic.clone(), &publication, own.node));
+            topics.extend((audience.count_here() > 0).then_some(topic));
             for (node, _) in &audience.elsewhere {
                 to.extend((!to.contains(node)).then_some(node));
             }
         }
         state.last_published += 1;
         let number = state.last_published;
+        state.backlog.push(Arrival { publication: publication.clone(), topics, origin: None });
         state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication });
+        self.hand_out(state);
         receivers
+    }
+
+    /// What to wait for before the next message, if this node's subscribers are far behind.
+    pub fn wait_for_subscribers(&self) -> Option<BoxFuture<()>> {
+        self.state.lock().backlog.wait_for_room()
+    }
+
+    fn hand_out(&self, state: &mut State) {
+        if !state.backlog.hand_out(&state.audiences) {
+            self.has_backlog.notify_one();
+        }
+    }
+
+    pub(crate) async fn keep_handing_out(self: Arc<Self>) {
+        loop {
+            self.has_backlog.notified().await;
+            sleep(LOOK_FOR_ROOM_EVERY).await;
+            self.hand_out(&mut self.state.lock());
+        }
     }
 
     /// Whether this node is ahead of the network. Its connections should then
@@ -222,8 +254,12 @@ impl PubSub {
             synced.is_none_or(|synced| sync.number <= synced) || sync.since.elapsed() > LONGEST_SYNC
         };
         while let Some(sync) = state.syncs.pop_front_if(is_due) {
-            (sync.then)();
+            match sync.to {
+                Membership::In => (sync.then)(),
+                _ => state.backlog.push_call(sync.then),
+            }
         }
+        self.hand_out(state);
     }
 
     pub(crate) fn handle_synced(&self, line: &Line, number: u64) {
@@ -257,27 +293,27 @@ impl PubSub {
         }
     }
 
-    pub(crate) fn handle_envelope(&self, envelope: Envelope) {
+    /// Returns what its line should wait for before it brings more.
+    pub(crate) fn handle_envelope(&self, envelope: Envelope) -> Option<BoxFuture<()>> {
         let state = &mut *self.state.lock();
         let Envelope { origin: (origin, boot), number, ref to, ref publication } = envelope;
         let last = state.last_delivered.entry(origin).or_default();
         if to.contains(&self.node.identity.node) && (last.0 != boot || last.1 < number) {
             *last = (boot, number);
-            for (topic, audience) in state.audiences.of(publication) {
-                audience
-                    .here
-                    .iter()
-                    .for_each(|mailbox| mailbox.push(topic.clone(), publication, origin));
-            }
+            let wanted = state.audiences.of(publication).filter(|(_, it)| !it.here.is_empty());
+            let (topics, origin) = (wanted.map(|(topic, _)| topic).collect(), Some(origin));
+            state.backlog.push(Arrival { publication: publication.clone(), topics, origin });
+            self.hand_out(state);
         }
         // A node of 0.4.0 sends one envelope for a whole region.
         state.pass_on(envelope);
+        state.backlog.wait_for_room()
     }
 }
 
 impl State {
     fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership) {
-        let count = self.audiences.set_member(topic, mailbox, to);
+        let count = self.audiences.set_member(topic, mailbox, to, self.backlog.end());
         self.tell_all(&Message::Interest(topic.clone(), count));
     }
 
