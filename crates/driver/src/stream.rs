@@ -25,7 +25,7 @@ impl StreamId {
 }
 
 /// Names a user within this process, so that users can be given equal shares.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct UserId(u16);
 
 impl UserId {

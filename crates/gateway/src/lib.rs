@@ -30,6 +30,7 @@ mod connection;
 mod cursors;
 mod directory;
 mod error_counts;
+mod fair_semaphore;
 mod finalizing;
 mod flush;
 mod gateway;
@@ -55,6 +56,7 @@ mod watch_turns;
 
 pub use cursors::Cursors;
 pub use directory::{Directory, RedisAddress};
+pub use fair_semaphore::FairSemaphore;
 pub use gateway::Gateway;
 pub use lease::Lease;
 pub use libraries::LibrariesCopies;

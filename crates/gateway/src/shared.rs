@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
-use onetrip_driver::{Client, Sent, Uptime};
+use onetrip_driver::{Client, Sent, Uptime, UserId};
 use onetrip_services::Services;
 use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
 use tokio::sync::{Notify, Semaphore};
@@ -59,7 +59,7 @@ pub trait Admin: Send + Sync + 'static {
 
     /// The same for `FEED <subcommand> ...`, which is for any user. Its replies are large, so they
     /// come encoded already, in parts, and alike for both versions of the protocol.
-    fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>>;
+    fn feed(&self, user: UserId, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>>;
 
     /// Whether the cluster map is one with which release 0.3.0 could still run.
     fn has_map_of_0_3(&self) -> bool;

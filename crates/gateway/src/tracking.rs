@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use onetrip_commands::{Key, Reply, limits};
+use onetrip_driver::UserId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -21,7 +22,7 @@ use crate::roster::Card;
 const KEY_OVERHEAD_BYTES: usize = 192;
 /// Beyond this much in all, the connection that has the most is told to drop its cache.
 const MOST_BYTES: usize = 64 << 20;
-/// Each is tried on every key that changes.
+/// Of each user. They are all tried on every key that changes.
 const MOST_PREFIXES: usize = 256;
 
 /// One node's table of tracked keys.
@@ -37,7 +38,7 @@ struct Table {
     /// The ids of the connections that have read each key since it last changed.
     readers: HashMap<Bytes, HashSet<u64>>,
     /// The same for BCAST, whose prefixes stay.
-    prefixes: HashMap<Bytes, HashSet<u64>>,
+    prefixes: HashMap<(UserId, Bytes), HashSet<u64>>,
     /// By tag, those of the readers' keys that a script has declared. It may have read any other
     /// key with that tag.
     declared: HashMap<Bytes, HashSet<Bytes>>,
@@ -132,7 +133,7 @@ impl Tracking {
             tracker.tell(key, &mut table.bytes);
         };
         table.readers.remove(key).into_iter().flatten().for_each(|id| tell(id, key));
-        let listeners = table.prefixes.iter().filter(|(prefix, _)| key.starts_with(prefix));
+        let listeners = table.prefixes.iter().filter(|((_, prefix), _)| key.starts_with(prefix));
         listeners.flat_map(|(_, ids)| ids).for_each(|&id| tell(id, key));
         if !table.declared.is_empty() {
             for declared in table.declared.remove(Key::user(key).tag()).into_iter().flatten() {
@@ -161,12 +162,16 @@ impl Tracking {
         _ = self.is_followed.subscribe().wait_for(|&is_followed| is_followed).await;
     }
 
-    pub(crate) fn enter(&self, card: &Arc<Card>, prefixes: Vec<Bytes>) -> Result<(), Reply> {
+    pub(crate) fn enter(
+        &self,
+        card: &Arc<Card>,
+        user: UserId,
+        prefixes: Vec<Bytes>,
+    ) -> Result<(), Reply> {
         let mut table = self.table.lock();
-        let new: HashSet<_> =
-            prefixes.iter().filter(|it| !table.prefixes.contains_key(*it)).collect();
-        let count = table.prefixes.len() + new.len();
-        limits::check("the number of this node's prefixes", count, MOST_PREFIXES)?;
+        let held = table.prefixes.keys().filter(|it| it.0 == user).map(|(_, prefix)| prefix);
+        let count = held.chain(&prefixes).collect::<HashSet<_>>().len();
+        limits::check("the number of this user's prefixes on this node", count, MOST_PREFIXES)?;
         if !*self.is_followed.borrow() {
             return Err(Reply::error("TRYAGAIN this node cannot follow every shard's changes"));
         }
@@ -178,7 +183,7 @@ impl Tracking {
             bytes: 0,
         });
         for prefix in prefixes {
-            table.prefixes.entry(prefix).or_default().insert(card.id);
+            table.prefixes.entry((user, prefix)).or_default().insert(card.id);
         }
         Ok(())
     }
@@ -224,7 +229,8 @@ impl Tracking {
                 cached.extend(declared.clone().cloned());
                 declared.next().is_some()
             });
-            let mut prefixes = table.prefixes.iter().filter(|(prefix, _)| key.starts_with(prefix));
+            let mut prefixes =
+                table.prefixes.iter().filter(|((_, prefix), _)| key.starts_with(prefix));
             if may_have_built || has_read(&key) || prefixes.any(|(_, ids)| ids.contains(&id)) {
                 cached.insert(key);
             }
@@ -249,11 +255,25 @@ mod tests {
     use crate::roster::Roster;
 
     #[test]
+    fn one_users_prefixes_do_not_count_against_another() {
+        let (tracking, roster) = (Tracking::default(), Roster::default());
+        tracking.begin_following();
+        let enter = |id, user, count| {
+            let prefixes = (0..count).map(|it| format!("{id}:{it}:").into()).collect();
+            tracking.enter(&roster.enter(id, ([127, 0, 0, 1], 1).into()), user, prefixes).is_ok()
+        };
+        let [hog, other] = [false, true].map(UserId::fresh);
+        assert!(enter(1, hog, MOST_PREFIXES) && !enter(2, hog, 1) && enter(3, other, 1));
+    }
+
+    #[test]
     fn the_connection_with_the_most_keys_drops_its_cache_when_the_table_is_full() {
         let (tracking, roster) = (Tracking::default(), Roster::default());
         tracking.begin_following();
         for id in [1, 2] {
-            tracking.enter(&roster.enter(id, ([127, 0, 0, 1], 1).into()), Vec::new()).unwrap();
+            tracking
+                .enter(&roster.enter(id, ([127, 0, 0, 1], 1).into()), UserId::NODE, Vec::new())
+                .unwrap();
             tracking.note_read(id, b"shared", false);
         }
         (0..MOST_BYTES / 4000)

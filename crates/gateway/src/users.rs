@@ -1,20 +1,22 @@
 //! Who may log in. The node replaces the list whenever the cluster's changes.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Instant;
 
 use onetrip_driver::UserId;
 use onetrip_transport::{Access, LogLimiter, PasswordHash, User};
 use parking_lot::RwLock;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
+use crate::FairSemaphore;
 use crate::budget::Account;
 
 /// Slow hashes run one at a time, off the IO threads, so that guessing costs the node one core at
-/// most.
-static SLOW_HASHING: Semaphore = Semaphore::const_new(1);
+/// most. Guesses at one user's password from one address wait among themselves.
+static SLOW_HASHING: LazyLock<FairSemaphore<(IpAddr, UserId)>> =
+    LazyLock::new(|| FairSemaphore::new(1));
 
 /// No user of the cluster can have this name.
 const REPAIR_USER: &str = "@node";
@@ -97,7 +99,7 @@ impl Users {
         // A password that has been seen must not wait for the slow hash of the user's other one.
         named.sort_by_key(|login| login.known.get().is_none());
         for login in &named {
-            if login.accepts(password).await && !login.is_revoked() {
+            if login.accepts(password, from.ip()).await && !login.is_revoked() {
                 return Some(login.clone());
             }
         }
@@ -162,11 +164,11 @@ impl Login {
         }
     }
 
-    async fn accepts(&self, password: &[u8]) -> bool {
+    async fn accepts(&self, password: &[u8], from: IpAddr) -> bool {
         let Some(User { password_hash: hash, .. }) = &self.user else { return true };
         let fast = hash.fast_hash_of(password);
         if self.known.get().is_none() {
-            let permit = Arc::new(SLOW_HASHING.acquire().await);
+            let permit = Arc::new(SLOW_HASHING.acquire((from, self.id)).await);
             // The hash runs on if the connection is closed meanwhile, so it must keep the turn too.
             let (hash, password, kept_permit) = (hash.clone(), password.to_vec(), permit.clone());
             let matches = move || {
@@ -206,6 +208,17 @@ mod tests {
             assert!(log_in(&users, alias).await.is_none());
             assert!(log_in(&users, password.as_bytes()).await.is_some());
         }
+    }
+
+    #[tokio::test]
+    async fn guesses_from_another_address_do_not_hold_up_a_first_login() {
+        let (users, mut logins) = (Arc::new(Users::default()), tokio::task::JoinSet::new());
+        users.replace(&[user("secret")], true);
+        for (password, host) in [("guess", 2); 8].into_iter().chain([("secret", 3)]) {
+            let (users, from) = (users.clone(), ([127, 0, 0, host], 1).into());
+            logins.spawn(async move { users.log_in(b"u", password.as_bytes(), from).await });
+        }
+        assert!(logins.join_all().await[..4].iter().any(Option::is_some));
     }
 
     #[tokio::test]

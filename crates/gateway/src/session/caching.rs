@@ -135,7 +135,7 @@ impl Session {
             tracking
         };
         self.after(followed, move |session, tracking| {
-            tracking.enter(&session.card, prefixes)?;
+            tracking.enter(&session.card, session.user(), prefixes)?;
             let id = session.card.id;
             let new = || {
                 Box::new(Caching {

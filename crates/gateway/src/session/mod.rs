@@ -360,10 +360,10 @@ impl Session {
                 *ms = BATCHED_FEED_BLOCK_MS.to_string().into();
             }
         }
-        let shared = self.shared.clone();
+        let (shared, user) = (self.shared.clone(), self.user());
         // It may block for a minute, and a node that is stopping would wait for it.
         let read = async move {
-            let mut read = shared.admin.feed(args);
+            let mut read = shared.admin.feed(user, args);
             loop {
                 match timeout(LOOK_FOR_A_DRAIN_EVERY, &mut read).await {
                     Ok(parts) => {

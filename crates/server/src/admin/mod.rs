@@ -41,7 +41,7 @@ pub use cluster_config::{Change, ChangeRequest, MAP_HAS_CHANGED, change_for_node
 pub use membership::TOO_EARLY;
 use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
-use onetrip_driver::Sent;
+use onetrip_driver::{Sent, UserId};
 use onetrip_gateway::{Tracking, WatchClaim, WatchTurns};
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
@@ -92,9 +92,9 @@ impl onetrip_gateway::Admin for AdminCommands {
         self.server.longest_request_timeout()
     }
 
-    fn feed(&self, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>> {
+    fn feed(&self, user: UserId, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>> {
         let feed = self.feed.clone();
-        Box::pin(async move { crate::feed::answer(&feed, &args).await })
+        Box::pin(async move { crate::feed::answer(&feed, user, &args).await })
     }
 
     fn activity(&self) -> BoxFuture<Vec<Report>> {

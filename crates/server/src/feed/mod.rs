@@ -31,6 +31,7 @@ use bytes::Bytes;
 pub use changed_keys::follow_while_wanted;
 pub use cursor::{Cursor, GAP, PREFIX as CURSOR_PREFIX, Place, beyond_the_log};
 use onetrip_commands::{Reply, parse_integer};
+use onetrip_driver::UserId;
 use onetrip_protocol::ids::ShardId;
 pub use page::Form;
 #[cfg(test)]
@@ -51,14 +52,14 @@ const LONGEST_BLOCK: Duration = Duration::from_secs(60);
 const LONGEST_SEARCH: Duration = Duration::from_secs(1);
 
 /// Answers `FEED args...`, in the Redis protocol. The parts are to be sent one after another.
-pub async fn answer(feed: &Arc<Feed>, args: &[Bytes]) -> Result<Vec<Bytes>, Reply> {
+pub async fn answer(feed: &Arc<Feed>, user: UserId, args: &[Bytes]) -> Result<Vec<Bytes>, Reply> {
     let (server, mut out) = (&feed.server, Vec::new());
     match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
-        (b"NOW", []) => encode::bulk(now::now(feed).await?.to_string().as_bytes(), &mut out),
+        (b"NOW", []) => encode::bulk(now::now(feed, user).await?.to_string().as_bytes(), &mut out),
         (b"READ", [cursor, options @ ..]) => {
             let cursor = own_cursor(server, cursor)?;
             let options = ReadOptions::parse(server, &cursor, options)?;
-            return read(feed, cursor, options).await;
+            return read(feed, user, cursor, options).await;
         }
         (b"SPLIT", [cursor, count]) => {
             let parts = own_cursor(server, cursor)?.split(number(count)?).map_err(error)?;
@@ -85,7 +86,7 @@ pub async fn read_for_backup(
         return Err(Reply::error(beyond_the_log(shard)));
     }
     let [mut cursor, until] = [after, through].map(|place| Cursor::in_one_shard(shard, place));
-    let _permit = feed.readers.acquire().await.expect("it is never closed");
+    let _permit = feed.readers.acquire(UserId::NODE).await;
     let wanted = (Form::Backup, u32::MAX as usize);
     let mut gathered = gather::gather(feed, &mut cursor, Some(&until), wanted).await?;
     Ok((gathered.changes.pop().unwrap_or_default(), cursor.place(shard).unwrap_or(after)))
@@ -123,6 +124,7 @@ impl ReadOptions {
 
 async fn read(
     feed: &Arc<Feed>,
+    user: UserId,
     mut cursor: Cursor,
     options: ReadOptions,
 ) -> Result<Vec<Bytes>, Reply> {
@@ -132,7 +134,7 @@ async fn read(
     loop {
         let (asked, start) = (Instant::now(), cursor.clone());
         let Gathered { mut changes, count, has_more, unreachable, ahead_in } = {
-            let _permit = feed.readers.acquire().await.expect("it is never closed");
+            let _permit = feed.readers.acquire(user).await;
             gather::gather(feed, &mut cursor, options.until.as_ref(), (Form::Feed, options.count))
                 .await?
         };
@@ -140,7 +142,7 @@ async fn read(
             // The check can take seconds, and any number of readers may be waiting for one. So they
             // hold no page meanwhile, and read it again.
             changes.clear();
-            now::check_is_within_log(feed, &cursor, &ahead_in).await?;
+            now::check_is_within_log(feed, user, &cursor, &ahead_in).await?;
             has_checked = true;
             if count > 0 {
                 cursor = start;
@@ -165,7 +167,7 @@ async fn read(
         if let Some(until) = options.until.filter(|_| count == 0 && !has_more && !has_arrived) {
             let short = cursor.shards().filter(|&(shard, index)| Some(index) < until.index(shard));
             let short = Vec::from_iter(short.map(|(shard, _)| shard));
-            now::check_is_within_log(feed, &until, &short).await?;
+            now::check_is_within_log(feed, user, &until, &short).await?;
         }
         let mut head = Vec::new();
         encode::array(2, &mut head);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use onetrip_commands::Reply;
 use onetrip_commands::changes::Pending;
 use onetrip_commands::transaction::AttemptId;
-use onetrip_driver::Client;
+use onetrip_driver::{Client, UserId};
 use onetrip_protocol::ids::ShardId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -25,11 +25,11 @@ const KEEP_TRYING: Duration = Duration::from_secs(10);
 const TRY_EVERY: Duration = Duration::from_millis(50);
 const CHECK_WITHIN: Duration = Duration::from_secs(2);
 
-pub async fn now(feed: &Feed) -> Result<Cursor, Reply> {
+pub async fn now(feed: &Feed, user: UserId) -> Result<Cursor, Reply> {
     let server = &feed.server;
     let client = server.client().expect("the gateway starts once there is a client");
     let find = async {
-        let _permit = feed.finders.acquire().await.expect("it is never closed");
+        let _permit = feed.finders.acquire(user).await;
         while !feed.retention.note_use(server).await {
             sleep(TRY_EVERY).await;
         }
@@ -79,11 +79,12 @@ async fn pending(client: &Client, shard: ShardId) -> Option<(bool, BTreeSet<Atte
 /// may merely lag, but a fence is behind every entry that was ever committed.
 pub async fn check_is_within_log(
     feed: &Feed,
+    user: UserId,
     cursor: &Cursor,
     shards: &[ShardId],
 ) -> Result<(), Reply> {
     let find = async {
-        let _permit = feed.finders.acquire().await.expect("it is never closed");
+        let _permit = feed.finders.acquire(user).await;
         fence_all(&feed.server, shards).await
     };
     // Without a fence nothing is known, and the cursor stays where it is.

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use onetrip_driver::UserId;
+use onetrip_gateway::FairSemaphore;
 use onetrip_protocol::ids::NodeId;
 use onetrip_transport::Stream;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::retention::Retention;
 use crate::node::Server;
@@ -28,8 +29,8 @@ const NICER_BY: i32 = 5;
 pub struct Feed {
     pub(super) server: Arc<Server>,
     pub retention: Arc<Retention>,
-    pub(super) readers: Semaphore,
-    pub(super) finders: Semaphore,
+    pub(super) readers: FairSemaphore<UserId>,
+    pub(super) finders: FairSemaphore<UserId>,
     /// They read old entries and encode changes.
     pub(super) threads: Pool<Background>,
     /// The connections to other nodes that are not in use, each with when it last was.
@@ -41,8 +42,8 @@ impl Feed {
     pub fn start(server: Arc<Server>) -> std::io::Result<Arc<Feed>> {
         Ok(Arc::new(Feed {
             retention: Retention::start(server.clone())?,
-            readers: Semaphore::new(READERS_AT_ONCE),
-            finders: Semaphore::new(FINDERS_AT_ONCE),
+            readers: FairSemaphore::new(READERS_AT_ONCE),
+            finders: FairSemaphore::new(FINDERS_AT_ONCE),
             threads: Pool::new("feed", THREADS),
             connections: Mutex::default(),
             server,

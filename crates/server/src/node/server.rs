@@ -170,8 +170,7 @@ impl Server {
     /// Until it is both saved and in force.
     pub(super) async fn wait_for_map(&self, version: u64) {
         _ = self.saved_map.subscribe().wait_for(|&saved| saved >= version).await;
-        self.wait_for(|node_state| node_state.has_map(version))
-        .await;
+        self.wait_for(|node_state| node_state.has_map(version)).await;
     }
 
     /// Asks for a new cluster. The request lapses unless it is repeated.
