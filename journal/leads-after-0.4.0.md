@@ -10,7 +10,8 @@ suspected, and where the checks of the fixes fall short.
 - A lost reply may make `--match` restore a tag twice. Of two at once, one fails after two minutes.
   `status` does not show a closed tag. `backup --to FILE` replaces a file that takes that name
   meanwhile. `shard move` and `node add` report success when a later change supersedes them.
-- A node on an old disk may overwrite its `.cluster` note with fewer revocations.
+- A block's messages are all matched against the patterns in one turn, which costly patterns could
+  make last for seconds.
 - `trust-disks` exits 0 after a majority was wiped. `ONCE t PX 1.5 EXEC` leaves its block open.
 - With a timeout over 12 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
 - `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over

@@ -1,20 +1,23 @@
-# O2007: `serve --check` passes a port that another program holds
+# O2007: `serve --check` passed a port that another program held
 
-This bug is open.
-
-## How it shows
+## How it showed
 
 An outside test of operations changed a running node's address to one in use. The check passed, and
 the restart failed.
 
 ## The cause
 
-The check excuses every address in use while any process holds the data folder.
+The check excused every address in use while any process held the data folder.
 
-## What might fix it
+## The fix
 
-Have the running node note its addresses, and excuse only those.
+A node notes its addresses in the file `listening`, and only those are excused. A running node of
+0.4.0 has no such file, so beside it every address still is.
 
 ## The test
 
-`known-issues/slow/O2007-check-passes-a-taken-port.py`, which is expected to fail.
+`a_check_refuses_what_a_start_would_and_changes_nothing` now gives a running node a taken address.
+
+## The cost
+
+None.

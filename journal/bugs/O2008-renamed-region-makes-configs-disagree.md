@@ -1,19 +1,21 @@
-# O2008: renaming a region makes untouched configs disagree
+# O2008: renaming a region made untouched configs disagree
 
-This bug is open.
-
-## How it shows
+## How it showed
 
 An outside test of operations renamed a region that `leader_regions` names.
 
 ## The cause
 
-The comparison does not translate the former name.
+The comparison did not translate the former name.
 
-## What might fix it
+## The fix
 
-Compare what `Stated::settings_for` gives.
+It compares what `Stated::settings_for` gives, as `config apply` does.
 
 ## The test
 
-`known-issues/slow/O2008-renamed-region-makes-configs-disagree.py`, which is expected to fail.
+`a_renamed_region_keeps_its_leaders_and_configs_may_have_either_name` now looks for complaints.
+
+## The cost
+
+None.

@@ -1,19 +1,22 @@
-# O2009: a node that restarts in place may keep only one core
+# O2009: a node that restarted in place could keep only one core
 
-This bug is open.
-
-## How it shows
+## How it showed
 
 An outside test of operations damaged a busy node's file.
 
 ## The cause
 
-The new program inherits the cores of the thread that met the failure.
+The new program inherited the cores of the thread that met the failure. It also inherited that
+thread's priority, which is the lowest if a compaction finds the damage.
 
-## What might fix it
+## The fix
 
-Leave the restart to a thread that nothing has bound.
+A thread that does nothing else starts the program.
 
 ## The test
 
-`known-issues/slow/O2009-restart-in-place-keeps-one-core.py`, which is expected to fail.
+`a_restart_keeps_the_cores_and_the_priority_of_the_process`.
+
+## The cost
+
+One idle thread.

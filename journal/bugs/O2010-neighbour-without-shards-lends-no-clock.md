@@ -1,19 +1,21 @@
-# O2010: a neighbour without shards lends no clock
+# O2010: a neighbour without shards lent no clock
 
-This bug is open.
-
-## How it shows
+## How it showed
 
 An outside test of the known limits found no local read under `two-clocks` in such a region.
 
 ## The cause
 
-The server takes a node's neighbours from the shards' owners.
+The server took a node's neighbours from the shards' owners.
 
-## What might fix it
+## The fix
 
-Use `ClusterMap::neighbours_of`, as the simulator does.
+It takes them from the map, as the simulator does.
 
 ## The test
 
-`known-issues/slow/O2010-neighbour-without-shards-lends-no-clock.py`, which is expected to fail.
+`a_neighbour_that_holds_no_shard_lends_its_clock`.
+
+## The cost
+
+None.

@@ -1,19 +1,21 @@
-# O2011: a node is ready while all other regions' disks hang
+# O2011: a node was ready while all other regions' disks hung
 
-This bug is open.
-
-## How it shows
+## How it showed
 
 A test of the core got 200 from `/readyz` while every request failed.
 
 ## The cause
 
-Readiness counts the regions that are up, whether or not they can work.
+Readiness counted the regions that were up, whether or not they could work.
 
-## What might fix it
+## The fix
 
-Count only peers that can work.
+It counts only nodes that are not stalled.
 
 ## The test
 
-`known-issues/slow/O2011-ready-beside-a-hung-majority.py`, which is expected to fail.
+`a_node_is_not_ready_while_the_disks_of_a_majority_hang`.
+
+## The cost
+
+None.

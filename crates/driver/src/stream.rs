@@ -2,10 +2,8 @@
 
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
-use onetrip_protocol::client::FIRST_READERS_STREAM;
+use onetrip_protocol::client::{FIRST_READERS_STREAM, USER_SHIFT};
 
-/// A stream's number has its user's above this many bits.
-const USER_SHIFT: u32 = 48;
 const READER: u16 = (FIRST_READERS_STREAM >> USER_SHIFT) as u16;
 
 /// Names one ordered sequence of commands, such as those of a Redis connection. Commands of one

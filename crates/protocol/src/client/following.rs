@@ -4,6 +4,9 @@
 //! may reorder the two. So each request *follows* the session's newest incomplete write on each of
 //! its keys, which in turn follows the one before. So it does in each of its [lines](crate::line).
 //! The leader holds a request back until those that it follows have run.
+//!
+//! A logged read changes nothing and may take long, so only its own lines follow it. If another
+//! stream's write overtakes it, the leader finds the two in conflict.
 
 use std::hash::BuildHasher;
 
@@ -65,32 +68,10 @@ impl<T> ShardClient<T> {
 
     pub(super) fn follows(&self, footprint: &Footprint) -> Follows {
         let on_keys = footprint.keys.iter().filter_map(|&key| self.newest_write(key));
-        self.with_line_ends(footprint, on_keys.collect())
-    }
-
-    fn with_line_ends(&self, footprint: &Footprint, mut follows: Follows) -> Follows {
+        let mut follows: Follows = on_keys.collect();
         follows.extend(footprint.lines.iter().filter_map(|&line| self.line_end(line)));
         follows.sort_unstable();
         follows.dedup();
         follows
-    }
-
-    /// A read of one key, logged or not, passes other streams' logged reads, which change nothing
-    /// and may take long. Also says whether it has passed any.
-    pub(super) fn read_follows(&self, footprint: &Footprint) -> (Follows, bool) {
-        let [key] = footprint.keys[..] else { return (self.follows(footprint), false) };
-        let write = |seq| self.pending.get(Id::Write(seq));
-        let is_on_key = |&seq: &Seq| {
-            write(seq).is_some_and(|it| it.write().keys().iter().any(|it| self.hash(it) == key))
-        };
-        // All the key's writes before a complete one have run for good.
-        let (mut on_key, mut has_passed) = (self.newest_write(key), false);
-        while let Some(newest) = on_key.and_then(write)
-            && newest.stream != footprint.stream
-            && matches!(newest.kind, Kind::Write { is_read: true, .. })
-        {
-            (on_key, has_passed) = (newest.follows.iter().copied().rfind(is_on_key), true);
-        }
-        (self.with_line_ends(footprint, on_key.into_iter().collect()), has_passed)
     }
 }

@@ -31,7 +31,6 @@ mod owning;
 mod pending;
 mod prefetching;
 mod probing;
-mod readers;
 mod requests;
 mod role;
 mod sending;
@@ -39,6 +38,7 @@ mod session;
 mod stuck_keys;
 #[cfg(test)]
 mod tests;
+mod users;
 mod voters;
 
 use std::collections::VecDeque;
@@ -67,14 +67,14 @@ pub use self::outcome::{Completion, Failure, Path, Refusal};
 pub(crate) use self::owning::owners_stream;
 use self::pending::{Id, Kind, Pending, Waiter};
 use self::probing::Reserve;
-pub use self::readers::FIRST_READERS_STREAM;
-pub(crate) use self::readers::ReadersPart;
-pub(crate) use self::readers::is_readers;
 pub(crate) use self::requests::Numbered;
 use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
 pub(crate) use self::stuck_keys::StuckKeys;
+pub(crate) use self::users::UsersParts;
+pub(crate) use self::users::is_readers;
+pub use self::users::{FIRST_READERS_STREAM, USER_SHIFT};
 use self::voters::ByVoter;
 use crate::deadline::NEVER_US;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
@@ -134,7 +134,7 @@ pub struct ShardClient<T> {
     next_ticket: u64,
     pending: Requests<T>,
     pending_bytes: usize,
-    readers: ReadersPart,
+    users: UsersParts,
     /// The replies that have come for pending requests, and wait to be confirmed.
     held_reply_bytes: usize,
     /// Its secret seed keeps users from making keys collide. No order depends on it.
@@ -192,7 +192,7 @@ impl<T> ShardClient<T> {
             next_ticket: role.first_ticket(),
             pending: Requests::default(),
             pending_bytes: 0,
-            readers: ReadersPart::default(),
+            users: UsersParts::default(),
             held_reply_bytes: 0,
             key_hasher: RandomState::default(),
             newest_writes: Newest::default(),
@@ -267,8 +267,7 @@ impl<T> ShardClient<T> {
     }
 
     fn refusal(&mut self, now: Now, stream: u64, keys: &[Key]) -> Option<Refusal> {
-        let (pending, bytes) =
-            self.readers.against(stream, (self.pending.len(), self.pending_bytes));
+        let (pending, bytes) = self.users.against(stream, (self.pending.len(), self.pending_bytes));
         let (pending, bytes) = (pending.div_ceil(self.gateways), bytes / self.gateways);
         let why = self.admission.refusal(&self.settings, now, pending, bytes)?;
         if why != Refusal::TooManyWaiting && !self.admission.serves_other_keys(now) {
@@ -343,7 +342,7 @@ impl<T> ShardClient<T> {
             let is_incomplete = |ticket| self.pending.get(Id::Read(ticket)).is_some();
             footprint.lines.iter().for_each(|&it| self.open_reads.set(it, ticket, is_incomplete));
         }
-        let (follows, _) = self.read_follows(footprint);
+        let follows = self.follows(footprint);
         let (session, began_at) = (self.session.id(), self.next_seq);
         let read = Read { session, ticket, began_at, follows, origin, command };
         let request = out.encoder.encode(&read, read.command.program.len());
@@ -368,16 +367,11 @@ impl<T> ShardClient<T> {
         let (oldest, seq) = (self.pending.oldest_write(), self.next_seq);
         let session = self.session.for_write(now, &self.settings, oldest.is_none());
         self.next_seq += 1;
-        let (follows, has_passed) = match command.read_only {
-            true => self.read_follows(footprint),
-            false => (self.follows(footprint), false),
-        };
+        let follows = self.follows(footprint);
         // Recovery replays a session in the order of its numbers.
         assert!(follows.iter().all(|&earlier| earlier < seq));
         let is_incomplete = |seq| self.pending.has_write(seq);
-        // The key's next write must follow the reads that this one has passed. If that write
-        // overtakes this one, the leader finds them in conflict.
-        if !has_passed {
+        if !command.read_only {
             footprint.keys.iter().for_each(|&it| self.newest_writes.set(it, seq, is_incomplete));
         }
         footprint.lines.iter().for_each(|&it| self.line_ends.set(it, seq, is_incomplete));
@@ -427,7 +421,7 @@ impl<T> ShardClient<T> {
         }
         let bytes = request.len() + PENDING_OVERHEAD;
         self.pending_bytes += bytes;
-        self.readers.add(stream, bytes);
+        self.users.add(stream, bytes);
         self.admission.note_begun();
         let pending = Pending {
             kind,
@@ -464,7 +458,7 @@ impl<T> ShardClient<T> {
     fn remove(&mut self, id: Id) -> Option<Box<Pending<T>>> {
         let pending = self.pending.remove(id)?;
         self.pending_bytes -= pending.bytes;
-        self.readers.remove(pending.stream, pending.bytes);
+        self.users.remove(pending.stream, pending.bytes);
         match &pending.answer {
             Some((result, _)) => self.held_reply_bytes -= result.reply_bytes(),
             None => self.admission.note_ended_unanswered(),

@@ -8,17 +8,17 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 
 use super::pending::Waiter;
-use super::readers::{FIRST_READERS_STREAM, is_readers};
+use super::users::USER_SHIFT;
 use super::{Outbox, ShardClient};
 use crate::forwarding::{Ending, Forward, ForwardId, OwnersTime, ToGateway, ToOwner};
 use crate::ids::{ClientId, Now};
 use crate::sabotage::{Break, broken};
 
-/// What the owner calls a gateway's stream. Each gateway numbers its own.
+/// What the owner calls a gateway's stream. Each gateway numbers its own. They mostly give a user the
+/// same number, and where they do not, only the users' parts of the session are uneven.
 pub(crate) fn owners_stream(gateway: ClientId, stream: u64) -> u64 {
     let number = FixedState::default().hash_one((gateway, stream));
-    let first = if is_readers(stream) { FIRST_READERS_STREAM } else { 0 };
-    first + number % FIRST_READERS_STREAM
+    (stream >> USER_SHIFT << USER_SHIFT) + number % (1 << USER_SHIFT)
 }
 
 impl<T> ShardClient<T> {

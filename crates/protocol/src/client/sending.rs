@@ -9,7 +9,7 @@ use super::encoder::unshare;
 use super::hints::Hint;
 use super::holding::Hold;
 use super::pending::{Id, Kind, Pending, Waiter};
-use super::readers::is_readers;
+use super::users::is_readers;
 use super::{Failure, Outbox, ShardClient};
 use crate::deadline::is_ahead;
 use crate::ids::{NodeId, Now, Regions};

@@ -125,6 +125,32 @@ fn the_leader_is_told_which_requests_are_a_readers() {
 }
 
 #[test]
+fn a_write_follows_the_logged_reads_of_its_own_stream_alone() {
+    let (Reader(mut client), mut out) = (Reader::new(), Outbox::default());
+    let get = Command::parse(&["GET", "gold"], Moment::default()).unwrap();
+    client.submit(NOW, 0, (get.clone(), NEVER_US), (), &mut out);
+    let follows = |stream| client.follows(&client.footprint(stream, &get.keys)).to_vec();
+    assert_eq!([0, 1].map(follows), [vec![1], vec![]]);
+}
+
+#[test]
+fn a_user_who_fills_the_session_has_no_other_user_refused() {
+    let set = Command::parse(&["SET", "gold", "1"], Moment::default()).unwrap();
+    for rename in [|stream| stream, |stream| owning::owners_stream(9, stream)] {
+        let settings = ClientSettings { max_pending: 80, ..ClientSettings::default() };
+        let mut client = ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], settings);
+        let taken = [1, 2].map(|user: u64| {
+            let mut out = Outbox::default();
+            for stream in (0..100).map(|it| rename((user << USER_SHIFT) + it)) {
+                client.submit(NOW, stream, (set.clone(), NEVER_US), (), &mut out);
+            }
+            100 - out.done.len()
+        });
+        assert_eq!(taken, [80, 10]);
+    }
+}
+
+#[test]
 fn a_write_is_not_given_up_before_its_deadline_when_the_timeout_is_lowered() {
     let mut client = ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], ClientSettings::default());
     let (set, mut out) =

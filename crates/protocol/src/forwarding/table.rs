@@ -3,7 +3,7 @@
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
-use crate::client::{Numbered, ReadersPart, StuckKeys};
+use crate::client::{Numbered, StuckKeys, UsersParts};
 use crate::ids::{Now, Seq, SessionId};
 use crate::line::{Line, LineIndex};
 use crate::settings::ClientSettings;
@@ -43,7 +43,7 @@ pub struct Table<T> {
     entries: Numbered<Entry<T>>,
     by_line: LineIndex,
     bytes: usize,
-    readers: ReadersPart,
+    users: UsersParts,
     stuck_keys: StuckKeys,
 }
 
@@ -53,7 +53,7 @@ impl<T> Default for Table<T> {
             entries: Numbered::default(),
             by_line: LineIndex::default(),
             bytes: 0,
-            readers: ReadersPart::default(),
+            users: UsersParts::default(),
             stuck_keys: StuckKeys::default(),
         }
     }
@@ -66,7 +66,7 @@ impl<T> Table<T> {
             self.by_line.insert(line, number);
         }
         self.bytes += entry.bytes();
-        self.readers.add(entry.stream, entry.bytes());
+        self.users.add(entry.stream, entry.bytes());
         self.entries.insert(number, entry);
     }
 
@@ -80,7 +80,7 @@ impl<T> Table<T> {
             self.by_line.remove(line, number);
         }
         self.bytes -= entry.bytes();
-        self.readers.remove(entry.stream, entry.bytes());
+        self.users.remove(entry.stream, entry.bytes());
         Some(entry)
     }
 
@@ -114,7 +114,7 @@ impl<T> Table<T> {
         stream: u64,
         keys: &[Key],
     ) -> bool {
-        let (pending, bytes) = self.readers.against(stream, (self.len(), self.bytes));
+        let (pending, bytes) = self.users.against(stream, (self.len(), self.bytes));
         if pending < settings.max_pending && bytes < settings.max_pending_bytes {
             return true;
         }

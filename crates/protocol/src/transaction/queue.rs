@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::Serial;
 use super::chase::Chase;
 use super::places::Place;
-use crate::client::ReadersPart;
+use crate::client::UsersParts;
 use crate::deadline::NEVER_US;
 use crate::ids::Now;
 use crate::line::{Line, LineIndex};
@@ -114,7 +114,7 @@ pub struct Queue<T> {
     /// The lines in which a job has had built keys since they were last empty.
     building: HashSet<Line>,
     bytes: usize,
-    readers: ReadersPart,
+    users: UsersParts,
 }
 
 impl<T> Default for Queue<T> {
@@ -126,7 +126,7 @@ impl<T> Default for Queue<T> {
             by_line: LineIndex::default(),
             building: HashSet::default(),
             bytes: 0,
-            readers: ReadersPart::default(),
+            users: UsersParts::default(),
         }
     }
 }
@@ -143,7 +143,7 @@ impl<T> Queue<T> {
 
     /// The jobs and bytes that count against a new command of `stream`.
     pub fn against(&self, stream: u64) -> (usize, usize) {
-        self.readers.against(stream, (self.len(), self.bytes))
+        self.users.against(stream, (self.len(), self.bytes))
     }
 
     /// A `kept` place is not used if the job would pass an earlier command of its stream there.
@@ -216,7 +216,7 @@ impl<T> Queue<T> {
     /// Counts a waiting job's size, and notes its use of its keys.
     fn list(&mut self, id: JobId, stream: u64, command: &Command) {
         self.bytes += size(command);
-        self.readers.add(stream, size(command));
+        self.users.add(stream, size(command));
         for key in &command.keys {
             let usage = self.keys.entry(key.clone()).or_default();
             usage.jobs += 1;
@@ -226,7 +226,7 @@ impl<T> Queue<T> {
 
     fn unlist(&mut self, id: JobId, stream: u64, command: &Command) {
         self.bytes -= size(command);
-        self.readers.remove(stream, size(command));
+        self.users.remove(stream, size(command));
         for key in &command.keys {
             let Some(usage) = self.keys.get_mut(key) else { continue };
             usage.jobs -= 1;
