@@ -9,7 +9,7 @@ suspected, and where the checks of the fixes fall short.
   counts as sleep, and so only ends deadlines and leases early.
 - A lost reply may make `--match` restore a tag twice. Of two at once, one fails after two minutes.
   `status` does not show a closed tag. `backup --to FILE` replaces a file that takes that name
-  meanwhile. `shard move` and `node add` report success when a later change supersedes them.
+  meanwhile.
 - A block's messages are all matched against the patterns in one turn, which costly patterns could
   make last for seconds.
 - `trust-disks` exits 0 after a majority was wiped. `ONCE t PX 1.5 EXEC` leaves its block open.

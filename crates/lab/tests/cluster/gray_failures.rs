@@ -102,6 +102,15 @@ fn an_idle_node_notices_that_its_disk_hangs() {
 
 #[test]
 fn a_second_signal_ends_a_node_whose_disk_hangs() {
+    assert!(!log_of_a_stop_on_a_hung_disk(2).contains("the disk hangs; stopping"));
+}
+
+#[test]
+fn one_signal_ends_a_node_whose_disk_hangs_in_the_end() {
+    assert!(log_of_a_stop_on_a_hung_disk(1).contains("the disk hangs; stopping"));
+}
+
+fn log_of_a_stop_on_a_hung_disk(signals: usize) -> String {
     let mut cluster = TestCluster::with(|options| {
         UpOptions { topology: Some("single-node".into()), ..options }.set("memory_mb", 128)
     });
@@ -125,8 +134,9 @@ fn a_second_signal_ends_a_node_whose_disk_hangs() {
     assert!(has_workers());
     signal();
     eventually("it has only its store left to close", || (!has_workers()).then_some(()));
-    signal();
+    (1..signals).for_each(|_| _ = signal());
     eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
+    fs::read_to_string(node.log).unwrap()
 }
 
 #[test]

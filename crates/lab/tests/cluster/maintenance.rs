@@ -1,6 +1,8 @@
 //! Cordons, shards that are moved by hand, and regions that are renamed.
 
 use std::fs;
+use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::process::Command;
 
 use onetrip_lab::process::binary;
@@ -100,6 +102,28 @@ fn shards_are_moved_by_hand_under_load_until_a_node_has_none() {
         tool(&cluster, "shard move 3 --to us-east-1").unwrap();
         wait_until_leads(&cluster, "us-east-1", 1);
     });
+}
+
+#[test]
+fn a_move_that_a_later_one_has_undone_reports_no_success() {
+    let cluster = three_regions(2);
+    let is_owner = |name: &str| status(&cluster)["shards"][0]["owners"].to_string().contains(name);
+    let mut names = ["us-west-1", "us-west-2"];
+    names.sort_by_key(|name| is_owner(name));
+    let [to, from] = names;
+    let mut first = cluster.tool(&["eu-1"], &["shard", "move", "0", "--to", to]);
+    // A pipe that is full holds the first command at its first line of progress.
+    let (mut complaints, mut pipe) = std::io::pipe().unwrap();
+    // SAFETY: the descriptor is open.
+    let room = unsafe { libc::fcntl(pipe.as_raw_fd(), libc::F_GETPIPE_SZ) };
+    pipe.write_all(&vec![b' '; room as usize]).unwrap();
+    let mut child = first.stderr(pipe).spawn().unwrap();
+    drop(first);
+    eventually("the move has begun", || is_owner(to).then_some(()));
+    eventually("it is undone", || tool(&cluster, &format!("shard move 0 --to {from}")).ok());
+    let said = std::io::read_to_string(&mut complaints).unwrap();
+    // With no line of progress, the shard had arrived before the command first looked.
+    assert_eq!(child.wait().unwrap().success(), said.trim().is_empty(), "{}", said.trim());
 }
 
 #[test]

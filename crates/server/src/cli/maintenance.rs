@@ -100,9 +100,13 @@ pub fn shard(ShardArgs { change, target }: ShardArgs) -> anyhow::Result<()> {
         println!("shard {shard} is moving; `onetrip status` shows how far it has got");
         return Ok(());
     }
-    watch(&target, version, &format!("to {to}"), |status| {
+    let status = watch(&target, version, &format!("to {to}"), |status| {
         status.shards_on_their_way_to(&to).contains(&shard).into()
     })?;
+    ensure!(
+        status.shards[usize::from(shard)].owners.contains(&to),
+        "a later change has taken shard {shard} from {to}; see `onetrip status`"
+    );
     println!("{to} holds shard {shard} for its region");
     Ok(())
 }

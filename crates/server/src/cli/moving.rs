@@ -15,13 +15,14 @@ const PRINT_EVERY: Duration = Duration::from_secs(5);
 /// With no shard moved and no byte copied for this long, something needs the operator.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Shows progress until no shards are `left`, by a map of at least that `version`.
+/// Shows progress until no shards are `left`, by a map of at least that `version`. Returns the
+/// last status, since a later change may have sent them elsewhere.
 pub fn watch(
     target: &Target,
     version: u64,
     way: &str,
     left: impl Fn(&ClusterStatus) -> usize,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ClusterStatus> {
     // A node that is leaving loses its counts along with its shards.
     let copied = |status: &ClusterStatus| {
         status
@@ -72,5 +73,5 @@ pub fn watch(
         status = look()?;
     }
     bar.finish_and_clear();
-    Ok(())
+    Ok(status)
 }

@@ -74,9 +74,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     if let Some(name) = coming {
-        watch(target, version, &format!("to {name}"), |status| {
+        let status = watch(target, version, &format!("to {name}"), |status| {
             status.shards_on_their_way_to(name).len()
         })?;
+        anyhow::ensure!(
+            status.nodes.iter().any(|node| node.name == *name && node.state != "draining"),
+            "a later change is removing {name}; see `onetrip status`"
+        );
         println!("{name} has all its shards");
     }
     if let Some(name) = going {

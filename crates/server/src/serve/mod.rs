@@ -97,6 +97,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let told_at = Instant::now();
     shutdown::hand_off(&server).await;
     gateway.drain(|| shutdown::may_yet_answer(&server, told_at)).await;
+    shutdown::end_if_disk_hangs(server.clone());
     shutdown::stop_replicas(&server).await;
     Ok(())
 }

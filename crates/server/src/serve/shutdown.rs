@@ -3,6 +3,7 @@
 //! The node says in its heartbeats that it is leaving. Its leaders then hand off their shards, and
 //! the other leaders stop naming it as a witness. It goes on serving until both have happened.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Regions, majority};
@@ -22,6 +23,8 @@ const POLL: Duration = Duration::from_millis(20);
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
 /// A disk that hangs must not keep the node from stopping.
 const CONSENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nor may its last writes, once one has taken this long.
+const HUNG_AFTER: Duration = Duration::from_secs(20);
 /// The thread needs little. And with a size of its own it starts whatever `RUST_MIN_STACK` says, by
 /// which a test makes the disk's first thread fail.
 const SIGNALS_STACK_BYTES: usize = 1 << 20;
@@ -42,6 +45,17 @@ pub fn end_at_second_signal() -> std::io::Result<()> {
     let thread = std::thread::Builder::new().name("signals".into());
     thread.stack_size(SIGNALS_STACK_BYTES).spawn(move || runtime.block_on(wait))?;
     Ok(())
+}
+
+/// Call once the node is stopping. It then ends as at a second signal if its disk hangs.
+pub fn end_if_disk_hangs(server: Arc<Server>) {
+    std::thread::spawn(move || {
+        while server.disk.stuck_for() < HUNG_AFTER {
+            std::thread::sleep(POLL);
+        }
+        tracing::warn!("the disk hangs; stopping without its last writes");
+        exit_now(0)
+    });
 }
 
 /// Tells the cluster that this node is going, and waits until it leads and witnesses nothing.
