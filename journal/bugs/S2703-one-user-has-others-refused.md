@@ -17,6 +17,8 @@ A user with under an eighth of the bound is not refused by it.
 ## The test
 
 `a_user_who_fills_the_session_has_no_other_user_refused`.
+`readers_who_fill_a_shards_queue_have_no_writer_refused` used to wait until another read-only user
+was refused. It now waits until the greedy one is, and requires that the other is not.
 
 ## The cost
 

@@ -234,6 +234,7 @@ fn readers_who_fill_a_shards_queue_have_no_writer_refused() {
     };
     let (mut writer, mut other) = (log_in("AUTH secret"), log_in("AUTH other reads"));
     let (mut readers, padding) = (Vec::new(), "x".repeat(1000));
+    let mut probe = log_in("AUTH reader reads");
     let is_full = || {
         let (mut reader, mut scripts) = (log_in("AUTH reader reads"), Vec::new());
         for number in 0..40 {
@@ -242,10 +243,11 @@ fn readers_who_fill_a_shards_queue_have_no_writer_refused() {
         }
         reader.write(&scripts)?;
         readers.push(reader);
-        Ok(other.call(&["GET", "n"]).text.starts_with("-TRYAGAIN").then_some(()))
+        Ok(probe.call(&["GET", "n"]).text.starts_with("-TRYAGAIN").then_some(()))
     };
     assert!(wait_for(Duration::from_secs(120), is_full).unwrap().is_some());
     (1..=20).for_each(|count| writer.expect(&[("INCR n", &format!(":{count}"))]));
+    other.expect(&[("GET n", "$20")]);
 }
 
 #[test]
