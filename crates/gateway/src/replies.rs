@@ -358,7 +358,7 @@ impl Replies {
     /// Whether it has come, and brings messages to publish.
     pub fn does_next_publish(&self) -> bool {
         self.slots.front().is_some_and(|slot| match (&slot.purpose, &slot.state) {
-            (Purpose::Publish(_) | Purpose::PublishInTurn(_), _) => true,
+            (Purpose::Publish(..) | Purpose::PublishInTurn(_), _) => true,
             (Purpose::Member(published), _) => !published.is_empty(),
             (_, State::Arrived(Ok(completion))) => published::are_in(&completion.reply),
             _ => false,

@@ -265,7 +265,8 @@ impl Session {
         self.after(async move { pubsub.wait_for_room().await }, |session, ()| then(session))
     }
 
-    /// Whether the next reply must wait, since it publishes and the subscribers here are far behind.
+    /// Whether the next reply must wait, since it publishes and the subscribers here are far
+    /// behind.
     pub(super) fn await_subscribers(&mut self, cx: &mut Context) -> bool {
         if self.turn_to_publish.is_none() && self.replies.does_next_publish() {
             self.turn_to_publish = self.shared.services.pubsub.wait_for_subscribers();

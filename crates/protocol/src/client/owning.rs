@@ -14,8 +14,8 @@ use crate::forwarding::{Ending, Forward, ForwardId, OwnersTime, ToGateway, ToOwn
 use crate::ids::{ClientId, Now};
 use crate::sabotage::{Break, broken};
 
-/// What the owner calls a gateway's stream. Each gateway numbers its own. They mostly give a user the
-/// same number, and where they do not, only the users' parts of the session are uneven.
+/// What the owner calls a gateway's stream. Each gateway numbers its own. They mostly give a user
+/// the same number, and where they do not, only the users' parts of the session are uneven.
 pub(crate) fn owners_stream(gateway: ClientId, stream: u64) -> u64 {
     let number = FixedState::default().hash_one((gateway, stream));
     (stream >> USER_SHIFT << USER_SHIFT) + number % (1 << USER_SHIFT)

@@ -146,8 +146,8 @@ impl Server {
         others.for_each(|&node| self.send(node, message));
     }
 
-    /// Returns once this node has saved the map, from where it spreads by itself. If the disk hangs,
-    /// the saving is left to the others.
+    /// Returns once this node has saved the map, from where it spreads by itself. If the disk
+    /// hangs, the saving is left to the others.
     pub async fn spread_map(&self, map: ClusterMap) {
         let version = map.version;
         self.notify_surely(|| Event::Map(map.clone())).await;

@@ -123,7 +123,8 @@ impl DataFolder {
         matches!(self.handle.try_lock_shared(), Err(TryLockError::WouldBlock))
     }
 
-    /// Whether that process can be what holds the address. One of 0.4.0 does not say which it holds.
+    /// Whether that process can be what holds the address. One of 0.4.0 does not say which it
+    /// holds.
     pub fn may_be_listening_at(&self, address: SocketAddr) -> bool {
         let noted = fs::read_to_string(self.path.join(LISTENING)).unwrap_or_default();
         let overlaps = |own: SocketAddr| {

@@ -24,7 +24,8 @@ pub enum Membership {
 /// The subscribers of one topic.
 #[derive(Default)]
 pub struct Audience {
-    /// In the order of their connections' ids, each with the position in the backlog at which it came.
+    /// In the order of their connections' ids, each with the position in the backlog at which it
+    /// came.
     pub here: Vec<(Arc<Mailbox>, u64)>,
     /// By id, the positions at which some have begun to leave.
     leaving: BTreeMap<u64, u64>,

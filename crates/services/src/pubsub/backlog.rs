@@ -1,9 +1,9 @@
 //! Hands messages to this node's subscribers, no faster than their threads take them.
 //!
-//! A block of 10,000 messages to 3,000 subscribers makes 30 million copies. Made at once, they would
-//! take gigabytes, and keep the network threads from all else for seconds. So a message waits here,
-//! uncopied, while the mailboxes have enough. A client that does not read holds nobody up, since its
-//! connection empties its mailbox all the same.
+//! A block of 10,000 messages to 3,000 subscribers makes 30 million copies. Made at once, they
+//! would take gigabytes, and keep the network threads from all else for seconds. So a message waits
+//! here, uncopied, while the mailboxes have enough. A client that does not read holds nobody up,
+//! since its connection empties its mailbox all the same.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -89,7 +89,8 @@ impl Backlog {
         self.items.is_empty()
     }
 
-    /// What a sender must wait for before it adds anything. Those that come later cannot prolong it.
+    /// What a sender must wait for before it adds anything. Those that come later cannot prolong
+    /// it.
     pub fn wait_for_room(&self) -> Option<BoxFuture<()>> {
         let needed = self.end.checked_sub(ROOM_BYTES).filter(|&it| it > *self.start.borrow())?;
         let mut start = self.start.subscribe();
