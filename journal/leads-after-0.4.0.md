@@ -36,6 +36,6 @@ Second readers found that these are not as strict as before.
 ## Tests that are missing
 
 - The closed tag of `restore --match` has no scenario or deliberate break.
-- D1409, O1432, W1219, H1806 and H1807 have only their reproducers.
+- D1409, O1432, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.
 - The experiment `upgrade` sends no batches, functions or pops. Outside tests did.

@@ -15,7 +15,7 @@ It looks every 2 ms, and lets its thread's connections run.
 
 ## The test
 
-Only the reproducer, which needs 2,000 connections and 300,000 writes.
+`a_page_whose_listeners_take_too_long_is_given_up_halfway`.
 
 ## The cost
 

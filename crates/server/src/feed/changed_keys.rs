@@ -48,23 +48,11 @@ async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
         let page = gather::gather(feed, &mut cursor, None, (Form::Keys, u32::MAX as usize));
         let page =
             timeout(GIVE_UP_AFTER.checked_sub(current_at.elapsed())?, page).await.ok()?.ok()?;
-        let mut rested_at = Instant::now();
-        for mut names in page.changes.iter().map(|names| &names[..]) {
-            while !names.is_empty() {
-                let key;
-                (key, names) = codec::decode_prefix(names).ok()?;
-                match key {
-                    Some(key) => tracking.invalidate(key),
-                    None => tracking.invalidate_all(),
-                }
-                // With thousands of listeners, one page can take minutes.
-                if rested_at.elapsed() > SLICE {
-                    GIVE_UP_AFTER.checked_sub(current_at.elapsed())?;
-                    yield_now().await;
-                    rested_at = Instant::now();
-                }
-            }
-        }
+        let invalidate = |key: Option<&[u8]>| match key {
+            Some(key) => tracking.invalidate(key),
+            None => tracking.invalidate_all(),
+        };
+        visit_in_slices(&page.changes, current_at + GIVE_UP_AFTER, invalidate).await?;
         while let Some(found) = due.try_join_next() {
             let (shard, _) = found.ok().filter(|&(shard, index)| index <= cursor.index(shard))?;
             due.spawn(due_entry(client.clone(), shard));
@@ -75,6 +63,30 @@ async fn follow(feed: &Arc<Feed>, tracking: &Tracking) -> Option<()> {
         }
         if tracking.is_in_use() {
             used_at = Instant::now();
+        }
+    }
+    Some(())
+}
+
+/// `None` if it has not visited all the names in time. With thousands of listeners, one page could
+/// take minutes.
+async fn visit_in_slices(
+    changes: &[impl AsRef<[u8]>],
+    until: Instant,
+    mut visit: impl FnMut(Option<&[u8]>),
+) -> Option<()> {
+    let mut rested_at = Instant::now();
+    for names in changes {
+        let mut names = names.as_ref();
+        while !names.is_empty() {
+            let key;
+            (key, names) = codec::decode_prefix(names).ok()?;
+            visit(key);
+            if rested_at.elapsed() > SLICE {
+                until.checked_duration_since(Instant::now())?;
+                yield_now().await;
+                rested_at = Instant::now();
+            }
         }
     }
     Some(())
@@ -92,4 +104,16 @@ async fn due_entry(client: Client, shard: ShardId) -> (ShardId, Option<Index>) {
 async fn ask_log_end(client: &Client, shard: ShardId) -> Option<(Term, Index)> {
     let done = client.submit(log_end::command(shard, client.map().shards())).await.ok()?;
     log_end::from_reply(&done.reply)
+}
+
+#[tokio::test]
+async fn a_page_whose_listeners_take_too_long_is_given_up_halfway() {
+    let (mut names, mut visited) = (Vec::new(), 0);
+    (0..100).for_each(|_| codec::encode_into(&Some(&b"key"[..]), &mut names));
+    let slowly = |_: Option<&[u8]>| {
+        std::thread::sleep(2 * SLICE);
+        visited += 1;
+    };
+    assert_eq!(visit_in_slices(&[names], Instant::now() + 10 * SLICE, slowly).await, None);
+    assert!((1..=6).contains(&visited), "{visited}");
 }
