@@ -10,7 +10,8 @@ The pop waited for the longest time that an offer can be open, which is 1.5 s.
 
 ## The fix
 
-It asks the leader to say when the offers that deferred it have ended.
+It asks the leader to say when the offers that deferred it have ended, and looks at its keys before
+its time is up.
 
 ## The test
 

@@ -15,17 +15,18 @@ A lock counts its key's waiters, and a decision that would overtake them gives w
 locks would also have held up pushes and the waiters' own pops, since a lock does not know what its
 request will do. A key that is past its time is kept for its waiters' pops.
 
-This bug is still open for `FLUSHDB`, whose lock names no keys, and for jobs, which keep the waiters'
-pops off their keys. `known-issues/slow/W2012-*` shows the first. Each could wait before it begins, for
-the offers that are open in its shard.
+A flush and a job keep the waiters' pops out once they have begun, so they wait before that.
 
 ## The test
 
-`a_waiter_is_served_before_a_command_across_shards`,
-`a_waiter_is_served_before_its_element_expires`, and the scenario
-`waiter_is_served_before_a_transaction`.
+`a_waiter_is_served_before_a_command_across_shards`, `a_waiter_is_served_before_its_element_expires`,
+and the scenarios `waiter_is_served_before_*`.
 
 ## The cost
 
 Such a command starts again until the waiters are served. That, and any command on the expired key,
 takes up to 3 s if a waiter's node is silent.
+
+A new pop across shards now joins the line, where it used to take an element that was on offer. With
+90 workers in three regions that waited for three keys, the median time from push to worker rose from
+0.4 s to 1 s, on a crowded machine.

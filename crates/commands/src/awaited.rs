@@ -12,7 +12,7 @@ use crate::blocking::{self, Source, lengths_of};
 use crate::keyspace::{Fields, Header, Slot, Value};
 use crate::program::{Call, Program};
 use crate::table::Verb;
-use crate::{Cells, Command, Key};
+use crate::{Cells, Command, Key, limits};
 
 /// Nothing is held back for longer than this, since a waiter's node may be silent.
 pub const LONGEST_WAIT_MS: u64 = 3_000;
@@ -119,6 +119,22 @@ impl Awaited {
     pub fn delays_expiry(&self, key: &Key, cells: &dyn Cells, now_ms: u64) -> bool {
         let slot = Slot::load(key, cells);
         outlasts_deadline(&slot, self.waiters_for(&slot), now_ms)
+    }
+
+    /// Whether any of the keys has elements for its waiters.
+    pub fn is_serving(&self, keys: &[Key], cells: &dyn Cells) -> bool {
+        let mut awaited = keys.iter().filter(|key| self.all_waiters(key) > 0);
+        awaited.any(|key| self.waiters_for(&Slot::load(key, cells)) > 0)
+    }
+
+    /// The keys that have waiters, in any shard, as far as one request may read them.
+    pub(crate) fn keys(&self) -> Vec<Key> {
+        self.lock()
+            .waiters
+            .keys()
+            .take(limits::REQUEST_KEYS)
+            .map(|source| source.key.clone())
+            .collect()
     }
 
     /// How many wait for the elements that the key has.

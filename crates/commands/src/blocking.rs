@@ -20,6 +20,10 @@ use crate::program::{Call, Program};
 use crate::table::Verb;
 use crate::{Command, Key, Moment, Once, Op, Reply, Watch, limits, program, sha1_hex};
 
+/// A pop may take more than one request may push, so a put-back is made in parts of about so much.
+const PART_BYTES: usize = limits::REQUEST_BYTES - limits::VALUE_BYTES * 5 / 4;
+const PART_ELEMENTS: usize = 500;
+
 /// Begins a [drawn token](drawn_token).
 const DRAWN: &[u8] = b"\0pop";
 
@@ -178,6 +182,12 @@ impl BlockingPop {
         Command::single(&self.op, Some(once), moment)
     }
 
+    /// Answers how many of its sources exist.
+    pub fn look(&self) -> Command {
+        let keys = self.sources.iter().map(|source| Bytes::copy_from_slice(source.name()));
+        Command::single(&call(Verb::Exists, keys), None, Moment::default()).expect("the pop fits")
+    }
+
     /// Has the try leave a loan to `node`, unless it is a move. It needs version 0.5.
     pub fn lend(&self, attempt: &mut Command, node: u16) {
         if self.undo.is_some() {
@@ -187,38 +197,49 @@ impl BlockingPop {
         }
     }
 
-    /// The command that puts the elements in the try's encoded `reply` back where they were, unless
-    /// there are none, or their time is over. It runs once in `life_ms`, whoever sends it.
-    pub fn undo(
-        &self,
-        attempt: &Command,
-        reply: &Bytes,
-        life_ms: u64,
-        now_ms: u64,
-    ) -> Option<Command> {
-        let ((terms, reply), verb, mut words) = (Terms::split(reply), self.undo?, Vec::new());
+    /// The commands that put the elements in the try's encoded `reply` back where they were, if
+    /// they are run in this order. Each runs once in `life_ms`, whoever sends it.
+    pub fn undo(&self, attempt: &Command, reply: &Bytes, life_ms: u64) -> Vec<Command> {
+        let ((terms, reply), mut words) = (Terms::split(reply), Vec::new());
         flatten(reply, &mut words);
-        let (key, taken) = words.split_first()?;
+        // Reversing also puts each score before its member.
+        words.reverse();
+        let Some((key, verb)) = words.pop().zip(self.undo) else { return Vec::new() };
         // A member that has been added again meanwhile keeps its newer score.
         let option = (verb == Verb::ZAdd).then(|| Bytes::from_static(b"NX"));
-        // Reversing also puts each score before its member.
-        let args = [key.clone()].into_iter().chain(option).chain(taken.iter().rev().cloned());
-        let (push, once) = (call(verb, args), derived_token(attempt, "undo", life_ms));
-        let moment = Moment { now_ms, seed: 0 };
-        let Some(Terms { loan, expire_at_ms }) = terms else {
-            return Command::single(&push, Some(&once), moment).ok();
-        };
-        if expire_at_ms.is_some_and(|at_ms| at_ms < now_ms) {
-            return None;
+        let mut elements = words.chunks(if verb == Verb::ZAdd { 2 } else { 1 });
+        let mut parts = Vec::new();
+        while elements.len() > 0 {
+            let (mut args, mut bytes) =
+                (Vec::from_iter([key.clone()].into_iter().chain(option.clone())), 0);
+            for element in elements.by_ref().take(PART_ELEMENTS) {
+                args.extend_from_slice(element);
+                bytes += key.len() + element.iter().map(Bytes::len).sum::<usize>();
+                if bytes >= PART_BYTES {
+                    break;
+                }
+            }
+            let once = derived_token(attempt, &format!("undo:{}", parts.len()), life_ms);
+            parts.push(
+                put_back(call(verb, args), &key, terms.as_ref(), &once).dated(attempt.clock_ms()),
+            );
         }
-        let expire = expire_at_ms
-            .map(|at_ms| call(Verb::PExpireAt, [key.clone(), at_ms.to_string().into()]));
-        let ops = Vec::from_iter([push].into_iter().chain(expire));
-        let watch = Watch { key: key.clone(), mark: Bytes::copy_from_slice(&loan.to_be_bytes()) };
-        let mut undo = Command::block(&ops, &[watch], Some(&once), moment).ok()?;
-        program::set_flag(&mut undo.program, program::HAS_LOAN);
-        Some(undo)
+        parts
     }
+}
+
+fn put_back(push: Op, key: &Bytes, terms: Option<&Terms>, once: &Once) -> Command {
+    let Some(Terms { loan, expire_at_ms }) = terms else {
+        return Command::single(&push, Some(once), Moment::default()).expect("a part fits");
+    };
+    let expire =
+        expire_at_ms.map(|at_ms| call(Verb::PExpireAt, [key.clone(), at_ms.to_string().into()]));
+    let ops = Vec::from_iter([push].into_iter().chain(expire));
+    let watch = Watch { key: key.clone(), mark: Bytes::copy_from_slice(&loan.to_be_bytes()) };
+    let mut undo =
+        Command::block(&ops, &[watch], Some(once), Moment::default()).expect("a part fits");
+    program::set_flag(&mut undo.program, program::HAS_LOAN);
+    undo
 }
 
 /// How many elements the value has as a list, and as a sorted set.

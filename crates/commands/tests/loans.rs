@@ -16,7 +16,9 @@ fn put_back_after(filling: &[&str], pop: &str, meanwhile: impl FnOnce(&mut Shard
     filling.iter().for_each(|line| assert!(!shard.run(line).is_error()));
     let undo = shard.borrow(pop, "token");
     meanwhile(&mut shard);
-    (0..2).for_each(|_| _ = shard.submit(&undo));
+    for part in undo.iter().chain(&undo) {
+        shard.submit(&part.clone().dated(shard.now_ms));
+    }
     shard
 }
 
@@ -137,5 +139,46 @@ fn a_sorted_set_does_not_take_the_place_of_a_list_whose_element_may_come_back() 
         shard.borrow("BLPOP k 0", "token");
         shard.run(line);
         assert_eq!(shard.executor.take_overtaken(), expected);
+    }
+}
+
+#[test]
+fn an_element_goes_by_the_deadline_that_its_key_would_have_had() {
+    for (filling, lines, expected, ttl_ms) in [
+        ("RPUSH k a b", &["PEXPIRE k 9000"][..], "a b", 3000),
+        ("RPUSH k a b", &["PERSIST k"], "a b", -1),
+        ("RPUSH k a b", &["PEXPIRE k 9000", "LPOP k"], "a", 3000),
+        ("RPUSH k a b", &["PERSIST k", "LPOP k"], "a", -1),
+        ("RPUSH k a", &["RPUSH k b", "PEXPIRE k 9000"], "a b", 3000),
+        ("RPUSH k a", &["RPUSH k b"], "b", -1),
+        ("RPUSH k a b", &["LPOP k"], "", -2),
+        ("RPUSH k a b", &[], "", -2),
+        ("RPUSH k a", &[], "", -2),
+    ] {
+        let mut shard = put_back_after(&[filling, "PEXPIRE k 5000"], "BLPOP k 0", |shard| {
+            lines.iter().for_each(|line| _ = shard.run(line));
+            shard.now_ms += 6000;
+        });
+        assert_eq!(shard.run("LRANGE k 0 -1"), list(expected), "{filling} {lines:?}");
+        assert_eq!(shard.run("PTTL k"), Reply::Int(ttl_ms), "{filling} {lines:?}");
+    }
+}
+
+#[test]
+fn more_goes_back_than_one_request_may_push() {
+    for (pushes, each, bytes) in [(7, 1, 1_000_000), (4, 5000, 8)] {
+        let elements = |push: usize| {
+            Vec::from_iter((0..each).map(|at| format!("{push}-{at}{}", "x".repeat(bytes))))
+                .join(" ")
+        };
+        let filling = Vec::from_iter((0..pushes).map(|push| format!("RPUSH k {}", elements(push))));
+        let filling = Vec::from_iter(filling.iter().map(String::as_str));
+        let mut shard = put_back_after(&filling, "BLMPOP 0 1 k LEFT COUNT 20000", |shard| {
+            assert_eq!(shard.run("LLEN k"), Reply::Int(0));
+        });
+        assert!(
+            shard.run("LRANGE k 0 -1")
+                == list(&Vec::from_iter((0..pushes).map(elements)).join(" "))
+        );
     }
 }

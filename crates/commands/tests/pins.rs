@@ -62,7 +62,7 @@ const STORIES: &[(&str, Story)] = &[
     ("loans", |shard| {
         run(shard, &["RPUSH k a", "PEXPIRE k 5000"]);
         let undo = shard.borrow("BLPOP k 0", "token");
-        shard.submit(&undo);
+        shard.submit(&undo[0]);
     }),
     ("watches", |shard| {
         let Reply::Bulk(mark) = shard.submit(&Command::watch(b"k", shard.moment()).unwrap()) else {

@@ -211,12 +211,15 @@ impl Header {
             prefix.put_number(self.staged);
             out.insert_from_slice(0, &prefix);
         }
-        if let Some(Loan { id, latest_ms, is_of_sorted_set, borrowers }) = self.loan {
+        if let Some(Loan { id, latest_ms, is_of_sorted_set, borrowers, lost_deadline_ms }) =
+            self.loan
+        {
             let mut prefix = LOAN.to_vec();
             prefix.put_number(id);
             prefix.put_number(latest_ms);
             prefix.push(is_of_sorted_set.into());
             prefix.put_number(borrowers);
+            prefix.put_number(lost_deadline_ms.unwrap_or(0));
             out.insert_from_slice(0, &prefix);
         }
         let span_ms = self.expire_at_ms.map_or(0, |_| self.span_ms);
@@ -240,7 +243,9 @@ impl Header {
                 reader.take(LOAN.len() - 1)?;
                 let (id, latest_ms) = (reader.number()?, reader.number()?);
                 let (is_of_sorted_set, borrowers) = (reader.byte()? == 1, reader.number()?);
-                (Some(Loan { id, latest_ms, is_of_sorted_set, borrowers }), reader.byte()?)
+                let lost_deadline_ms = Some(reader.number()?).filter(|&at_ms| at_ms > 0);
+                let loan = Loan { id, latest_ms, is_of_sorted_set, borrowers, lost_deadline_ms };
+                (Some(loan), reader.byte()?)
             }
             flags => (None, flags),
         };

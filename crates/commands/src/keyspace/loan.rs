@@ -14,7 +14,7 @@ use crate::limits;
 /// Without a fault, an element is back within a few round trips.
 const FRESH_MS: u64 = 2_000;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Loan {
     /// A hash of the token of the pop that began it. Later pops share it.
     pub id: u64,
@@ -24,6 +24,9 @@ pub struct Loan {
     pub is_of_sorted_set: bool,
     /// A [bit](bit_of) for each node whose callers have taken elements under it.
     pub borrowers: u64,
+    /// The deadline that the key has lost together with its last element. The elements that are out
+    /// would have kept the key, and so would expire then.
+    pub lost_deadline_ms: Option<u64>,
 }
 
 /// Nodes may share one, which only keeps a loan for longer.
@@ -34,10 +37,25 @@ fn bit_of(node: u64) -> u64 {
 impl Header {
     /// Called when a pop has taken elements for a caller of `node`. Returns the loan's id.
     pub fn lend(&mut self, pop: u64, is_of_sorted_set: bool, node: u64, now_ms: u64) -> u64 {
-        let (id, borrowers) = self.loan.map_or((pop, 0), |loan| (loan.id, loan.borrowers));
-        let borrowers = borrowers | bit_of(node);
-        self.loan = Some(Loan { id, latest_ms: now_ms, is_of_sorted_set, borrowers });
-        id
+        let earlier = self.loan.unwrap_or(Loan { id: pop, ..Loan::default() });
+        let borrowers = earlier.borrowers | bit_of(node);
+        self.loan = Some(Loan { latest_ms: now_ms, is_of_sorted_set, borrowers, ..earlier });
+        earlier.id
+    }
+
+    /// Called when the key goes with its last element.
+    pub fn note_lost_deadline(&mut self, at_ms: Option<u64>) {
+        self.loan
+            .iter_mut()
+            .for_each(|loan| loan.lost_deadline_ms = at_ms.or(loan.lost_deadline_ms));
+    }
+
+    /// Called when a command gives the key a deadline, which replaces a lost one that has not
+    /// passed.
+    pub fn note_new_deadline(&mut self, now_ms: u64) {
+        if let Some(loan) = &mut self.loan {
+            loan.lost_deadline_ms.take_if(|at_ms| *at_ms > now_ms);
+        }
     }
 
     /// The loan, if an element was lent so lately that it may be on its way back.

@@ -107,6 +107,7 @@ impl<'a> Slot<'a> {
         let existed = self.exists();
         if existed {
             self.delete_all_fields(meter)?;
+            self.header.note_lost_deadline(self.header.expire_at_ms);
             self.set_absent();
         }
         Ok(existed)

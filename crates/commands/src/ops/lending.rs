@@ -5,7 +5,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Answer, Pop, Scope};
 use crate::blocking::Terms;
 use crate::program::{Call, Program, malformed};
-use crate::{Moment, Reply, limits};
+use crate::table::Verb;
+use crate::{Moment, Reply, limits, text};
 
 /// For a program that [has a loan](Program::has_loan) or [has waited](Program::has_waited).
 pub fn run(program: &Program, scope: &mut Scope) -> Answer {
@@ -41,20 +42,40 @@ fn try_pop(program: &Program, mut pop: Pop, scope: &mut Scope) -> Answer {
     let Some((key, expire_at_ms)) = lender else { return Ok(reply) };
     let token = xxh3_64(scope.slots.last().expect("it has a token").key.as_bytes());
     let Moment { now_ms, seed: node } = program.moment;
-    let loan = scope.slot(key)?.header.lend(token, pop.is_of_sorted_sets(), node, now_ms);
+    let slot = scope.slot(key)?;
+    let loan = slot.header.lend(token, pop.is_of_sorted_sets(), node, now_ms);
+    if !slot.exists() {
+        slot.header.note_lost_deadline(expire_at_ms);
+    }
     Ok(Terms { loan, expire_at_ms }.wrap(reply))
 }
 
-/// The first call is the push. A second gives the key its old deadline, unless the key has other
-/// elements, whose time that would cut short.
+/// The first call is the push. A second has the deadline that the key had at the pop.
 fn put_back(calls: &[Call], key: &[u8], loan: &[u8], scope: &mut Scope) -> Answer {
+    let now_ms = scope.moment.now_ms;
     let slot = scope.slot(key)?;
-    if slot.header.loan.is_none_or(|it| it.id.to_be_bytes() != loan) {
+    let Some(loan) = slot.header.loan.filter(|it| it.id.to_be_bytes() == loan) else {
+        return Ok(Reply::NilArray);
+    };
+    let (push, args, old_ms) = match calls {
+        [Call::Run(push, args)] => (push, args, None),
+        [Call::Run(push, args), Call::Run(_, expiry)] => {
+            (push, args, Some(text::integer(expiry.last().ok_or_else(malformed)?)? as u64))
+        }
+        _ => return Err(malformed()),
+    };
+    // A key that has lived on has kept its own deadline, however that was changed. One that was
+    // lost before the pop does not count.
+    let is_anew = !slot.exists();
+    let lost_ms =
+        old_ms.and_then(|old_ms| loan.lost_deadline_ms.filter(|&ms| is_anew || ms >= old_ms));
+    if lost_ms.is_some_and(|at_ms| at_ms <= now_ms) {
         return Ok(Reply::NilArray);
     }
-    for call in calls.iter().take(if slot.exists() { 1 } else { 2 }) {
-        let Call::Run(spec, args) = call else { return Err(malformed()) };
-        scope.run(spec, args)?;
+    scope.run(push, args)?;
+    // The deadline would cut the time of other elements short.
+    if let Some(at_ms) = lost_ms.filter(|_| is_anew) {
+        scope.run(Verb::PExpireAt.spec(), &[key, at_ms.to_string().as_bytes()])?;
     }
     Ok(Reply::OK)
 }

@@ -431,6 +431,7 @@ impl Call<'_, '_> {
                 self.spans.insert(at_ms as u64, self.now_ms);
             }
             self.slot.set_expiry(Some(at_ms as u64), self.meter)?;
+            self.slot.header.note_new_deadline(self.now_ms);
             self.slot.header.span_ms = at_ms as u64 - self.now_ms;
             Ok(())
         }

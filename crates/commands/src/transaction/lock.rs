@@ -84,6 +84,7 @@ impl Run<'_> {
         self.enter_keys(id, self.keys)?;
         slots.into_iter().for_each(|slot| slot.flush(&mut self.effects));
         if is_whole_shard && blocker.is_none() {
+            self.note_flush();
             self.effects.push(ShardLock::effect(&self.keys[0], true, self.cells));
         }
         Ok(blocker.map_or(StepReply::Granted(carried), StepReply::Blocked))

@@ -346,7 +346,7 @@ struct Run<'a> {
     awaited: Option<&'a Awaited>,
     /// How many pops wait for those of a decision's carried keys that have any.
     carried_waiters: BTreeMap<Key, usize>,
-    /// Whom a decision's first request gets ahead of.
+    /// Whom a flush, or a decision's first request, gets ahead of.
     overtaken: Cell<Option<Overtaken>>,
 }
 

@@ -36,6 +36,13 @@ impl Run<'_> {
         !is_kept
     }
 
+    /// A lock on the whole shard keeps the waiters' pops out until it is flushed.
+    pub(super) fn note_flush(&self) {
+        if self.awaited.is_some_and(|it| it.is_serving(&it.keys(), self.cells)) {
+            self.overtaken.set(Some(Overtaken::Waiters));
+        }
+    }
+
     /// Whom the program would get ahead of by turning the `originals` into the `copies`.
     pub(super) fn overtaken_by(
         &self,

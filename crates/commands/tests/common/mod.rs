@@ -174,13 +174,13 @@ impl Shard {
         self.call(&line.split(' ').collect::<Vec<_>>())
     }
 
-    /// Runs a blocking pop that leaves a loan, and gives the command that undoes it.
-    pub fn borrow(&mut self, line: &str, token: &'static str) -> Command {
+    /// Runs a blocking pop that leaves a loan, and gives the commands that undo it.
+    pub fn borrow(&mut self, line: &str, token: &'static str) -> Vec<Command> {
         let pop = BlockingPop::new(ops(&[line]).remove(0)).unwrap();
         let mut attempt = pop.attempt(&Once::with_life(token.into(), 1000), self.moment()).unwrap();
         pop.lend(&mut attempt, 1);
         let reply = self.submit(&blocking::in_turn(&attempt));
-        pop.undo(&attempt, &reply.encode(), 1000, self.now_ms).unwrap()
+        pop.undo(&attempt, &reply.encode(), 1000)
     }
 
     /// With the one key `k`.

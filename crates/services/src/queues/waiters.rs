@@ -14,7 +14,7 @@ use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
 use crate::line::SUSPECT_AFTER;
@@ -23,6 +23,7 @@ use crate::node::Node;
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The packages take a node that is silent for much longer to be dead.
 const LONGEST_WAIT_IN_BATCH: Duration = Duration::from_secs(10);
+const LOOK_AHEAD: Duration = Duration::from_secs(1);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// For so long a pop tries to learn what it has taken, and then to put that back.
 pub(super) const PERSISTENCE: Duration = Duration::from_millis(limits::PUT_BACK_MS);
@@ -171,11 +172,10 @@ impl Waiters {
         let attempt = pop.attempt(once, moment())?;
         let reply = run(closing(&attempt)).await?;
         // Without a loan, a node of 0.4.0 may have put it back already, under another token.
-        if blocking::has_loan(&reply)
-            && let Some(undo) =
-                pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms), client.date_ms())
-        {
-            run(undo).await?;
+        if blocking::has_loan(&reply) {
+            for part in pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms)) {
+                run(part).await?;
+            }
         }
         Ok(Reply::OK)
     }
@@ -261,21 +261,23 @@ impl Call {
             Ok(reply) if reply == blocking::DEFERRED.encode() => true,
             answer => return Ok(answer),
         };
-        // The offers that have deferred it end by themselves within a longer wait.
-        let yields =
-            is_deferred && time_is_up.deadline() < tokio::time::Instant::now() + SUSPECT_AFTER;
-        let sources = self.request.pop.sources().filter(|_| yields).collect();
-        let yielded = self.yield_to_older(sources, SUSPECT_AFTER);
-        let time_is_up = async { tokio::join!(time_is_up, yielded) };
+        let look = is_deferred.then(|| self.finds_keys_empty(time_is_up.deadline()));
+        let is_nil = async {
+            match look {
+                Some(look) => look.await,
+                None => true,
+            }
+        };
+        let time_is_up = async { tokio::join!(time_is_up, is_nil).1 };
         let (caller, mut is_stopping) = (self.caller.clone(), self.waiters.is_stopping.subscribe());
         let why = tokio::select! {
                     biased;
                     served = self.wait_in_lines() => return served.map(Ok),
                     why = caller.gives_up() => why,
                     () = async { _ = is_stopping.wait_for(|&is| is).await } => STOPPING,
-        _ = time_is_up => match is_deferred {
-                true => return self.try_at_last().await,
-                false => return Err(Interruption::TimedOut),
+        is_nil = time_is_up => match is_nil {
+                true => return Err(Interruption::TimedOut),
+                false => return self.try_at_last().await,
             },
                     () = time_to_repeat => STILL_WAITING,
                 };
@@ -298,23 +300,33 @@ impl Call {
         Ok(outcome.map(|done| done.reply))
     }
 
-    /// A pop may be answered with nil only if it has found its keys empty. A busy key may never be,
-    /// since there is always an offer under way. Those that have deferred it have ended by now,
-    /// so it then takes an element out of turn.
+    /// A pop that was deferred may be answered with nil only if it then finds its keys empty. It
+    /// looks shortly before its time is up, once the offers that have deferred it have ended.
+    fn finds_keys_empty(&self, time_is_up: Instant) -> impl Future<Output = bool> + use<> {
+        let until_look = time_is_up.duration_since(Instant::now()).saturating_sub(LOOK_AHEAD);
+        let sources = self.request.pop.sources().filter(|_| until_look < SUSPECT_AFTER).collect();
+        let yielded = self.yield_to_older(sources, SUSPECT_AFTER);
+        let (client, look) = (self.client().clone(), self.request.pop.look());
+        async move {
+            tokio::join!(sleep(until_look), yielded);
+            let outcome = timeout(SUSPECT_AFTER, client.submit(look)).await;
+            outcome.ok().and_then(final_reply) == Some(Reply::Int(0).encode())
+        }
+    }
+
+    /// A busy key may never be empty, since there is always an offer under way. So this takes an
+    /// element out of turn.
     async fn try_at_last(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
-        let (sent, mut attempt) = (Sent::after(Uptime::now()), self.attempt.clone());
-        while self.client().check_deadline(sent).is_ok()
-            && !(self.is_in_doubt() && self.unused_at.elapsed() >= self.life())
+        let sent = Sent::after(Uptime::now());
+        if !(self.is_in_doubt() && self.unused_at.elapsed() >= self.life())
             && self.caller.may_take().await
+            && let Ok(reply) = self.try_now(blocking::in_turn(&self.attempt), sent).await?
         {
-            match self.try_now(attempt.clone(), sent).await? {
-                Ok(reply) if blocking::found_nothing(&reply) => return Err(Interruption::TimedOut),
-                Ok(reply) if reply == blocking::DEFERRED.encode() => {
-                    attempt = blocking::in_turn(&attempt);
-                }
-                Ok(reply) => return Ok(Ok(reply)),
-                Err(_) => break,
-            }
+            return if blocking::found_nothing(&reply) {
+                Err(Interruption::TimedOut)
+            } else {
+                Ok(Ok(reply))
+            };
         }
         Err(Interruption::Failed("the waiters ahead of this pop were not served in time"))
     }
@@ -367,14 +379,14 @@ impl Call {
         let (client, PopRequest { pop, token, .. }) = (self.client(), &self.request);
         // Another send of a batch may have put it back, up to a token's life before this one came.
         let from = token.shared().map_or_else(Uptime::now, |_| self.unused_at);
-        let life_ms = undo_life_ms(self.kept_ms);
-        if !token.may_be_repeated()
-            && let Some(undo) = pop.undo(&self.attempt, reply, life_ms, client.date_ms())
-            && insist(client, undo, from + PERSISTENCE)
-                .await
-                .is_none_or(|it| Reply::decode(&it).is_error())
-        {
-            tracing::warn!("could not put back an element whose caller had gone");
+        if token.may_be_repeated() {
+            return;
+        }
+        for part in pop.undo(&self.attempt, reply, undo_life_ms(self.kept_ms)) {
+            let reply = insist(client, part, from + PERSISTENCE).await;
+            if reply.is_none_or(|it| Reply::decode(&it).is_error()) {
+                tracing::warn!("could not put back an element whose caller had gone");
+            }
         }
     }
 }

@@ -86,6 +86,7 @@ impl Pipeline<'_, '_> {
                 }
                 Outcome::Done { reply, effects } => {
                     if let Some(writer) = writer.filter(|_| self.cx.executor.wants_job()) {
+                        self.keep_job_behind_waiters(command)?;
                         let job = self.cx.executor.job_for(command);
                         // The holder of a lock would change the key beneath the job.
                         return Err(match passable.pop() {

@@ -26,7 +26,7 @@ impl Pipeline<'_, '_> {
             overtaken.and_then(|_| Step::heading(write.command())).map(|it| it.id.born_ms());
         let may_wait = match born_ms {
             Some(born_ms) => self.cx.now.wall_ms.abs_diff(born_ms) < LONGEST_WAIT_MS,
-            // A job keeps the waiters' pops off its keys until it has ended.
+            // A job has waited before it began.
             None => self.shard.job.as_ref().is_none_or(|job| job.writer != write.request.id),
         };
         // A successor knows of no waiters, so its replay would take the element.
@@ -50,6 +50,15 @@ impl Pipeline<'_, '_> {
         let is_kept = self.cx.executor.awaited().delays_expiry(key, cells, now_ms);
         self.shard.warming.check(self.cx)?;
         Ok(is_kept && !broken(Break::WaiterIsOvertaken))
+    }
+
+    /// A job keeps the waiters' pops off its keys, so it must not begin before they have run.
+    pub(super) fn keep_job_behind_waiters(&mut self, command: &Command) -> Result<(), Blocker> {
+        let cells = &self.shard.tail.over(self.cx.store);
+        let waits = self.cx.now.wall_ms.abs_diff(command.clock_ms()) < LONGEST_WAIT_MS
+            && self.cx.executor.awaited().is_serving(&command.keys, cells);
+        self.shard.warming.check(self.cx)?;
+        if waits { Err(Blocker::Waiters) } else { Ok(()) }
     }
 
     /// Runs the pops that have accepted an offer. Returns whether any has got its element.
