@@ -32,8 +32,8 @@ its share of a quarter of that room in a second, and the room falls ever more sl
 
 1. **A node that was held, and is needed again, catches up until its last stop.** It stays alive,
    but its shards then lack a majority. If the data that it missed does not fit, nothing can help.
-2. **Nodes that share a disk do not see each other's reservations.** A running compaction can still
-   meet a full disk, which ends the node.
+2. **Nodes that share a disk do not see each other's reservations.** The same goes for other
+   programs: see [H2304](bugs/H2304-another-program-fills-the-disk.md).
 3. **A copy does not know its size in advance,** so one that cannot fit is tried for ever. The
    source could tell it, and `node remove` and `shard move` could refuse.
 4. **A restore reserves nothing.** Other programs can take its room after the check, and with

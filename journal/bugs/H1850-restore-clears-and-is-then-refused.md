@@ -23,3 +23,4 @@ begun may use [the room that can be spared](../full-disks.md).
 
 A backup that fits with under a tenth to spare is refused. One from a pipe cannot be sampled, and
 counts as incompressible. Before finalizing, only one node can be asked.
+Others then count as having room unless they are nearly full.

@@ -59,6 +59,11 @@ impl StorageError {
         call_has_failed.then(|| StorageError::Io(format!("write-ahead log: {panic}")))
     }
 
+    /// Whether a call has failed only because the disk is full.
+    pub fn is_for_lack_of_room(&self) -> bool {
+        matches!(self, StorageError::Io(why) if why.contains("No space left on device"))
+    }
+
     pub(crate) fn io(doing: &str, error: &io::Error) -> StorageError {
         StorageError::Io(format!("{doing}: {error}"))
     }

@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,10 +19,21 @@ static int sync_fails(void) {
     return has("sync-fails");
 }
 
+/* While "drafts-full" exists, a draft of the node file finds no room, and makes that file longer. */
+static int is_refused_draft(int fd) {
+    char link[4096], path[4096] = "";
+    struct stat flag;
+    if (!has("drafts-full")) return 0;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/node.new")) return 0;
+    snprintf(path, sizeof path, "%s/%d.drafts-full", getenv("BAD_DISK"), getpid());
+    return stat(path, &flag) == 0 && truncate(path, flag.st_size + 1) == 0;
+}
+
 /* Standard output and error stay writable, so that the node can say what is wrong. */
 static int is_full(int fd) {
     struct stat file;
-    return fd > 2 && fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && has("full");
+    return fd > 2 && fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && (has("full") || is_refused_draft(fd));
 }
 
 /* A file with the sticky bit has a bad first sector. */

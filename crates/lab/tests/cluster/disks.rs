@@ -302,3 +302,15 @@ fn a_bad_sector_is_damage_but_a_disk_that_fails_everywhere_keeps_its_data() {
     cluster.assert_settles();
     assert!(disks::take_set_aside(&data));
 }
+
+#[test]
+fn a_routine_save_of_the_node_file_waits_for_room() {
+    let disks = BadDisks::start();
+    for flag in disks.spoil_majority("drafts-full") {
+        eventually("the node has tried again", || {
+            disks.cluster.insist("us-east-1", &["SET", "junk", "1"]);
+            (flag.metadata().unwrap().len() > 1).then_some(())
+        });
+    }
+    disks.assert_recovers();
+}

@@ -12,7 +12,7 @@ use crate::node::{Answer, Question, Server, ask_all};
 pub struct Rooms {
     pub shards: u16,
     regions: usize,
-    /// Those of the nodes that have answered.
+    /// Those of the nodes that are up.
     disks: Vec<NodesDisk>,
 }
 
@@ -33,13 +33,20 @@ pub struct Shortfall<'a> {
 impl Rooms {
     pub async fn ask(server: &Server, compacts: bool) -> Result<Rooms> {
         let map = server.node_state().map.clone().context(NOT_JOINED)?;
-        let disk = |(id, answer)| {
-            let Answer::Capacity(Some(capacity)) = answer else { return None };
+        let answers = ask_all(server, Question::Capacity { compacts }).await;
+        let disk = |&id| {
+            let capacity = match answers.get(&id) {
+                Some(&Answer::Capacity(Some(capacity))) => capacity,
+                // Under version 0.4, a node tells only whether it is nearly full.
+                _ => {
+                    let bytes = if server.full_disks.is_nearly_full(id) { 0 } else { u64::MAX };
+                    Capacity { more_bytes: bytes, emptied_bytes: bytes, margin_bytes: 0 }
+                }
+            };
             let (node, shards) = (map.node(id)?.name.clone(), map.shards_of(id).collect());
             Some(NodesDisk { node, shards, capacity })
         };
-        let answers = ask_all(server, Question::Capacity { compacts }).await;
-        let disks = answers.into_iter().filter_map(disk).collect();
+        let disks = server.node_state().up.iter().filter_map(disk).collect();
         Ok(Rooms { shards: map.shards(), regions: map.owners(0).len(), disks })
     }
 

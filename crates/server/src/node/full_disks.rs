@@ -51,10 +51,11 @@ impl FullDisks {
         heard.keys().copied().collect()
     }
 
-    /// The least that any of these is known to spare.
+    /// The least that any of these is known to spare. If none has told, pops go on as in 0.4.0.
     fn spare_of(&self, nodes: &[NodeId]) -> Spare {
-        let heard = self.heard.lock();
-        nodes.iter().filter_map(|node| heard.get(node)?.1).reduce(Spare::least).unwrap_or_default()
+        let (heard, unknown) =
+            (self.heard.lock(), Spare { bytes: 0, for_removals_bytes: u64::MAX });
+        nodes.iter().filter_map(|node| heard.get(node)?.1).reduce(Spare::least).unwrap_or(unknown)
     }
 
     pub fn full_shard_count(&self) -> usize {

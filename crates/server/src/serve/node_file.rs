@@ -2,6 +2,7 @@
 //! heartbeats, since they are how its peers learn of that.
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use onetrip_protocol::node::Record;
 use onetrip_storage::StorageError;
@@ -11,6 +12,8 @@ use super::fail_stop::FailStop;
 use super::folder::DataFolder;
 use crate::config::ClusterConfig;
 use crate::node::Server;
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 pub struct NodeFileWriter {
     shared: Arc<Shared>,
@@ -50,8 +53,14 @@ impl NodeFileWriter {
             Arc::new(Shared { server, folder: Mutex::new(folder), unsaved: Mutex::default() });
         let ((wake, woken), node_file) = (mpsc::sync_channel(1), shared.clone());
         std::thread::Builder::new().name("node-save".into()).spawn(move || {
-            if let Err(error) = woken.iter().try_for_each(|()| node_file.save_newest()) {
-                fail_stop.storage_failed(error);
+            for () in woken {
+                while let Err(error) = node_file.save_newest() {
+                    // The old file is whole, and nobody waits for the new one.
+                    if !error.is_for_lack_of_room() {
+                        fail_stop.storage_failed(error);
+                    }
+                    std::thread::sleep(RETRY_AFTER);
+                }
             }
         })?;
         Ok(NodeFileWriter { shared, wake })

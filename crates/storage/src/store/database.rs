@@ -1,7 +1,9 @@
 //! The open RocksDB, as all of the store's threads use it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use rust_rocksdb::event_listener::{EventListener, MemTableInfo};
 use rust_rocksdb::{DB, WriteBatch, WriteOptions};
 
 use super::compression::Compression;
@@ -12,7 +14,22 @@ use crate::StorageError;
 use crate::alarm::Alarm;
 use crate::space::Space;
 
-pub const BUFFER_BYTES: &str = "rocksdb.cur-size-all-mem-tables";
+/// However little is in the buffers, a flush makes files and adds to the manifest.
+const LEAST_FLUSH_BYTES: u64 = 256 << 10;
+/// What a cell takes in a table, beyond what it takes in a batch.
+const CELL_OVERHEAD_BYTES: usize = 16;
+
+/// The data in the open write buffer. RocksDB tells only its memory, which is megabytes more.
+#[derive(Clone, Default)]
+pub struct OpenBuffer {
+    bytes: Arc<AtomicU64>,
+}
+
+impl EventListener for OpenBuffer {
+    fn on_memtable_sealed(&self, _: &MemTableInfo) {
+        self.bytes.store(0, Relaxed);
+    }
+}
 
 pub struct Database {
     pub rocks: DB,
@@ -22,8 +39,7 @@ pub struct Database {
     pub alarm: Arc<Alarm>,
     pub space: Arc<Space>,
     pub compression: Compression,
-    /// The memory of a write buffer with nothing in it, which is megabytes for its filter.
-    pub empty_buffer_bytes: u64,
+    pub open_buffer: OpenBuffer,
 }
 
 impl Database {
@@ -38,16 +54,24 @@ impl Database {
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
-        self.property(BUFFER_BYTES).saturating_sub(self.empty_buffer_bytes)
+        let open_bytes = self.property("rocksdb.cur-size-active-mem-table");
+        let sealed_bytes =
+            self.property("rocksdb.cur-size-all-mem-tables").saturating_sub(open_bytes);
+        sealed_bytes + open_bytes.min(self.open_buffer.bytes.load(Relaxed))
     }
 
     /// That room was claimed with the data, but another program may have taken it since.
     pub fn has_room_to_flush(&self, more_bytes: u64) -> bool {
-        self.space.free_bytes_now().is_none_or(|free| free >= self.unflushed_bytes() + more_bytes)
+        let needed_bytes = self.unflushed_bytes() + more_bytes + LEAST_FLUSH_BYTES;
+        self.space.free_bytes_now().is_none_or(|free| free >= needed_bytes)
     }
 
     pub fn set_option(&self, name: &str, value: &str) -> Result<(), StorageError> {
-        self.rocks.set_options(&[(name, value)]).map_err(|error| self.alarm.raise(error))
+        match self.rocks.set_options(&[(name, value)]).map_err(StorageError::from) {
+            Err(error) if !error.is_for_lack_of_room() => Err(self.alarm.raise(error)),
+            // A full disk only keeps RocksDB from noting the option in a file that nothing reads.
+            _ => Ok(()),
+        }
     }
 
     /// Counts what is deleted but still there.
@@ -66,6 +90,11 @@ impl Database {
 
     pub fn write(&self, batch: &WriteBatch) -> Result<(), StorageError> {
         self.alarm.check()?;
-        self.rocks.write_opt(batch, &self.write_options).map_err(|error| self.alarm.raise(error))
+        self.rocks
+            .write_opt(batch, &self.write_options)
+            .map_err(|error| self.alarm.raise(error))?;
+        let bytes = batch.size_in_bytes() + batch.len() * CELL_OVERHEAD_BYTES;
+        self.open_buffer.bytes.fetch_add(bytes as u64, Relaxed);
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Puts off the compactions that the disk has no room for.
 //!
-//! A compaction writes all its files before it deletes any, and a write that fails ends the node.
+//! A compaction writes all its files before it deletes any, and so could take the last of the room.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -9,9 +9,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
+use rust_rocksdb::event_listener::{
+    CompactionJobInfo, DBBackgroundErrorReason, EventListener, MutableStatus,
+};
 use rust_rocksdb::{Options, SstFileManager};
 
+use crate::StorageError;
 use crate::space::{Reservation, Space};
 
 /// RocksDB fails for good once its files reach their limit. So we set the limit this much too high,
@@ -59,6 +62,17 @@ impl EventListener for Compactions {
     fn on_compaction_completed(&self, job: &CompactionJobInfo) {
         self.running.lock().remove(&job.job_id());
     }
+
+    /// Others who share the disk may take that room all the same. The compaction has changed
+    /// nothing then, so RocksDB can delete its files and try again later.
+    fn on_background_error(&self, reason: DBBackgroundErrorReason, status: MutableStatus) {
+        if matches!(reason, DBBackgroundErrorReason::KCompaction)
+            && let Err(error) = status.result()
+            && StorageError::of_store(error.as_ref()).is_for_lack_of_room()
+        {
+            status.reset();
+        }
+    }
 }
 
 #[cfg(test)]
@@ -66,6 +80,27 @@ mod tests {
     use rust_rocksdb::DB;
 
     use super::*;
+
+    #[test]
+    fn a_compaction_that_meets_a_full_disk_stops_nothing() {
+        let (dir, mut options) = (tempfile::tempdir().unwrap(), Options::default());
+        options.create_if_missing(true);
+        let space = Space::new(dir.path(), &crate::DiskSettings::new(8 << 20));
+        options.add_event_listener(Compactions::new(space));
+        let db = DB::open(&options, dir.path()).unwrap();
+        let write = || db.put("gold", "1").and_then(|()| db.flush()).unwrap();
+        (0..2).for_each(|_| write());
+        let names = (0..40).map(|number| dir.path().join(format!("{number:06}.sst")));
+        let is_linked = |name: &_| std::os::unix::fs::symlink("/dev/full", name).is_ok();
+        let links = Vec::from_iter(names.filter(is_linked));
+        db.compact_range(Some("a"), Some("z"));
+        assert_eq!(db.live_files().unwrap().len(), 2);
+
+        links.iter().for_each(|link| _ = fs::remove_file(link));
+        write();
+        db.compact_range(Some("a"), Some("z"));
+        assert_eq!(db.live_files().unwrap().len(), 1);
+    }
 
     #[test]
     fn a_compaction_waits_for_room_while_flushes_go_on() {

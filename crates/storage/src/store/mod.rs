@@ -62,7 +62,7 @@ use rust_rocksdb::{Cache, DB, ReadOptions};
 
 pub(crate) use self::apply::Threads;
 use self::compression::Compression;
-use self::database::Database;
+use self::database::{Database, OpenBuffer};
 use self::flush::Flusher;
 pub use self::flush::{Progress, Watcher};
 pub use self::frozen::Frozen;
@@ -120,8 +120,9 @@ impl Store {
         }
         let headroom = Headroom::install(&mut options, space.unclaimed_bytes());
         options.add_event_listener(Compactions::new(space.clone()));
+        let open_buffer = OpenBuffer::default();
+        options.add_event_listener(open_buffer.clone());
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
-        let empty_buffer_bytes = rocks.property_int_value(database::BUFFER_BYTES)?.unwrap_or(0);
         let compression = Compression::default();
         Ok(Arc::new(Store {
             db: Arc::new(Database {
@@ -132,7 +133,7 @@ impl Store {
                 alarm,
                 space,
                 compression,
-                empty_buffer_bytes,
+                open_buffer,
             }),
             page_cache: match settings.tries_page_cache {
                 true => PageCache::probe(&dir.join("CURRENT")),

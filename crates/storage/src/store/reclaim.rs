@@ -37,7 +37,7 @@ type Range = (Vec<u8>, Vec<u8>);
 enum Due {
     Discarded(Vec<Discarded>),
     Slow(BTreeSet<Range>),
-    /// Only time has passed.
+    /// Nothing yet.
     Recheck,
 }
 
@@ -131,11 +131,10 @@ impl Reclaimer {
         // A compaction of a range begins with a flush.
         let may_compact = db.has_room_to_flush(0);
         let mut state = self.state.lock();
-        while !state.closed {
-            if !may_compact {
-                self.changed.wait_for(&mut state, RECHECK);
-                return Some(Due::Recheck);
-            }
+        if state.closed {
+            return None;
+        }
+        if may_compact {
             let frozen_at = db.property("rocksdb.oldest-snapshot-sequence");
             let is_free = |it: &Discarded| frozen_at == 0 || it.sequence <= frozen_at;
             let free = state.waiting.iter().filter(|it| is_free(it));
@@ -151,10 +150,9 @@ impl Reclaimer {
             {
                 return Some(Due::Slow(state.slow_ranges.clone()));
             }
-            if self.changed.wait_for(&mut state, RECHECK).timed_out() {
-                return Some(Due::Recheck);
-            }
         }
-        None
+        // The room may be gone after this, so whatever has come due waits for the next call.
+        self.changed.wait_for(&mut state, RECHECK);
+        (!state.closed).then_some(Due::Recheck)
     }
 }
