@@ -30,6 +30,17 @@ pub struct Unfinished {
     pub keys: Vec<Key>,
 }
 
+impl Unfinished {
+    fn bytes(&self) -> usize {
+        self.keys.iter().chain([&self.id.0]).map(|key| key.as_bytes().len()).sum()
+    }
+
+    /// Whether a scan that has found these may have left others out.
+    pub fn may_be_incomplete(found: &[Unfinished]) -> bool {
+        found.iter().map(Unfinished::bytes).sum::<usize>() >= SCAN_BYTES
+    }
+}
+
 /// A shard with no such cell has no unfinished transaction.
 pub fn is_ledger(cell: &[u8]) -> bool {
     cell.first() == Some(&LEDGER)
@@ -41,20 +52,30 @@ fn decode(bucket: &[u8]) -> Vec<Unfinished> {
 
 /// If not all fit, it lists the oldest. Otherwise a stream of large attempts that are alive would
 /// keep the lock resolver from ever seeing one that is abandoned.
-pub fn list(cells: &dyn Cells) -> Vec<Unfinished> {
-    let (mut all, mut bytes) = (Vec::new(), 0);
-    cells.scan(&[LEDGER], &[LEDGER + 1], &mut |_, bucket| {
-        all.extend(decode(bucket));
-        bytes += bucket.len();
-        bytes < SEARCH_BYTES
-    });
+///
+/// It reads only a part of a long ledger, going round from the cell numbered `first`.
+pub fn list(first: u8, cells: &dyn Cells) -> Vec<Unfinished> {
+    let mut bytes = 0;
+    let mut read = |from: &[u8], until: &[u8]| {
+        let mut found = Vec::new();
+        if bytes < SEARCH_BYTES {
+            cells.scan(from, until, &mut |_, bucket| {
+                found.extend(decode(bucket));
+                bytes += bucket.len();
+                bytes < SEARCH_BYTES
+            });
+        }
+        found
+    };
+    let later = read(&[LEDGER, first], &[LEDGER + 1]);
+    let mut all = read(&[LEDGER], &[LEDGER, first]);
+    all.extend(later);
     if bytes > SCAN_BYTES {
         all.sort_by(|left, right| left.id.name().cmp(right.id.name()));
         let mut listed_bytes = 0;
-        all.retain(|Unfinished { id, keys }| {
+        all.retain(|attempt| {
             let has_room = listed_bytes < SCAN_BYTES;
-            listed_bytes +=
-                keys.iter().chain([&id.0]).map(|key| key.as_bytes().len()).sum::<usize>();
+            listed_bytes += attempt.bytes();
             has_room
         });
     }
@@ -192,5 +213,32 @@ impl Run<'_> {
             self.effects.push((cell, after));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::transaction::{Step, StepReply};
+    use crate::{Executor, Outcome};
+
+    #[test]
+    fn scans_find_the_oldest_attempt_behind_more_than_one_of_them_reads() {
+        let entry = |born_ms, count| Unfinished {
+            id: AttemptId::new(b"tag", born_ms, 1, 1),
+            keys: vec![Key::user(&[b'k'; 4_000]); count],
+        };
+        let mut cells = BTreeMap::from([(vec![LEDGER, 200], encode(&vec![entry(1, 1)]))]);
+        let long = encode(&vec![entry(2, 50)]);
+        cells.extend((0..100).map(|number| (vec![LEDGER, number], long.clone())));
+        let (mut executor, scan) = (Executor::default(), Step::scan_ledger(0, 1));
+        let finds_it = |turn: &u64| {
+            let outcome = executor.execute(&scan, Default::default(), turn * 512, &cells);
+            let Outcome::Done { reply, .. } = outcome else { panic!("it was not answered") };
+            matches!(StepReply::decode(&reply), Some(StepReply::Unfinished(it)) if it[0] == entry(1, 1))
+        };
+        assert!((0..10).filter(finds_it).count() >= 2);
     }
 }

@@ -394,7 +394,11 @@ pub(crate) fn execute<'a>(
         Step::Resolve => run.resolve(),
         Step::Release { id, changes } => run.release(&id, changes),
         Step::Forget => run.forget(),
-        Step::ScanLedger => Ok(StepReply::Unfinished(ledger::list(cells))),
+        // The date has each scan of a long ledger begin somewhere else.
+        Step::ScanLedger => {
+            let first = hash(&run.date.now_ms.to_le_bytes()) as u8;
+            Ok(StepReply::Unfinished(ledger::list(first, cells)))
+        }
         Step::DecideEarly { .. } | Step::Read { .. } | Step::Unassisted => {
             Ok(StepReply::Unassisted)
         }

@@ -27,6 +27,8 @@ const ABANDONED_AFTER_US: u64 = 2_200_000;
 /// leader's, can't tell old attempts from young ones, and must not start their time afresh whenever
 /// the leader moves.
 const GRACE_US: u64 = 700_000;
+/// While scans show only parts of a ledger, an attempt that they miss keeps its time for this long.
+const UNSEEN_KEPT_US: u64 = 60_000_000;
 const FORGET_BATCH: usize = onetrip_commands::transaction::STEP_BATCH;
 
 /// The attempts that one client is cleaning up after, its own and abandoned ones.
@@ -280,7 +282,10 @@ impl Cleanup {
         let deadline_us =
             resolver.scanned_us.replace(now_us).map_or(0, since_last).max(now_us + GRACE_US);
         let ids: BTreeSet<_> = found.iter().map(|unfinished| &unfinished.id).collect();
-        resolver.deadlines_us.retain(|id, _| ids.contains(id));
+        let is_part = Unfinished::may_be_incomplete(&found);
+        resolver
+            .deadlines_us
+            .retain(|id, at_us| ids.contains(id) || is_part && now_us < *at_us + UNSEEN_KEPT_US);
         // One that has just been dealt with may still be in this scan, so its time starts
         // again.
         for (id, _) in resolver.in_hand.extract_if(.., |_, serial| {
