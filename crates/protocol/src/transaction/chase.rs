@@ -29,16 +29,32 @@ impl Chase {
         self.tries += 1;
     }
 
-    /// The job's answer, if those tries have left no time for three more. One may be slow, and the
-    /// refusal must still reach the job's ONCE token.
+    /// The job's answer, if those tries have left under a quarter of its time, or none for three
+    /// more. One may be slow, and the refusal must still reach the job's ONCE token.
     pub fn refusal(&self, timeout_us: u64) -> Option<Reply> {
         let is_in_vain = self.tries > FREE_TRIES
-            && self.spent_us + 3 * self.spent_us / u64::from(self.tries) >= timeout_us;
+            && self.spent_us + (timeout_us / 4).max(3 * self.spent_us / u64::from(self.tries))
+                >= timeout_us;
         is_in_vain.then(|| {
             Reply::error(
                 "ERR this script follows a longer chain of fields in other shards than fits in \
                  request_timeout_ms, and has changed nothing; give its keys one {tag}",
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quick_tries_leave_time_for_a_last_one_that_is_slow() {
+        let mut chase = Chase::default();
+        let refused_us = (100_000..).step_by(100_000).find(|&mono_us| {
+            chase.note_try(0, Now { mono_us, ..Now::default() });
+            chase.refusal(10_000_000).is_some()
+        });
+        assert_eq!(refused_us, Some(7_500_000));
     }
 }

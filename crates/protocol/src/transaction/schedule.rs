@@ -9,7 +9,7 @@
 //! changes hands there, where a job that waited here would first have the answer cross an ocean and
 //! its own steps cross back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use onetrip_commands::limits::REQUEST_KEYS;
 use onetrip_commands::transaction::{AttemptId, ShardLock, Wanted, can_run, is_watch};
@@ -33,6 +33,8 @@ const CROWD_KEYS: usize = REQUEST_KEYS / 4;
 const GATHER_US: u64 = 2_000;
 /// About how long [readers](Coordinator::is_reader_in_the_way) can keep a trade from its turn.
 const READERS_COMPETE_US: u64 = 3_000_000;
+/// A job that has given way this often [tries its other shards](Coordinator::home_in_turn).
+const TRIES_AT_ONE_HOME: u8 = 8;
 
 /// An attempt as it is being put together.
 #[derive(Clone, Copy)]
@@ -115,7 +117,7 @@ impl<T> Coordinator<T> {
             return;
         }
         // A script may name another field in each try, after a busy key that is not locked.
-        let stubborn = job.stubborn_key();
+        let stubborn = job.stubborn_key().or_else(|| self.home_in_turn(job));
         let is_home_certain = stubborn.is_some();
         let hottest = &stubborn.unwrap_or_else(|| self.home_key(&job.command.keys)).clone();
         let batch = Batch { serial: self.next_serial, home: hottest.shard(self.shards), first: id };
@@ -179,6 +181,18 @@ impl<T> Coordinator<T> {
             }
             _ => true,
         }
+    }
+
+    /// A key of each of the job's shards in turn, once it has given way often. A key that others
+    /// keep rewriting with a life shorter than a commit lapses on its way to any other shard's
+    /// decision.
+    fn home_in_turn<'a>(&self, job: &'a Job<T>) -> Option<&'a Key> {
+        let (turn, keys) = (job.given_way.checked_sub(TRIES_AT_ONE_HOME)?, &job.command.keys);
+        let by_shard = BTreeMap::from_iter(keys.iter().map(|key| (key.shard(self.shards), key)));
+        let key = by_shard.values().copied().cycle().nth(turn.into());
+        key.filter(|_| {
+            !self.hot_keys.is_hot(self.hot_keys.hottest(keys)) && keys.len() <= CROWD_KEYS
+        })
     }
 
     /// The key whose shard decides, and so is not locked: the hottest, unless one shard has

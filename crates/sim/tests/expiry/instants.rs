@@ -4,7 +4,7 @@ use onetrip_commands::Reply;
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{Filter, Host, Hosts, Kind, World};
 
-use crate::{call, in_cluster, wait};
+use crate::{call, in_cluster, outcome, send, wait};
 
 /// How many of two keys with one deadline a command finds, if it is sent `early_ms` before that.
 fn count_near_deadline(world: &mut World, lines: &str, early_ms: u64) -> Reply {
@@ -85,4 +85,22 @@ fn a_replay_of_such_a_deadline_leaves_no_key_that_ends_sooner() {
         assert_eq!(call(world, 1, "EXISTS {a}x {a}sooner"), Reply::Int(0));
         assert!(world.gateway_date_ms(1) < at_ms - 10, "it would have expired anyway");
     });
+}
+
+#[test]
+fn a_command_across_shards_gets_past_a_key_whose_life_is_shorter_than_a_commit() {
+    for (brief, lines) in [("{a}x", "GET {a}x; INCR {b}x"), ("{b}x", "INCR {a}x; GET {b}x")] {
+        in_cluster(two_shards(true, true), |world| {
+            for turn in 0..1_000 {
+                send(world, 0, 1, &format!("SET {brief} 1 PX 40"));
+                if turn == 50 {
+                    send(world, 2, 0, lines);
+                }
+                if let Some(result) = outcome(world, 0, 10) {
+                    return assert!(result.is_ok(), "{lines}: {result:?}");
+                }
+            }
+            panic!("{lines} has not ended");
+        });
+    }
 }
