@@ -2,10 +2,10 @@
 //! simulated, so these limits hold on any machine.
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Executor, Moment, Once, Op};
+use onetrip_commands::{Command, Executor, Key, Moment, Once, Op};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Host, Notice, World};
+use onetrip_sim::world::{Filter, Host, Hosts, Notice, World};
 
 const TRADE: &str = "redis.call('DECR', KEYS[1]) return redis.call('INCR', KEYS[2])";
 const GATEWAYS: usize = 5;
@@ -155,9 +155,44 @@ fn assert_nobody_starves_while_leaders_change(clients: usize) {
     assert_nobody_starves_under(clients, 30, |_| None, crash_or_restart);
 }
 
-/// Known issue H23. Whether a given crowd has a timeout is a matter of chance, so it tries several.
+/// Whether a given crowd has a timeout is a matter of chance, so it tries several.
 #[test]
-#[should_panic(expected = "in time")]
 fn no_trade_times_out_while_leaders_change() {
     [150, 120, 110, 100, 90, 75].into_iter().for_each(assert_nobody_starves_while_leaders_change);
+}
+
+/// The first ten clients trade between the others' keys and new ones in a shard that has stopped.
+#[test]
+fn trades_that_need_a_silent_shard_make_no_others_time_out() {
+    const STUCK: usize = 10;
+    let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
+    let setup = Setup { shards: 8, ..Setup::calm(5) };
+    let mut world = World::new(&setup, dice.fork(), &mut executor, false);
+    let (silent, keys): (Vec<_>, Vec<_>) =
+        (0..30).map(|it| it.to_string()).partition(|it| Key::user(it.as_bytes()).shard(8) == 0);
+    world.run_until(BEGIN_US);
+    let filter = Filter::losing(&[], Hosts::ALL, Hosts::ALL);
+    world.env.network.add_filter(Filter { only_shard: Some(0), ..filter });
+    let (mut idle, mut open) = (Vec::from_iter(0..100), 0);
+    while open > 0 || world.env.now_us < END_US {
+        let now_us = world.env.now_us;
+        for client in idle.drain(..).filter(|_| now_us < END_US) {
+            let [from, mut to] = [(); 2].map(|()| keys[dice.below(keys.len())].clone());
+            // By then the others' keys are known to be the busier, so their shards decide.
+            if client < STUCK && now_us > BEGIN_US + 5_000_000 {
+                to = format!("{{{}}}{client}.{now_us}", silent[0]);
+            }
+            let command = Command::parse(&["MSET", &from, "1", &to, "1"], Moment::default());
+            world.submit(client % GATEWAYS, client as u64, command.unwrap(), client);
+            open += 1;
+        }
+        world.run_until(now_us + 100_000);
+        world.env.coverage = Default::default();
+        for notice in std::mem::take(&mut world.env.notices) {
+            let Notice::Answered(client, result) = notice else { continue };
+            assert!(result.is_ok() || client < STUCK, "client {client} got {result:?}");
+            idle.push(client);
+            open -= 1;
+        }
+    }
 }

@@ -16,7 +16,7 @@ use crate::ids::Now;
 const OLD_AFTER_US: u64 = 500_000;
 /// While fewer have, the turns keep up. Waiting for one another then only costs time, and most
 /// while leaders change, since a large attempt needs every shard.
-const FEWEST_OLD: usize = 24;
+const FEWEST_OLD: usize = 12;
 /// It waits no longer than this for its crowd, some of which may be stuck for another reason.
 const LONGEST_HOLD_US: u64 = 3_000_000;
 
@@ -52,7 +52,13 @@ impl<T> Coordinator<T> {
                     return (crowd, false);
                 }
                 if self.hot_keys.is_contended(key) {
-                    let waiting = usage.waiting.iter().copied().take(BATCH_JOBS).take_while(is_old);
+                    let waiting = usage
+                        .waiting
+                        .iter()
+                        .copied()
+                        .filter(|&it| !self.stands_aside(it))
+                        .take(BATCH_JOBS)
+                        .take_while(is_old);
                     next.extend(
                         waiting
                             .filter(|other| ![id, first].contains(other) && !crowd.contains(other)),

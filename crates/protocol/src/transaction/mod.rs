@@ -137,6 +137,10 @@ pub struct Coordinator<T> {
     /// No attempt is born earlier, whatever our clock says: some shard would refuse it.
     earliest_birth_ms: u64,
     hot_keys: HotKeys,
+    /// By shard: when it last answered.
+    heard_us: Vec<u64>,
+    /// Those that have held other jobs up by their silence since. Each has a release to answer.
+    silent_shards: BTreeSet<ShardId>,
     cleanup: Cleanup,
 }
 
@@ -179,6 +183,8 @@ impl<T> Coordinator<T> {
             next_serial: 0,
             earliest_birth_ms: 0,
             hot_keys: HotKeys::default(),
+            heard_us: vec![0; shards.into()],
+            silent_shards: BTreeSet::new(),
             cleanup: Cleanup::new(shards),
         }
     }
@@ -254,6 +260,10 @@ impl<T> Coordinator<T> {
         host: &mut dyn Host<T>,
     ) {
         let cx = &mut Context { now, host };
+        if result.is_ok() {
+            self.heard_us[usize::from(ticket.shard)] = now.mono_us;
+            self.silent_shards.remove(&ticket.shard);
+        }
         if let Purpose::Plain(job) = ticket.purpose {
             if let Some(PassedOn { token, .. }) = self.passed_on.remove(&job) {
                 cx.host.finish(token, result);

@@ -33,6 +33,8 @@ const CROWD_KEYS: usize = REQUEST_KEYS / 4;
 const GATHER_US: u64 = 2_000;
 /// About how long [readers](Coordinator::is_reader_in_the_way) can keep a trade from its turn.
 const READERS_COMPETE_US: u64 = 3_000_000;
+/// A job waits for a silent shard for as long as a change of leader may take.
+const ASIDE_FOR_US: u64 = 5_000_000;
 /// A job that has given way this often [tries its other shards](Coordinator::home_in_turn).
 const TRIES_AT_ONE_HOME: u8 = 8;
 
@@ -101,6 +103,12 @@ impl<T> Coordinator<T> {
         }
         if self.reads_without_locks(id) {
             return self.try_read(cx, id);
+        }
+        if self.stands_aside(id) {
+            if cx.now.mono_us >= job.arrived_us + ASIDE_FOR_US {
+                self.finish(cx, id, Err(Failure::TryAgain("the shard did not answer")));
+            }
+            return;
         }
         if self.would_spoil_its_attempt(cx, id) {
             return self.finish(cx, id, Err(Failure::TryAgain(NO_KEYS_IN_TIME)));
@@ -307,7 +315,10 @@ impl<T> Coordinator<T> {
             _ if self.is_taken(key, id) => false,
             // An older job that needs several keys must not be starved by younger ones that need
             // one.
-            usage => key.shard(self.shards) == batch.home || usage.waiting.first() == Some(&id),
+            usage => {
+                key.shard(self.shards) == batch.home
+                    || usage.waiting.iter().find(|&&it| !self.stands_aside(it)) == Some(&id)
+            }
         };
         // Following only jobs older than the batch's first keeps attempts from waiting on each
         // other.
@@ -332,6 +343,7 @@ impl<T> Coordinator<T> {
             || is_watch(&job.command) && self.settings.version.has(Version::V0_5))
             && is_flush(id) == is_flush(batch.first)
             && !job.is_overdue(cx.now)
+            && !self.stands_aside(id)
             && job.unstamped_since_us.is_none()
             && job.command.keys.iter().all(is_available)
             && self.queue.predecessors(id).all(can_follow)

@@ -14,6 +14,8 @@ use crate::transaction::{Context, Coordinator, Serial};
 /// A job that has given way this often takes its steps one by one. They leave claims, so they
 /// cannot starve.
 const MAX_GIVEN_WAY: u8 = 20;
+/// So does one that the leaders have failed this often. One change of leader can fail it twice.
+const MAX_UNASSISTED: u8 = 3;
 /// A step that waits in the leader is run again whenever one of its keys changes, so it must be
 /// cheap.
 const MAX_KEYS: usize = 64;
@@ -23,7 +25,7 @@ impl<T> Coordinator<T> {
         let attempt = &self.attempts[&serial];
         let suits = |&job: &_| {
             let job = &self.queue[job];
-            job.unassisted == 0
+            job.unassisted < MAX_UNASSISTED
                 && job.given_way < MAX_GIVEN_WAY
                 && job.command.keys.len() <= MAX_KEYS
         };
@@ -52,10 +54,13 @@ impl<T> Coordinator<T> {
         }
         match answer {
             Ok((StepReply::TooLarge, _)) => {
-                self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted += 1);
+                self.attempts[&serial]
+                    .jobs
+                    .iter()
+                    .for_each(|&job| self.queue[job].unassisted = MAX_UNASSISTED);
             }
             Err(Failure::TryAgain(why) | Failure::Unknown(why)) => {
-                self.attempt(serial).lock_failure = Some(why)
+                self.attempt(serial).lock_failure = Some((shard, why))
             }
             Ok(_) => {}
         }
@@ -70,11 +75,8 @@ impl<T> Coordinator<T> {
     ) {
         let attempt = &self.attempts[&serial];
         assert!(matches!(attempt.phase, Phase::Locking));
-        if let Some(why) = attempt.lock_failure {
-            let jobs = self.release(cx, serial);
-            return jobs
-                .into_iter()
-                .for_each(|job| self.finish(cx, job, Err(Failure::TryAgain(why))));
+        if let Some(failure) = attempt.lock_failure {
+            return self.fail_for_lock(cx, serial, failure);
         }
         // A home that hears nothing of a lock suspects a failure, but ours may only have been
         // waiting for its turn. Taking the steps one by one would then hold up everybody else for a

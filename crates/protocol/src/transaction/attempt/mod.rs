@@ -8,6 +8,7 @@
 mod early;
 mod reading;
 mod retrying;
+mod silence;
 mod staged;
 
 use std::collections::BTreeMap;
@@ -62,8 +63,8 @@ pub struct Attempt {
     pub may_stage: bool,
     /// What they answered, if they did.
     staged: Option<Staged>,
-    /// Why an early lock could not be sent, or went unanswered.
-    lock_failure: Option<&'static str>,
+    /// Where and why an early lock could not be sent, or went unanswered.
+    lock_failure: Option<(ShardId, &'static str)>,
     /// The refusal of its early decision, if that is to be acted on at the next tick.
     held_refusal: Option<Failure>,
 }
@@ -367,9 +368,22 @@ impl<T> Coordinator<T> {
                 part.is_touched = part.times_blocked > 0 || matches!(failure, Failure::Unknown(_));
                 // Whatever became of the lock, no decision was sent.
                 let (Failure::TryAgain(why) | Failure::Unknown(why)) = failure;
-                for job in self.release(cx, serial) {
-                    self.finish(cx, job, Err(Failure::TryAgain(why)));
-                }
+                self.fail_for_lock(cx, serial, (shard, why));
+            }
+        }
+    }
+
+    /// Ends an attempt whose lock in `shard` has failed. Only the jobs that need it fail too.
+    fn fail_for_lock(
+        &mut self,
+        cx: &mut Context<T>,
+        serial: Serial,
+        (shard, why): (ShardId, &'static str),
+    ) {
+        for job in self.release(cx, serial) {
+            match self.needs(job, shard) {
+                true => self.finish(cx, job, Err(Failure::TryAgain(why))),
+                false => self.requeue(cx, &[job]),
             }
         }
     }

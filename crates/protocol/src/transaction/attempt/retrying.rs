@@ -110,6 +110,7 @@ impl<T> Coordinator<T> {
     }
 
     pub(in crate::transaction) fn tick_attempts(&mut self, cx: &mut Context<T>) {
+        self.leave_silent_shards(cx);
         let (mut paused, mut timed_out, mut refused) = (Vec::new(), Vec::new(), Vec::new());
         for (&serial, attempt) in &mut self.attempts {
             refused.extend(attempt.held_refusal.take().map(|refusal| (serial, refusal)));

@@ -6,7 +6,7 @@
 //!
 //! Waiting could deadlock. But in any circle of attempts that wait for one another, the youngest is
 //! waiting for an older one, and an older one is waiting for it. So an attempt of which both are
-//! true gives way.
+//! true gives way. So does one that an older one waits for while any of its own locks is queued.
 
 use onetrip_commands::Command;
 use onetrip_commands::transaction::{AttemptId, Change, Heading, Step, StepReply};

@@ -70,8 +70,6 @@ struct Decision {
     staged: Option<(Index, Vec<Change>)>,
     /// The shards in which its lock is queued.
     queued: BTreeSet<ShardId>,
-    /// Those of them where it waits for an older attempt.
-    behind_older: BTreeSet<ShardId>,
     /// An older attempt is waiting for one of its locks.
     is_wanted: bool,
     /// A lock was refused, or the decision has been answered.
@@ -93,7 +91,9 @@ pub struct EarlyDecision {
 
 impl Decision {
     fn gives_way(&self) -> bool {
-        self.is_over || self.is_wanted && !self.behind_older.is_empty()
+        // Whomever it waits for, the older attempt would have to wait for that one too.
+        let is_queued = || self.queued.iter().any(|shard| !self.granted.contains_key(shard));
+        self.is_over || self.is_wanted && is_queued()
     }
 
     fn wake(&self, parked: &mut Parked) {
@@ -163,7 +163,6 @@ impl Decisions {
         let room_bytes =
             core.settings.tail_bytes.saturating_sub(self.bytes).min(limits::TRANSACTION_BYTES);
         let decision = self.entry(core, cx.now, &id)?;
-        decision.behind_older.remove(&from.shard);
         let request = decision.request;
         decision.has_holders |= matches!(news, LockNews::OfferedWithHolders(..));
         let receipt = match &news {
@@ -184,12 +183,11 @@ impl Decisions {
                 mailbox.send(core, cx, from, ShardBody::StopWaiting(id));
                 return None;
             }
-            LockNews::Queued { behind_older } => {
+            LockNews::Queued { .. } => {
                 if decision.queued.insert(from.shard) {
                     let timeout_us = (LOCK_TIMEOUTS + 1) * core.settings.election_timeout_us;
                     decision.until_us = cx.now.mono_us + timeout_us;
                 }
-                decision.behind_older.extend(behind_older.then_some(from.shard));
             }
             LockNews::Granted(carried)
             | LockNews::Offered(carried, _)

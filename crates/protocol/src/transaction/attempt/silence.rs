@@ -1,0 +1,55 @@
+//! Keeps the jobs that need a silent shard from holding up those that do not.
+//!
+//! An attempt that waits for a lock from such a shard would keep its other jobs, and this client's
+//! turn at its other keys, until it timed out. So it ends if that costs anybody else. The jobs that
+//! need the shard then *stand aside* until it answers anything, as it will that attempt's release.
+
+use super::Phase;
+use crate::ids::ShardId;
+use crate::transaction::queue::JobId;
+use crate::transaction::{Context, Coordinator, Serial};
+
+/// A lock that is taken step by step waits in no queue, so a working shard answers well within
+/// this.
+const SILENT_AFTER_US: u64 = 1_500_000;
+
+impl<T> Coordinator<T> {
+    /// Ends the attempts that hold others up by waiting for a silent shard.
+    pub(super) fn leave_silent_shards(&mut self, cx: &mut Context<T>) {
+        let locking = self.attempts.iter().filter(|(_, it)| matches!(it.phase, Phase::Locking));
+        let waits = locking.filter_map(|(&serial, attempt)| {
+            let (shard, _) = attempt.locked_parts().find(|(shard, part)| {
+                let since_us = match self.silent_shards.contains(shard) {
+                    true => 0,
+                    false => part.sent_us.max(self.heard_us[usize::from(*shard)]),
+                };
+                part.carried.is_none() && cx.now.mono_us >= since_us + SILENT_AFTER_US
+            })?;
+            self.holds_up_others(serial, shard).then_some((serial, shard))
+        });
+        for (serial, shard) in Vec::from_iter(waits) {
+            self.silent_shards.insert(shard);
+            // It was that shard's leader which could not assist.
+            self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted = 0);
+            self.withdraw(cx, serial);
+        }
+    }
+
+    fn holds_up_others(&self, serial: Serial, shard: ShardId) -> bool {
+        let attempt = &self.attempts[&serial];
+        let keys = attempt.parts.values().flat_map(|part| &part.keys);
+        let waiting = keys.flat_map(|key| &self.queue.usage(key).waiting);
+        attempt.jobs.iter().chain(waiting).any(|&job| !self.needs(job, shard))
+    }
+
+    /// Whether the job has a key in that shard.
+    pub(super) fn needs(&self, id: JobId, shard: ShardId) -> bool {
+        self.queue[id].command.keys.iter().any(|key| key.shard(self.shards) == shard)
+    }
+
+    /// Whether the job needs a silent shard, and so joins no attempt and keeps no other job
+    /// waiting.
+    pub(in crate::transaction) fn stands_aside(&self, id: JobId) -> bool {
+        self.silent_shards.iter().any(|&shard| self.needs(id, shard))
+    }
+}
