@@ -97,7 +97,13 @@ fn reads_recover_from_a_spell_of_trades() {
     assert_none_times_out_beside(15, 40.0, 60.0, trades_per_s, 30_000_000);
 }
 
-/// Known issue H300. Pins keep no trade out, so these reads lock after all.
+/// Reads that locked would take the trades' turns, until both kinds timed out.
+#[test]
+fn reads_keep_up_beside_a_few_trades_a_second() {
+    assert_none_times_out_beside(15, 40.0, 60.0, |_| 3.0, 0);
+}
+
+/// Known issue H300. So many trades have the keys all the time by themselves.
 #[test]
 #[should_panic(expected = "in time")]
 fn reads_keep_up_beside_steady_trades() {

@@ -21,6 +21,9 @@ use crate::transaction::{Context, Coordinator, Purpose, Serial};
 
 /// How often a job is read without locks before it locks, which cannot starve.
 const TRIES: u8 = 2;
+/// A try that has taken this long was among distant leaders, where locks would hold trades up for
+/// seconds. So it does not count while there is time for more, which get firm pins.
+const DISTANT_TRY_US: u64 = 1_500_000;
 /// A batch follows another only after this long, which is several rounds among leaders in one
 /// region. So it seldom overtakes one that needed more rounds.
 const SPACING_US: u64 = 45_000;
@@ -99,7 +102,8 @@ impl<T> Coordinator<T> {
             self.stream_for(&attempt.jobs),
             Purpose::Attempt(serial),
             attempt.home,
-            step.on(vec![attempt.id.key().clone()], cx.now.wall_ms),
+            // Leaders favour the reads that have waited long.
+            step.on(vec![attempt.id.key().clone()], self.queue[first].born.wall_ms),
         );
         self.attempts.insert(serial, attempt);
     }
@@ -209,7 +213,7 @@ impl<T> Coordinator<T> {
             }
         }
 
-        let jobs = self.dissolve(serial).jobs;
+        let Attempt { jobs, began_us, .. } = self.dissolve(serial);
         match answer {
             Ok((StepReply::Evaluated { replies, missing, .. }, path)) => {
                 let (ran, rest) = jobs.split_at(replies.len().min(jobs.len()));
@@ -231,7 +235,13 @@ impl<T> Coordinator<T> {
             }
             Ok(_) => {
                 match jobs[..] {
-                    [job] => self.queue[job].failed_reads += 1,
+                    [job] => {
+                        let job = &mut self.queue[job];
+                        let is_patient = cx.now.mono_us >= began_us + DISTANT_TRY_US
+                            && cx.now.mono_us
+                                < job.arrived_us + self.settings.give_up_after_us / 5 * 3;
+                        job.failed_reads = if is_patient { 1 } else { job.failed_reads + 1 };
+                    }
                     _ => self.lock_pipeline(jobs.clone()),
                 }
                 self.requeue(cx, &jobs);

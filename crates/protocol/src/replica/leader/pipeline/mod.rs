@@ -34,7 +34,7 @@ use super::parked::{Blocker, RemoteStep, Work, Write};
 use super::phase::Phase;
 use super::shard::{Flusher, Shard};
 use super::transactions::{Prepared, Transactions};
-use crate::ids::ClientId;
+use crate::ids::{ClientId, RequestId};
 use crate::message::{Class, ClientBody};
 use crate::replica::{Context, Core, Task, Warm};
 use crate::sabotage::{Break, broken};
@@ -85,9 +85,22 @@ impl Pipeline<'_, '_> {
         let key = self.shard.pins.first_among(&request.command.keys)?;
         let waits = !request.command.read_only
             && !Step::is_step(&request.command)
-            && self.shard.tail.state().is_new(request.id)
-            && self.shard.parked.has_room_to_spare(&self.core.settings, *class);
+            && self.may_wait_for_pins(request.id, *class);
         waits.then(|| key.clone())
+    }
+
+    /// A key whose firm pins the work should wait for, if it is the early lock of a writer.
+    fn firmly_pinned_key(&self, work: &Work) -> Option<Key> {
+        let Work::Write(Write { request, class, .. }) = work else { return None };
+        let key = self.shard.pins.first_firm_among(&request.command.keys)?;
+        let step = Step::heading(&request.command)?;
+        let waits = step.is_early && step.takes_locks && !step.id.only_reads();
+        (waits && self.may_wait_for_pins(request.id, *class)).then(|| key.clone())
+    }
+
+    fn may_wait_for_pins(&self, id: RequestId, class: Class) -> bool {
+        self.shard.tail.state().is_new(id)
+            && self.shard.parked.has_room_to_spare(&self.core.settings, class)
     }
 
     /// Without the date, no request and no replay can tell which keys have expired.
@@ -110,6 +123,10 @@ impl Pipeline<'_, '_> {
             Prepared::TakenOver => return,
             // The transactions have checked for room, by a stricter bound than `park` has.
             Prepared::Waits(blocker) => return self.shard.parked.park(work, blocker, self.cx.now),
+        }
+        if let Some(key) = self.firmly_pinned_key(&work) {
+            self.transactions.tell_of_wait(self.core, self.cx, work.command());
+            return self.park(work, Blocker::Pin(key));
         }
         self.cx.executor.set_steady_time(work.steady_time_ms());
         let mut outcome = self.run(&work, mode);

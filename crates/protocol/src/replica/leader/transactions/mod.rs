@@ -207,7 +207,7 @@ impl Transactions {
                 } else {
                     shard.peeked.note(&core.settings, &command.keys, peek.number);
                     if pins {
-                        shard.pins.pin(&core.settings, cx.now, &command.keys, peek.number);
+                        shard.pins.pin(&core.settings, cx.now, command, peek.number);
                     }
                 }
             }

@@ -171,6 +171,17 @@ impl Transactions {
         waits
     }
 
+    /// Tells the home of an early lock that it waits for pins here, so that the decision waits too.
+    pub fn tell_of_wait(&mut self, core: &Core, cx: &mut Context, command: &Command) {
+        if let (Some(Heading { id, takes_locks: true, .. }), Some(shards)) =
+            (Step::heading(command), shard_count(cx))
+        {
+            let (home, news) =
+                (Address::home_of(&id, shards), LockNews::Queued { behind_older: false });
+            self.mailbox.send(core, cx, home, ShardBody::Lock { id, news });
+        }
+    }
+
     /// Tells the other shards of `step`, which has been logged in entry `index`.
     pub fn follow_up(
         &mut self,

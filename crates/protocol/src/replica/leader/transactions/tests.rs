@@ -327,6 +327,21 @@ fn pins_that_overlap_keep_a_write_waiting_for_a_second_at_most() {
 }
 
 #[test]
+fn a_key_whose_write_has_waited_out_a_readers_period_is_left_to_writers_for_the_next() {
+    let (mut shard, incr) = (leading(), format!("INCR {}", name_in(0)));
+    let mut answered = 0;
+    for seq in 1..=40 {
+        shard.host.now = at(seq * 100_000);
+        shard.leader.shard.tick(&shard.host.core, shard.host.now);
+        shard.step(Leader::work);
+        shard.commit();
+        peek_at_key(&mut shard, true);
+        answered += shard.write(request(id(1, seq), &incr)).len();
+    }
+    assert_eq!(answered, 20);
+}
+
+#[test]
 fn only_the_lock_and_release_of_an_attempt_that_reads_are_no_change() {
     let writer = AttemptId::new(name_in(1).as_bytes(), at(0).wall_ms, 1, 1);
     for id in [writer.for_reading(), writer] {
