@@ -53,7 +53,7 @@ use self::passed_on::PassedOn;
 use self::places::{KeptPlaces, Place};
 use self::queue::{Job, JobId, Queue};
 pub use self::sessions::{Sessions, Token};
-use crate::client::{Completion, Failure};
+use crate::client::{Completion, Failure, Refusal};
 use crate::deadline::{NEVER_US, is_ahead};
 use crate::ids::{ClientId, Now, ShardId};
 use crate::line::Line;
@@ -137,9 +137,9 @@ pub struct Coordinator<T> {
     /// No attempt is born earlier, whatever our clock says: some shard would refuse it.
     earliest_birth_ms: u64,
     hot_keys: HotKeys,
-    /// By shard: when it last answered.
-    heard_us: Vec<u64>,
-    /// Those that have held other jobs up by their silence since. Each has a release to answer.
+    /// When the first attempt began that has used each shard since it last answered anything.
+    unanswered_since_us: BTreeMap<ShardId, u64>,
+    /// The shards for which that was long ago.
     silent_shards: BTreeSet<ShardId>,
     cleanup: Cleanup,
 }
@@ -183,7 +183,7 @@ impl<T> Coordinator<T> {
             next_serial: 0,
             earliest_birth_ms: 0,
             hot_keys: HotKeys::default(),
-            heard_us: vec![0; shards.into()],
+            unanswered_since_us: BTreeMap::new(),
             silent_shards: BTreeSet::new(),
             cleanup: Cleanup::new(shards),
         }
@@ -260,8 +260,9 @@ impl<T> Coordinator<T> {
         host: &mut dyn Host<T>,
     ) {
         let cx = &mut Context { now, host };
-        if result.is_ok() {
-            self.heard_us[usize::from(ticket.shard)] = now.mono_us;
+        // That refusal comes from our own session with a silent shard.
+        if result.as_ref().err() != Some(&Refusal::Overloaded.into()) {
+            self.unanswered_since_us.remove(&ticket.shard);
             self.silent_shards.remove(&ticket.shard);
         }
         if let Purpose::Plain(job) = ticket.purpose {

@@ -97,7 +97,7 @@ impl<T> Job<T> {
 #[derive(Default)]
 pub struct KeyUse {
     /// How many jobs have the key.
-    jobs: usize,
+    pub jobs: usize,
     pub waiting: BTreeSet<JobId>,
     /// This client's attempts that have locked it or are about to. See [`super::schedule`] for how
     /// many may.

@@ -198,6 +198,8 @@ impl<T> Coordinator<T> {
         let (turn, keys) = (job.given_way.checked_sub(TRIES_AT_ONE_HOME)?, &job.command.keys);
         let by_shard = BTreeMap::from_iter(keys.iter().map(|key| (key.shard(self.shards), key)));
         let key = by_shard.values().copied().cycle().nth(turn.into());
+        // One that has yet to answer may be silent, and would then keep the whole attempt's keys.
+        let key = key.filter(|key| !self.unanswered_since_us.contains_key(&key.shard(self.shards)));
         key.filter(|_| {
             !self.hot_keys.is_hot(self.hot_keys.hottest(keys)) && keys.len() <= CROWD_KEYS
         })

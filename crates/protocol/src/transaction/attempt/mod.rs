@@ -232,6 +232,10 @@ impl<T> Coordinator<T> {
         for shard in attempt.locked_parts().map(|(shard, _)| shard).collect::<Vec<_>>() {
             attempt.send_lock(cx, serial, shard);
         }
+        let attempt = &self.attempts[&serial];
+        for &shard in attempt.parts.keys().filter(|&&it| attempt.is_early || attempt.locks(it)) {
+            self.unanswered_since_us.entry(shard).or_insert(cx.now.mono_us);
+        }
         match early {
             Some(followed) => self.decide(cx, serial, followed),
             None => self.proceed_if_locked(cx, serial),

@@ -9,26 +9,22 @@ use crate::ids::ShardId;
 use crate::transaction::queue::JobId;
 use crate::transaction::{Context, Coordinator, Serial};
 
-/// A lock that is taken step by step waits in no queue, so a working shard answers well within
-/// this.
+/// A lock waits in a queue for a second at most, so a working shard seldom takes this long.
 const SILENT_AFTER_US: u64 = 1_500_000;
 
 impl<T> Coordinator<T> {
     /// Ends the attempts that hold others up by waiting for a silent shard.
     pub(super) fn leave_silent_shards(&mut self, cx: &mut Context<T>) {
+        let is_long = |since_us: u64| cx.now.mono_us >= since_us + SILENT_AFTER_US;
+        let silent = self.unanswered_since_us.iter().filter(|(_, since_us)| is_long(**since_us));
+        self.silent_shards = silent.map(|(&shard, _)| shard).collect();
         let locking = self.attempts.iter().filter(|(_, it)| matches!(it.phase, Phase::Locking));
         let waits = locking.filter_map(|(&serial, attempt)| {
-            let (shard, _) = attempt.locked_parts().find(|(shard, part)| {
-                let since_us = match self.silent_shards.contains(shard) {
-                    true => 0,
-                    false => part.sent_us.max(self.heard_us[usize::from(*shard)]),
-                };
-                part.carried.is_none() && cx.now.mono_us >= since_us + SILENT_AFTER_US
-            })?;
+            let mut awaited = attempt.locked_parts().filter(|(_, part)| part.carried.is_none());
+            let (shard, _) = awaited.find(|(shard, _)| self.silent_shards.contains(shard))?;
             self.holds_up_others(serial, shard).then_some((serial, shard))
         });
         for (serial, shard) in Vec::from_iter(waits) {
-            self.silent_shards.insert(shard);
             // It was that shard's leader which could not assist.
             self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted = 0);
             self.withdraw(cx, serial);
@@ -47,9 +43,10 @@ impl<T> Coordinator<T> {
         self.queue[id].command.keys.iter().any(|key| key.shard(self.shards) == shard)
     }
 
-    /// Whether the job needs a silent shard, and so joins no attempt and keeps no other job
-    /// waiting.
+    /// Whether the job needs a silent shard, and shares a key with another job. It then joins no
+    /// attempt, and keeps no other job waiting.
     pub(in crate::transaction) fn stands_aside(&self, id: JobId) -> bool {
         self.silent_shards.iter().any(|&shard| self.needs(id, shard))
+            && self.queue[id].command.keys.iter().any(|key| self.queue.usage(key).jobs > 1)
     }
 }

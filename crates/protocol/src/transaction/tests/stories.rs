@@ -531,14 +531,16 @@ fn a_job_that_gives_way_step_by_step_goes_back_to_the_leaders() {
     wire.answer_checks(now, &mut coordinator);
     let blocked = || StepReply::Blocked(AttemptId::new(b"older", 1, 2, 3));
     let mut were_early = Vec::new();
-    for (second, reply) in (1..).zip([StepReply::Unassisted, blocked(), blocked(), blocked()]) {
+    let replies =
+        std::iter::repeat_n(StepReply::Unassisted, 3).chain([blocked(), blocked(), blocked()]);
+    for (second, reply) in (1..).zip(replies) {
         let (_, step, token) = wire.sent.pop().expect("the attempt goes on");
         were_early.push(Step::heading(&step).expect("it locks or decides").is_early);
         let super::Token::Step(ticket) = token else { panic!("no step") };
         let answer = super::Completion { reply: reply.encode(), path: super::Path::Ordered };
         coordinator.handle(Now { mono_us: second * 100_000, ..now }, ticket, Ok(answer), &mut wire);
     }
-    assert_eq!(were_early, [true, false, false, true]);
+    assert_eq!(were_early, [true, true, true, false, false, true]);
 }
 
 /// How many times its own length a block's locks take. It has these calls, and reads most shards.

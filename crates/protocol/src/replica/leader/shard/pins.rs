@@ -11,7 +11,7 @@
 //!
 //! Periods take turns. In a *readers' period*, the pins of a read that has failed for long are
 //! *firm*: transactions' early locks wait for them too. In the period after it, the keys whose
-//! writes were kept waiting to its end are not pinned at all.
+//! writes were kept waiting to its end are pinned by no new read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +24,9 @@ use crate::settings::ReplicaSettings;
 /// The longest that a write waits. A round pins its keys for up to two round trips between regions.
 const PERIOD_MS: u64 = 1_000;
 /// A read that its client has had for this long gets firm pins.
-const FIRM_AFTER_MS: u64 = 2_000;
+const FIRM_AFTER_MS: u64 = 3_000;
+/// One that it has had for this long has had a whole turn of periods, and spares no key.
+const SPARES_FOR_MS: u64 = 2 * PERIOD_MS;
 /// What a pin is charged beyond its key's bytes.
 const PIN_OVERHEAD: usize = 96;
 
@@ -55,11 +57,13 @@ impl Pins {
         }
         self.until_us.get_or_insert(now.mono_us + 1000 * (PERIOD_MS - now.wall_ms % PERIOD_MS));
         let period = now.wall_ms / PERIOD_MS;
-        if is_readers(period) && now.wall_ms.saturating_sub(peek.clock_ms()) >= FIRM_AFTER_MS {
+        let waited_ms = now.wall_ms.saturating_sub(peek.clock_ms());
+        if is_readers(period) && waited_ms >= FIRM_AFTER_MS {
             self.firm.insert(number);
         }
         let (spared, spared_in) = &self.spared;
-        for key in peek.keys.iter().filter(|key| period != *spared_in || !spared.contains(key)) {
+        let spares = period == *spared_in && waited_ms < SPARES_FOR_MS;
+        for key in peek.keys.iter().filter(|key| !spares || !spared.contains(key)) {
             self.peeks_by_key.entry(key.clone()).or_default().push(number);
             self.bytes += PIN_OVERHEAD + key.as_bytes().len();
         }
