@@ -12,7 +12,8 @@ nothing.
 
 ## The fix
 
-A job with more than eight such tries gets a final error once they have left no time for three more.
+A job with more than eight such tries gets a final error once they have left under a quarter of its
+timeout, or no time for three more. Three tries alone were too thin a margin on a crowded machine.
 The error says to give the keys one tag. No try counts for more than a second, so that an election
 does not turn a short chain into a refusal.
 
@@ -22,13 +23,9 @@ timeouts for this script, with its keys locked throughout.
 
 ## The test
 
-`a_chain_across_shards_is_followed_or_else_refused_for_good`, for writes and for reads.
+`a_chain_across_shards_is_followed_or_else_refused_for_good`, for writes and for reads, and
+`quick_tries_leave_time_for_a_last_one_that_is_slow`.
 
 ## The cost
 
-A chain that would have ended within the last three tries of its timeout is now refused.
-
-## What is left
-
-The margin of three tries is too thin on a crowded machine. In one run of two, two sends of three
-still timed out. Refusing at about three quarters of the timeout is the next thing to try.
+A chain that would have ended within that margin is now refused.

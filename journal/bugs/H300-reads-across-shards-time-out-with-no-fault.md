@@ -136,3 +136,28 @@ test `a_write_beneath_a_readers_lock_is_a_change` is new too.
 A pinned write waits once, and the session's later requests on its keys follow it as they do one
 that waits for a lock. A round that is abandoned leaves its pins until they lapse. So readers can
 hold a writer that does not pipeline to one write a second, as they can with locks.
+
+## The third fix
+
+At five trades a second, the reads' locks took the trades' turns until both timed out. Three rules help.
+
+- A try among distant leaders does not count towards the fallback, for three fifths of the timeout.
+- The pins of a read that is 3 s old hold back writers' early locks too, in every other second.
+- A key whose writes have waited out such a second is left to them in the next, by reads under 2 s old. So
+  pins alone no longer hold a writer to one write a second.
+
+These are 30 s of the load of fifteen gateways, over one or two seeds.
+
+| Trades a second | Reads that failed, before and after | Trades that failed | Slowest read, s |
+|---|---|---|---|
+| 0 | 0, 0 | | 2.1, 4.0 |
+| 5 | 11%, 0.1% | 33%, 0 | |
+| 12 | 18%, 2.6% | 56%, 54% | |
+
+The tests are `reads_keep_up_beside_a_few_trades_a_second` and
+`a_key_whose_write_has_waited_out_a_readers_period_is_left_to_writers_for_the_next`. A trade's lock may now
+wait a second for pins. No format changes, since a peek's date tells the read's age.
+
+Twelve trades a second are about all that these keys can take: 4% fail even if no read ever locks or holds
+them back. Holding decisions back too left no read failing there, but three trades in four. Firm pins from
+2 s, with no exception for old reads in the writers' second, failed 8% of the trades at five a second.
