@@ -22,9 +22,9 @@ impl<T> Coordinator<T> {
         let waits = locking.filter_map(|(&serial, attempt)| {
             let mut awaited = attempt.locked_parts().filter(|(_, part)| part.carried.is_none());
             let (shard, _) = awaited.find(|(shard, _)| self.silent_shards.contains(shard))?;
-            self.holds_up_others(serial, shard).then_some((serial, shard))
+            self.holds_up_others(serial, shard).then_some(serial)
         });
-        for (serial, shard) in Vec::from_iter(waits) {
+        for serial in Vec::from_iter(waits) {
             // It was that shard's leader which could not assist.
             self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted = 0);
             self.withdraw(cx, serial);
