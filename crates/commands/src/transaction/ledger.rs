@@ -237,7 +237,8 @@ mod tests {
         let finds_it = |turn: &u64| {
             let outcome = executor.execute(&scan, Default::default(), turn * 512, &cells);
             let Outcome::Done { reply, .. } = outcome else { panic!("it was not answered") };
-            matches!(StepReply::decode(&reply), Some(StepReply::Unfinished(it)) if it[0] == entry(1, 1))
+            let reply = StepReply::decode(&reply);
+            matches!(reply, Some(StepReply::Unfinished(it)) if it[0] == entry(1, 1))
         };
         assert!((0..10).filter(finds_it).count() >= 2);
     }

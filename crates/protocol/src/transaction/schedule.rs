@@ -33,8 +33,6 @@ const CROWD_KEYS: usize = REQUEST_KEYS / 4;
 const GATHER_US: u64 = 2_000;
 /// About how long [readers](Coordinator::is_reader_in_the_way) can keep a trade from its turn.
 const READERS_COMPETE_US: u64 = 3_000_000;
-/// A job waits for a silent shard for as long as a change of leader may take.
-const ASIDE_FOR_US: u64 = 5_000_000;
 /// A job that has given way this often [tries its other shards](Coordinator::home_in_turn).
 const TRIES_AT_ONE_HOME: u8 = 8;
 
@@ -105,7 +103,7 @@ impl<T> Coordinator<T> {
             return self.try_read(cx, id);
         }
         if self.stands_aside(id) {
-            if cx.now.mono_us >= job.arrived_us + ASIDE_FOR_US {
+            if self.has_stood_aside_in_vain(cx.now, id) {
                 self.finish(cx, id, Err(Failure::TryAgain("the shard did not answer")));
             }
             return;

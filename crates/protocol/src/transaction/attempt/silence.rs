@@ -5,12 +5,14 @@
 //! need the shard then *stand aside* until it answers anything, as it will that attempt's release.
 
 use super::Phase;
-use crate::ids::ShardId;
+use crate::ids::{Now, ShardId};
 use crate::transaction::queue::JobId;
 use crate::transaction::{Context, Coordinator, Serial};
 
 /// A lock waits in a queue for a second at most, so a working shard seldom takes this long.
 const SILENT_AFTER_US: u64 = 1_500_000;
+/// A job waits for a silent shard for as long as a change of leader may take.
+const ASIDE_FOR_US: u64 = 5_000_000;
 
 impl<T> Coordinator<T> {
     /// Ends the attempts that hold others up by waiting for a silent shard.
@@ -36,6 +38,13 @@ impl<T> Coordinator<T> {
         let keys = attempt.parts.values().flat_map(|part| &part.keys);
         let waiting = keys.flat_map(|key| &self.queue.usage(key).waiting);
         attempt.jobs.iter().chain(waiting).any(|&job| !self.needs(job, shard))
+    }
+
+    /// Whether a shard that the job needs has been silent for too long since the job came.
+    pub(in crate::transaction) fn has_stood_aside_in_vain(&self, now: Now, id: JobId) -> bool {
+        let needed = self.silent_shards.iter().filter(|&&shard| self.needs(id, shard));
+        let since_us = needed.map(|shard| self.unanswered_since_us[shard]).min();
+        since_us.is_some_and(|us| now.mono_us >= us.max(self.queue[id].arrived_us) + ASIDE_FOR_US)
     }
 
     /// Whether the job has a key in that shard.
