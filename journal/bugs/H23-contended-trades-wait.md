@@ -123,7 +123,7 @@ The test is `a_repeat_keeps_the_place_of_its_first_send`.
 
 ## Changes of leader, and silent shards
 
-Three changes ended the timeouts under crashes. An attempt that an older one waits for gives way as soon as
+Three changes ended most timeouts under crashes. An attempt that an older one waits for gives way as soon as
 any of its locks is queued, and not only behind an older one. A job asks the leaders three times before it
 takes its steps one by one. And a gateway gathers from 12 old jobs. These are timeouts in 30 s of load on
 30 keys, over two seeds, and three in the last row.
@@ -137,7 +137,8 @@ takes its steps one by one. And a gateway gathers from 12 old jobs. These are ti
 | Three tries, and gathering from 12 | 0 | 28 |
 | All three | 0 | 0 |
 
-The slowest still took 9 s, so the margin is thin. `no_trade_times_out_while_leaders_change` now passes.
+The slowest still took 9 s, so the margin is thin. `few_trades_time_out_while_leaders_change` checks
+the gain, but `no_trade_times_out_while_leaders_change` still finds a crowd with a timeout.
 
 Jobs that need a silent shard now stand aside (`transaction/attempt/silence.rs`), and a refused lock fails
 only the jobs that need its shard. The test is `trades_that_need_a_silent_shard_make_no_others_time_out`.
