@@ -37,6 +37,10 @@ fn a_loan_outlasts_pushes_and_pops_but_no_deletion() {
         (&["RPUSH k b"], "a b"),
         (&["RPUSH k b", "LPOP k"], "a"),
         (&["DEL k"], ""),
+        (&["RPUSH k b", "LTRIM k 1 0"], ""),
+        (&["LTRIM k -1 -2"], ""),
+        (&["RPUSH k b", "LTRIM k 0 -2"], "a"),
+        (&["RPUSH k b", "LMOVE k other LEFT LEFT"], "a"),
         (&["UNLINK k", "RPUSH k b"], "b"),
         (&["RPUSH k b", "RENAME k other"], "a"),
         (&["RPUSH other b", "RENAME other k"], "b"),
@@ -180,5 +184,19 @@ fn more_goes_back_than_one_request_may_push() {
             shard.run("LRANGE k 0 -1")
                 == list(&Vec::from_iter((0..pushes).map(elements)).join(" "))
         );
+    }
+}
+
+#[test]
+fn a_loan_ends_with_a_range_that_removes_any_member() {
+    for (removal, expected) in [
+        ("ZREMRANGEBYRANK k 0 -1", ""),
+        ("ZREMRANGEBYSCORE k -inf +inf", ""),
+        ("ZREMRANGEBYLEX k - +", ""),
+        ("ZREMRANGEBYSCORE k 2 +inf", "a"),
+    ] {
+        let mut shard =
+            put_back_after(&["ZADD k 1 a 2 b"], "BZPOPMIN k 0", |shard| _ = shard.run(removal));
+        assert_eq!(shard.run("ZRANGE k 0 -1"), list(expected), "{removal}");
     }
 }

@@ -77,7 +77,13 @@ pub fn range(mut call: Call) -> Answer {
 
 pub fn trim(mut call: Call) -> Answer {
     let (indexes, mut list) = call.list_range()?;
-    list.trim(indexes).map(|()| Reply::OK)
+    list.trim(indexes)?;
+    // A range that is empty at any length would have kept no lent element either.
+    let (first, last) = (text::integer(call.args[0])?, text::integer(call.args[1])?);
+    if first > last && (first < 0) == (last < 0) {
+        call.slot.delete(call.meter)?;
+    }
+    Ok(Reply::OK)
 }
 
 /// LINDEX.

@@ -86,6 +86,17 @@ impl Bounds {
         })
     }
 
+    /// Whether every member of any set is within it.
+    pub fn has_everything(&self) -> bool {
+        match *self {
+            Bounds::Ranks(0, -1) | Bounds::Between(Cut::Start, Cut::End) => true,
+            Bounds::Between(Cut::BeforeScore(lower), Cut::BeforeScore(upper)) => {
+                lower == order_of(f64::NEG_INFINITY) && upper > order_of(f64::INFINITY)
+            }
+            _ => false,
+        }
+    }
+
     /// The ranks of the members within it, counted from the lowest score. If `is_reversed`, bounds
     /// that are ranks count from the highest.
     pub fn ranks(&self, set: &mut Collection, is_reversed: bool) -> Result<Range<usize>, Reply> {

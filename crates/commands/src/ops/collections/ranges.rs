@@ -151,6 +151,10 @@ pub fn remove(scope: &mut Scope, verb: Verb, args: &[&[u8]]) -> Answer {
         let update = set.finish()?;
         slot.save(update, meter)
     })?;
+    // It would have removed any lent member too.
+    if bounds.has_everything() && !scope.slots[index].exists() {
+        scope.slots[index].delete(meter)?;
+    }
     count(before.saturating_sub(scope.slots[index].header.value.members()))
 }
 
