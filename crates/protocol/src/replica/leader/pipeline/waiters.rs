@@ -1,17 +1,44 @@
 //! Keeps writes and expiries from getting ahead of a key's [waiters](onetrip_commands::awaited).
 
+use std::collections::BTreeMap;
+
 use onetrip_commands::awaited::{LONGEST_WAIT_MS, Overtaken};
 use onetrip_commands::transaction::{Step, StepReply};
 use onetrip_commands::{Command, Key, blocking};
 
 use super::{ExecutionMode, Pipeline};
 use crate::deadline::TermTime;
+use crate::ids::{Now, RequestId, SessionId};
 use crate::replica::leader::parked::{Blocker, Write};
 use crate::replica::leader::shard::Output;
 use crate::sabotage::{Break, broken};
 
 /// A write waits no longer once its deadline is this near.
 const DEADLINE_MARGIN_MS: u64 = 500;
+
+/// A pipeline's writes wait behind one another. Those behind a write whose waiters were served get
+/// their time anew. Those behind one that waited in vain do not, so that the session moves on.
+#[derive(Default)]
+pub struct Holds {
+    /// When each write was last held.
+    held_us: BTreeMap<RequestId, u64>,
+    /// When a held write of each session last found its waiters served.
+    served_us: BTreeMap<SessionId, u64>,
+}
+
+impl Holds {
+    pub fn tick(&mut self, now: Now) {
+        let is_recent = |at_us: u64| now.mono_us < at_us + LONGEST_WAIT_MS * 1000;
+        self.held_us.retain(|_, at_us| is_recent(*at_us));
+        self.served_us.retain(|_, at_us| is_recent(*at_us));
+    }
+
+    fn note_unhindered(&mut self, id: RequestId, now: Now) {
+        if self.held_us.remove(&id).is_some() {
+            self.served_us.insert(id.session, now.mono_us);
+        }
+    }
+}
 
 impl Pipeline<'_, '_> {
     /// Runs the write's command to its output, unless waiters must be served first.
@@ -22,6 +49,9 @@ impl Pipeline<'_, '_> {
     ) -> Result<Output, Blocker> {
         let output = self.execute(write.command(), Some(write.request.id), mode)?;
         let overtaken = self.cx.executor.take_overtaken();
+        if overtaken.is_none() {
+            self.throttles.holds.note_unhindered(write.request.id, self.cx.now);
+        }
         let born_ms =
             overtaken.and_then(|_| Step::heading(write.command())).map(|it| it.id.born_ms());
         let may_wait = match born_ms {
@@ -40,7 +70,10 @@ impl Pipeline<'_, '_> {
             Some(Overtaken::Line) => Ok(refusal(blocking::DEFERRED.encode())),
             // A decision must free its locks, or the waiters could not be served.
             Some(_) if born_ms.is_some() => Ok(refusal(StepReply::GaveWay.encode())),
-            Some(_) => Err(Blocker::Waiters),
+            Some(_) => {
+                self.throttles.holds.held_us.insert(write.request.id, self.cx.now.mono_us);
+                Err(Blocker::Waiters)
+            }
         }
     }
 
@@ -71,7 +104,8 @@ impl Pipeline<'_, '_> {
     fn may_wait(&self, write: &Write) -> bool {
         let now = self.core.deadline_clock(self.cx.now);
         self.phase.is_serving(self.core)
-            && !write.wait.has_lasted(LONGEST_WAIT_MS * 1000, self.cx.now)
+            && (!write.wait.has_lasted(LONGEST_WAIT_MS * 1000, self.cx.now)
+                || self.throttles.holds.served_us.contains_key(&write.request.id.session))
             && !write
                 .request
                 .deadline

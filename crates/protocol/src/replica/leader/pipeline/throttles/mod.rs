@@ -9,6 +9,7 @@ mod rate_limiter;
 
 use self::bulk::BulkThrottle;
 pub use self::rate_limiter::RateLimiter;
+use super::waiters::Holds;
 use crate::ids::{Index, Now, SessionId};
 use crate::message::Class;
 use crate::replica::Core;
@@ -21,6 +22,7 @@ use crate::spare::Spender;
 pub struct Throttles {
     pub(super) costly: RateLimiter,
     pub(super) bulk: BulkThrottle,
+    pub(super) holds: Holds,
     /// Of the room that nearly full disks can spare: for reads, and for removals.
     pub(super) spenders: [Spender; 2],
 }
@@ -35,6 +37,7 @@ impl Throttles {
             parked.wake(&Blocker::Follower);
         }
         parked.wake(&Blocker::Room);
+        self.holds.tick(now);
         parked.wake(&Blocker::Waiters);
         parked.give_up_readers_decisions(&core.settings, now);
     }
