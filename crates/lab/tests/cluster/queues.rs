@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_lab::Fault;
 use onetrip_lab::resp::{Client, Value};
@@ -194,13 +194,41 @@ fn a_waiter_is_served_before_the_command_behind_the_push() {
     }
 }
 
+/// Each waiter is a node, a pop and its expected reply. `race` gets a connection to the leader's
+/// node, and a fresh token. A waiter whose node is silent for 1.5 s is rightly passed over, so a
+/// race that has taken that long and gone wrong is run again.
+#[track_caller]
+fn assert_served<const N: usize>(
+    cluster: &TestCluster,
+    waiters: [(&str, &str, &str); N],
+    race: impl Fn(&mut Client, u64),
+) {
+    let expected = waiters.map(|(.., reply)| reply);
+    for tries_left in (0..5).rev() {
+        cluster.insist(LEADER, &["DEL", "q", "a", "b", "{q}a", "{q}b"]);
+        let mut clients = waiters.map(|(node, pop, _)| block(cluster, node, "q", pop));
+        let began = Instant::now();
+        race(&mut cluster.client(LEADER), rand::random());
+        let (took, replies) = (began.elapsed(), clients.each_mut().map(answer));
+        if replies == expected || took < Duration::from_millis(1500) || tries_left == 0 {
+            return assert_eq!(replies, expected, "{waiters:?} after {took:?}");
+        }
+    }
+}
+
+fn wait_until_gone(client: &mut Client, key: &str) {
+    eventually("the key has gone", || {
+        client.call(&["EXISTS", key]).unwrap().int().filter(|&it| it == 0)
+    });
+}
+
+const FAR_WAITER: (&str, &str, &str) = (FAR, "BLPOP q 20", r#"["q", "job"]"#);
+
 #[test]
 fn a_waiter_is_served_before_a_command_across_shards() {
     let cluster = lost_waiters::start();
     for rival in ["DEL q a b c", "DEL a b c q", "LMOVE q a LEFT LEFT", "BLPOP b c d q 0.01"] {
-        let mut waiter = block(&cluster, FAR, "q", "BLPOP q 20");
-        say(&mut cluster.client(LEADER), &["RPUSH q job", rival]);
-        assert_eq!(answer(&mut waiter), r#"["q", "job"]"#, "{rival}");
+        assert_served(&cluster, [FAR_WAITER], |client, _| _ = say(client, &["RPUSH q job", rival]));
     }
 }
 
@@ -208,13 +236,10 @@ fn a_waiter_is_served_before_a_command_across_shards() {
 fn a_waiter_is_served_before_its_element_expires() {
     let cluster = lost_waiters::start();
     for pop in ["BLPOP q 20", "BLPOP a b c q 20", "BLPOP q a b c 20"] {
-        let mut waiter = block(&cluster, FAR, "q", pop);
-        let producer = &mut cluster.client(LEADER);
-        say(producer, &["MULTI", "RPUSH q job rest", "PEXPIRE q 1", "EXEC"]);
-        eventually("the rest has expired", || {
-            producer.call(&["LLEN", "q"]).unwrap().int().filter(|&it| it == 0)
+        assert_served(&cluster, [(FAR, pop, FAR_WAITER.2)], |client, _| {
+            say(client, &["MULTI", "RPUSH q job rest", "PEXPIRE q 1", "EXEC"]);
+            wait_until_gone(client, "q");
         });
-        assert_eq!(answer(&mut waiter), r#"["q", "job"]"#, "{pop}");
     }
 }
 
@@ -222,33 +247,35 @@ fn a_waiter_is_served_before_its_element_expires() {
 fn a_near_waiter_for_two_keys_does_not_overtake_an_older_one() {
     let cluster = lost_waiters::start();
     for [first, second] in [["{q}a", "{q}b"], ["a", "b"]] {
+        let pops = [format!("BLPOP {first} 20"), format!("BLPOP {first} {second} 20")];
+        let replies = [first, second].map(|key| format!(r#"[{key:?}, "job"]"#));
+        let waiters = [(FAR, &*pops[0], &*replies[0]), (LEADER, &*pops[1], &*replies[1])];
         for pushed in [[first, second], [second, first]] {
-            let older = block(&cluster, FAR, first, &format!("BLPOP {first} 20"));
-            let younger = block(&cluster, LEADER, first, &format!("BLPOP {first} {second} 20"));
             let [one, other] = pushed.map(|key| format!("RPUSH {key} job"));
-            say(&mut cluster.client(LEADER), &["MULTI", &one, &other, "EXEC"]);
-            let expected = [first, second].map(|key| format!(r#"[{key:?}, "job"]"#));
-            assert_eq!([older, younger].each_mut().map(answer), expected);
+            assert_served(&cluster, waiters, |client, _| {
+                say(client, &["MULTI", &one, &other, "EXEC"]);
+                wait_until_gone(client, first);
+            });
         }
     }
 }
 
 #[test]
 fn waiters_for_two_keys_are_served_before_a_deletion() {
-    let cluster = lost_waiters::start();
-    let mut waiters = [(); 2].map(|()| block(&cluster, FAR, "q", "BLPOP {q}a {q}b 20"));
-    say(&mut cluster.client(LEADER), &["RPUSH {q}a job", "RPUSH {q}b job", "DEL {q}b"]);
-    assert_eq!(waiters.each_mut().map(answer), [r#"["{q}a", "job"]"#, r#"["{q}b", "job"]"#]);
+    let waiters = [r#"["{q}a", "job"]"#, r#"["{q}b", "job"]"#]
+        .map(|reply| (FAR, "BLPOP {q}a {q}b 20", reply));
+    assert_served(&lost_waiters::start(), waiters, |client, _| {
+        say(client, &["RPUSH {q}a job", "RPUSH {q}b job", "DEL {q}b"]);
+    });
 }
 
 #[test]
 fn a_waiter_is_served_between_the_commands_of_a_batch() {
     let cluster = lost_waiters::start();
     for rival in ["LTRIM q -1 -1", "DEL q a b c"] {
-        let mut waiter = block(&cluster, FAR, "q", "BLPOP q 20");
-        let batch = [&format!("BATCH {} 3", &rival[..3]), "RPUSH q first second", rival, "DEL q"];
-        say(&mut cluster.client(LEADER), &batch);
-        assert_eq!(answer(&mut waiter), r#"["q", "first"]"#, "{rival}");
+        assert_served(&cluster, [FAR_WAITER], |client, token| {
+            say(client, &[&format!("BATCH {token} 3"), "RPUSH q job next", rival, "DEL q"]);
+        });
     }
 }
 
