@@ -29,3 +29,9 @@ timeouts for this script, with its keys locked throughout.
 ## The cost
 
 A chain that would have ended within that margin is now refused.
+
+## What is left
+
+On a crowded machine, two sends of three still timed out, and the third was refused after 9.6 s. We infer
+that their tries, which carry megabytes, took over the second that each counts for. Counting a try by
+the median of the job's tries would tell that from an election, and is the next thing to try.
