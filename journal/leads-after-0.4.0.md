@@ -12,8 +12,8 @@ suspected, and where the checks of the fixes fall short.
   meanwhile.
 - A block's messages are all matched against the patterns in one turn, which costly patterns could
   make last for seconds.
-- `trust-disks` exits 0 after a majority was wiped. `ONCE t PX 1.5 EXEC` leaves its block open.
-- With a timeout over 12 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
+- `trust-disks` exits 0 after a majority was wiped.
+- With a timeout over 15 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
 - `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over
   the same client's next one.
 - Not tried: `--lost` beside 0.4.0.
@@ -21,8 +21,8 @@ suspected, and where the checks of the fixes fall short.
 ## What 0.4.0 did, and this release does not
 
 - The tools of 0.4.0 cannot read a finalized cluster's status, since it names the version 0.5.
-- `ONCE token FCALL` of a missing function spends its token, so loading it and repeating fails.
-- A change of functions takes 12.8 s before finalizing, and while a node has just fallen silent.
+- A change of functions takes 9 s before finalizing, and while a node has just fallen silent or
+  restarted. An `FCALL` that is pipelined behind it can then time out.
 
 ## Tests that became weaker
 

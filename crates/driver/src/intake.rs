@@ -67,26 +67,35 @@ impl Intake {
     }
 
     /// As [`Client::submit_to`](crate::Client::submit_to), but it refuses the command if the
-    /// cluster is short of capacity.
+    /// cluster is short of capacity. For a bulk load's command that it takes, it returns how many
+    /// are under way in that shard, and otherwise zero.
     pub fn submit(
         &self,
-        stream: StreamId,
+        (stream, is_bulk_load): (StreamId, bool),
         command: Command,
         sent: Sent,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
-    ) {
+    ) -> usize {
         if let Err(refusal) = self.shards.check_room(&command) {
-            return recipient.complete(ticket, Err(refusal));
+            recipient.complete(ticket, Err(refusal));
+            return 0;
         }
         let shard = shard_of(&command, stream.0, self.shards.count());
         if !self.admits(shard, stream, &command) {
             self.shards.note_refused(1);
-            return recipient.complete(ticket, Err(Intake::OVERLOADED));
+            recipient.complete(ticket, Err(Intake::OVERLOADED));
+            return 0;
         }
-        let submission = self.shards.submission(shard, stream, command, sent, recipient, ticket);
+        let mut submission =
+            self.shards.submission(shard, stream, command, sent, recipient, ticket);
+        let under_way = match is_bulk_load {
+            true => self.shards.admission.count_as_bulk(shard, &mut submission.token.stream),
+            false => 0,
+        };
         let (batch, task) = &mut *self.gathered.lock();
         batch.push(submission);
         task.take().into_iter().for_each(Waker::wake);
+        under_way
     }
 }

@@ -49,7 +49,7 @@ pub struct Waiter {
     began_us: u64,
     /// For how long the machine was known to have slept by then.
     slept_us: u64,
-    stream: StreamId,
+    pub(crate) stream: StreamId,
     shard: Option<ShardId>,
     read_only: bool,
 }

@@ -5,6 +5,7 @@
 //! connection waited for earlier replies. The kernel does not say for how long, so we keep the
 //! latest time at which it is known not to have been there.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,8 +56,8 @@ pub struct Arrival {
     /// Its thread has watched the socket since then. Until the thread has looked at it once, a read
     /// finds nothing, whatever the socket holds.
     accepted: Uptime,
-    /// What lies beyond so many bytes arrived after that time.
-    mark: Option<(u64, Uptime)>,
+    /// What lies beyond so many bytes arrived after that time. Both rise from mark to mark.
+    marks: VecDeque<(u64, Uptime)>,
     /// The last turn ended for lack of input.
     is_starved: bool,
     parsed_bytes: u64,
@@ -71,7 +72,7 @@ impl Arrival {
         Arrival {
             after: connected,
             accepted,
-            mark: None,
+            marks: VecDeque::new(),
             is_starved: false,
             parsed_bytes: 0,
             read_bytes: 0,
@@ -87,11 +88,12 @@ impl Arrival {
         if self.stale_bytes > SURELY_FITS_BYTES {
             return None;
         }
-        if let Some((_, at)) = self.mark.take_if(|(end, _)| self.parsed_bytes >= *end) {
+        while let Some((_, at)) = self.marks.pop_front_if(|(end, _)| self.parsed_bytes >= *end) {
             self.after = self.after.max(at);
         }
         if let Some(seen) = self.is_starved.then(seen_until).filter(|&seen| seen >= self.accepted) {
-            (self.after, self.mark) = (self.after.max(seen), None);
+            self.after = self.after.max(seen);
+            self.marks.clear();
         }
         Some(self.after)
     }
@@ -111,11 +113,15 @@ impl Arrival {
             self.stale_bytes = 0;
         }
         (self.parsed_bytes, self.is_starved) = (parsed_bytes, is_starved);
-        if !is_starved && now > self.after + self.long_wait / MARKS_IN_A_LONG_WAIT {
+        let gap = self.long_wait / MARKS_IN_A_LONG_WAIT;
+        if !is_starved && now > self.after + gap {
             // An earlier bound may have been loose, and would take a slow connection long to reach.
             let end = read_bytes + unread_bytes();
-            if self.mark.is_none_or(|(earlier_end, _)| end <= earlier_end) {
-                self.mark = Some((end, now));
+            let count = self.marks.len();
+            while self.marks.pop_back_if(|(earlier_end, _)| end <= *earlier_end).is_some() {}
+            let is_due = self.marks.back().is_none_or(|&(_, at)| now > at + gap);
+            if self.marks.len() < count || is_due && count < MARKS_IN_A_LONG_WAIT as usize {
+                self.marks.push_back((end, now));
             }
         }
     }
@@ -155,6 +161,15 @@ mod tests {
         assert_eq!(arrival.begin_turn(|| at(4)), Some(at(0)));
         arrival.end_turn(at(4), (300, 300), false, || 20_000);
         assert_eq!(arrival.begin_turn(|| at(5)), Some(at(3)));
+    }
+
+    #[test]
+    fn a_steady_backlog_is_not_taken_for_much_older_than_it_is() {
+        let (mut arrival, at) = start();
+        for now in 1..100 {
+            arrival.end_turn(at(now), (100 * now, 100 * now), false, || 1_000);
+            assert!(at(now) - arrival.begin_turn(|| at(now)).unwrap() <= Duration::from_secs(12));
+        }
     }
 
     #[test]

@@ -40,6 +40,8 @@ const TOO_MUCH_BEHIND: &str = "too much is pipelined behind this pop for it to w
 /// How long a client may take to log in, or hold a large buffer while neither sending nor
 /// receiving.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A bulk load must wait at its sender, since the time in our socket counts against its deadlines.
+const BULK_UNREAD_BYTES: usize = 64 << 10;
 const LINGER: Duration = Duration::from_secs(1);
 /// In one turn, a connection may have this many commands refused for each that it was allowed to
 /// start.
@@ -207,6 +209,11 @@ impl Connection {
         }
         if self.session.is_popping() && self.has_client_left(cx)? {
             return Poll::Ready(Ok(()));
+        }
+        let was_bulk_load = self.session.is_bulk_load();
+        self.session.note_end_of_turn(starved);
+        if self.session.is_bulk_load() != was_bulk_load {
+            self.socket.limit_unread_bytes((!was_bulk_load).then_some(BULK_UNREAD_BYTES));
         }
         let (bytes, unread_bytes) =
             ((self.parsed_bytes(), self.received_bytes), || self.socket.most_unread_bytes() as u64);

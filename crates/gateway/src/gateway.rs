@@ -78,6 +78,7 @@ impl Gateway {
             started: Uptime::now(),
             draining: AtomicBool::new(false),
             debts: Arc::default(),
+            bulk_loads: Arc::default(),
             is_out_of_time: AtomicBool::new(false),
             last_call: Notify::new(),
             connections: AtomicUsize::new(0),

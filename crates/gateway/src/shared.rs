@@ -141,6 +141,8 @@ pub(crate) struct Shared {
     pub draining: AtomicBool,
     /// Each connection that is owed a reply holds a clone, so that a drain can count them.
     pub debts: Arc<()>,
+    /// The same for each connection that is a bulk load.
+    pub bulk_loads: Arc<()>,
     /// Set when a drain can wait no longer. `last_call` then wakes every connection.
     pub is_out_of_time: AtomicBool,
     pub last_call: Notify,

@@ -53,6 +53,14 @@ impl Socket {
         self.ask_kernel(libc::FIONREAD)
     }
 
+    /// Has the kernel take in about this much, and up to twice that, ahead of the reads. It would
+    /// otherwise grow the buffer to many megabytes. With `None`, it takes as much as may
+    /// be asked for.
+    pub fn limit_unread_bytes(&self, bytes: Option<usize>) {
+        let bytes = bytes.unwrap_or(i32::MAX as usize);
+        _ = socket2::SockRef::from(self.tcp()).set_recv_buffer_size(bytes);
+    }
+
     /// No less than reads would give of what has arrived, even if TLS has taken it from the kernel.
     /// It is exact while the kernel holds nothing.
     pub fn most_unread_bytes(&mut self) -> usize {

@@ -3,9 +3,12 @@
 use crate::{StreamId, UserId};
 
 const STREAM_GROUPS: usize = 31;
+/// All bulk loads count as one connection.
+const BULK_GROUP: usize = STREAM_GROUPS;
 
 fn group(stream: StreamId) -> usize {
-    (stream.0 % STREAM_GROUPS as u64) as usize
+    let is_bulk = stream == stream.user().bulk_stream();
+    if is_bulk { BULK_GROUP } else { (stream.0 % STREAM_GROUPS as u64) as usize }
 }
 
 #[derive(Default)]
@@ -13,7 +16,7 @@ pub struct Holders {
     total: u64,
     /// Each user that has any, with how many.
     by_user: Vec<(UserId, u64)>,
-    by_group: [u32; STREAM_GROUPS],
+    by_group: [u32; STREAM_GROUPS + 1],
 }
 
 impl Holders {
@@ -42,6 +45,10 @@ impl Holders {
 
     fn place_of_user(&self, stream: StreamId) -> Option<usize> {
         self.by_user.iter().position(|&(user, _)| user == stream.user())
+    }
+
+    pub fn are_mostly_bulk_loads(&self) -> bool {
+        u64::from(self.by_group[BULK_GROUP]) > self.total / 2
     }
 
     /// How many one connection has, if that is nearly all.

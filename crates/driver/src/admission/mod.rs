@@ -84,6 +84,15 @@ impl Admission {
         self.window(shard).lock().holders.add(stream);
     }
 
+    /// Has a command that has begun count as one of its user's bulk loads, under the `stream` that
+    /// it must end with. Returns how many commands are under way in the shard.
+    pub fn count_as_bulk(&self, shard: Option<ShardId>, stream: &mut StreamId) -> usize {
+        let holders = &mut self.window(shard).lock().holders;
+        holders.remove(std::mem::replace(stream, stream.user().bulk_stream()));
+        holders.add(*stream);
+        holders.total() as usize
+    }
+
     /// `done` has the command's path and how many microseconds it took, unless it has failed.
     pub fn end(
         &self,

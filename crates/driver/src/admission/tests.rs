@@ -333,11 +333,14 @@ fn a_node_that_lost_its_clients_in_a_cut_is_not_overloaded() {
 fn a_slow_bulk_load_on_one_connection_is_not_refused() {
     let (mut world, mut seen, mut room) = (Queueing::new(), Seen::default(), 20_000);
     let send = Send { client: 2, number: 0, stream: StreamId(1), first_sent_ms: 0, sent_ms: 0 };
+    let mut answered = 0;
     for _ in 0..20_000 {
         (0..room).for_each(|_| world.send(send, &mut seen));
         room = world.run(1, 0, 10).answered[2];
+        answered += room;
     }
     assert_eq!(seen.refused, 0);
+    assert!(answered > 195_000, "{answered}");
 }
 
 #[test]

@@ -137,10 +137,14 @@ impl Window {
                 if let Some(period) = period.filter(|_| *slack_us == 0) {
                     patience.watch_for_pause(now.mono_us, &period, signs);
                 }
-                if holders.hogs_part().is_some() {
+                if holders.hogs_part().is_some() || holders.are_mostly_bulk_loads() {
                     patience.excuse_standing();
                 }
-                if measured.is_some() && patience.runs_out(now.mono_us, delays, *slack_us, signs) {
+                // The gateway bounds the queue of bulk loads, however it grows until then.
+                if measured.is_some()
+                    && !holders.are_mostly_bulk_loads()
+                    && patience.runs_out(now.mono_us, delays, *slack_us, signs)
+                {
                     *state = State::Limited(Limit::new(fitting_places()));
                 }
             }

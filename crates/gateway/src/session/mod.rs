@@ -11,6 +11,7 @@ mod apart;
 mod batch;
 mod block;
 mod blocking;
+mod bulk;
 mod caching;
 mod channels;
 mod clients;

@@ -16,6 +16,7 @@ use super::admission::{Lapse, OUT_OF_TOUCH};
 use super::batch::Batch;
 use super::block::{Block, Watches};
 use super::blocking::Popping;
+use super::bulk::Bulk;
 use super::caching::Caching;
 use super::publishing::MessageTurns;
 use super::pubsub::Subscriber;
@@ -29,8 +30,6 @@ use crate::resp::{RequestLimit, Version, reuse_words};
 use crate::roster::Card;
 use crate::shared::Shared;
 use crate::users::Login;
-
-const COMMANDS_BEFORE_LOGIN: usize = 16;
 
 pub(super) const SHUTTING_DOWN: &str = "this node is shutting down; use another";
 
@@ -57,6 +56,7 @@ pub struct Session {
     stream: Option<StreamId>,
     pub(super) intake: Arc<Intake>,
     pub(super) replies: Replies,
+    pub(super) bulk: Bulk,
     pub(super) version: Version,
     /// `None` until it has logged in.
     pub(super) login: Option<Arc<Login>>,
@@ -123,6 +123,7 @@ impl Session {
             stream: None,
             intake: limiters.intake.clone(),
             replies: Replies::new(limiters.thread.clone()),
+            bulk: Bulk::default(),
             version: Version::Resp2,
             has_lease: false,
             has_waited_for_lease: false,
@@ -171,14 +172,7 @@ impl Session {
     }
 
     pub fn wants_commands(&self) -> bool {
-        // Half of what the client takes for one shard, so that a deep pipeline is slowed down
-        // before it, or anybody else, is refused.
-        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
-        let most_commands =
-            if self.is_logged_in() { max_pending / 2 } else { COMMANDS_BEFORE_LOGIN };
-        let has_room = self.replies.len() < most_commands
-            && self.replies.likely_bytes() < max_pending_bytes / 2;
-        has_room && !self.closing && self.suspended.is_none()
+        self.has_room() && !self.closing && self.suspended.is_none()
     }
 
     /// Has the following commands on data refused, or served again. See [`crate::shedding`].
@@ -273,7 +267,9 @@ impl Session {
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
         let stream = self.stream();
-        self.intake.submit(stream, command, sent, recipient, ticket);
+        let sender = (stream, self.is_bulk_load());
+        let under_way = self.intake.submit(sender, command, sent, recipient, ticket);
+        self.note_crowd(under_way);
     }
 
     /// When the command that is being handled counts as sent, or why it may not be sent now.
