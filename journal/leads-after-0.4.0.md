@@ -12,10 +12,11 @@ suspected, and where the checks of the fixes fall short.
   meanwhile.
 - A block's messages are all matched against the patterns in one turn, which costly patterns could
   make last for seconds.
-- `trust-disks` exits 0 after a majority was wiped.
 - With a timeout over 15 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
 - `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over
   the same client's next one.
+- In one simulated schedule of 8,000, a leader was frozen for 2 s just after a handoff and a peer's
+  restart. On waking it seems to have run overdue writes, and the check of deadlines failed.
 - Not tried: `--lost` beside 0.4.0.
 
 ## What 0.4.0 did, and this release does not
@@ -28,8 +29,6 @@ suspected, and where the checks of the fixes fall short.
 
 Second readers found that these are not as strict as before.
 
-- The simulator's operator empties a waiting old disk where the run used to fail, since seed 375.
-  It also names running nodes as lost, which the real command refuses.
 - `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
   forms now, so it could use the default again.
 

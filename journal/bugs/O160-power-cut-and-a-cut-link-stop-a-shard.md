@@ -19,8 +19,7 @@ a prefix of their leader's log, whatever disk they come from. A mute replica doe
 them, since it may have forgotten a later term, and accepts no handoff among them.
 
 Catching up keeps its limits: the two must be in the term in which the longer log ends, and the
-difference must be small and hold no change of members. Otherwise the shard still waits for the
-link, or for `onetrip trust-disks`.
+difference must be small and hold no change of members.
 
 ## The test
 
@@ -32,6 +31,17 @@ write in `mute_candidate_confirms_no_entry`, and `AcceptHandoffAfterRestart` spl
 ## The cost
 
 None that we know of.
+
+## What was left, and its fix
+
+An outside test of the known limits showed the wait beyond those limits, and beside a hung disk.
+Catching up in pieces would have covered only the first limit. So a third voter now passes ballots
+and lists on, and the longest log wins wherever it is. A voter with a hung disk answers from memory.
+
+The scenarios `restart_mends_itself_across_a_cut_link_by_a_relay` and
+`restart_mends_itself_beside_a_hung_disk` end in the wait without that. The model has a voter that
+answers from memory and then crashes. A disk that hangs before its node has opened it still counts
+as a missing region.
 
 ## The review
 

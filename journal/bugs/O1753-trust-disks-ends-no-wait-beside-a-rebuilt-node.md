@@ -8,12 +8,16 @@ empty a folder that was empty already.
 
 Both go by whether a node is up, and not by whether it still has its voter.
 
-## What was done
+## The fix
 
-The refusal and the guide now say what works, which is to stop that node and name it as lost.
+A voter counts as missing if its node runs on another disk, so the plain command fails and names it.
+`--lost` takes such a node while it is up, and gives up only its earlier disks. By the same
+comparison, the command fails after a majority has been emptied.
 
-## What is still open
+The plain command cannot end this wait by itself. With five regions, the old disk and one other old
+copy could still win an election.
 
-The plain command still succeeds there. `Node::note_fences` and the check of `--lost` should compare
-the voter's id with the disk that its node runs on. The simulator's operator hides this, since it
-names such a node as lost while it runs.
+## The tests
+
+`trust_disks_gives_up_the_old_data_of_a_rebuilt_node_while_that_runs` and
+`trust_disks_fails_once_a_majority_has_been_emptied`.

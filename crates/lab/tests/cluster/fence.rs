@@ -3,6 +3,7 @@
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::harness::{TestCluster, eventually};
+use crate::old_disks::members_note;
 
 const EAST: &str = "us-east-1";
 const WEST: &str = "us-west-1";
@@ -29,6 +30,43 @@ fn wait_for_fence(cluster: &TestCluster) {
     });
 }
 
+fn error_of(cluster: &TestCluster, node: &str, args: &[&str]) -> Option<String> {
+    let output = cluster.onetrip(node, args).unwrap();
+    (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn trust_disks_gives_up_the_old_data_of_a_rebuilt_node_while_that_runs() {
+    let cluster = three_regions();
+    cluster.apply(Fault::kill([EU]));
+    wait_for_fence(&cluster);
+    cluster.apply(Fault::wipe([WEST]));
+    std::fs::remove_file(members_note(&cluster, WEST)).unwrap();
+    cluster.apply(Fault::start([WEST, EU]));
+    eventually("the command says what else it takes", || {
+        cluster.client(WEST).call(&["PING"]).ok()?;
+        error_of(&cluster, EAST, &["trust-disks"])
+            .filter(|it| it.contains("--lost") && it.contains(WEST))
+    });
+    cluster.assert_silent(EAST, "gold");
+    eventually("naming the node ends the wait", || {
+        error_of(&cluster, EAST, &["trust-disks", "--lost", WEST]);
+        cluster.client(EAST).call(&["GET", "gold"]).ok()?.int()
+    });
+    cluster.assert_settles();
+    assert_eq!(cluster.insist(WEST, &["GET", "gold"]).int(), Some(1));
+}
+
+#[test]
+fn trust_disks_fails_once_a_majority_has_been_emptied() {
+    let cluster = three_regions();
+    cluster.apply(Fault::wipe([WEST, EU]));
+    cluster.apply(Fault::start([WEST, EU]));
+    eventually("the command says that it cannot help", || {
+        error_of(&cluster, EAST, &["trust-disks"]).filter(|it| it.contains("restore a backup"))
+    });
+}
+
 #[test]
 fn trust_disks_lifts_a_fence_only_for_a_node_that_is_named_as_lost() {
     let cluster = three_regions();
@@ -36,10 +74,7 @@ fn trust_disks_lifts_a_fence_only_for_a_node_that_is_named_as_lost() {
     wait_for_fence(&cluster);
     cluster.apply(Fault::kill([EAST]));
     cluster.apply(Fault::start([EU]));
-    let error = |args: &[&str]| {
-        let output = cluster.onetrip(WEST, args).unwrap();
-        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
-    };
+    let error = |args: &[&str]| error_of(&cluster, WEST, args);
     eventually("the command says what else it takes", || {
         error(&["trust-disks"]).filter(|it| it.contains("--lost") && it.contains(EAST))
     });

@@ -212,7 +212,7 @@ enum Note {
     PutBack,
 }
 
-fn members_note(cluster: &TestCluster, node: &str) -> PathBuf {
+pub fn members_note(cluster: &TestCluster, node: &str) -> PathBuf {
     cluster.node(node).config.with_added_extension("members")
 }
 

@@ -31,7 +31,6 @@ enum Break {
     ResumeAfterChange,
     ResumeByBarred,
     ResumeByDoubted,
-    ResumeJointlyAcrossFences,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +50,7 @@ struct Restarts {
     stops: u32,
     /// Otherwise a disk goes back only to its clean stop.
     has_any_copy: bool,
+    has_hung_disks: bool,
     /// One replica may be lost for good, and be named as such. It counts as no faulty disk.
     has_loss: bool,
     /// The last replica is no voter at first, and may replace one.
@@ -165,19 +165,65 @@ struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Elect { candidate: usize, votes: u8, lost: u8, by_everybody: bool },
-    Campaign { candidate: usize, votes: u8 },
-    WinCampaign { more_votes: u8 },
-    Fence { leader: usize, barred: u8, excused: u8 },
-    Readmit { leader: usize, replica: usize },
-    Append { leader: usize, to: usize, up_to: u8 },
-    Restart { replica: usize, term: u8, length: usize },
-    Change { leader: usize, voters: u8, outgoing: u8 },
-    Lose { replica: usize },
-    Stop { replica: usize },
-    PutBack { replica: usize },
-    Resume { replica: usize },
-    Trust { replica: usize },
+    Elect {
+        candidate: usize,
+        votes: u8,
+        lost: u8,
+        by_everybody: bool,
+    },
+    /// An election by everybody, in which one voter answers from memory and then crashes.
+    ElectUnsaved {
+        candidate: usize,
+        votes: u8,
+        lost: u8,
+        unsaved: usize,
+    },
+    Campaign {
+        candidate: usize,
+        votes: u8,
+    },
+    WinCampaign {
+        more_votes: u8,
+    },
+    Fence {
+        leader: usize,
+        barred: u8,
+        excused: u8,
+    },
+    Readmit {
+        leader: usize,
+        replica: usize,
+    },
+    Append {
+        leader: usize,
+        to: usize,
+        up_to: u8,
+    },
+    Restart {
+        replica: usize,
+        term: u8,
+        length: usize,
+    },
+    Change {
+        leader: usize,
+        voters: u8,
+        outgoing: u8,
+    },
+    Lose {
+        replica: usize,
+    },
+    Stop {
+        replica: usize,
+    },
+    PutBack {
+        replica: usize,
+    },
+    Resume {
+        replica: usize,
+    },
+    Trust {
+        replica: usize,
+    },
 }
 
 fn end(log: &Log) -> Entry {
@@ -273,8 +319,7 @@ impl Restarts {
         });
         let alike = state.those(|it| {
             (it.standing == Standing::Sure || it.is_as_left() && end(&it.log).term == term)
-                && (it.readmissions().eq(state.replicas[at].readmissions())
-                    || self.is(Break::ResumeJointlyAcrossFences))
+                && it.readmissions().eq(state.replicas[at].readmissions())
         });
         let counted = if self.is(Break::ResumeByBarred) { !0 } else { !barred };
         let suffice = |set: u8| is_majority(set & unchanged & counted | 1 << at, voters);
@@ -346,8 +391,18 @@ impl Restarts {
                 if last.is_quorum(votes) {
                     steps.push(Step::Elect { candidate, votes, lost, by_everybody })
                 }
+                for unsaved in members(votes)
+                    .filter(|&it| self.has_hung_disks && by_everybody && it != candidate)
+                {
+                    if last.is_quorum(votes & !last.barred & !(1 << unsaved)) {
+                        steps.push(Step::ElectUnsaved { candidate, votes, lost, unsaved });
+                    }
+                }
             };
-            if votes | excused == all {
+            let is_all_that_is_left =
+                all & !votes & !state.those(|it| it.standing == Standing::Gone) == 0
+                    && last.is_quorum(votes & state.those(|it| it.standing == Standing::Sure));
+            if votes | excused == all || is_all_that_is_left {
                 elect(0, true);
             } else if votes | may_be_lost == all {
                 elect(all & !votes, true);
@@ -563,6 +618,14 @@ impl Model for Restarts {
                     state.replicas[at].standing = standing(before.leaders.len() as u8, length);
                 }
             }
+            Step::ElectUnsaved { candidate, votes, lost, unsaved } => {
+                state = self.next_state(
+                    before,
+                    Step::Elect { candidate, votes, lost, by_everybody: true },
+                )?;
+                state.replicas[unsaved] =
+                    Replica { standing: Standing::Mute, ..before.replicas[unsaved].clone() };
+            }
             Step::Campaign { candidate, votes } => {
                 state.vote(votes);
                 (state.campaign, state.may_campaign) = (Some((candidate, votes)), false);
@@ -681,6 +744,7 @@ pub fn checks() -> Vec<Check> {
         let more = [
             (model.stops == 1, ", a stop"),
             (model.stops > 1, ", several stops"),
+            (model.has_hung_disks, ", hung disks"),
             (model.has_loss, ", a loss"),
             (model.has_spare, ", a change"),
         ];
@@ -697,6 +761,7 @@ pub fn checks() -> Vec<Check> {
         has_slow_appends: true,
         stops: 0,
         has_any_copy: true,
+        has_hung_disks: false,
         has_loss: false,
         has_spare: false,
         broken: None,
@@ -747,11 +812,14 @@ pub fn checks() -> Vec<Check> {
         ),
         family(Size::Large, Restarts { stops: 2, entries: 1, ..loss }, &[]),
         family(Size::Large, Restarts { stops: 2, has_any_copy: false, entries: 1, ..change }, &[]),
+        family(Size::Large, Restarts { stops: 2, has_any_copy: false, ..prompt }, &[]),
+        family(Size::Quick, Restarts { has_hung_disks: true, entries: 1, ..three }, &[]),
         family(
             Size::Large,
-            Restarts { stops: 2, has_any_copy: false, ..prompt },
-            &[Break::ResumeJointlyAcrossFences],
+            Restarts { has_hung_disks: true, entries: 1, excused: 0b10000, ..prompt },
+            &[],
         ),
+        family(Size::Large, Restarts { has_hung_disks: true, stops: 0, entries: 1, ..change }, &[]),
         family(Size::Quick, three, &doubt),
         family(Size::Quick, Restarts { excused: 0b100, ..three }, &fence),
         family(Size::Large, Restarts { entries: 3, ..three }, &[]),

@@ -200,6 +200,10 @@ pub enum PeerBody {
         /// The fence at the end of the sender's log.
         fence: Box<Fence>,
     },
+    /// A vote that the sender's hung disk may yet lose. It counts only towards everybody.
+    UnsavedVote(LostVote),
+    /// An encoded [`PeerMessage`] on its way round a link that is down.
+    Relayed(Bytes),
 }
 
 /// A new leader's question for a page of a witness's list.

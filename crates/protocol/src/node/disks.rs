@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::NodeId;
+use crate::ids::{NodeId, ReplicaId};
 
 /// Drawn at random when an empty data folder is first used.
 pub type DiskId = u64;
@@ -52,6 +52,22 @@ struct Mark {
 /// For each peer, its disks from the oldest to the newest.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Marks(BTreeMap<NodeId, Vec<Mark>>);
+
+/// Data that the operator has given up for good.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostData {
+    /// The node that had it.
+    pub node: NodeId,
+    /// The disk that the node runs on now, if it is up. That one is not given up.
+    pub new_disk: Option<DiskId>,
+}
+
+impl LostData {
+    /// Whether that replica was part of it.
+    pub fn had(self, id: ReplicaId) -> bool {
+        id.node() == self.node && !self.new_disk.is_some_and(|disk| id.is_of_disk(disk))
+    }
+}
 
 impl Marks {
     pub fn opinion(&self, node: NodeId, boot: Boot) -> Opinion {

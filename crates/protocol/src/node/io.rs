@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bootstrap::{BootstrapConfig, BootstrapRecord, BootstrapRequest};
 use super::dates::Dated;
-use super::disks::{Boot, BootId, DiskId, Marks, Opinion};
+use super::disks::{Boot, BootId, DiskId, LostData, Marks, Opinion};
 use super::load::Lag;
 use super::machine::StopNote;
 use super::map::{ClusterId, ClusterMap, ConfigText};
@@ -203,7 +203,7 @@ pub enum Action {
     Run,
     /// Call [`Replica::stop_waiting`](crate::replica::Replica::stop_waiting).
     #[allow(missing_docs, reason = "the fields are the replica's shard and the call's argument")]
-    TrustReplica { shard: ShardId, lost: Vec<NodeId> },
+    TrustReplica { shard: ShardId, lost: Vec<LostData> },
     /// Replace the note of the last clean stop. It must be durable before the next action.
     SaveStopNote(StopNote),
     /// Delete that note. That need not be durable.

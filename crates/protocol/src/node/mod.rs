@@ -29,7 +29,7 @@ mod sleep;
 mod tests;
 
 pub use bootstrap::{BootstrapConfig, BootstrapRequest};
-pub use disks::{Boot, BootId, DiskId};
+pub use disks::{Boot, BootId, DiskId, LostData};
 pub use io::{Action, Heartbeat, Holding, NodeSettings, Phase, Record, Sample, Vitals};
 pub use machine::{Bootstrap, Node, StopNote};
 pub use map::{ClusterId, ClusterMap, ConfigText, MapChange, MapError, Member, MemberState};

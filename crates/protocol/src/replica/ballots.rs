@@ -37,6 +37,8 @@ pub struct Tally {
     /// Each with whether its sender was sure.
     grants: BTreeMap<ReplicaId, (Message, bool)>,
     lost: BTreeSet<ReplicaId>,
+    /// The voters that have [answered from memory](super::detours).
+    unsaved: BTreeSet<ReplicaId>,
     /// A sure majority voted for us in the term before.
     follows_a_win: bool,
 }
@@ -48,6 +50,10 @@ impl Tally {
         (self.term, self.is_pre_vote) == (term, is_pre_vote)
             && core.raft.role() == role
             && core.term() + Term::from(is_pre_vote) == term
+    }
+
+    fn is_answered_by(&self, core: &Core, vote: &LostVote) -> bool {
+        vote.boot == core.standing.boot && self.is_open(core, vote.term, vote.is_pre_vote)
     }
 
     fn has_sure_majority(&self, core: &Core, fence: &Fence) -> bool {
@@ -73,9 +79,19 @@ impl Tally {
     fn has_everybody(&self, core: &Core, fence: &Fence) -> bool {
         let members = &core.committed.members;
         let voters = members.voters.iter().chain(&members.outgoing);
-        let mut missing = voters.filter(|&id| *id != core.id && !self.grants.contains_key(id));
+        let has_voted = |id: &ReplicaId| *id == core.id || self.grants.contains_key(id);
+        // Whatever the others forget, a majority then has this term on its disks.
+        let is_saved = [&members.voters, &members.outgoing].into_iter().all(|half| {
+            let votes = half.iter().filter(|id| has_voted(id) && !fence.barred.contains(id));
+            half.is_empty() || votes.count() >= majority(half.len())
+        });
+        let mut missing =
+            voters.filter(|id| !(has_voted(id) || is_saved && self.unsaved.contains(id)));
         missing.clone().all(|id| self.lost.contains(id))
-            || missing.all(|id| fence.excused.contains(id))
+            || missing.clone().all(|id| fence.excused.contains(id))
+            // A sure majority remembers all. Barred votes may count, since no rival is left.
+            || missing.all(|id| self.lost.contains(id) || core.has_given_up(*id))
+                && self.has_sure_majority(core, &Fence::default())
     }
 
     /// Whether the election would need voters that are [stopping](Core::is_stopping). It goes ahead
@@ -179,16 +195,27 @@ impl Replica {
         if vote.reject || self.core.raft.role() == Role::Leader {
             self.step_raft(cx, vote);
         } else if self.tally.is_open(&self.core, vote.term, is_pre_vote(&vote)) {
-            self.tally.grants.insert(ReplicaId(vote.from), (vote, is_sure));
+            // A relayed copy may come before or after it.
+            self.tally.grants.entry(ReplicaId(vote.from)).or_insert((vote, false)).1 |= is_sure;
             self.count_votes(cx);
         }
     }
 
     pub(super) fn handle_lost(&mut self, cx: &mut Context, lost: ReplicaId, vote: &LostVote) {
-        if vote.boot == self.core.standing.boot
-            && self.tally.is_open(&self.core, vote.term, vote.is_pre_vote)
-        {
+        if self.tally.is_answered_by(&self.core, vote) {
             self.tally.lost.insert(lost);
+            self.count_votes(cx);
+        }
+    }
+
+    pub(super) fn handle_unsaved_vote(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        vote: &LostVote,
+    ) {
+        if self.tally.is_answered_by(&self.core, vote) {
+            self.tally.unsaved.insert(from);
             self.count_votes(cx);
         }
     }

@@ -9,6 +9,7 @@ use crate::entry::{self, Op};
 use crate::fence::Fence;
 use crate::health::Condition;
 use crate::ids::{Index, NodeId, Now, ReplicaId};
+use crate::node::LostData;
 use crate::sabotage::{Break, broken};
 use crate::version::Version;
 
@@ -120,6 +121,10 @@ impl Core {
             && cx.surroundings.health.condition(id.node()) == Condition::Leaving
     }
 
+    pub(super) fn has_given_up(&self, id: ReplicaId) -> bool {
+        self.given_up.as_ref().is_some_and(|given_up| given_up.voters.contains(&id))
+    }
+
     /// Whether barred voters count in an election, and the missing ones towards lifting a bar.
     ///
     /// An old copy may still excuse a voter whose bar is lifted in that way. But it can win only by
@@ -138,15 +143,15 @@ impl Core {
 }
 
 impl Replica {
-    /// The operator says that the disk is no old copy, and that the nodes in `lost` will never run
-    /// on their data again.
-    pub fn stop_waiting(&mut self, lost: &[NodeId]) {
+    /// The operator says that the disk is no old copy, and that no node will ever run on the data
+    /// in `lost` again.
+    pub fn stop_waiting(&mut self, lost: &[LostData]) {
         self.trust();
         let core = &mut self.core;
         if core.known_leader().is_none() {
             let members = &core.committed.members;
             let voters = members.voters.iter().chain(&members.outgoing).copied();
-            let voters = voters.filter(|id| lost.contains(&id.node())).collect();
+            let voters = voters.filter(|&id| lost.iter().any(|it| it.had(id))).collect();
             core.given_up = Some(GivenUp { voters, last_index: core.raft.last_index() });
         }
     }

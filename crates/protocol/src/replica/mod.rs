@@ -15,6 +15,7 @@ mod applying;
 mod arriving;
 mod ballots;
 mod caching;
+mod detours;
 mod election;
 mod feed;
 mod fencing;
@@ -82,8 +83,8 @@ use crate::entry::Marker;
 use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, ShardId, Term};
 use crate::lease;
 use crate::message::{
-    ClientBody, ListRecords, PeerBody, PeerMessage, Recipient, RecordPage, RequestView, ToClient,
-    ToReplica, View,
+    ClientBody, ListRecords, PeerBody, Recipient, RecordPage, RequestView, ToClient, ToReplica,
+    View,
 };
 use crate::sabotage::{Break, broken};
 use crate::settings::{LiveSettings, ReplicaSettings};
@@ -172,7 +173,7 @@ impl Core {
     }
 
     fn tell_peer(&self, cx: &mut Context, to: ReplicaId, body: PeerBody) {
-        cx.out.to_peers.push(PeerMessage { from: self.id, to: Recipient::Replica(to), body });
+        self.tell(cx, Recipient::Replica(to), body);
     }
 
     /// Sends `body` to every other node that has, or should have, a replica of the shard.
@@ -182,8 +183,7 @@ impl Core {
         nodes.sort_unstable();
         nodes.dedup();
         for node in nodes.into_iter().filter(|&node| node != self.id.node()) {
-            let to = Recipient::Node(node);
-            cx.out.to_peers.push(PeerMessage { from: self.id, to, body: body.clone() });
+            self.tell(cx, Recipient::Node(node), body.clone());
         }
     }
 

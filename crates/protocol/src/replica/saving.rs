@@ -121,6 +121,11 @@ impl Replica {
             must_save |= save.drop_records_below.is_some();
         }
 
+        for reply in &self.saves.unsaved {
+            if let Reply::Peer(to, body) = reply {
+                self.core.answer_from_memory(cx, *to, body);
+            }
+        }
         let saves = &mut self.saves;
         let idle = !saves.in_progress();
         if must_save {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_driver::Sent;
 use onetrip_gateway::{Starting, Users};
-use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId, Member};
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId, LostData, Member};
 use onetrip_protocol::version::Version;
 use onetrip_transport::BoxFuture;
 
@@ -97,11 +97,15 @@ pub async fn trust_disks(
         // A node that has been removed may still be the custodian of a clean stop.
         let node = map.nodes.iter().rfind(|node| node.name == *name);
         let node = node.with_context(|| format!("no node is named {name}; nothing was changed"))?;
+        let is_up = node_state.up.contains(&node.id);
+        let new_disk = node_state.starts.get(&node.id).filter(|_| is_up).map(|start| start.disk);
+        let data = LostData { node: node.id, new_disk };
+        let mut voters = server.shards.statuses().into_iter().flat_map(|it| it.status.voters);
         ensure!(
-            !node_state.up.contains(&node.id),
+            !is_up || new_disk.is_some() && voters.any(|id| data.had(id)),
             "{name} is up; nothing was changed. To give up its data, stop it and run this again"
         );
-        lost.push(node.id);
+        lost.push(data);
         names = rest;
     }
     for name in names {

@@ -99,17 +99,19 @@ pub fn bootstrap(args: BootstrapArgs) -> anyhow::Result<()> {
 pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     let target = &args.target;
     let trusted = send_trust(&args)?;
+    let status = target.status()?;
     if trusted.is_empty() {
         println!("no node said that it was waiting for its disk to be confirmed");
-        if let Some(caveat) = target.status()?.caveat() {
+        if let Some(caveat) = status.caveat() {
             println!("{caveat}");
         }
     } else {
         println!("these were told to run on their disks as they are: {}", trusted.join(", "));
-        for node in target.status()?.nodes.iter().filter(|node| trusted.contains(&node.name)) {
-            if let Some(why) = node.waiting_for.as_ref().filter(|why| Node::outlasts_trust(why)) {
-                bail!("{} still waits: {why}", node.name);
-            }
+    }
+    let is_in_vain = trusted.is_empty() && !status.serving;
+    for node in status.nodes.iter().filter(|node| is_in_vain || trusted.contains(&node.name)) {
+        if let Some(why) = node.waiting_for.as_ref().filter(|why| Node::outlasts_trust(why)) {
+            bail!("{} still waits: {why}", node.name);
         }
     }
     Ok(())

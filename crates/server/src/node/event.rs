@@ -1,7 +1,7 @@
 //! The input of the thread that runs the node's state machine.
 
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, Heartbeat};
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, Heartbeat, LostData};
 use tokio::sync::mpsc;
 
 pub enum Event {
@@ -15,7 +15,7 @@ pub enum Event {
     /// Answers whether the node was waiting.
     TrustDisk {
         date_ms: Option<u64>,
-        lost: Vec<NodeId>,
+        lost: Vec<LostData>,
         answer: mpsc::Sender<bool>,
     },
     Leave,

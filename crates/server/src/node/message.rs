@@ -6,7 +6,7 @@ use bytes::Bytes;
 use onetrip_commands::activity::Report;
 use onetrip_gateway::{RedisAddress, WatchClaim};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
-use onetrip_protocol::node::{BootId, ConfigText, Heartbeat};
+use onetrip_protocol::node::{BootId, ConfigText, Heartbeat, LostData};
 use onetrip_protocol::spare::Spare;
 use onetrip_protocol::version::Version;
 use onetrip_storage::Capacity;
@@ -91,7 +91,7 @@ pub enum Question {
         boot: BootId,
         date_ms: Option<u64>,
         /// The nodes that will never run on their data again.
-        lost: Vec<NodeId>,
+        lost: Vec<LostData>,
     },
     /// Whether a call may still run by a copy of the libraries of functions that is so old.
     UsesLibrariesOlderThan(Duration),

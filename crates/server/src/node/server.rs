@@ -14,7 +14,7 @@ use onetrip_gateway::{Cursors, Directory, Tracking, WatchTurns};
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, Phase, Vitals};
+use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, LostData, Phase, Vitals};
 use onetrip_protocol::version::ActiveVersion;
 use onetrip_storage::Disk;
 use onetrip_transport::{Batch, Endpoint, NODE_CHANNEL};
@@ -185,7 +185,7 @@ impl Server {
     }
 
     /// Ends this node's wait for peers to confirm its disk. False if it was not waiting.
-    pub async fn trust_disk(&self, date_ms: Option<u64>, lost: &[NodeId]) -> bool {
+    pub async fn trust_disk(&self, date_ms: Option<u64>, lost: &[LostData]) -> bool {
         self.ask_driver(|answer| Event::TrustDisk { date_ms, lost: lost.to_vec(), answer }).await
     }
 

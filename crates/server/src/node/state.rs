@@ -8,7 +8,7 @@ use onetrip_driver::Uptime;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Regions};
-use onetrip_protocol::node::{BootId, ClusterMap, Phase};
+use onetrip_protocol::node::{BootId, ClusterMap, DiskId, Phase};
 
 /// What the node's state machine last knew.
 #[derive(Debug, PartialEq)]
@@ -29,6 +29,7 @@ pub struct NodeState {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Start {
     pub boot: BootId,
+    pub disk: DiskId,
     pub first_heard: Uptime,
 }
 

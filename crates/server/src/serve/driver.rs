@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use onetrip_commands::restore::GateState;
 use onetrip_driver::Uptime;
 use onetrip_protocol::node::{
-    Action, BootstrapRequest, Holding, Member, Node, Phase, Record, Sample, Told,
+    Action, Boot, BootstrapRequest, Holding, Member, Node, Phase, Record, Sample, Told,
 };
 use onetrip_storage::StorageError;
 use onetrip_transport::Peer;
@@ -303,9 +303,9 @@ impl Driver {
         }
         let mut health = node.health(now_us);
         server.cluster_config().cordoned.iter().for_each(|&node| health.cordon(node));
-        let start = |(peer, boot)| {
+        let start = |(peer, Boot { id: boot, disk, .. })| {
             let known = old.starts.get(&peer).filter(|it| it.boot == boot).copied();
-            (peer, known.unwrap_or(Start { boot, first_heard: Uptime::now() }))
+            (peer, known.unwrap_or(Start { boot, disk, first_heard: Uptime::now() }))
         };
         let up = node.up(now_us);
         let nodes = node.map().into_iter().flat_map(|map| map.present()).map(|it| it.id);

@@ -8,6 +8,7 @@ use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::lineage::Lineage;
+use onetrip_protocol::node::LostData;
 use onetrip_protocol::replica::{Accepted, Grant, Replica, Warmed};
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_storage::{CellsId, Progress, Staged};
@@ -31,7 +32,7 @@ pub enum Event {
     /// The operator says that the disk is no old copy.
     Trust {
         shard: ShardId,
-        lost: Vec<NodeId>,
+        lost: Vec<LostData>,
     },
     /// The disk has turned out to be as a clean stop left it.
     Resume {

@@ -65,7 +65,7 @@ use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::node::{ClusterMap, LostData};
 use onetrip_protocol::replica::Replica;
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_protocol::{codec, state::State};
@@ -237,7 +237,7 @@ impl Shards {
     }
 
     /// The operator says that the disk is no old copy.
-    pub fn trust_replica(&self, shard: ShardId, lost: Vec<NodeId>) {
+    pub fn trust_replica(&self, shard: ShardId, lost: Vec<LostData>) {
         self.host.inbox(shard).tell(Event::Trust { shard, lost });
     }
 

@@ -24,7 +24,7 @@ use std::ops::RangeInclusive;
 
 use onetrip_commands::{Command, Executor};
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId, majority};
-use onetrip_protocol::node::{ClusterMap, MapChange};
+use onetrip_protocol::node::{ClusterMap, LostData, MapChange};
 use onetrip_protocol::replica::Status;
 use onetrip_protocol::settings::TICK_US;
 
@@ -318,10 +318,14 @@ impl<'a> World<'a> {
         let statuses = (0..self.env.setup.shards)
             .filter_map(|shard| Some((shard, self.machines[usize::from(node)].status(shard)?)));
         let destroyed = self.machines.iter().filter(|it| it.destroyed);
-        let mut lost = Vec::from_iter(destroyed.map(|it| it.id));
+        let mut lost = Vec::from_iter(destroyed.map(|it| LostData { node: it.id, new_disk: None }));
         for (shard, status) in statuses {
             let voters = status.voters.into_iter().chain(status.outgoing);
-            lost.extend(voters.filter(|&id| !self.is_held(shard, id)).map(ReplicaId::node));
+            for id in voters.filter(|&id| !self.is_held(shard, id)) {
+                let process = self.machines[usize::from(id.node())].process.as_ref();
+                let new_disk = process.map(|process| process.node.boot().disk);
+                lost.push(LostData { node: id.node(), new_disk });
+            }
         }
         self.machines[usize::from(node)].drive_node(&mut self.env, |node, now_us, out| {
             node.handle_operators_date(now_us, date_ms);

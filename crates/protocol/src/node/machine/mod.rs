@@ -14,7 +14,7 @@ use self::stop_note::LastStop;
 pub use self::stop_note::StopNote;
 use super::bootstrap::BootstrapRequest;
 use super::dates::Dates;
-use super::disks::{Boot, BootId, Marks, Opinion};
+use super::disks::{Boot, BootId, LostData, Marks, Opinion};
 use super::distances::Distances;
 use super::io::{Action, Formed, Holding, NodeSettings, Phase, Record, Sample, Vitals};
 use super::load::Peers;
@@ -27,7 +27,7 @@ use super::sleep::Sleeps;
 use crate::calendar::Calendar;
 use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
-use crate::ids::{NodeId, Now, Regions, ShardId};
+use crate::ids::{NodeId, Now, Regions, ReplicaId, ShardId};
 use crate::replica::Resumable;
 use crate::version::Version;
 
@@ -52,7 +52,7 @@ pub struct Node {
     /// The operator has said that the disk is current. That holds for this process alone.
     is_disk_trusted: bool,
     /// The nodes whose data the operator has said, with that, to be lost for good.
-    lost: Vec<NodeId>,
+    lost: Vec<LostData>,
     /// The shards whose replicas have yet to be told of the operator's word.
     to_trust: Vec<ShardId>,
     /// It is `None` once the note of the last clean stop has been dropped.
@@ -80,8 +80,10 @@ pub struct Node {
     at_risk: Vec<ShardId>,
     /// Since when some local replica has known no leader, while its log bars a voter.
     fenced_in_since_us: Option<u64>,
-    /// The nodes that are down, and without which a fenced voter that is back cannot be let in.
-    awaited_by_fence: Vec<NodeId>,
+    /// The voters that are missing, and without which a fenced one that is back cannot be let in.
+    awaited_by_fence: Vec<ReplicaId>,
+    /// The nodes that run on new disks, and have lost a majority of a leaderless shard's voters.
+    emptied: Vec<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     distances: Distances,
     dates: Dates,
@@ -147,6 +149,7 @@ impl Node {
             at_risk: Vec::new(),
             fenced_in_since_us: None,
             awaited_by_fence: Vec::new(),
+            emptied: Vec::new(),
             peers: BTreeMap::new(),
             distances: Distances::default(),
             dates: Dates::new(),
@@ -186,8 +189,8 @@ impl Node {
     }
 
     /// The latest run that it has heard of each peer.
-    pub fn boots_of_peers(&self) -> impl Iterator<Item = (NodeId, crate::node::BootId)> {
-        self.peers.iter().map(|(&node, peer)| (node, peer.boot.id))
+    pub fn boots_of_peers(&self) -> impl Iterator<Item = (NodeId, Boot)> {
+        self.peers.iter().map(|(&node, peer)| (node, peer.boot))
     }
 
     /// How far it has got with starting.

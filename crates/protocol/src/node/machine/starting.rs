@@ -72,6 +72,7 @@ impl Node {
             _ if let Some(why) = self.why_trust_is_put_off() => Some(why),
             Phase::Running => self
                 .why_clocks_differ(now_us)
+                .or_else(|| self.why_majority_is_lost())
                 .or_else(|| self.why_fence_stands())
                 .or_else(|| self.why_doubted(now_us))
                 .or_else(|| self.why_undated(now_us))

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use crate::health::Condition;
 use crate::ids::{Index, NodeId, ShardId, Term};
-use crate::node::disks::{BootId, DiskId};
+use crate::node::disks::{BootId, DiskId, LostData};
 use crate::node::io::{Action, Echo, Phase};
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
@@ -236,7 +236,9 @@ impl Node {
     pub(super) fn awaited_custodians(&self) -> impl Iterator<Item = (ShardId, NodeId)> {
         self.left_shards().flat_map(move |left| {
             let nodes = left.custodians.iter().map(|it| it.node);
-            let is_spent = nodes.clone().any(|node| self.lost.contains(&node))
+            let is_spent = nodes
+                .clone()
+                .any(|node| self.lost.contains(&LostData { node, new_disk: None }))
                 || nodes.clone().filter(|&it| self.has_answered(it)).count() >= self.regions() / 2;
             nodes.filter(move |&it| !is_spent && !self.has_answered(it)).map(|it| (left.shard, it))
         })

@@ -5,11 +5,13 @@ use super::Node;
 use crate::calendar::offset_ms;
 use crate::health::Condition;
 use crate::ids::{NodeId, ReplicaId, majority};
+use crate::node::disks::LostData;
 use crate::node::io::{Action, Holding, Phase};
 use crate::node::map::{ClusterMap, MemberState};
 use crate::sabotage::{Break, broken};
 
 const FENCE_STANDS: &str = "some of its shards need a fenced voter";
+const MAJORITY_IS_LOST: &str = "some of its shards have lost the data of most of their voters";
 const PUT_OFF: &str =
     "its disk cannot be trusted until the nodes that it ran with have heard it again";
 const CLOCKS_DIFFER: &str = "it cannot learn the date, since the clocks that it hears disagree";
@@ -22,14 +24,16 @@ impl Node {
 
     /// Whether `why`, from [`Node::waiting_for`], is a wait that trusting disks does not end.
     pub fn outlasts_trust(why: &str) -> bool {
-        [FENCE_STANDS, PUT_OFF, CLOCKS_DIFFER].iter().any(|start| why.starts_with(start))
+        [FENCE_STANDS, MAJORITY_IS_LOST, PUT_OFF, CLOCKS_DIFFER]
+            .iter()
+            .any(|start| why.starts_with(start))
     }
 
     /// The operator knows that the disk is no old copy, so the node and its replicas do without the
     /// peers that they wait for. A peer that knows better still stops it. False unless any waited.
     ///
-    /// The nodes in `lost` will never run on their data again.
-    pub fn trust_disk(&mut self, lost: &[NodeId], out: &mut Vec<Action>) -> bool {
+    /// No node will ever run on the data in `lost` again.
+    pub fn trust_disk(&mut self, lost: &[LostData], out: &mut Vec<Action>) -> bool {
         self.lost = lost.to_vec();
         let was_waiting = self.phase == Phase::Checking
             || self.phase == Phase::Running
@@ -114,27 +118,44 @@ impl Node {
 
     pub(super) fn note_fences(&mut self, now_us: u64, holdings: &[Holding]) {
         let mut fenced_in = holdings.iter().filter(|it| it.is_voter && !it.barred.is_empty());
-        let is_up = |id: &&ReplicaId| self.is_up(id.node(), now_us);
+        let is_emptied = |id: &&ReplicaId| {
+            let peer = self.peers.get(&id.node()).filter(|_| self.is_up(id.node(), now_us));
+            peer.is_some_and(|peer| !id.is_of_disk(peer.boot.disk))
+        };
+        let is_up = |id: &&ReplicaId| self.is_up(id.node(), now_us) && !is_emptied(id);
+        let leaderless = holdings.iter().filter(|it| it.is_voter && !it.has_leader);
+        let emptied = leaderless.map(|it| it.voters.iter().filter(is_emptied));
+        let emptied = emptied.filter(|ids| ids.clone().count() >= majority(self.regions()));
+        let emptied = emptied.flatten().map(|id| id.node()).collect();
         let mut awaited = Vec::new();
         for Holding { voters, barred, .. } in fenced_in.clone() {
             let (up, down): (Vec<&ReplicaId>, Vec<_>) =
                 voters.iter().filter(|id| !barred.contains(id)).partition(is_up);
             let needed = majority(voters.len());
             if up.len() < needed && voters.iter().filter(is_up).count() >= needed {
-                awaited.extend(down.iter().map(|id| id.node()));
+                awaited.extend(down);
             }
         }
-        self.awaited_by_fence = awaited;
+        (self.awaited_by_fence, self.emptied) = (awaited, emptied);
         self.fenced_in_since_us =
             fenced_in.next().map(|_| self.fenced_in_since_us.unwrap_or(now_us));
     }
 
+    pub(super) fn why_majority_is_lost(&self) -> Option<String> {
+        let names = self.names(|id, _| self.emptied.contains(&id))?;
+        Some(format!(
+            "{MAJORITY_IS_LOST}. If this lasts, start those nodes on their old data, or restore a \
+             backup; on new disks: {names}"
+        ))
+    }
+
     pub(super) fn why_fence_stands(&self) -> Option<String> {
-        let awaited = &self.awaited_by_fence;
-        let names = self.names(|id, _| awaited.contains(&id) && !self.lost.contains(&id))?;
+        let awaited =
+            self.awaited_by_fence.iter().filter(|&&id| !self.lost.iter().any(|it| it.had(id)));
+        let names = self.names(|node, _| awaited.clone().any(|id| id.node() == node))?;
         Some(format!(
             "{FENCE_STANDS}, which counts only once a majority of the others has let it back in. \
-             {START_OR_GIVE_UP}; no answer from: {names}"
+             {START_OR_GIVE_UP}; down, or on a new disk: {names}"
         ))
     }
 
