@@ -30,8 +30,10 @@ timeouts for this script, with its keys locked throughout.
 
 A chain that would have ended within that margin is now refused.
 
-## What is left
+## Slow tries
 
-On a crowded machine, two sends of three still timed out, and the third was refused after 9.6 s. We infer
-that their tries, which carry megabytes, took over the second that each counts for. Counting a try by
-the median of the job's tries would tell that from an election, and is the next thing to try.
+On a crowded machine, two sends of three still timed out. We infer that their tries, which carry
+megabytes, took over the second that each counted for. A try now counts for up to the median of the job's
+tries, and five slow ones are enough. Six sends of six were then refused after 8 s. The test is
+`slow_tries_count_in_full_unless_they_are_the_exception`. A chain whose tries take a fifth of the timeout
+each still times out.

@@ -8,16 +8,19 @@ use onetrip_commands::Reply;
 
 use crate::ids::Now;
 
-/// No try counts for more than this, so that a fault does not make a short chain look long.
+/// No try counts for more than this or the median, so that a fault does not make a short chain look
+/// long.
 const LONGEST_TRY_US: u64 = 1_000_000;
 /// Any job may take so many tries, since it takes that many until guesses have had all their room.
-const FREE_TRIES: u32 = 8;
+const FREE_TRIES: usize = 8;
+/// But if so many show that each is slow, the job ends when there is no time for two more.
+const FEWEST_TRIES: usize = 5;
 
 /// The tries of one job that have lacked something.
 #[derive(Default)]
 pub struct Chase {
-    tries: u32,
-    spent_us: u64,
+    /// How long each took, shortest first.
+    tries_us: Vec<u64>,
     last_ended_us: Option<u64>,
 }
 
@@ -25,16 +28,23 @@ impl Chase {
     /// Notes that one more has ended, of a job that came at `arrived_us`.
     pub fn note_try(&mut self, arrived_us: u64, now: Now) {
         let began_us = self.last_ended_us.replace(now.mono_us).unwrap_or(arrived_us);
-        self.spent_us += now.mono_us.saturating_sub(began_us).min(LONGEST_TRY_US);
-        self.tries += 1;
+        let took_us = now.mono_us.saturating_sub(began_us);
+        self.tries_us.insert(self.tries_us.partition_point(|&us| us < took_us), took_us);
     }
 
     /// The job's answer, if those tries have left under a quarter of its time, or none for three
     /// more. One may be slow, and the refusal must still reach the job's ONCE token.
     pub fn refusal(&self, timeout_us: u64) -> Option<Reply> {
-        let is_in_vain = self.tries > FREE_TRIES
-            && self.spent_us + (timeout_us / 4).max(3 * self.spent_us / u64::from(self.tries))
-                >= timeout_us;
+        let tries = self.tries_us.len();
+        let median_us = *self.tries_us.get(tries / 2).filter(|_| tries >= FEWEST_TRIES)?;
+        let longest_us = median_us.max(LONGEST_TRY_US);
+        let spent_us: u64 = self.tries_us.iter().map(|&us| us.min(longest_us)).sum();
+        let needed_us = match tries > FREE_TRIES {
+            true => (timeout_us / 4).max(3 * spent_us / tries as u64),
+            false if median_us > LONGEST_TRY_US * 3 / 4 => 2 * median_us,
+            false => return None,
+        };
+        let is_in_vain = spent_us + needed_us >= timeout_us;
         is_in_vain.then(|| {
             Reply::error(
                 "ERR this script follows a longer chain of fields in other shards than fits in \
@@ -47,6 +57,18 @@ impl Chase {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slow_tries_count_in_full_unless_they_are_the_exception() {
+        for (tries_ms, is_refused) in [([1_500; 5], true), ([200, 4_000, 200, 4_000, 200], false)] {
+            let (mut chase, mut now) = (Chase::default(), Now::default());
+            for ms in tries_ms {
+                now.mono_us += ms * 1000;
+                chase.note_try(0, now);
+            }
+            assert_eq!(chase.refusal(10_000_000).is_some(), is_refused);
+        }
+    }
 
     #[test]
     fn quick_tries_leave_time_for_a_last_one_that_is_slow() {
