@@ -204,6 +204,13 @@ def watched_block_is_aborted_unless_it_ran(do, stage):
         assert do("block", "INCR @") == reply
 
 
+@case("python asyncio java")
+def watch_is_lost_with_the_repeat_that_ends_its_batch(do, stage):
+    stage.relay.at("WATCH", answer(b"+OK\r\n-TRYAGAIN busy\r\n+OK\r\n"))
+    stage.relay.at("WATCH", cut_at_reply(2))
+    assert do("pipeline", "INCR @other", "watch @", "MULTI", "INCR @", "EXEC") == "1\tOK\tOK\tQUEUED\tnil"
+
+
 @case()
 def watch_that_is_sent_again_does_not_cover_an_earlier_read(do, stage):
     def cut_behind_the_read(link, request):

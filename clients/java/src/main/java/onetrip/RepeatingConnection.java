@@ -162,7 +162,11 @@ final class RepeatingConnection extends Connection {
     /** Returns whether it has read a reply to every command. */
     private boolean exchange(Batch batch) {
         try {
-            if (link == null) link = new Link(node, config);
+            if (link == null) {
+                // Not when the last one is lost, since a WATCH on that may be noted only afterwards.
+                conversation.hasLostWatch = true;
+                link = new Link(node, config);
+            }
             if (isDisconnected) throw new JedisConnectionException("The connection was closed.");
             link.send(batch);
             if (link.receive() instanceof JedisDataException refusal) throw refusal;
@@ -179,7 +183,6 @@ final class RepeatingConnection extends Connection {
     private void hangUp() {
         if (link != null) link.close();
         link = null;
-        conversation.hasLostWatch = true;
     }
 
     /** Returns it to the pool, which must not lend out what one user has left unfinished. */
