@@ -65,6 +65,11 @@ class Moving(unittest.TestCase):
         self.assertEqual((self.new.keys(), self.new.zscore("board", "ada")), ([b"board"], 0.123456789))
         self.assertEqual(self.compare("--leave-out", "[!b]*"), [])
 
+    def test_a_library_that_is_too_large_by_itself_does_not_fit(self):
+        self.old.function_load(library("shop", 1) + "--" + "x" * 300_000)
+        self.node_port = None
+        self.assertEqual(self.compare(), ["the library b'shop' is too large"])
+
     def test_large_values_are_compared_and_copied(self):
         for store in (self.old, self.new):
             for number in range(100):

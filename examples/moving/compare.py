@@ -21,6 +21,8 @@ from stores import Command, Entry, Store
 EXPIRY_SLACK_MS = 60_000
 # For the same reason, a difference between the stores' clocks may end a key a little earlier.
 CLOCK_SLACK_MS = 2000
+# It runs as a script of at most 256 KiB, with some code of Onetrip's around it.
+LIBRARY_LIMIT = 255 << 10
 LIBRARIES_LIMIT = 512 << 10
 DELETED_FILE = "deleted-from-redis.resp"
 
@@ -37,7 +39,9 @@ def batches(store: Store, left_out: list[bytes]) -> Iterator[list[bytes]]:
 def misfits(source: Store, left_out: list[bytes]) -> Iterator[str]:
     databases = [line.partition(":")[0] for line in source.ask_one("INFO", "keyspace").decode().splitlines()]
     yield from (f"{name} is in use" for name in databases if name.startswith("db") and name != "db0")
-    if sum(map(len, source.libraries().values())) > LIBRARIES_LIMIT:
+    libraries = source.libraries()
+    yield from (f"the library {name!r} is too large" for name, code in libraries.items() if len(code) > LIBRARY_LIMIT)
+    if sum(map(len, libraries.values())) > LIBRARIES_LIMIT:
         yield "the libraries of functions are too large together"
     for keys in batches(source, left_out):
         for entries in source.read(keys):
