@@ -67,11 +67,16 @@ fn tagged(key: &[u8]) -> (Bytes, Bytes) {
 impl Tracker {
     /// Has the connection told of `key`. `total_bytes` are the table's.
     fn tell(&mut self, key: &[u8], total_bytes: &mut usize) {
-        let key_cost = |is: bool| if is { cost(key) } else { 0 };
-        let freed = key_cost(!self.keys.is_empty() && self.keys.remove(&tagged(key)));
-        let invalid = self.invalid.as_mut();
-        let taken = key_cost(invalid.is_some_and(|keys| keys.insert(Bytes::copy_from_slice(key))));
-        (self.bytes, *total_bytes) = (self.bytes + taken - freed, *total_bytes + taken - freed);
+        if !self.keys.is_empty() && self.keys.remove(&tagged(key)) {
+            (self.bytes, *total_bytes) = (self.bytes - cost(key), *total_bytes - cost(key));
+        }
+        self.add_invalid(key, total_bytes);
+    }
+
+    fn add_invalid(&mut self, key: &[u8], total_bytes: &mut usize) {
+        if self.invalid.as_mut().is_some_and(|keys| keys.insert(Bytes::copy_from_slice(key))) {
+            (self.bytes, *total_bytes) = (self.bytes + cost(key), *total_bytes + cost(key));
+        }
         self.card.wake();
     }
 }
@@ -206,6 +211,14 @@ impl Tracking {
             table.readers.entry(key).or_default().insert(id);
             table.make_room();
         }
+    }
+
+    /// Has one connection told of these keys. Those that it tracks stay tracked.
+    pub(crate) fn invalidate_for<'k>(&self, id: u64, keys: impl Iterator<Item = &'k [u8]>) {
+        let table = &mut *self.table.lock();
+        let tracker = table.trackers.get_mut(&id).expect("it has entered");
+        keys.for_each(|key| tracker.add_invalid(key, &mut table.bytes));
+        table.make_room();
     }
 
     /// What the connection may have cached, of all that a write of these keys may change.

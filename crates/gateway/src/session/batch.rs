@@ -261,6 +261,7 @@ impl Session {
         let arrived_after = std::mem::replace(&mut self.arrived_after, batch.arrived_after);
         let first = round[0].places[0];
         let count = round.iter().map(|group| group.ops.len()).sum();
+        let writes = round.iter().flat_map(|group| &group.ops).any(Op::writes);
         let mut by_place = Vec::from_iter((0..count).map(|_| None));
         for Group { ops, places } in round {
             if places.iter().all(|&place| place <= answered) {
@@ -291,6 +292,10 @@ impl Session {
             self.ask_for_earlier_reply(&request.command);
         }
         for request in by_place {
+            // It may change what its own group has just read.
+            if let Some(caching) = self.caching.as_mut().filter(|_| writes && request.is_none()) {
+                caching.drop_all_before(self.replies.next_ticket());
+            }
             match request {
                 Some((Ok(request), purpose)) => self.submit_request(request, purpose),
                 Some((Err(error), purpose)) => self.replies.push_for(purpose, error, self.version),

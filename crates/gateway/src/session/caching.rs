@@ -7,7 +7,9 @@ use bytes::Bytes;
 use onetrip_commands::{Command, Key, Reply, is_option, limits};
 use tokio::time::timeout;
 
+use super::batch::Batch;
 use super::state::{Handled, Session};
+use super::verbs::Role;
 use crate::resp::{self, Version};
 use crate::tracking::Tracking;
 
@@ -22,7 +24,7 @@ pub(super) struct Caching {
     untracked_from: Option<u64>,
     /// Keys, or `None` for all. A read that was under way when they changed may still bring an
     /// old value, so they are sent only once the replies before this ticket have been.
-    due: Option<(u64, Option<HashSet<Bytes>>)>,
+    due: VecDeque<(u64, Option<HashSet<Bytes>>)>,
     /// Cached keys that the connection itself is writing, each with that write's ticket.
     written: VecDeque<(u64, Option<Vec<Bytes>>)>,
 }
@@ -57,8 +59,15 @@ impl Caching {
     }
 
     /// Call before a request is sent. One of a batch stands for several commands, so it is tracked
-    /// in any mode.
-    pub fn note_request(&mut self, command: &Command, ticket: u64, is_in_batch: bool) {
+    /// in any mode. It `is_last` if no reply is to follow its own so far.
+    pub fn note_request(
+        &mut self,
+        command: &Command,
+        ticket: u64,
+        batch: Option<&Batch>,
+        is_last: bool,
+    ) {
+        let is_in_batch = batch.is_some();
         let is_exempt = !is_in_batch && self.untracked_from.is_some_and(|first| ticket >= first);
         let is_tracked = self.mode != Mode::Broadcast && !is_exempt && command.may_read();
         let has_script = command.has_script();
@@ -69,12 +78,38 @@ impl Caching {
             self.written.extend((!cached.is_empty()).then_some((ticket, Some(cached))));
             // Nobody knows what such a client has read, or which keys the script will build.
             if has_script && self.mode == Mode::Broadcast {
-                self.written.push_back((ticket, None));
+                self.drop_all_before(ticket);
             }
+            // A key is still cached while its invalidation waits, though it is no longer tracked.
+            if is_in_batch {
+                self.drop_all_before(ticket);
+            } else if is_last && self.mode != Mode::Broadcast {
+                self.take_invalid(ticket);
+            }
+        }
+        // A token may give an earlier send's reply, whose invalidation has gone by. In a batch's
+        // first send, only that of a ONCE can have been used.
+        let may_be_repeat = command.keys.iter().any(Key::is_token)
+            && batch.is_none_or(|batch| batch.age.is_some() || batch.role == Role::Data);
+        if may_be_repeat && !is_exempt && command.may_read() {
+            self.tracking.invalidate_for(self.id, keys());
         }
         for key in keys().filter(|_| is_tracked) {
             self.tracking.note_read(self.id, key, has_script);
         }
+    }
+
+    pub fn drop_all_before(&mut self, ticket: u64) {
+        self.written.push_back((ticket, None));
+    }
+
+    /// Has the waiting invalidations sent just before this ticket's reply, which must be behind
+    /// those of all the reads that have been noted. False if there are none.
+    fn take_invalid(&mut self, ticket: u64) -> bool {
+        let keys = self.tracking.take_invalid(self.id);
+        let has_any = keys.as_ref().is_none_or(|keys| !keys.is_empty());
+        self.due.extend(has_any.then_some((ticket, keys)));
+        has_any
     }
 }
 
@@ -144,7 +179,7 @@ impl Session {
                     mode,
                     has_exception: false,
                     untracked_from: None,
-                    due: None,
+                    due: VecDeque::new(),
                     written: VecDeque::new(),
                 })
             };
@@ -200,13 +235,9 @@ impl Session {
         while let Some((_, keys)) = caching.written.pop_front_if(|write| write.0 <= answered) {
             push(keys);
         }
-        loop {
-            let take = || (self.replies.next_ticket(), caching.tracking.take_invalid(caching.id));
-            match caching.due.take().unwrap_or_else(take) {
-                (_, Some(keys)) if keys.is_empty() => return,
-                due if due.0 > answered => return caching.due = Some(due),
-                (_, keys) => push(keys.map(Vec::from_iter)),
-            }
+        while !caching.due.is_empty() || caching.take_invalid(self.replies.next_ticket()) {
+            let Some((_, keys)) = caching.due.pop_front_if(|due| due.0 <= answered) else { return };
+            push(keys.map(Vec::from_iter));
         }
     }
 }

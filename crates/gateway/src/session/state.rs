@@ -248,7 +248,8 @@ impl Session {
 
     pub(super) fn send(&mut self, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
         if let Some(caching) = &mut self.caching {
-            caching.note_request(&command, ticket, self.batch.is_some());
+            let is_last = ticket + 1 == self.replies.next_ticket();
+            caching.note_request(&command, ticket, self.batch.as_deref(), is_last);
         }
         match self.time_of_sending(command.read_only) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),

@@ -1,5 +1,8 @@
 //! Client-side caching.
 
+use std::collections::HashSet;
+use std::time::Duration;
+
 use onetrip_lab::Fault;
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::process::wait_for;
@@ -141,6 +144,47 @@ fn a_connections_own_write_to_a_built_key_is_invalidated_before_its_reply() {
     own.write(b"SET {b}:gold 1\r\n").unwrap();
     let before = std::iter::from_fn(|| own.read()).take_while(|reply| reply.text != "+OK");
     assert!(format!("{:?}", Vec::from_iter(before)).contains("\"${b}\""));
+}
+
+#[test]
+fn an_invalidation_that_waits_comes_before_the_reply_to_an_own_write() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    const KEYS: usize = 40;
+    let (mut own, mut cached) = (tracking(&cluster, ""), HashSet::new());
+    // Each key is read and written in turn, so a write's own invalidation comes after the next read.
+    let command = |at: usize| (["GET", "INCR"][(at + at / KEYS) % 2], format!("k{}", at % KEYS));
+    for sent in 0..30 * KEYS {
+        let (name, key) = command(sent);
+        own.write(format!("{name} {key}\r\n").as_bytes()).unwrap();
+        std::thread::sleep(Duration::from_millis(2));
+        let Some((name, key)) = sent.checked_sub(KEYS).map(command) else { continue };
+        while let Some(push) = own.read().filter(|reply| reply.text == ">2") {
+            push.items[1].items.iter().for_each(|key| _ = cached.remove(&key.text[1..]));
+        }
+        assert!(name == "GET" || !cached.contains(&key), "{key} is still cached");
+        cached.extend((name == "GET").then_some(key));
+    }
+}
+
+#[test]
+fn a_batchs_write_ends_what_its_own_group_has_read() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut own = tracking(&cluster, "");
+    own.write(b"BATCH t 2\r\nGET a\r\nINCR a\r\n").unwrap();
+    let replies = std::iter::from_fn(|| own.read()).map(|reply| reply.text);
+    assert_eq!(replies.skip_while(|reply| reply != "_").nth(1).unwrap(), ">2");
+}
+
+#[test]
+fn a_read_that_is_answered_from_its_token_is_invalidated() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    Wire::open(&cluster.node(0).resp).expect(&[("ONCE t GET a", "$-1"), ("SET a 1", "+OK")]);
+    for mode in ["", "BCAST"] {
+        let mut reader = tracking(&cluster, mode);
+        reader.write(b"ONCE t GET a\r\n").unwrap();
+        while reader.read().unwrap().text != "_" {}
+        assert_eq!(invalidated(&reader.read().expect("the old value stayed cached")), "a");
+    }
 }
 
 #[test]
