@@ -38,3 +38,9 @@ Second readers found that these are not as strict as before.
 - D1409, O1432, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.
 - The experiment `upgrade` sends no batches, functions or pops. Outside tests did.
+
+## Pops through the packages that outstay their timeouts
+
+In one of four runs with broken connections and node faults, three pops with timeouts of at most 12 s
+had not returned after 90 s, and 134 jobs were left in their lists. That run alone had
+`request_timeout_ms = 3000` and `local_reads = two-clocks`, and the machine was crowded. The callers were then killed, and two jobs were missing. The cause is not known.
