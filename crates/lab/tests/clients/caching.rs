@@ -151,7 +151,7 @@ fn an_invalidation_that_waits_comes_before_the_reply_to_an_own_write() {
     let cluster = Cluster::start("three-regions", |options| options);
     const KEYS: usize = 40;
     let (mut own, mut cached) = (tracking(&cluster, ""), HashSet::new());
-    // Each key is read and written in turn, so a write's own invalidation comes after the next read.
+    // Each key is read and written in turn, so a write's invalidation comes after the next read.
     let command = |at: usize| (["GET", "INCR"][(at + at / KEYS) % 2], format!("k{}", at % KEYS));
     for sent in 0..30 * KEYS {
         let (name, key) = command(sent);
