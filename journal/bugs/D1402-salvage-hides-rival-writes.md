@@ -12,7 +12,7 @@ that share a key and that no one witness holds together, and of a write that fol
 entry of an earlier term on its key. It no longer stops at 1,000 names.
 
 **Test.** `keys_on_which_two_witnesses_hold_rival_writes_are_named` and
-`writes_are_contested_unless_one_witness_or_one_leader_has_ordered_them`.
+`writes_are_contested_unless_one_session_or_one_leader_has_ordered_them`.
 
 **Cost.** None.
 

@@ -76,6 +76,21 @@ fn a_key_that_a_purchase_creates_during_a_restore_does_not_outlive_its_payment()
 }
 
 #[test]
+fn a_purchase_from_a_wallet_that_is_named_as_its_tag_is_undone_whole() {
+    let cluster = TestCluster::on("three-regions");
+    // These go back after the keys have been listed, and before the wallet.
+    run(&cluster, &[&format!("MSET ada 0{}", many(400, |at| format!(" {at} 0")))]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    run(&cluster, &["SET 0 1"]);
+    let restore = start_restore(&cluster, "*");
+    let number = |words: &[&str]| cluster.insist("us-east-1", words).int();
+    eventually("the first key is back", || number(&["GET", "0"]).filter(|&it| it == 0));
+    cluster.insist("us-east-1", &["MSET", "ada", "1", "{ada}:sword", "1"]);
+    restore.finish().unwrap();
+    assert_eq!(number(&["GET", "ada"]), number(&["EXISTS", "{ada}:sword"]));
+}
+
+#[test]
 fn more_names_may_match_than_one_reply_can_hold() {
     let cluster = TestCluster::on("single-node");
     let padding = "x".repeat(4_000);

@@ -55,6 +55,28 @@ fn a_minority_gives_its_log_and_the_writes_that_only_its_witnesses_hold() {
 }
 
 #[test]
+fn a_write_that_more_witnesses_hold_stays_behind_an_earlier_one_of_its_client() {
+    let cluster = TestCluster::with(|it| it.set("shards", 1).set("leader_regions", "us-east"));
+    let write =
+        |line| assert!(pipeline(&cluster, "us-east-1", [words(line)].into_iter())[0].is_ok());
+    for _ in 0..3 {
+        cluster.assert_settles();
+        write("SET wallet 0");
+    }
+    cluster.apply(Fault::StallLog);
+    write("SET wallet 1");
+    // A tag with no home takes this one to all five witnesses.
+    write("MSET wallet 2 receipt 1");
+    cluster.apply(Fault::kill(cluster.names()));
+    salvage(&cluster, "left", &["us-west-1", "asia-1", "sa-1"]).unwrap();
+
+    let (restored, file) = (TestCluster::on("single-node"), cluster.dir().join("left"));
+    let node = &restored.names()[0];
+    outcome(&mut restored.tool(&[node], &["restore", "--from", file.to_str().unwrap()])).unwrap();
+    assert_eq!(restored.insist(node, &["GET", "wallet"]).int(), Some(2));
+}
+
+#[test]
 fn shards_that_no_folder_holds_are_named() {
     let cluster = TestCluster::with(|options| UpOptions {
         topology: Some("three-regions".into()),

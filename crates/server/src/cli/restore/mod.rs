@@ -217,13 +217,9 @@ mod tests {
         target: Target,
     }
 
-    /// The node gives these answers in turn, and the restore has only to be finished.
-    fn finish(answers: impl FnOnce(Vec<u8>, Vec<u8>) -> [Vec<u8>; 3]) -> Result<()> {
+    pub fn node_answering(answers: [Vec<u8>; 3]) -> Target {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let at = listener.local_addr().unwrap().to_string();
-        let bulk = |it: &[u8]| [format!("${}\r\n", it.len()).as_bytes(), it, b"\r\n"].concat();
-        let begun = codec::encode(&Begun::Finish { restore: 1 });
-        let answers = answers(bulk(&begun), bulk(b""));
         std::thread::spawn(move || {
             let mut answers = answers.into_iter();
             for mut connection in listener.incoming().flatten() {
@@ -232,7 +228,14 @@ mod tests {
                 }
             }
         });
-        let target = Program::parse_from(["", "--at", &at]).target;
+        Program::parse_from(["", "--at", &at]).target
+    }
+
+    /// The node gives these answers in turn, and the restore has only to be finished.
+    fn finish(answers: impl FnOnce(Vec<u8>, Vec<u8>) -> [Vec<u8>; 3]) -> Result<()> {
+        let bulk = |it: &[u8]| [format!("${}\r\n", it.len()).as_bytes(), it, b"\r\n"].concat();
+        let begun = codec::encode(&Begun::Finish { restore: 1 });
+        let target = node_answering(answers(bulk(&begun), bulk(b"")));
         let ready =
             Readiness { first_gate: GateState::Unused, has_tokens: false, request_timeout_ms: 0 };
         load(&target, &ready, false, 1, |_| panic!("all the cells are written"))

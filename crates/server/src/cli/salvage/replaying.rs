@@ -46,13 +46,10 @@ pub fn replay<'a>(
             }
         }
     }
-    // Of two rivals, the one that more witnesses hold is the likelier to have been acknowledged.
-    let mut requests = Vec::from_iter(requests.into_values());
-    requests.sort_by_key(|(_, _, holders)| Reverse(holders.len()));
     let mut waiting = Vec::new();
-    for (request, term, holders) in requests {
+    for (request, term, holders) in in_order(requests) {
         if !request.command.read_only {
-            rivals.note_recorded(&request.command.keys, term, holders);
+            rivals.note_recorded(&request.command.keys, term, (request.id.session, holders));
         }
         waiting.push(request);
     }
@@ -90,6 +87,25 @@ pub fn replay<'a>(
     let keys = writes.flat_map(|request| &request.command.keys).filter_map(Key::user_name);
     findings.unreplayed_keys.extend(keys.map(Vec::from));
     Ok(())
+}
+
+/// A request, with the latest term in which it was recorded, and its holders.
+type Recorded = (Request, Term, Holders);
+
+/// Of two rivals, the likelier to have been acknowledged comes first. That is the one of the
+/// earlier term, or else with more holders. But no write passes an earlier one of its session on
+/// its tag, which it does not say that it follows if that was complete already.
+fn in_order(requests: BTreeMap<RequestId, Recorded>) -> impl Iterator<Item = Recorded> {
+    let (mut ranked, mut later_ranks) = (BTreeMap::new(), HashMap::new());
+    for (id, recorded) in requests.into_iter().rev() {
+        let (request, term, holders) = &recorded;
+        let tags = || request.command.keys.iter().map(|key| (id.session, key.tag().to_vec()));
+        let later = tags().filter_map(|tag| later_ranks.get(&tag).copied());
+        let rank = later.fold((*term, Reverse(holders.len())), Ord::min);
+        later_ranks.extend(tags().map(|tag| (tag, rank)));
+        ranked.insert((rank, id), recorded);
+    }
+    ranked.into_values()
 }
 
 /// Each encoded request, with the term in which it was recorded.

@@ -168,7 +168,13 @@ impl<'a> Matches<'a> {
             loop {
                 let scan =
                     [words(&[b"SCAN", &cursor, b"MATCH", pattern.as_bytes(), b"COUNT", b"10000"])];
-                let page = target.keep_asking(for_up_to(KEEP_TRYING), |node| node.run(&scan))?;
+                let page = target.keep_asking(for_up_to(KEEP_TRYING), |node| node.run(&scan));
+                // The node that gave the cursor has restarted.
+                if page.as_ref().is_err_and(|why| why.to_string().starts_with("invalid cursor")) {
+                    cursor = b"0".to_vec();
+                    continue;
+                }
+                let page = page?;
                 let Value::Array(page) = page else { bail!("SCAN answered {page}") };
                 let [next, Value::Array(keys)] = &page[..] else { bail!("SCAN answered {page:?}") };
                 for key in keys.iter().filter_map(Value::bytes) {
@@ -212,4 +218,16 @@ impl<'a> Matches<'a> {
         bar.finish_and_clear();
         Ok(())
     }
+}
+
+#[test]
+fn keys_are_listed_again_if_the_cursors_node_has_restarted() {
+    let target = super::tests::node_answering([
+        b"*2\r\n$1\r\n7\r\n*0\r\n".into(),
+        b"-ERR invalid cursor: it is too old, or its node has restarted\r\n".into(),
+        b"*2\r\n$1\r\n0\r\n*1\r\n$3\r\nada\r\n".into(),
+    ]);
+    let mut matches = Matches { patterns: Patterns(&["*".into()]), tags: BTreeMap::new() };
+    matches.list_keys(&target).unwrap();
+    assert_eq!(matches.keys(), 1);
 }

@@ -46,11 +46,10 @@ enum Block {
 impl Putter<'_> {
     /// False if the tag needs [`Putter::put_closed`].
     pub fn try_in_one_block(&self, tag: &[u8], keys: &TagKeys) -> Result<bool> {
-        // A purchase may debit one key and create another, which the block must not spare.
-        let is_watched = self.can_close && keys.names().any(|key| key != tag);
-        if is_watched && keys.names().len() > MOST_WATCHED_KEYS {
+        if self.can_close && keys.names().len() > MOST_WATCHED_KEYS {
             return Ok(false);
         }
+        // A purchase may debit one key and create another, which the block must not spare.
         let watch = [words(&Vec::from_iter([&b"WATCH"[..]].into_iter().chain(keys.names())))];
         let is_current = |node: &mut Connection| {
             node.run(&watch)?;
@@ -63,7 +62,8 @@ impl Putter<'_> {
             }
         };
         let token = rand::random::<[u8; 16]>();
-        let block = self.run(&keys.commands(), &token, |node| Ok(!is_watched || is_current(node)?));
+        let block =
+            self.run(&keys.commands(), &token, |node| Ok(!self.can_close || is_current(node)?));
         Ok(block? == Block::Ran)
     }
 
