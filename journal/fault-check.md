@@ -514,3 +514,15 @@ most.
 
 **Not covered** by that checker: power loss, disk faults, single links, clocks, changes of
 membership, backups and the feed.
+
+## The outer layer
+
+Nearly all the bugs of 0.4.0 were in the gateway's features, which this check did not use. Four more
+clients now run in each round, for batches, functions, caches and messages. Each judges its own
+replies, since it has its keys to itself. The second cluster also holds a flush, a library and a
+cordon in a paused node, and raises the timeout meanwhile.
+
+With the server of 0.4.0 and seed 1, the check fails twice. The three held commands all take effect,
+and a waiter that had left swallows its job. The four clients found nothing in that run of 30 s, so
+their judges have not been seen to fail. The bugs of 0.4.0 in those features need rarer commands or
+exact moments.

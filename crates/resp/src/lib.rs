@@ -1,4 +1,5 @@
-//! A client's side of RESP2: writing commands, and reading replies.
+//! A client's side of RESP2: writing commands, and reading replies. Of RESP3 it reads what a
+//! tracking connection gets, and gives maps and pushes as arrays.
 
 use std::io::{self, ErrorKind};
 
@@ -96,9 +97,10 @@ pub fn parse<'a, B: From<&'a [u8]>>(input: &'a [u8]) -> io::Result<Option<(Frame
                 body.strip_suffix(b"\r\n").ok_or_else(|| malformed("a wrong length"))?.into(),
             )
         }
-        b'*' => {
+        b'_' => Frame::Nil,
+        b'*' | b'>' | b'%' => {
             let mut items = Vec::new();
-            for _ in 0..parse_int(line)? {
+            for _ in 0..parse_int(line)?.saturating_mul(if *kind == b'%' { 2 } else { 1 }) {
                 let Some((item, length)) = parse(&input[used..])? else { return Ok(None) };
                 items.push(item);
                 used += length;

@@ -35,6 +35,7 @@ pub struct History {
     pub timeline: Timeline,
     /// How many lines of the change feed made a copy that equals the store.
     pub feed_changes: u64,
+    pub features: super::features::Counts,
 }
 
 /// A few keys, and all that was ever asked of them. No request spans groups, so each is judged

@@ -4,14 +4,17 @@
 //! [`history`] while the [`nemesis`] breaks and mends the cluster. Then the clients read everything
 //! once more, the cluster must settle, and the [`judge`] holds the history against the promises. A
 //! round that passes is forgotten, so a long run needs no more memory than a short one. Meanwhile
-//! the [`feed_checker`] reads the change feed. Last, a second cluster with short-lived tokens is
-//! given [`hang_ups`] and [`held_sends`].
+//! the [`feed_checker`] reads the change feed, and other clients use the gateway's [`features`].
+//! Last, a second cluster with short-lived tokens is given [`hang_ups`], [`held_sends`] and
+//! [`held_changes`].
 
 mod clients;
 mod evidence;
+mod features;
 mod feed_checker;
 mod hang_ups;
 pub mod health;
+mod held_changes;
 mod held_sends;
 mod history;
 mod judge;
@@ -108,8 +111,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(violation) = coverage.shortfall(fast_path) {
         bail!("{violation}\nThe logs are in {}", dir.display());
     }
-    if let Some(violation) = check_second_cluster(UpOptions { dir: dir.join("held"), ..options })? {
-        println!("BROKEN {violation}");
+    if !check_second_cluster(UpOptions { dir: dir.join("held"), ..options })? {
         bail!("see the logs in {}", dir.join("held").display());
     }
     std::fs::remove_dir_all(dir)?;
@@ -117,9 +119,13 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn check_second_cluster(options: UpOptions) -> Result<Option<Violation>> {
-    let lab = held_sends::start(options)?;
-    hang_ups::check(&lab)?.map_or_else(|| held_sends::check(&lab), |violation| Ok(Some(violation)))
+/// True if every promise held.
+fn check_second_cluster(options: UpOptions) -> Result<bool> {
+    let (lab, mut all_held) = (held_sends::start(options)?, true);
+    for check in [hang_ups::check, held_sends::check, held_changes::check] {
+        all_held &= check(&lab)?.inspect(|violation| println!("BROKEN {violation}")).is_none();
+    }
+    Ok(all_held)
 }
 
 struct Check {
@@ -128,7 +134,7 @@ struct Check {
     all_clients: Clients,
     schedule: Schedule,
     has_local_reads: bool,
-    /// For the feed checker's choices.
+    /// For the choices of the feed checker and of the features' clients.
     rng: StdRng,
 }
 
@@ -197,8 +203,8 @@ impl Check {
         Ok(total)
     }
 
-    /// Returns the history, and what went wrong with the cluster itself.
-    fn play_round(&mut self, until: Time) -> Result<(History, Option<Violation>)> {
+    /// Returns the history, and what went wrong apart from it.
+    fn play_round(&mut self, until: Time) -> Result<(History, Vec<Violation>)> {
         let Check { lab, clock, all_clients, schedule, rng, has_local_reads } = self;
         let timeout = health::request_timeout(lab)?.as_micros() as u64;
         let world =
@@ -207,7 +213,9 @@ impl Check {
         history.timeline.began = clock.now();
         history.timeline.has_local_reads = *has_local_reads;
         let mut nemesis = Nemesis::new(lab, &world, schedule, &mut history.timeline)?;
-        let (groups, calm, played, followed) = thread::scope(|scope| {
+        let features_rng = StdRng::from_rng(rng);
+        let (groups, calm, played, followed, (counts, breaches)) = thread::scope(|scope| {
+            let features = scope.spawn(|| features::play(&world, features_rng));
             let clients = scope.spawn(|| all_clients.play(&world));
             thread::sleep(BEFORE_BACKUP);
             let feed_checker = FeedChecker::begin(lab, &world, StdRng::from_rng(rng));
@@ -227,7 +235,8 @@ impl Check {
             world.abandon();
             let calm = played.is_ok().then(|| Span { from, until: clock.now() });
             let followed = follower.join().expect("the auditor panicked");
-            (clients.join().expect("a client panicked"), calm, played, followed)
+            let features = features.join().expect("a client panicked");
+            (clients.join().expect("a client panicked"), calm, played, followed, features)
         });
         let settled =
             played.and_then(|()| nemesis.wait_until("the witnesses are empty", Status::is_idle));
@@ -244,7 +253,7 @@ impl Check {
                 }
                 Err(error) => Some(Violation::new(Promise::Progress, format!("{error:#}"))),
             };
-        history.groups = groups;
+        (history.groups, history.features) = (groups, counts);
         history.timeline.calms.extend(calm);
         let trouble = trouble.or_else(|| {
             let judged = followed
@@ -252,6 +261,6 @@ impl Check {
             history.feed_changes = *judged.as_ref().unwrap_or(&0);
             judged.err().map(|error| Violation::new(Promise::Feed, format!("{error:#}")))
         });
-        Ok((history, trouble))
+        Ok((history, trouble.into_iter().chain(breaches).collect()))
     }
 }

@@ -51,6 +51,10 @@ impl World {
         }
     }
 
+    pub fn request_timeout(&self) -> std::time::Duration {
+        std::time::Duration::from_micros(self.request_timeout)
+    }
+
     pub fn set_gateways(&self, gateways: Vec<Node>) {
         *self.gateways.lock() = gateways;
     }

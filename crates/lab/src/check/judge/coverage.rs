@@ -4,6 +4,7 @@
 use std::fmt;
 
 use super::{Promise, Violation};
+use crate::check::features::{Counts, FEATURES};
 use crate::check::history::{History, Outcome, Request, Span};
 
 #[derive(Clone, Debug, Default)]
@@ -22,6 +23,7 @@ pub struct Coverage {
     pub writes_in_stalls: u64,
     pub sends_in_silence: u64,
     pub feed_changes: u64,
+    pub features: Counts,
 }
 
 impl Coverage {
@@ -29,6 +31,7 @@ impl Coverage {
         let timeline = &history.timeline;
         self.stalls += timeline.stalls.len() as u64;
         self.feed_changes += history.feed_changes;
+        self.features.iter_mut().zip(history.features).for_each(|(sum, count)| *sum += count);
         for group in &history.groups {
             for request in group.requests.iter().filter(|request| request.sent() >= timeline.began)
             {
@@ -71,6 +74,8 @@ impl Coverage {
             "too few requests were answered"
         } else if self.across_shards == 0 {
             "no request across shards was answered"
+        } else if self.features.contains(&0) {
+            "batches, functions, caches or messages went unjudged"
         } else if fast_path && self.writes_in_stalls == 0 {
             "no write was acknowledged while the log was stalled, so the fast path went untested"
         } else {
@@ -99,6 +104,10 @@ impl fmt::Display for Coverage {
              settled by ONCE; {} writes acknowledged in {} log stalls; {} sends to a minority; {} \
              changes in the feed",
             self.writes_in_stalls, self.stalls, self.sends_in_silence, self.feed_changes
-        )
+        )?;
+        FEATURES
+            .iter()
+            .zip(self.features)
+            .try_for_each(|((name, _), count)| write!(f, "; {count} {name}"))
     }
 }

@@ -33,6 +33,9 @@ pub enum Promise {
     Progress,
     StaysUp,
     Feed,
+    Functions,
+    Caches,
+    Messages,
     /// Not the store's promise but the check's: what it could not judge, it does not pass.
     Conclusive,
 }
@@ -53,6 +56,8 @@ impl Violation {
         Violation { group: Some(group.keys.group.clone()), ..Violation::new(promise, what) }
     }
 }
+
+impl std::error::Error for Violation {}
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {

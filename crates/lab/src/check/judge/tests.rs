@@ -339,16 +339,18 @@ fn a_search_that_times_out_is_not_a_pass() {
 
 #[test]
 fn a_run_that_showed_too_little_is_not_a_pass() {
-    let passes = |outcome: Outcome, stall| {
+    let passes = |outcome: Outcome, stall, features| {
         let ops = [Op::GetMany(vec![Slot::Note(0), Slot::Note(1)]), Op::Add(Slot::Counter, 1)];
         let mut history =
             history((0..400).map(|n| (ms(n, n + 1), ops[n as usize % 2].clone(), outcome.clone())));
         history.timeline.stalls.push(stall);
+        history.features = features;
         let mut coverage = Coverage::default();
         coverage.add(&history);
         coverage.shortfall(true).is_none()
     };
-    assert!(passes(NIL, ms(10, 20)));
-    assert!(!passes(NIL, ms(1000, 2000)));
-    assert!(!passes(REFUSED, ms(10, 20)));
+    assert!(passes(NIL, ms(10, 20), [1; 4]));
+    assert!(!passes(NIL, ms(1000, 2000), [1; 4]));
+    assert!(!passes(NIL, ms(10, 20), [1, 1, 0, 1]));
+    assert!(!passes(REFUSED, ms(10, 20), [1; 4]));
 }
