@@ -41,6 +41,7 @@ Second readers found that these are not as strict as before.
 
 ## Pops through the packages that outstay their timeouts
 
-In one of four runs with broken connections and node faults, three pops with timeouts of at most 12 s
-had not returned after 90 s, and 134 jobs were left in their lists. That run alone had
-`request_timeout_ms = 3000` and `local_reads = two-clocks`, and the machine was crowded. The callers were then killed, and two jobs were missing. The cause is not known.
+With `request_timeout_ms = 3000` and `local_reads = two-clocks`, broken connections and node faults,
+some pops with timeouts of at most 12 s had not returned after 90 s. That happened in both runs with
+those settings, and in none of three with the defaults. In one, two jobs were missing once those
+callers had been killed. The cause is not known.
