@@ -1,7 +1,5 @@
 # D2801: a node that is removed loses the elements that it was putting back
 
-This bug is open.
-
 ## How it shows
 
 A record of pops during changes of members lacked two jobs, with no fault. An outside test of the
@@ -14,13 +12,19 @@ The node takes pops until the map has it as removed. The others then close its l
 that it serves no revoked password ([S1508](S1508-removed-node-serves-revoked-passwords.md)). Its
 put-backs never arrive.
 
-## What might fix it
+## The fix
 
-Before `MapChange::Remove`, ask the node to end its pops and finish their put-backs, as it does when
-it stops. That needs a new question between nodes. The node must take pops again if the removal is
-given up, and a dead node must not hold the removal up. This has not been tried. Keeping the links
-open would bring S1508 back, which is worse.
+Before the removal, the node is asked to end its pops and finish their put-backs, as it does when it
+stops. It takes pops again after a timeout, in case the removal has failed. Keeping its links open
+would have brought S1508 back.
+
+A node that has not finished within a third of the timeout is removed as a dead one is, and loses
+those elements. Until the upgrade is finalized, no other node can be asked, so the bug remains then.
 
 ## The test
 
-`known-issues/slow/D2801-removed-node-loses-its-put-backs.py`, which is expected to fail.
+`a_node_puts_its_pops_elements_back_before_it_is_removed`.
+
+## The cost
+
+A removal takes a few round trips longer if the node has pops under way.

@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
 
 use onetrip_lab::check::health::Status;
 use onetrip_lab::resp::Value;
@@ -285,4 +286,33 @@ fn a_scan_outlives_the_removal_of_the_node_that_began_it() {
     let cursor = str::from_utf8(page[0].bytes().unwrap()).unwrap();
     let next = cluster.insist("us-east-1", &["SCAN", cursor]);
     assert!(next.to_string().contains("key"), "{next}");
+}
+
+#[test]
+fn a_node_puts_its_pops_elements_back_before_it_is_removed() {
+    const JOBS: i64 = 2000;
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        ..options.set("leader_regions", "us-east").set("request_timeout_ms", 60_000)
+    });
+    cluster.apply(Fault::Add { region: "eu".into() });
+    let push = [&["ONCE", "fill", "RPUSH", "q"][..], &["a-job"; JOBS as usize]].concat();
+    cluster.insist("us-east-1", &push);
+    let (address, peer, mut served) = (cluster.node("eu-1").resp, cluster.node("eu-2").peer, 0);
+    std::thread::scope(|scope| {
+        let removal = scope
+            .spawn(|| change(&cluster, &["replace", "eu-1", "--with", "eu-2", "--peer", &peer]));
+        while !removal.is_finished() {
+            let (mut caller, mut reply) = (TcpStream::connect(&address).unwrap(), String::new());
+            caller.write_all(b"BLPOP q 0\r\n").unwrap();
+            std::thread::sleep(Duration::from_millis(20));
+            // It still reads whatever the node has written.
+            caller.shutdown(Shutdown::Write).unwrap();
+            caller.read_to_string(&mut reply).unwrap();
+            served += i64::from(reply.contains("a-job"));
+        }
+    });
+    eventually("every other job is back", || {
+        (cluster.insist("us-east-1", &["LLEN", "q"]) == Value::Int(JOBS - served)).then_some(())
+    });
 }

@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use onetrip_driver::Sent;
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::node::{ClusterMap, MapChange, Member};
+use onetrip_protocol::node::{ClusterMap, MapChange, Member, MemberState};
 
 use super::ClusterStatus;
-use crate::node::Server;
+use crate::node::{Answer, Question, Server, ask_each};
 
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(3);
+const ASK_FOR_POPS_EVERY: Duration = Duration::from_millis(50);
+/// The tool waits a minute for its answer.
+const LONGEST_WAIT_FOR_POPS: Duration = Duration::from_secs(20);
 
 /// Why a node cannot be added just yet.
 pub const TOO_EARLY: &str = "the cluster gains no node until `bootstrap_before` has passed";
@@ -47,7 +50,7 @@ pub async fn change_map(server: &Server, sent: Sent, change: MapChange) -> anyho
          cluster. First list it there, with its name, region and peer address, and restart it"
     );
     if let MapChange::Remove { name } = &change {
-        confirm_unneeded(server, name).await?;
+        tokio::join!(confirm_unneeded(server, name), end_pops(server, name)).0?;
     }
     let change = &change;
     let make = |current: ClusterMap| async move {
@@ -132,4 +135,22 @@ async fn confirm_unneeded(server: &Server, name: &str) -> anyhow::Result<()> {
         );
         tokio::time::sleep(HANDOFF_TIMEOUT / 20).await;
     }
+}
+
+/// A removed node is heard no more, so it must first put back the elements whose callers have gone.
+/// That may take a third of the removal's time, since the node may be dead or cut off.
+async fn end_pops(server: &Server, name: &str) {
+    let Some(client) = server.client() else { return };
+    let (map, state) = (client.map(), server.node_state());
+    let is_leaving = |node: &&Member| node.name == name && node.state == MemberState::Draining;
+    let Some(node) = map.present().find(is_leaving).filter(|it| state.up.contains(&it.id)) else {
+        return;
+    };
+    let ended = async {
+        let ask = || ask_each(server, vec![(node.id, Question::EndPops)]);
+        while let Some(Answer::HasPops(true)) = ask().await.remove(&node.id) {
+            tokio::time::sleep(ASK_FOR_POPS_EVERY).await;
+        }
+    };
+    _ = tokio::time::timeout(LONGEST_WAIT_FOR_POPS.min(client.request_timeout() / 3), ended).await;
 }

@@ -72,6 +72,13 @@ impl Question {
                 }
                 Answer::Done
             }
+            Question::EndPops => {
+                let Some(services) = server.shards.services() else {
+                    return Answer::HasPops(false);
+                };
+                services.waiters.stop_for(server.longest_request_timeout());
+                Answer::HasPops(services.waiters.count() > 0)
+            }
             Question::HasMap(version) => {
                 let has_map = timeout(ANSWER_TIMEOUT / 2, server.wait_for_map(version));
                 Answer::HasMap(has_map.await.is_ok())

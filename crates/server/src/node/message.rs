@@ -101,6 +101,8 @@ pub enum Question {
     Capacity {
         compacts: bool,
     },
+    /// Has a node that is about to be removed end its blocking pops, and take none for a timeout.
+    EndPops,
 }
 
 impl Question {
@@ -110,7 +112,7 @@ impl Question {
             Question::TrustDiskOf { .. } => Version::V0_5,
             Question::Backup(BackupQuestion::LogMarkerForCursor { .. }) => Version::V0_5,
             Question::UsesLibrariesOlderThan(_) | Question::KeepScript(_) => Version::V0_5,
-            Question::Capacity { .. } => Version::V0_5,
+            Question::Capacity { .. } | Question::EndPops => Version::V0_5,
             _ => Version::V0_4,
         }
     }
@@ -140,6 +142,8 @@ pub enum Answer {
         long_silent: Vec<NodeId>,
     },
     Capacity(Option<Capacity>),
+    /// Whether any pop has yet to hand its element over or put it back.
+    HasPops(bool),
 }
 
 /// Asks one node for the changes in some of its shards.

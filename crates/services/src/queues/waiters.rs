@@ -77,7 +77,8 @@ pub struct Waiters {
     last_serial: AtomicU64,
     count: AtomicUsize,
     persisting: Semaphore,
-    is_stopping: watch::Sender<bool>,
+    /// How many stops are in force.
+    stops: watch::Sender<usize>,
 }
 
 /// One pop that is under way.
@@ -107,14 +108,14 @@ pub(super) enum Interruption {
 
 impl Waiters {
     pub(crate) fn new(node: Arc<Node>) -> Waiters {
-        let (leaders, last_serial, count, is_stopping) = Default::default();
+        let (leaders, last_serial, count, stops) = Default::default();
         Waiters {
             node,
             leaders,
             last_serial,
             count,
             persisting: Semaphore::new(PERSISTING_POPS),
-            is_stopping,
+            stops,
         }
     }
 
@@ -145,6 +146,11 @@ impl Waiters {
             open_tries: 0,
             request,
         };
+        // It is held until the pop is counted, so that no stop can miss it.
+        let stops = self.stops.borrow();
+        if *stops > 0 {
+            return Err(Error::TryAgain(STOPPING).into());
+        }
         self.count.fetch_add(1, Relaxed);
         tokio::spawn(async move {
             call.run().await;
@@ -185,9 +191,19 @@ impl Waiters {
         self.count.load(Relaxed)
     }
 
-    /// Ends every wait, now and from now on.
+    /// Ends every wait, and takes no more pops.
     pub fn stop(&self) {
-        self.is_stopping.send_replace(true);
+        self.stops.send_modify(|stops| *stops += 1);
+    }
+
+    /// Ends every wait, and takes no pop for so long.
+    pub fn stop_for(self: &Arc<Self>, time: Duration) {
+        self.stop();
+        let waiters = self.clone();
+        tokio::spawn(async move {
+            sleep(time).await;
+            waiters.stops.send_modify(|stops| *stops -= 1);
+        });
     }
 }
 
@@ -269,12 +285,12 @@ impl Call {
             }
         };
         let time_is_up = async { tokio::join!(time_is_up, is_nil).1 };
-        let (caller, mut is_stopping) = (self.caller.clone(), self.waiters.is_stopping.subscribe());
+        let (caller, mut stops) = (self.caller.clone(), self.waiters.stops.subscribe());
         let why = tokio::select! {
                     biased;
                     served = self.wait_in_lines() => return served.map(Ok),
                     why = caller.gives_up() => why,
-                    () = async { _ = is_stopping.wait_for(|&is| is).await } => STOPPING,
+                    () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
         is_nil = time_is_up => match is_nil {
                 true => return Err(Interruption::TimedOut),
                 false => return self.try_at_last().await,
