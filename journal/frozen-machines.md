@@ -83,3 +83,10 @@ now kept its date, but node 6 drifted by 0.9 s on the other side of the cut, whe
 were in three regions of seven, and the simulated gateway took its date. So half of the nodes
 confirm a date too, and the seed passes. A node that hears neither still goes by its monotonic
 clock, since it has nothing else that it can trust.
+
+## The simulator's gateways
+
+Seed 2174 with `--forgetful` once broke a deadline. The leader's machine was frozen, but its simulated
+gateways ran on, and had their probes answered. Those answers released their requests, and gave the node
+no timestamp. A real gateway is in its node's process, so neither can happen. Such gateways now hear
+nothing from abroad during the freeze, and what they hear later sets their node's clock.

@@ -355,3 +355,13 @@ load average of about 180. Its last check wanted every node to be ready the mome
 ended. Nothing promises that: a follower applies the end of the restore later than its leader, and a
 starved node calls itself stalled. The log does not say which of them it was. The test now waits for
 readiness. Its check that no node is ready too early is unchanged.
+
+## Two tests that depended on chance
+
+`a_write_that_a_stalled_log_holds_back_closes_the_tracking_connections` once got an invalidation in
+place of the close. Its shards were handed off during the stall, which commits the log. It now requires
+the right invalidation in that case, and then the close after another write.
+
+`schedules_keep_every_promise_and_reach_every_rare_path` needs two paths that one schedule in a thousand
+reaches, so any change of the protocol could fail it. If its 500 schedules miss those two, it now runs
+more until they are reached.

@@ -90,12 +90,16 @@ fn a_cache_that_is_filled_during_writes_ends_with_the_last_value() {
     writing.join().unwrap();
 }
 
-fn assert_closes_tracking_connections(fault: impl FnOnce(&Cluster)) {
+fn assert_closes_tracking_connections(fault: impl Fn(&Cluster, &str)) {
     let cluster = Cluster::start("three-regions", |options| options);
     let (mut reader, mut other) = (tracking(&cluster, ""), Wire::open(&cluster.node(2).resp));
-    reader.expect(&[("CLIENT SETNAME cache", "+OK"), ("GET gold", "_")]);
-    fault(&cluster);
-    assert_eq!(reader.read(), None);
+    reader.expect(&[("CLIENT SETNAME cache", "+OK"), ("MGET 0 1 2 3", "*4")]);
+    // A change of leader commits the log even during a stall. The reader must then be told.
+    let is_closed = (0..4).map(|key| key.to_string()).any(|key| {
+        fault(&cluster, &key);
+        reader.read().inspect(|push| assert_eq!(invalidated(push), key)).is_none()
+    });
+    assert!(is_closed);
     let is_gone =
         || Ok((!other.call(&["CLIENT", "LIST"]).text.contains("name=cache")).then_some(()));
     wait_for(PATIENCE, is_gone).unwrap().expect("the read has only timed out");
@@ -103,16 +107,16 @@ fn assert_closes_tracking_connections(fault: impl FnOnce(&Cluster)) {
 
 #[test]
 fn a_node_that_is_cut_off_closes_its_tracking_connections() {
-    assert_closes_tracking_connections(|cluster| {
+    assert_closes_tracking_connections(|cluster, _| {
         cluster.fault(Fault::cut([cluster.node(2).region], false)).unwrap();
     });
 }
 
 #[test]
 fn a_write_that_a_stalled_log_holds_back_closes_the_tracking_connections() {
-    assert_closes_tracking_connections(|cluster| {
+    assert_closes_tracking_connections(|cluster, key| {
         cluster.fault(Fault::StallLog).unwrap();
-        Wire::open(&cluster.node(0).resp).call(&["SET", "gold", "1"]);
+        Wire::open(&cluster.node(0).resp).call(&["SET", key, "1"]);
     });
 }
 

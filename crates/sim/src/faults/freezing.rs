@@ -18,6 +18,12 @@ impl Faults {
         self.agenda.plan(wake_us, Plan::Resume(victim));
         let region = world.machines[usize::from(victim)].region;
         let abroad = world.hosts().filter(|&(_, it)| it != region).map(|(host, _)| host).collect();
+        // Its gateways run on here, but must not hear what only a running machine could.
+        let gateways =
+            (0..world.gateways.len()).filter(|&it| world.env.setup.node_of(it) == Some(victim));
+        let unheard =
+            Filter::losing(&[], Hosts::clone(&abroad), gateways.map(Host::Gateway).collect());
+        self.filter(world, unheard, wake_us);
         let deafness = Filter::losing(&[], abroad, Hosts::from_iter([Host::Node(victim)]));
         let end_us = wake_us + self.dice.spread(1_000..=1_000_000);
         self.filter(world, deafness, end_us);

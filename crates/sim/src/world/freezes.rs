@@ -39,9 +39,14 @@ impl World<'_> {
         }
     }
 
-    /// What a node does before it takes the packet.
+    /// What a node does before it or one of its gateways takes the packet.
     pub(super) fn hear_timestamp(&mut self, packet: &Packet) {
-        let Host::Node(to) = packet.to else { return };
+        let to = match packet.to {
+            Host::Node(node) => Some(node),
+            Host::Gateway(_) if matches!(packet.from, Host::Gateway(_)) => None,
+            Host::Gateway(gateway) => self.env.setup.node_of(gateway),
+        };
+        let Some(to) = to else { return };
         let machine = &self.machines[usize::from(to)];
         let Some(process) = machine.process.as_ref().filter(|_| machine.backlog.is_none()) else {
             return;
