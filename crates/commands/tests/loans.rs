@@ -200,3 +200,52 @@ fn a_loan_ends_with_a_range_that_removes_any_member() {
         assert_eq!(shard.run("ZRANGE k 0 -1"), list(expected), "{removal}");
     }
 }
+
+#[test]
+fn a_member_goes_back_with_the_deadline_of_a_set_that_was_emptied_since() {
+    for removal in ["ZPOPMIN k", "ZREM k b", "ZREMRANGEBYSCORE k 2 3"] {
+        let filling = ["ZADD k 1 a 2 b", "PEXPIRE k 5000"];
+        let mut shard = put_back_after(&filling, "BZPOPMIN k 0", |shard| _ = shard.run(removal));
+        assert_eq!(shard.run("PTTL k"), Reply::Int(5000), "{removal}");
+    }
+}
+
+#[test]
+fn a_job_ends_a_loan_only_if_it_would_have_removed_the_member() {
+    for (line, expected) in [
+        ("ZREMRANGEBYSCORE k 3 4", "a b"),
+        ("ZREMRANGEBYSCORE k 2 4", "a"),
+        ("ZREMRANGEBYRANK k 0 -1", ""),
+        ("ZUNIONSTORE k 1 k", "b c"),
+    ] {
+        let mut shard = put_back_after(&["ZADD k 1 a 2 b 3 c"], "BZPOPMIN k 0", |shard| {
+            shard.executor.prefer_jobs(true);
+            shard.job_step = Some(100);
+            shard.run(line);
+            assert_eq!(shard.jobs, 1);
+        });
+        assert_eq!(shard.run("ZRANGE k 0 -1"), list(expected), "{line}");
+    }
+}
+
+#[test]
+fn a_later_deadline_does_not_revive_an_element() {
+    let mut shard = put_back_after(&["RPUSH k a", "PEXPIRE k 5000"], "BLPOP k 0", |shard| {
+        shard.now_ms += 6000;
+        ["RPUSH k b", "PEXPIRE k 5000", "LPOP k"].into_iter().for_each(|line| _ = shard.run(line));
+    });
+    assert_eq!(shard.run("LRANGE k 0 -1"), list(""));
+}
+
+#[test]
+fn a_deadline_that_had_passed_before_the_push_does_not_drop_an_element() {
+    let mut shard = Shard::default();
+    ["RPUSH k old", "PEXPIRE k 5000"].into_iter().for_each(|line| _ = shard.run(line));
+    shard.borrow("BLPOP k 0", "earlier");
+    shard.now_ms += 6000;
+    ["RPUSH k a b", "PEXPIRE k 5000"].into_iter().for_each(|line| _ = shard.run(line));
+    let undo = shard.borrow("BLPOP k 0", "token");
+    ["PERSIST k", "LPOP k"].into_iter().for_each(|line| _ = shard.run(line));
+    shard.submit(&undo[0]);
+    assert_eq!(shard.run("LRANGE k 0 -1"), list("a"));
+}

@@ -211,8 +211,14 @@ impl Header {
             prefix.put_number(self.staged);
             out.insert_from_slice(0, &prefix);
         }
-        if let Some(Loan { id, latest_ms, is_of_sorted_set, borrowers, lost_deadline_ms }) =
-            self.loan
+        if let Some(Loan {
+            id,
+            latest_ms,
+            is_of_sorted_set,
+            borrowers,
+            lost_deadline_ms,
+            lapsed_ms,
+        }) = self.loan
         {
             let mut prefix = LOAN.to_vec();
             prefix.put_number(id);
@@ -220,6 +226,7 @@ impl Header {
             prefix.push(is_of_sorted_set.into());
             prefix.put_number(borrowers);
             prefix.put_number(lost_deadline_ms.unwrap_or(0));
+            prefix.put_number(lapsed_ms);
             out.insert_from_slice(0, &prefix);
         }
         let span_ms = self.expire_at_ms.map_or(0, |_| self.span_ms);
@@ -244,7 +251,15 @@ impl Header {
                 let (id, latest_ms) = (reader.number()?, reader.number()?);
                 let (is_of_sorted_set, borrowers) = (reader.byte()? == 1, reader.number()?);
                 let lost_deadline_ms = Some(reader.number()?).filter(|&at_ms| at_ms > 0);
-                let loan = Loan { id, latest_ms, is_of_sorted_set, borrowers, lost_deadline_ms };
+                let lapsed_ms = reader.number()?;
+                let loan = Loan {
+                    id,
+                    latest_ms,
+                    is_of_sorted_set,
+                    borrowers,
+                    lost_deadline_ms,
+                    lapsed_ms,
+                };
                 (Some(loan), reader.byte()?)
             }
             flags => (None, flags),

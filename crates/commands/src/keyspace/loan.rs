@@ -27,6 +27,9 @@ pub struct Loan {
     /// The deadline that the key has lost together with its last element. The elements that are out
     /// would have kept the key, and so would expire then.
     pub lost_deadline_ms: Option<u64>,
+    /// The last such deadline that passed before the key got another, or 0. An element that was
+    /// taken under one no later than this has expired.
+    pub lapsed_ms: u64,
 }
 
 /// Nodes may share one, which only keeps a loan for longer.
@@ -50,11 +53,11 @@ impl Header {
             .for_each(|loan| loan.lost_deadline_ms = at_ms.or(loan.lost_deadline_ms));
     }
 
-    /// Called when a command gives the key a deadline, which replaces a lost one that has not
-    /// passed.
+    /// Called when a command gives the key a deadline, which replaces a lost one.
     pub fn note_new_deadline(&mut self, now_ms: u64) {
         if let Some(loan) = &mut self.loan {
-            loan.lost_deadline_ms.take_if(|at_ms| *at_ms > now_ms);
+            let passed_ms = loan.lost_deadline_ms.take().filter(|&at_ms| at_ms <= now_ms);
+            loan.lapsed_ms = passed_ms.unwrap_or(loan.lapsed_ms);
         }
     }
 

@@ -107,7 +107,6 @@ impl<'a> Slot<'a> {
         let existed = self.exists();
         if existed {
             self.delete_all_fields(meter)?;
-            self.header.note_lost_deadline(self.header.expire_at_ms);
             self.set_absent();
         }
         Ok(existed)
@@ -118,12 +117,12 @@ impl<'a> Slot<'a> {
         assert!(self.header.staged == generation && !self.changed, "the key is as its job left it");
         self.touch();
         (self.header.value, self.header.generation, self.header.staged) = (value, generation, 0);
-        self.header.loan = None;
     }
 
     pub(super) fn set_absent(&mut self) {
         self.touch();
         self.header.value = Value::Absent;
+        self.header.note_lost_deadline(self.header.expire_at_ms);
         self.header.expire_at_ms = None;
         self.header.traffic = Default::default();
     }

@@ -64,12 +64,12 @@ pub enum Recipe {
 }
 
 impl Scope<'_, '_> {
-    /// Gives `target` its new value by `work`, unless a job has built that. It then keeps its time
-    /// to live only if `keeps_expiry`.
+    /// Gives `target` its new value by `work`, unless a job has built that. Only a trim keeps its
+    /// time to live and its loan.
     pub(super) fn build(
         &mut self,
         target: &[u8],
-        keeps_expiry: bool,
+        is_trim: bool,
         work: impl FnOnce(&mut Self) -> Result<(), Reply>,
     ) -> Result<(), Reply> {
         let meter = self.meter;
@@ -77,10 +77,11 @@ impl Scope<'_, '_> {
             let (generation, value) = built.clone()?;
             let slot = self.slot(target)?;
             if value == Value::Absent {
-                return slot.delete(meter).map(drop);
+                return if is_trim { slot.empty(meter) } else { slot.delete(meter) }.map(drop);
             }
             slot.switch_to_staged(generation, value);
-            return if keeps_expiry { Ok(()) } else { slot.set_expiry(None, meter) };
+            slot.header.loan.take_if(|_| !is_trim);
+            return if is_trim { Ok(()) } else { slot.set_expiry(None, meter) };
         }
         let mut result = work(self);
         if self.deferral.is_eager && self.is_one_command && meter.knows_jobs() {

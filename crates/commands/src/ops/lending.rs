@@ -64,12 +64,10 @@ fn put_back(calls: &[Call], key: &[u8], loan: &[u8], scope: &mut Scope) -> Answe
         }
         _ => return Err(malformed()),
     };
-    // A key that has lived on has kept its own deadline, however that was changed. One that was
-    // lost before the pop does not count.
+    // A key that has lived on has kept its own deadline, however that was changed.
     let is_anew = !slot.exists();
-    let lost_ms =
-        old_ms.and_then(|old_ms| loan.lost_deadline_ms.filter(|&ms| is_anew || ms >= old_ms));
-    if lost_ms.is_some_and(|at_ms| at_ms <= now_ms) {
+    let lost_ms = old_ms.and(loan.lost_deadline_ms);
+    if lost_ms.is_some_and(|ms| ms <= now_ms) || old_ms.is_some_and(|ms| ms <= loan.lapsed_ms) {
         return Ok(Reply::NilArray);
     }
     scope.run(push, args)?;

@@ -31,7 +31,7 @@ impl Slot<'_> {
 
     /// Makes the changes, which must have been worked out on this slot as it is now.
     pub fn save(&mut self, update: Update, meter: &Meter) -> Result<(), Reply> {
-        let expire_at_ms = self.expire_at_ms().filter(|_| update.base == Base::Cleared);
+        let lasting = (self.expire_at_ms(), self.header.loan);
         if update.base == Base::Replaced {
             self.delete(meter)?;
         } else if update.base != Base::Slot {
@@ -48,7 +48,9 @@ impl Slot<'_> {
             Summary { members: 0, .. } => self.set_absent(),
             summary => {
                 self.header.value = Value::Collection(summary);
-                self.header.expire_at_ms = self.header.expire_at_ms.or(expire_at_ms);
+                if update.base == Base::Cleared {
+                    (self.header.expire_at_ms, self.header.loan) = lasting;
+                }
             }
         }
         Ok(())
