@@ -1,6 +1,7 @@
 //! Disks that fill up.
 
 use std::fs;
+use std::time::Duration;
 
 use onetrip_lab::UpOptions;
 use rand::distr::{Alphanumeric, SampleString};
@@ -8,6 +9,7 @@ use tempfile::TempDir;
 
 use crate::harness::{TestCluster, eventually, outcome, preload};
 use crate::membership::get;
+use crate::restore_points::Follower;
 
 /// Shares of the free space below which a disk is nearly full.
 const NEARLY_FULL: f64 = 0.9;
@@ -172,7 +174,7 @@ fn a_node_with_no_room_left_waits_for_some_though_its_shards_need_it() {
     let absent = Vec::from_iter((0..2000).map(|_| format!("{{junk}}{}", random_text(1000))));
     let words = ["ONCE", "1", "DEL", "junk"].into_iter().chain(absent.iter().map(String::as_str));
     let (mut client, deletion) = (cluster.client(node), Vec::from_iter(words));
-    client.set_timeout(std::time::Duration::from_secs(1)).unwrap();
+    client.set_timeout(Duration::from_secs(1)).unwrap();
     assert_eq!(client.call(&deletion).ok().and_then(|reply| reply.int()), None);
     disks.give_room(&cluster, node);
     assert_eq!(cluster.insist(node, &deletion).int(), Some(1));
@@ -265,4 +267,81 @@ fn a_restore_on_nearly_full_disks_either_ends_or_changes_nothing() {
             disks.give_room(&cluster, node);
         }
     }
+}
+
+/// The leader runs a waiter's try ahead of a rival, also just after it has refused that try.
+#[test]
+fn a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element() {
+    let (disks, cluster) = small_disks_and(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        ..options.set("shards", 1).set("leader_regions", "us-east")
+    });
+    let (node, queues) = ("us-east-1", 0..8);
+    let lists = |queue| ["new", "ready"].map(|list| format!("{{{queue}}}{list}"));
+    for [new, _] in queues.clone().map(lists) {
+        cluster.insist(node, &["ONCE", "1", "RPUSH", &new, &random_text(1000)]);
+    }
+    cluster.names().iter().for_each(|node| disks.leave_free(&cluster, node, 0.3));
+    wait_for_full_shards(&cluster, node);
+    let waiters = Vec::from_iter(queues.map(|queue| {
+        let [new, ready] = lists(queue);
+        let [mut waiter, mut mover, mut rival] = [(); 3].map(|()| cluster.client(node));
+        waiter.send(&["BLPOP", &ready, "2"]);
+        waiter.flush().unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        let block = [&["MULTI"][..], &["BLMOVE", &new, &ready, "LEFT", "LEFT", "0"], &["EXEC"]];
+        block.iter().for_each(|command| mover.send(command));
+        mover.flush().unwrap();
+        std::thread::sleep(Duration::from_millis(20 * queue));
+        let taken = rival.call(&["LPOP", &ready, "1"]).unwrap();
+        block.iter().for_each(|_| _ = mover.receive().unwrap());
+        (queue, waiter, taken.items().is_some() || taken.is_error("UNKNOWN"))
+    }));
+    cluster.names().iter().for_each(|node| disks.give_room(&cluster, node));
+    for (queue, mut waiter, rival_may_have_it) in waiters {
+        let ([new, ready], reply) = (lists(queue), waiter.receive().unwrap());
+        if reply.is_error("TRYAGAIN") && !rival_may_have_it {
+            assert_eq!(cluster.insist(node, &["EXISTS", &new, &ready]).int(), Some(1));
+        }
+    }
+}
+
+/// A larger node's reserve would grow with its store.
+fn with_a_fixed_reserve() -> (Disks, TestCluster) {
+    small_disks_and(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("shards", 1).set("memory_mb", 512).set("log_mb", 64)
+    })
+}
+
+/// Restores the backup in `game/`, with room for about 4 MiB.
+fn assert_restores_in_little_room(disks: &Disks, cluster: &TestCluster) {
+    let nodes = cluster.names();
+    let running_out_at = gauge(cluster, &nodes[0], "disk_least_free_bytes") / 2.0;
+    disks.leave_bytes(cluster, &nodes[0], running_out_at + f64::from(8 << 20));
+    outcome(&mut cluster.tool(&nodes, &["restore", "--from", "game/", "--replace"])).unwrap();
+}
+
+#[test]
+fn a_restore_point_needs_no_room_for_what_was_deleted_before_it() {
+    let (disks, cluster) = with_a_fixed_reserve();
+    let (node, keys) = (&cluster.names()[0], ["a", "b", "c", "d"]);
+    keys.iter().for_each(|key| _ = cluster.insist(node, &["SET", key, &random_text(1 << 20)]));
+    cluster.insist(node, &["SET", "gold", "1"]);
+    let follower = Follower::start(&cluster);
+    keys.iter().for_each(|key| _ = cluster.insist(node, &["DEL", key]));
+    follower.stop();
+    assert_restores_in_little_room(&disks, &cluster);
+}
+
+#[test]
+fn a_backup_is_not_judged_by_how_its_first_keys_compress() {
+    let (disks, cluster) = with_a_fixed_reserve();
+    let nodes = cluster.names();
+    for key in 0..78 {
+        let value = if key < 12 { random_text(100_000) } else { "x".repeat(100_000) };
+        cluster.insist(&nodes[0], &["SET", &key.to_string(), &value]);
+    }
+    outcome(&mut cluster.tool(&nodes, &["backup", "--to", "game/"])).unwrap();
+    assert_restores_in_little_room(&disks, &cluster);
 }

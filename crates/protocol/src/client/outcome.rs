@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deadline;
 use crate::sabotage::{Break, broken};
+use crate::spare::NONE_TO_SPARE;
 
 /// Why a leader has logged a refusal in place of a read's reply.
 pub(crate) const TOO_MANY_LONG_READS: &str = "too many long reads of one tag are pipelined";
@@ -26,7 +27,7 @@ impl Completion {
             self.reply.ends_with(why.as_bytes())
                 && Reply::decode(&self.reply) == Reply::error(format!("TRYAGAIN {why}"))
         };
-        match [deadline::REFUSAL, late::REFUSAL, TOO_MANY_LONG_READS]
+        match [deadline::REFUSAL, late::REFUSAL, TOO_MANY_LONG_READS, NONE_TO_SPARE]
             .into_iter()
             .find(|why| is_refusal(why))
         {

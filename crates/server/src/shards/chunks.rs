@@ -5,6 +5,8 @@ use onetrip_storage::{Frozen, StorageError};
 use xxhash_rust::xxh3::Xxh3;
 
 const CHUNK_BYTES: usize = 1 << 20;
+/// What a cell takes in a chunk beside its name and value.
+pub const LENGTHS_BYTES: usize = 2 * size_of::<u32>();
 
 /// Whole cells, each as the lengths of its name and value (`u32`, little-endian) and then both.
 #[derive(Default)]

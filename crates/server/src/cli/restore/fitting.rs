@@ -21,7 +21,9 @@ const MOST_EXPANSION: f64 = 3.0;
 /// Allows for a sample that compresses better than the rest.
 const SAMPLE_MARGIN: f64 = 1.1;
 const SAMPLED_PARTS: usize = 32;
-const SAMPLED_BYTES_A_PART: usize = 1 << 20;
+const SAMPLED_BYTES: u64 = 32 << 20;
+/// Neighbouring cells are sampled in runs of this size, since a store compresses them together.
+const RUN_BYTES: u64 = 64 << 10;
 /// The space of cleared data is waited for until none has come back for this long.
 const PATIENCE: Duration = Duration::from_secs(15);
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -107,15 +109,20 @@ fn stored_share(backup: &Checked) -> Result<f64> {
         return Ok(1.0);
     }
     let step = backup.parts.len().div_ceil(SAMPLED_PARTS).max(1);
-    let numbers = Mutex::new((0..backup.parts.len()).step_by(step));
-    let (store, mut sampled_bytes) = (TrialStore::new()?, 0);
+    // A shard's cells are sorted, so those of one kind lie together, and all places must be seen.
+    let numbers = backup.spread().into_iter().step_by(step);
+    let bytes: u64 = numbers.clone().map(|number| backup.parts[number].1.cell_bytes).sum();
+    let period = RUN_BYTES * bytes.div_ceil(SAMPLED_BYTES).max(1);
+    let (store, numbers) = (TrialStore::new()?, Mutex::new(numbers));
+    let (mut seen_bytes, mut sampled_bytes) = (0, 0);
     while let Some((number, part)) = backup.read_next(&numbers)? {
-        let most_bytes = sampled_bytes + SAMPLED_BYTES_A_PART;
         backup.copy((number, &part), &mut |name, value| {
-            if sampled_bytes < most_bytes {
-                sampled_bytes += name.len() + value.len();
+            let bytes = (name.len() + value.len()) as u64;
+            if seen_bytes % period < RUN_BYTES {
+                sampled_bytes += bytes;
                 store.add(name, value)?;
             }
+            seen_bytes += bytes;
             Ok(())
         })?;
     }

@@ -17,6 +17,7 @@ use crate::backup::folder::{
 use crate::cli::progress::bytes_bar;
 use crate::cli::threads::repeat_on;
 use crate::shards::chunks;
+use crate::shards::chunks::LENGTHS_BYTES;
 
 const MOST_FAULTS_NAMED: usize = 20;
 
@@ -53,6 +54,8 @@ struct Span {
     shard: ShardId,
     from: Vec<u8>,
     until: Vec<u8>,
+    /// The size of those cells, with the changes up to a restore point.
+    cell_bytes: u64,
 }
 
 impl Span {
@@ -112,12 +115,13 @@ pub fn check(folder: Folder, wanted: Wanted) -> Result<Checked> {
                 true => AFTER_CELLS.to_vec(),
                 false => name_after(&chunks)?.unwrap_or_else(|| from.clone()),
             };
-            let mut note = |name: &[u8], value: &[u8]| survey.note(name, value).context(NOT_VALID);
-            spans.push_mut(Span { name, shard, from, until }).cells(
-                &chunks,
-                later.as_ref(),
-                &mut note,
-            )?;
+            let mut cell_bytes = 0;
+            let span = Span { name, shard, from, until, cell_bytes };
+            span.cells(&chunks, later.as_ref(), &mut |name, value| {
+                cell_bytes += (LENGTHS_BYTES + name.len() + value.len()) as u64;
+                survey.note(name, value).context(NOT_VALID)
+            })?;
+            spans.push(Span { cell_bytes, ..span });
         }
         surveys.lock().insert(shard, (survey, spans));
         Ok(true)
@@ -131,7 +135,9 @@ pub fn check(folder: Folder, wanted: Wanted) -> Result<Checked> {
         spans.extend(its_spans);
     }
     let plan = survey.settle().context(NOT_VALID)?;
-    let parts = manifest.named_parts().map(|(shard, _, part)| (shard, part)).collect();
+    let parts = (manifest.named_parts().zip(&spans))
+        .map(|((shard, _, part), span)| (shard, Part { cell_bytes: span.cell_bytes, ..part }))
+        .collect();
     let (summary, checksum) = match &later {
         Some(later) => (later.summary.clone(), later.checksum),
         None => (manifest.summary, checksum),
