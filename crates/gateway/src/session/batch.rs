@@ -15,6 +15,7 @@ use onetrip_driver::{Sent, Uptime};
 
 use super::block::{Watches, lost_watch};
 use super::groups::{Group, Groups};
+use super::missing_code::Refusals;
 use super::publishing::Permission;
 use super::state::{Handled, Session};
 use super::verbs::Role;
@@ -30,7 +31,7 @@ pub(super) const SKIPPED: Reply = Reply::Status(Bytes::from_static(b"SKIPPED"));
 #[derive(Default)]
 pub(super) struct Batch {
     pub token: Bytes,
-    count: usize,
+    pub count: usize,
     /// Of the command that is being handled. The BATCH itself has place 0.
     pub place: usize,
     /// How long after its first send this repeat was made.
@@ -51,8 +52,7 @@ pub(super) struct Batch {
     pub role: Role,
     /// The place of the last PUBLISH, and whether this send may publish it.
     pub last_message: Option<(usize, Permission)>,
-    /// This repeat has found that no earlier send has [lacked code](super::missing_code).
-    pub has_no_refusals: bool,
+    pub refusals: Refusals,
     /// One of its commands so far is a blocking pop.
     pub has_pop: bool,
     /// When the first command of the round arrived, which is when its groups count as sent.

@@ -292,6 +292,27 @@ fn a_script_that_was_unknown_under_its_own_token_runs_only_in_a_new_batch() {
 }
 
 #[test]
+fn unknown_scripts_do_not_use_up_their_repeats_deadline() {
+    let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 30_000));
+    let mut wire = Wire::open(&cluster.node(2).resp);
+    let [known, unknown] = ["return 1", "return 2"];
+    wire.insist(&["SCRIPT", "LOAD", known]);
+    let call = |n| {
+        let script = if n % 400 == 399 { unknown } else { known };
+        format!("ONCE order EVALSHA {} 1 gold{n}", sha1_hex(script.as_bytes()))
+    };
+    // At a round trip for each, the repeat would take several timeouts.
+    for header in ["BATCH t 1200", "BATCH t 1200 AGAIN 5 0"] {
+        let lines = Vec::from_iter([header.to_owned()].into_iter().chain((0..1200).map(call)));
+        for (n, reply) in wire.pipeline(&lines)[1..].iter().enumerate() {
+            let expected = if n % 400 == 399 { "-NOSCRIPT" } else { ":1" };
+            assert!(reply.text.starts_with(expected), "{header}, {n}: {reply:?}");
+        }
+        wire.insist(&["SCRIPT", "LOAD", unknown]);
+    }
+}
+
+#[test]
 fn answered_reads_are_not_read_again() {
     let (_cluster, mut wire) = single_node();
     wire.expect(&[("BATCH t 2 AGAIN 5 1", "+OK"), ("GET {a}1", "+SKIPPED"), ("GET {a}2", "$-1")]);
