@@ -8,21 +8,29 @@ use onetrip_pacing::Uptime;
 /// of time, so whatever is written on its behalf must carry the request's own, however much later
 /// that is. Otherwise it could undo what its caller did after giving it up.
 #[derive(Clone, Copy, Debug)]
-pub struct Sent(Uptime);
+pub struct Sent {
+    time: Uptime,
+    pub(crate) latest_deadline: Option<Uptime>,
+}
 
 impl Sent {
     /// For a request that is known not to have reached this machine before `time`.
     pub fn after(time: Uptime) -> Sent {
-        Sent(time)
+        Sent { time, latest_deadline: None }
     }
 
     /// For a read, or for a write that no caller's giving up can make wrong.
     pub fn own_work() -> Sent {
-        Sent(Uptime::now())
+        Sent::after(Uptime::now())
+    }
+
+    /// Has its deadline come no later than this, whatever the timeout.
+    pub fn until(self, latest_deadline: Option<Uptime>) -> Sent {
+        Sent { latest_deadline, ..self }
     }
 
     /// The time itself.
     pub fn time(self) -> Uptime {
-        self.0
+        self.time
     }
 }

@@ -122,7 +122,11 @@ impl Shards {
     pub fn is_in_time(&self, sent: Sent) -> bool {
         let sent_us = self.clock.signed_us(sent.time());
         let deadline_us = self.dispatcher.lock().settings().deadline_us(sent_us);
-        self.clock.read().mono_us < deadline_us
+        self.clock.read().mono_us < deadline_us.min(self.latest_deadline_us(sent))
+    }
+
+    fn latest_deadline_us(&self, sent: Sent) -> u64 {
+        sent.latest_deadline.map_or(u64::MAX, |time| self.clock.signed_us(time).max(0) as u64)
     }
 
     pub fn count(&self) -> u16 {
@@ -198,6 +202,7 @@ impl Shards {
             stream: stream.0,
             command,
             sent_us: self.clock.signed_us(sent.time()),
+            latest_deadline_us: self.latest_deadline_us(sent),
             token,
         }
     }

@@ -41,7 +41,7 @@ pub struct LibrariesCopies {
 pub struct LibrariesCopy {
     pub libraries: Arc<Libraries>,
     /// The copy is in use for as long as any clone of this is kept. It says how long after the
-    /// node's start the copy was asked for.
+    /// node's start the copy's reach ends.
     pub in_use: Arc<Duration>,
 }
 
@@ -82,7 +82,8 @@ impl LibrariesCopies {
         sent: Sent,
     ) -> Result<LibrariesCopy, Reply> {
         let asked_at = Uptime::now();
-        let in_use = Arc::new(asked_at - self.started);
+        let reach = LibrariesCopies::reach(client.request_timeout());
+        let in_use = Arc::new(asked_at - self.started + reach);
         self.asked.lock().retain(|(_, in_use)| in_use.strong_count() > 0);
         self.asked.lock().push((asked_at, Arc::downgrade(&in_use)));
         let stored = reply_of(client.submit_sent_at(Libraries::fetch(), sent).await);
@@ -97,10 +98,9 @@ impl LibrariesCopies {
         COPY_LIFE + request_timeout - LONGEST_CUT.min(request_timeout / 3)
     }
 
-    /// The latest time at which a call by this copy may count as sent.
-    pub(crate) fn latest_send(&self, in_use: &Duration, client: &Client) -> Uptime {
-        let timeout = client.request_timeout();
-        self.started + *in_use + LibrariesCopies::reach(timeout) - timeout
+    /// The latest deadline that a call by this copy may have.
+    pub(crate) fn latest_deadline(&self, in_use: &Duration) -> Uptime {
+        self.started + *in_use
     }
 
     /// Call this if the node takes part in creating its cluster.
@@ -145,10 +145,18 @@ pub async fn outlast_earlier_calls(shared: &Shared) {
             }
         }
     };
-    let longest = LibrariesCopies::reach(shared.admin.longest_request_timeout());
+    let outlast_reach = || {
+        let longest = LibrariesCopies::reach(shared.admin.longest_request_timeout());
+        outlast((began + longest + margin(longest)).saturating_sub(time_awake()))
+    };
+    let until_all_are_overdue = async {
+        outlast_reach().await;
+        // Another node may have heard of a longer timeout before this one did.
+        outlast_reach().await;
+    };
     tokio::select! {
         () = until_none_is_in_use => {}
-        () = outlast(longest + margin(longest)) => {}
+        () = until_all_are_overdue => {}
     }
 }
 

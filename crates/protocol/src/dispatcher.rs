@@ -32,6 +32,8 @@ pub struct Submission<T> {
     /// The earliest time at which the application may have sent it. It is negative if that was
     /// before the monotonic clock began.
     pub sent_us: i64,
+    /// Its deadline comes no later than this, whatever the timeout.
+    pub latest_deadline_us: u64,
     /// The caller gets it back with the outcome.
     pub token: T,
 }
@@ -135,7 +137,8 @@ impl<T> Dispatcher<T> {
     /// `now` has the cluster's date. Only the coordinator can count the time for which a command
     /// was held.
     fn send(&mut self, now: Now, held_since_us: Option<u64>, submission: Submission<T>) {
-        let Submission { shard, stream, command, sent_us, token } = submission;
+        let Submission { shard, stream, command, sent_us, latest_deadline_us, token } = submission;
+        let deadline_us = self.settings.deadline_us(sent_us).min(latest_deadline_us);
         let (mut command, count) = (command.dated(now.wall_ms), self.shards.known.len() as u16);
         command.allow_jobs();
         let Dispatcher { coordinator, shards, .. } = self;
@@ -147,12 +150,12 @@ impl<T> Dispatcher<T> {
                 if !coordinator.is_ahead_of(stream, &command)
                     && transaction::stamp(&mut command, sent_us, count, shards) =>
             {
-                let command = (command, self.settings.deadline_us(sent_us));
+                let command = (command, deadline_us);
                 let order = Order::Submit { stream, command, token: Token::Caller(token) };
                 shards.out.orders.push((shard, order));
             }
             _ => {
-                let times = (sent_us, held_since_us.unwrap_or(now.mono_us));
+                let times = (sent_us, held_since_us.unwrap_or(now.mono_us), deadline_us);
                 coordinator.submit_sent_at(now, times, stream, command, token, shards)
             }
         }

@@ -114,19 +114,15 @@ impl Session {
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
-        let arrived_after = self.arrived_after;
-        if let Some(latest) = self.latest_send(&request) {
-            self.arrived_after = arrived_after.min(Some(latest));
-        }
+        let latest_deadline = self.latest_deadline(&request);
         let (command, recipient) = self.attend_to(request, recipient, ticket);
-        self.send(command, recipient, ticket);
-        self.arrived_after = arrived_after;
+        self.send_until(command, latest_deadline, (recipient, ticket));
     }
 
-    /// That of the oldest copy of the libraries which it uses.
-    fn latest_send(&self, request: &Request) -> Option<Uptime> {
-        let oldest = request.libraries_in_use.iter().min()?;
-        Some(self.shared.libraries.latest_send(oldest, &self.shared.client))
+    /// The earliest among the copies of the libraries which it uses.
+    fn latest_deadline(&self, request: &Request) -> Option<Uptime> {
+        let earliest = request.libraries_in_use.iter().min()?;
+        Some(self.shared.libraries.latest_deadline(earliest))
     }
 
     /// The command to send, and a recipient that makes its outcome the answer for `recipient`.
@@ -137,7 +133,8 @@ impl Session {
         ticket: u64,
     ) -> (Command, Arc<dyn Recipient>) {
         // No leader holds a read to a deadline.
-        let read_sent = self.latest_send(&request).filter(|_| request.command.read_only);
+        let read_sent = (self.latest_deadline(&request).filter(|_| request.command.read_only))
+            .map(|deadline| Sent::after(self.now).until(Some(deadline)));
         let Request { command, second_try, libraries_in_use, marks_own_error, doubts_reuse } =
             request;
         if second_try.is_none() && libraries_in_use.is_empty() && !marks_own_error && !doubts_reuse
@@ -147,7 +144,7 @@ impl Session {
         let (client, thread) = (self.client_of_user(), self.replies.thread().clone());
         let finish = on_outcome(move |mut outcome| {
             if let Some(sent) = read_sent {
-                outcome = client.check_deadline(Sent::after(sent)).and(outcome);
+                outcome = client.check_deadline(sent).and(outcome);
             }
             let is_reused = |reply: &Bytes| Reply::decode(reply) == Reply::error(token::REUSED);
             match (&mut outcome, second_try) {

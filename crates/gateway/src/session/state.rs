@@ -247,11 +247,21 @@ impl Session {
     }
 
     pub(super) fn send(&mut self, command: Command, recipient: Arc<dyn Recipient>, ticket: u64) {
+        self.send_until(command, None, (recipient, ticket));
+    }
+
+    /// See [`Sent::until`].
+    pub(super) fn send_until(
+        &mut self,
+        command: Command,
+        latest_deadline: Option<Uptime>,
+        (recipient, ticket): (Arc<dyn Recipient>, u64),
+    ) {
         if let Some(caching) = &mut self.caching {
             let is_last = ticket + 1 == self.replies.next_ticket();
             caching.note_request(&command, ticket, self.batch.as_deref(), is_last);
         }
-        match self.time_of_sending(command.read_only) {
+        match self.time_of_sending(command.read_only).map(|sent| sent.until(latest_deadline)) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),
             // A stale read could miss a write whose invalidation has gone by.
             Ok(sent) if self.stale_mode.is_some() && self.caching.is_none() => {

@@ -270,3 +270,18 @@ fn a_script_becomes_known_though_its_node_dies_before_it_could_store_it() {
         other.until(&["EVALSHA", &sha, "0"], |reply| reply.starts_with(':'));
     }
 }
+
+#[test]
+fn raising_a_short_timeout_refuses_no_call() {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 2000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    load_version(&mut wire, "old");
+    let raise = ["config", "set", "request_timeout_ms", "60000"];
+    assert!(cluster.onetrip(&cluster.node(0).name, &raise).unwrap().status.success());
+    wire.until(&["INFO", "onetrip"], |info| info.contains("request_timeout_ms:60000"));
+    // These meet a copy of the libraries at every age.
+    for _ in 0..30 {
+        wire.expect(&[("FCALL note 1 log", ":")]);
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+}

@@ -131,6 +131,13 @@ impl Load {
         let (command, stream) = (command.expect("valid"), self.random.random_range(0..1000));
         let (shard, sent_us) = (shard_of(&command, stream, self.shards), time.now.mono_us as i64);
         let region = REGION_ENDS.partition_point(|&end| end <= player % 100);
-        self.due[region].push(Submission { shard, stream, command, sent_us, token: () });
+        self.due[region].push(Submission {
+            shard,
+            stream,
+            command,
+            sent_us,
+            latest_deadline_us: u64::MAX,
+            token: (),
+        });
     }
 }

@@ -215,7 +215,9 @@ impl<T> Coordinator<T> {
         token: T,
         host: &mut dyn Host<T>,
     ) {
-        self.submit_sent_at(now, (now.mono_us as i64, now.mono_us), stream, command, token, host);
+        let sent_us = now.mono_us as i64;
+        let times = (sent_us, now.mono_us, self.settings.deadline_us(sent_us));
+        self.submit_sent_at(now, times, stream, command, token, host);
     }
 
     /// The same for a command that the application may have sent as early as `sent_us`. Its time
@@ -223,7 +225,7 @@ impl<T> Coordinator<T> {
     pub fn submit_sent_at(
         &mut self,
         now: Now,
-        (sent_us, taken_us): (i64, u64),
+        (sent_us, taken_us, deadline_us): (i64, u64, u64),
         stream: u64,
         mut command: Command,
         token: T,
@@ -245,7 +247,7 @@ impl<T> Coordinator<T> {
             .filter(|_| command.placement(self.shards) == Placement::Several);
         let job = self.queue.push(Now { mono_us: taken_us, ..now }, kept, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
-        self.queue[job].deadline_us = self.settings.deadline_us(sent_us);
+        self.queue[job].deadline_us = deadline_us;
         self.woken.insert(job);
         self.check_lines_of_new(cx, job);
         self.schedule(cx);

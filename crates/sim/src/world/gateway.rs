@@ -167,7 +167,10 @@ impl Gateway {
         let (time, shard) = (self.time(env), shard_of(&command, stream, env.setup.shards));
         env.coverage.add(Stat::Transactions, shard.is_none().into());
         let sent_us = time.now.mono_us as i64;
-        self.dispatcher.submit(time, Submission { shard, stream, command, sent_us, token });
+        self.dispatcher.submit(
+            time,
+            Submission { shard, stream, command, sent_us, latest_deadline_us: u64::MAX, token },
+        );
         self.exchange(env);
     }
 

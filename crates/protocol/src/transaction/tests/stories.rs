@@ -448,7 +448,7 @@ fn a_command_that_was_held_for_the_date_gets_no_second_timeout() {
     let timeout_us = settings.give_up_after_us;
     let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
     let command = Command::parse(&["GET", "ann"], Moment::default()).unwrap();
-    coordinator.submit_sent_at(at(timeout_us / 2), (0, 0), 0, command, 7, &mut wire);
+    coordinator.submit_sent_at(at(timeout_us / 2), (0, 0, timeout_us), 0, command, 7, &mut wire);
     coordinator.tick(at(timeout_us - 1), &|_| false, &mut wire);
     assert!(wire.finished.is_empty());
     coordinator.tick(at(timeout_us), &|_| false, &mut wire);
