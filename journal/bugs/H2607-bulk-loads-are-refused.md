@@ -34,3 +34,9 @@ that overload a node with such bursts are slowed down, where they were refused.
 
 The room is counted in commands and not in time. If a shard needs most of the timeout for 16,384
 commands and what the sockets hold, some run out of time.
+
+An outside test still had part of four loads of 1 KB values refused, and of twelve loads of small
+ones, though far less than before. The likely cause is that a connection counts as a load only after
+a turn, and only if its input has not run dry in it. Until then it may take half of the room. Slowing
+down every deep connection in a crowded shard would close that, but also changes how an overload is
+refused, and was not tried.
