@@ -15,8 +15,14 @@ suspected, and where the checks of the fixes fall short.
 - With a timeout over 15 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
 - `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over
   the same client's next one.
-- In one simulated schedule of 8,000, a leader was frozen for 2 s just after a handoff and a peer's
-  restart. On waking it seems to have run overdue writes, and the check of deadlines failed.
+- A record of pops lacked five jobs, whose callers without `ONCE` had hung up while all nodes were
+  killed again and again. Their nodes may have died before the put-back, but nobody traced that.
+- Salvage ignores the backlog of an unfinished recovery, fails at one damaged entry though another
+  folder has it, and does not check for a shard that the store has lost.
+- Beside a closed tag, `backup --follow` tries again at once, and pauses the leaders each time.
+  Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
+- The Rust client's `PUBLISH` may overtake its pipeline's writes.
+- At a load average of 600, the fault check once found contended trades stuck for 30 s.
 - Not tried: `--lost` beside 0.4.0.
 
 ## What 0.4.0 did, and this release does not
