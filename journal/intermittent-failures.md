@@ -360,7 +360,9 @@ readiness. Its check that no node is ready too early is unchanged.
 
 `a_write_that_a_stalled_log_holds_back_closes_the_tracking_connections` once got an invalidation in
 place of the close. Its shards were handed off during the stall, which commits the log. It now requires
-the right invalidation in that case, and then the close after another write.
+the right invalidation in that case, and then the close after another write. With 330 clusters on 32
+cores, three runs of the tests of caching then failed in their setup, which got `TRYAGAIN` or
+`UNKNOWN`. That setup now repeats, as a client must.
 
 `schedules_keep_every_promise_and_reach_every_rare_path` needs two paths that one schedule in a thousand
 reaches, so any change of the protocol could fail it. If its 500 schedules miss those two, it now runs

@@ -12,7 +12,9 @@ use crate::wire::{Raw, Wire};
 
 fn tracking(cluster: &Cluster, options: &str) -> Wire {
     let mut wire = Wire::open(&cluster.node(2).resp);
-    wire.expect(&[("HELLO 3", "%"), (&format!("CLIENT TRACKING ON {options}"), "+OK")]);
+    wire.expect(&[("HELLO 3", "%")]);
+    let command = format!("CLIENT TRACKING ON {options}");
+    assert_eq!(wire.insist(&Vec::from_iter(command.split_whitespace())), "+OK");
     wire
 }
 
@@ -93,7 +95,8 @@ fn a_cache_that_is_filled_during_writes_ends_with_the_last_value() {
 fn assert_closes_tracking_connections(fault: impl Fn(&Cluster, &str)) {
     let cluster = Cluster::start("three-regions", |options| options);
     let (mut reader, mut other) = (tracking(&cluster, ""), Wire::open(&cluster.node(2).resp));
-    reader.expect(&[("CLIENT SETNAME cache", "+OK"), ("MGET 0 1 2 3", "*4")]);
+    reader.expect(&[("CLIENT SETNAME cache", "+OK")]);
+    assert_eq!(reader.insist(&["MGET", "0", "1", "2", "3"]), "*4");
     // A change of leader commits the log even during a stall. The reader must then be told.
     let is_closed = (0..4).map(|key| key.to_string()).any(|key| {
         fault(&cluster, &key);
