@@ -144,3 +144,6 @@ Jobs that need a silent shard now stand aside (`transaction/attempt/silence.rs`)
 only the jobs that need its shard. The test is `trades_that_need_a_silent_shard_make_no_others_time_out`.
 Such a job fails after 5 s, where it had 10. An attempt whose decision has gone to the silent shard still
 waits with all its jobs, since it may have committed. The load of 5,000 clients is still too much.
+
+The three tries have a cost where a commit takes longer than an election timeout, since all of them fail
+there. With every link 350 ms slower, an uncontended trade took 3.7 s, where it took 1.8, in one run each.

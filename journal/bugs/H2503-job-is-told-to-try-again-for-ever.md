@@ -1,4 +1,4 @@
-# H2503: a job that could never fit was told to try again
+# H2503: a job that could never fit was told to try again (open)
 
 ## How it showed
 
@@ -9,15 +9,12 @@ Each repeat held up its keys for as long again.
 
 Every job that met its deadline got `TRYAGAIN`.
 
-## The fix
+## What we tried
 
-One that has worked for nearly all of its timeout, with no gap of over a second, gets a final error that
-names the setting. Its `ONCE` token keeps that error, so no other send runs after it.
+A job that had worked for nearly all of its timeout, with no gap of over a second, got a final error. That
+[refused jobs that a fault had only slowed](W3000-slow-links-refuse-a-job-for-good.md), so we undid it. A
+final error would have to go by the job's size alone, and no size is too large on every network.
 
 ## The test
 
-`a_job_that_outlasts_its_timeout_is_refused_in_every_region`, and the scenario `job_ends_at_its_deadline`.
-
-## The cost
-
-A job that was slowed evenly by load gets the final error too, though it might fit later.
+The scenario `job_ends_at_its_deadline` shows the refusal.

@@ -5,7 +5,7 @@ use onetrip_commands::{Command, Executor, Moment, Once, Op, Reply};
 use onetrip_protocol::client::Failure;
 use onetrip_sim::dice::Dice;
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Notice, World};
+use onetrip_sim::world::{Notice, Slowness, World};
 
 /// The first two score a point, one of them across shards. The rest leave the board as it is.
 const REQUESTS: [&str; 5] = [
@@ -92,27 +92,34 @@ fn a_job_that_outlasts_its_timeout_is_refused_in_every_region() {
     wait(world, 5_000_000);
     world.submit(0, 0, command(&format!("RPUSH {{b}}log{}", " line".repeat(100))), 0);
     wait(world, 3_000_000);
-    let is_final = |result: &Result<Reply, Failure>| matches!(result, Ok(Reply::Error(why)) if why.starts_with("ERR so large a change"));
     for client in 0..3 {
         world.submit(client, 1, command("RENAME {b}log {b}old"), 0);
         let (_, result) = wait(world, 5_000_000).remove(0);
-        assert!(is_final(&result), "client {client}: {result:?}");
+        assert!(matches!(result, Err(Failure::TryAgain(_))), "client {client}: {result:?}");
     }
-    // One that has waited behind another has not had its time.
-    world.submit(0, 1, command("RENAME {b}log {b}old"), 0);
-    wait(world, 500_000);
-    world.submit(1, 1, command("COPY {b}log {b}copy"), 0);
-    assert!(matches!(wait(world, 5_000_000)[1].1, Err(Failure::TryAgain(_))));
+}
 
-    // A token keeps the error, though the list has become short enough meanwhile.
+#[test]
+fn a_job_that_slow_machines_have_held_up_runs_when_it_is_repeated() {
+    let (mut setup, mut executor) = (Setup::calm(3), Executor::default());
+    setup.prefer_jobs();
+    setup.replica.in_flight_bytes = 1;
+    let world = &mut World::new(&setup, Dice::new(0), &mut executor, false);
+    wait(world, 5_000_000);
+    world.submit(0, 0, command(&format!("RPUSH {{b}}log{}", " line".repeat(100))), 0);
+    wait(world, 3_000_000);
     let op = Op::parse(["RENAME", "{b}log", "{b}old"].map(Bytes::from).into()).unwrap();
     let once = Once { token: "token".into(), ttl_ms: 600_000 };
-    for _ in 0..2 {
+    let rename = |world: &mut World| {
         world.submit(0, 1, Command::single(&op, Some(&once), Moment::default()).unwrap(), 0);
-        assert!(is_final(&wait(world, 5_000_000)[0].1));
-        world.submit(0, 1, command("LTRIM {b}log 0 0;EXISTS {b}old"), 0);
-        assert_eq!(wait(world, 2_000_000)[0].1, Ok(Reply::Array(vec![Reply::OK, Reply::Int(0)])));
-    }
+        wait(world, 12_000_000).remove(0).1
+    };
+
+    (0..3).for_each(|it| world.slow_down(it, Slowness { sync_us: 150_000, ..Default::default() }));
+    let slowed = rename(world);
+    assert!(slowed.is_err(), "{slowed:?}");
+    world.heal();
+    assert_eq!(rename(world), Ok(Reply::OK));
 }
 
 #[test]

@@ -221,8 +221,6 @@ impl Block {
             }
             Ok(Reply::NilArray) if !self.watches.is_empty() => self.sends -= 1,
             Ok(Reply::Error(text)) if text.starts_with("TRYAGAIN") => self.sends -= 1,
-            // A job that has outlasted its timeout must have changed nothing either.
-            Ok(Reply::Error(text)) if text.starts_with("ERR so large a change") => self.sends -= 1,
             Ok(reply) => return Err(format!("was answered {reply:?}")),
             Err(Failure::TryAgain(_)) => self.sends -= 1,
             Err(Failure::Unknown(_)) => {}

@@ -71,7 +71,6 @@ impl Calls {
             let caller = Caller { gateway, stream: 1 };
             let ticket = self.recorder.send_unrecorded(world, command, caller);
             let expected = match &Vec::from_iter(words.by_ref())[..] {
-                ["ERR"] => Reply::error("ERR"),
                 [word] => word.parse().map_or(Reply::OK, Reply::Int),
                 items => Reply::Array(items.iter().map(Reply::bulk).collect()),
             };
@@ -156,11 +155,7 @@ impl Calls {
         self.recorder.record(world, ticket, result)?;
         if let (Some(expected), Ok(done)) = (self.expected.get(&ticket), result) {
             let (line, reply) = (&self.lines[ticket], Reply::decode(&done.reply));
-            let is_expected = match (&reply, expected) {
-                (Reply::Error(text), Reply::Error(code)) => text.starts_with(&**code),
-                _ => reply == *expected,
-            };
-            return match is_expected {
+            return match reply == *expected {
                 true => Ok(format!("{line} -> right")),
                 false => Err(Promise::Serializable.broken(format!("{line}, but gave {reply:?}"))),
             };

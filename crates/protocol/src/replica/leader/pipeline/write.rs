@@ -18,7 +18,7 @@ use crate::entry::Op;
 use crate::ids::{Index, RequestId};
 use crate::message::{Advice, Class, ClientBody, CommitRule, Position, Request, WriteResult};
 use crate::replica::leader::parked::{Blocker, Write};
-use crate::replica::leader::shard::{HomeSet, JOB_TOO_LARGE, Output, Shard, Tags, Written};
+use crate::replica::leader::shard::{HomeSet, Output, Shard, Tags, Written};
 use crate::replica::leader::tail::logged_reads;
 use crate::replica::leader::transactions::FollowUp;
 use crate::replica::references::Recorded;
@@ -81,20 +81,11 @@ impl Pipeline<'_, '_> {
     ) -> Result<Executed<'w>, Blocker> {
         let (request, command) = (&write.request, write.command());
         let is_cut_short = self.is_cut_short(write);
-        let is_late = request.deadline.is_overdue(self.core.deadline_clock(self.cx.now));
-        let is_overdue = is_late || write.refusal.is_some();
+        let is_overdue = write.refusal.is_some()
+            || request.deadline.is_overdue(self.core.deadline_clock(self.cx.now));
         let mut output = match is_cut_short {
-            // A final error goes to the ONCE token, so that no other send can run after it.
-            _ if write.refusal == Some(JOB_TOO_LARGE) && !is_late => {
-                let error = Reply::error(JOB_TOO_LARGE);
-                match command.refused_with(&error) {
-                    Some(refusal) => self.execute(&refusal, Some(request.id), mode)?,
-                    None => Output::reply_only(error.encode()),
-                }
-            }
             _ if is_overdue => {
-                let why =
-                    write.refusal.filter(|&it| it != JOB_TOO_LARGE).unwrap_or(deadline::REFUSAL);
+                let why = write.refusal.unwrap_or(deadline::REFUSAL);
                 Output::reply_only(Reply::error(format!("TRYAGAIN {why}")).encode())
             }
             true => Output::reply_only(logged_reads::cut_short()),

@@ -27,20 +27,12 @@ const REFUSAL_US: u64 = 500_000;
 const NO_ROOM: &str = "this shard's disks are nearly full, and so large a change needs room; \
                        remove 1000 members at a time, or free some space";
 
-/// The final answer to a write whose job has had all of its timeout. A repeat would fare no better.
-pub const JOB_TOO_LARGE: &str = "ERR so large a change does not fit in request_timeout_ms, and \
-                                 nothing was changed; raise that setting, or make it in parts";
-/// A job whose steps were once further apart than this was held up by a fault, and may yet fit.
-const LONGEST_GAP_US: u64 = 1_000_000;
-
 /// The one job that a shard has under way.
 pub struct RunningJob {
     pub job: Job,
     /// The write that it is for.
     pub writer: RequestId,
     pub step_at_us: u64,
-    /// The first and the last step of its latest run with no long gap.
-    steady_us: (u64, u64),
     /// The entries of its steps that are not committed, each with the step's size in bytes.
     uncommitted: VecDeque<(Index, usize)>,
 }
@@ -59,8 +51,7 @@ impl Shard {
             return Blocker::OtherJob;
         }
         let (step_at_us, uncommitted) = (cx.now.mono_us, VecDeque::new());
-        let steady_us = (step_at_us, step_at_us);
-        self.job = Some(Box::new(RunningJob { job, writer, step_at_us, steady_us, uncommitted }));
+        self.job = Some(Box::new(RunningJob { job, writer, step_at_us, uncommitted }));
         Blocker::OwnJob
     }
 
@@ -97,18 +88,11 @@ impl Shard {
             return;
         };
         let mut soon = core.deadline_clock(now);
-        let timeout_us = core.settings.request_timeout_us;
-        let refusal_us = REFUSAL_US.min(timeout_us / 4);
         if !running.job.is_done() {
-            soon.ms += refusal_us / 1000;
+            soon.ms += REFUSAL_US.min(core.settings.request_timeout_us / 4) / 1000;
         }
         if self.parked.deadline_of(running.writer).is_none_or(|it| it.is_overdue(soon)) {
-            // The write's way here and its deadline's margin take about as long as the refusal.
-            let worked_us = running.steady_us.1 - running.steady_us.0;
-            let is_in_vain =
-                worked_us + 2 * refusal_us >= timeout_us / 10 * 9 && !running.job.is_done();
-            let why = if is_in_vain { JOB_TOO_LARGE } else { crate::deadline::REFUSAL };
-            self.parked.note_refusal(running.writer, why);
+            self.parked.note_refusal(running.writer, crate::deadline::REFUSAL);
             return self.drop_job();
         }
         if cx.surroundings.full_disks.is_some() && !running.job.is_done() {
@@ -127,9 +111,6 @@ impl Shard {
         }
         // It is set aside meanwhile, since its own change of a header must not end it.
         let mut running = self.job.take().expect("it is due");
-        let (first_us, last_us) = running.steady_us;
-        let is_steady = now.mono_us <= last_us + LONGEST_GAP_US;
-        running.steady_us = (if is_steady { first_us } else { now.mono_us }, now.mono_us);
         cx.store.allow_disk_reads(true);
         let step = running.job.step(core.settings.bounds.job_step_cells, &self.tail.over(cx.store));
         if !step.effects.is_empty() {

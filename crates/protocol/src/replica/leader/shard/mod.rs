@@ -29,7 +29,6 @@ pub use self::flush::Flusher;
 use self::gate::Gatekeeper;
 use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
-pub use self::jobs::JOB_TOO_LARGE;
 use self::jobs::RunningJob;
 pub use self::lasting_locks::LastingLocks;
 use self::peeked::Peeked;
