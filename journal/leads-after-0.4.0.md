@@ -12,6 +12,8 @@ suspected, and where the checks of the fixes fall short.
   meanwhile.
 - A block's messages are all matched against the patterns in one turn, which costly patterns could
   make last for seconds.
+- A node whose subscribers take over a minute for a megabyte of another's messages may have that line
+  closed as stalled, and lose the rest. Two tries through the lab's proxies lost nothing.
 - With a timeout over 15 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
 - `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over
   the same client's next one.

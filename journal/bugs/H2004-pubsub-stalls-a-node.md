@@ -26,5 +26,4 @@ The two tests in `crates/lab/tests/clients/fan_out.rs`.
 
 ## The cost
 
-During such a burst, the node's other messages and its `UNSUBSCRIBE`s wait behind it, and so can
-pops that share a line with it.
+During such a burst, the node's other messages and its `UNSUBSCRIBE`s wait behind it.

@@ -64,8 +64,14 @@ impl Node {
         if let Some(line) = dialed.get(&peer).filter(|line| !line.is_closed()) {
             return line.clone();
         }
-        let line = Line::new(peer);
+        let line = self.dial(peer);
         dialed.insert(peer, line.clone());
+        line
+    }
+
+    /// A new line to `peer`, which nobody else uses.
+    pub fn dial(&self, peer: NodeId) -> Arc<Line> {
+        let line = Line::new(peer);
         _ = self.dialer.send(line.clone());
         line
     }

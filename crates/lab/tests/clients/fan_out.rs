@@ -2,6 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::mpsc::{self, TryRecvError};
+use std::thread;
 use std::time::Duration;
 
 use onetrip_lab::resp::encode;
@@ -52,6 +54,65 @@ fn a_block_of_messages_reaches_many_subscribers_within_the_memory_budget() {
     assert!(latecomer.read().unwrap().items[2].text.contains("late"));
     let peak_mb = process_counter(&cluster, "status", "VmHWM") >> 10;
     assert!(peak_mb < 256, "the node took {peak_mb} MB");
+}
+
+/// Many connections that each get every message of the channel `n` four times. They read until what
+/// this returns is dropped.
+fn crowd_at(address: &str) -> mpsc::Sender<()> {
+    let mut sockets = Vec::from_iter((0..SUBSCRIBERS).map(|_| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.write_all(b"PSUBSCRIBE n n* *n\r\nSUBSCRIBE n\r\n").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    }));
+    let ((stay, staying), mut buffer) = (mpsc::channel(), vec![0; 1 << 20]);
+    thread::spawn(move || {
+        while staying.try_recv() == Err(TryRecvError::Empty) {
+            sockets.iter_mut().for_each(|socket| _ = socket.read(&mut buffer));
+            thread::sleep(Duration::from_millis(5));
+        }
+    });
+    stay
+}
+
+#[test]
+fn a_burst_from_another_node_holds_up_no_pop() {
+    let (cluster, _crowd, [mut here, mut there]) = behind_a_burst();
+    let mut flood = Wire::open(&cluster.node(1).resp);
+    thread::spawn(move || while flood.write(&b"PUBLISH n x\r\n".repeat(MESSAGES)).is_ok() {});
+    here.write(b"BLPOP jobs 0\r\n").unwrap();
+    thread::sleep(Duration::from_secs(1));
+    there.insist(&["RPUSH", "jobs", "one"]);
+    assert_eq!(here.read().expect("the pop is served").items[1].text, "$one");
+}
+
+#[test]
+fn a_subscriber_that_leaves_gets_its_messages_from_behind_a_burst() {
+    let (_cluster, crowd, [mut here, mut there]) = behind_a_burst();
+    there.expect(&[("PUBLISH quiet hello", ":1")]);
+    here.write(b"UNSUBSCRIBE\r\n").unwrap();
+    // This is longer than a node waits for a peer that does not answer.
+    thread::sleep(Duration::from_secs(4));
+    drop(crowd);
+    for kind in ["$message", "$unsubscribe"] {
+        assert_eq!(here.read().unwrap().items[0].text, kind);
+    }
+}
+
+/// The first node's subscribers are far behind with messages from the second, which leads. There is
+/// a connection to each, and the first has subscribed to `quiet`.
+fn behind_a_burst() -> (Cluster, mpsc::Sender<()>, [Wire; 2]) {
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("shards", 1).set("leader_regions", "us-west").set("request_timeout_ms", 50_000)
+    });
+    let [mut here, mut there] = [0, 1].map(|node| Wire::open(&cluster.node(node).resp));
+    here.insist(&["GET", "anything"]);
+    there.until(&["ONETRIP", "STATUS"], |status| status.contains(r#""leader":"us-west-1""#));
+    here.pipeline(&["HELLO 3", "SUBSCRIBE quiet"]);
+    let crowd = crowd_at(&cluster.node(0).resp);
+    there.until(&["PUBLISH", "n", "x"], |count| count == format!(":{}", 4 * SUBSCRIBERS));
+    there.pipeline(&vec!["PUBLISH n x"; 4 * MESSAGES]);
+    (cluster, crowd, [here, there])
 }
 
 #[test]

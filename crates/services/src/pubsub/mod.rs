@@ -4,7 +4,8 @@
 //! answer at once, and sends the message straight to each node that wants it.
 //!
 //! One line carries all its messages to that node, and so keeps them in order. One that a new line
-//! overtakes is dropped.
+//! overtakes is dropped. No other service shares that line, since it is not read while the
+//! subscribers are far behind.
 
 mod audiences;
 mod backlog;
@@ -51,7 +52,10 @@ struct State {
     informed: BTreeMap<NodeId, Informed>,
     /// Zero until this node first has a subscriber.
     last_sync: u64,
-    syncs: VecDeque<Sync>,
+    joins: VecDeque<Sync>,
+    leaves: VecDeque<Sync>,
+    /// When the backlog was last seen to be so long that lines may not be read.
+    behind_at: Option<Instant>,
     last_published: u64,
     /// By origin, its boot id and the number of its last envelope that was delivered here.
     last_delivered: BTreeMap<NodeId, (u64, u64)>,
@@ -70,7 +74,6 @@ struct Informed {
 struct Sync {
     number: u64,
     since: Instant,
-    to: Membership,
     then: Box<dyn FnOnce() + Send>,
 }
 
@@ -119,7 +122,8 @@ impl PubSub {
         topics.iter().for_each(|topic| state.set_member(topic, mailbox, to));
         state.last_sync += 1;
         let number = state.last_sync;
-        state.syncs.push_back(Sync { number, since: Instant::now(), to, then });
+        let syncs = if matches!(to, Membership::In) { &mut state.joins } else { &mut state.leaves };
+        syncs.push_back(Sync { number, since: Instant::now(), then });
         state.tell_all(&Message::Sync(number));
         self.inform_peers(state);
         self.confirm(state);
@@ -229,7 +233,7 @@ impl PubSub {
             if peer == self.node.identity.node || state.informed.contains_key(&peer) {
                 continue;
             }
-            let (line, untold) = (self.node.line_to(peer), Vec::from_iter(state.audiences.own()));
+            let (line, untold) = (self.node.dial(peer), Vec::from_iter(state.audiences.own()));
             if untold.is_empty() {
                 line.send(&Message::Sync(state.last_sync));
             }
@@ -250,14 +254,19 @@ impl PubSub {
     fn confirm(&self, state: &mut State) {
         let up = self.node.host.nodes_up();
         let synced = up.iter().filter_map(|node| Some(state.informed.get(node)?.synced)).min();
-        let is_due = |sync: &mut Sync| {
-            synced.is_none_or(|synced| sync.number <= synced) || sync.since.elapsed() > LONGEST_SYNC
+        let is_due = |sync: &Sync, behind_at: Option<Instant>| {
+            let since = behind_at.map_or(sync.since, |at| at.max(sync.since));
+            synced.is_none_or(|synced| sync.number <= synced) || since.elapsed() > LONGEST_SYNC
         };
-        while let Some(sync) = state.syncs.pop_front_if(is_due) {
-            match sync.to {
-                Membership::In => (sync.then)(),
-                _ => state.backlog.push_call(sync.then),
-            }
+        while let Some(join) = state.joins.pop_front_if(|join| is_due(join, None)) {
+            (join.then)();
+        }
+        // A line that is not being read may have messages that have counted those who are leaving.
+        if state.backlog.wait_for_room().is_some() {
+            state.behind_at = Some(Instant::now());
+        }
+        while let Some(leave) = state.leaves.pop_front_if(|leave| is_due(leave, state.behind_at)) {
+            state.backlog.push_call(leave.then);
         }
         self.hand_out(state);
     }
