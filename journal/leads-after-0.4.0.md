@@ -39,6 +39,8 @@ Second readers found that these are not as strict as before.
 
 - `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
   forms now, so it could use the default again.
+- `assert_served` in `queues.rs` runs a wrong race again if it took 1.5 s. A command that is held for
+  3 s in vain always takes that long, so such a bug is noticed only if it shows five times running.
 
 ## Tests that are missing
 

@@ -30,3 +30,7 @@ takes up to 3 s if a waiter's node is silent.
 A new pop across shards now joins the line, where it used to take an element that was on offer. With
 90 workers in three regions that waited for three keys, the median time from push to worker rose from
 0.4 s to 1 s, on a crowded machine.
+
+With 60 workers on five keys, beside pushes and moves across shards, a quarter of the pops were
+answered over 2 s after their timeouts, and one 7.7 s after. Before this and the other fixes of
+turns, under 1% were, and twice as many jobs went through.
