@@ -273,7 +273,7 @@ pub struct Heartbeat {
     /// From its region to each; zero if unknown.
     pub(super) rtts_us: Vec<u32>,
     /// The shards that it is a voter of, or was when it last ran. Only for receivers that are in
-    /// its region, or are starting or stopping.
+    /// its region, or are starting, stopping or otherwise not fit.
     pub(super) voter_of: Vec<ShardId>,
     /// How far it knows the other nodes' logs to have got. A receiver that is starting is told of
     /// all of them, and any other of a few at a time.

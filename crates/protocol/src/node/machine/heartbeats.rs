@@ -184,10 +184,9 @@ impl Node {
         }
         let peer = self.peers.get(&to);
         let is_needed = |formed: &&Formed| self.may_need(now_us, to, &formed.map);
-        let starts_or_stops = |peer: &Peer| {
-            peer.phase == Phase::Checking || peer.health.condition == Condition::Leaving
-        };
-        let wants_voters = self.is_neighbour(to) || peer.is_some_and(starts_or_stops);
+        let is_unsettled =
+            |peer: &Peer| peer.phase == Phase::Checking || peer.health.condition != Condition::Fit;
+        let wants_voters = self.is_neighbour(to) || peer.is_some_and(is_unsettled);
         let heartbeat = Heartbeat {
             from: self.settings.id,
             region: self.settings.region,

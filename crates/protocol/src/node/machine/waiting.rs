@@ -124,7 +124,11 @@ impl Node {
         };
         let is_up = |id: &&ReplicaId| self.is_up(id.node(), now_us) && !is_emptied(id);
         let leaderless = holdings.iter().filter(|it| it.is_voter && !it.has_leader);
-        let emptied = leaderless.map(|it| it.voters.iter().filter(is_emptied));
+        // Our log may have missed that a node has been rebuilt.
+        let votes_again = |id: &ReplicaId, shard| self.peers[&id.node()].voter_of.contains(&shard);
+        let emptied = leaderless.map(|it| {
+            it.voters.iter().filter(move |id| is_emptied(id) && !votes_again(id, it.shard))
+        });
         let emptied = emptied.filter(|ids| ids.clone().count() >= majority(self.regions()));
         let emptied = emptied.flatten().map(|id| id.node()).collect();
         let mut awaited = Vec::new();

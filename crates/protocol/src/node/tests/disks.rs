@@ -256,3 +256,22 @@ fn a_stop_waits_for_a_fence_though_the_missing_voters_neighbour_runs() {
     world.run_ms(500);
     assert!(world.node(stopping).may_stop(world.now_us));
 }
+
+#[test]
+fn a_node_that_missed_the_rebuilds_does_not_say_that_a_majority_is_lost() {
+    let mut world = World::running(5, 1, 1);
+    let voters = world.bootstrapped.iter().filter(|(shard, _)| *shard == 0).map(|&(_, id)| id);
+    let holding = Holding { is_voter: true, is_doubted: true, ..Holding::default() };
+    world.hosts[4].disk.holdings[0] = Holding { voters: voters.collect(), ..holding };
+    (0..3).for_each(|id| world.restart_with(id, Disk::default()));
+    let advises_a_restore = |world: &mut World| {
+        world.start(4);
+        world.run_ms(2000);
+        world.node(4).waiting_for(world.now_us).unwrap().contains("restore a backup")
+    };
+    assert!(advises_a_restore(&mut world));
+    for host in &mut world.hosts[..3] {
+        host.disk.holdings = vec![Holding { is_voter: true, ..Holding::default() }];
+    }
+    assert!(!advises_a_restore(&mut world));
+}
