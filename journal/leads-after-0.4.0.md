@@ -23,7 +23,10 @@ suspected, and where the checks of the fixes fall short.
   folder has it, and does not check for a shard that the store has lost.
 - Beside a closed tag, `backup --follow` tries again at once, and pauses the leaders each time.
   Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
-- The Rust client's `PUBLISH` may overtake its pipeline's writes.
+- The Rust client's `PUBLISH` may overtake its pipeline's writes, and a job's refusal for want of room
+  may reach that client as a final error.
+- A `BLMOVE` in a block skips the check for room. With elements of 900 kB and 15 MiB free, a cluster
+  stalled until it was given room. A node with much memory and 152 MB free refused a restore of 1 MB.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
 - Not tried: `--lost` beside 0.4.0.
 
@@ -37,6 +40,8 @@ suspected, and where the checks of the fixes fall short.
 
 Second readers found that these are not as strict as before.
 
+- `a_full_shard_stores_no_script` checks its refusals only on disks that are running out, and no
+  longer on those that are merely nearly full.
 - `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
   forms now, so it could use the default again.
 - `assert_served` in `queues.rs` runs a wrong race again if it took 1.5 s. A command that is held for
