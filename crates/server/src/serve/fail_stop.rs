@@ -15,6 +15,7 @@ use onetrip_storage::StorageError;
 use parking_lot::Mutex;
 
 use super::folder::DataFolder;
+use super::shutdown::SMALL_STACK_BYTES;
 
 const SIGNALS_TO_STOP: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
 
@@ -106,7 +107,8 @@ struct Restarter(mpsc::Sender<()>);
 impl Restarter {
     fn start(mut command: Command) -> std::io::Result<Restarter> {
         let (ask, asked) = mpsc::channel();
-        std::thread::Builder::new().name("restarter".into()).spawn(move || {
+        let thread = std::thread::Builder::new().name("restarter".into());
+        thread.stack_size(SMALL_STACK_BYTES).spawn(move || {
             if asked.recv().is_ok() {
                 let error = start_again(&mut command);
                 exit_with(format_args!("cannot restart by itself ({error}); start this node again"))

@@ -25,9 +25,9 @@ const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
 const CONSENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Nor may its last writes, once one has taken this long.
 const HUNG_AFTER: Duration = Duration::from_secs(20);
-/// The thread needs little. And with a size of its own it starts whatever `RUST_MIN_STACK` says, by
-/// which a test makes the disk's first thread fail.
-const SIGNALS_STACK_BYTES: usize = 1 << 20;
+/// For a thread that only waits. With a size of its own it starts whatever `RUST_MIN_STACK` says,
+/// by which a test makes the disk's first thread fail.
+pub const SMALL_STACK_BYTES: usize = 1 << 20;
 
 /// It has a thread of its own, since the main one waits for the disk as it opens and closes it.
 pub fn end_at_second_signal() -> std::io::Result<()> {
@@ -43,7 +43,7 @@ pub fn end_at_second_signal() -> std::io::Result<()> {
         exit_now(0)
     };
     let thread = std::thread::Builder::new().name("signals".into());
-    thread.stack_size(SIGNALS_STACK_BYTES).spawn(move || runtime.block_on(wait))?;
+    thread.stack_size(SMALL_STACK_BYTES).spawn(move || runtime.block_on(wait))?;
     Ok(())
 }
 

@@ -139,21 +139,21 @@ fn serves(shards: &Shards) -> bool {
     shards.statuses().iter().any(|replica| replica.status.serving)
 }
 
-/// By telling all that the other two are leaving.
+/// By telling all that the other two are leaving. Not while nobody leads, since a majority that is
+/// leaving elects nobody.
 fn hand_off(nodes: &[Arc<Shards>; 3], to: NodeId) {
-    for shards in nodes {
-        let mut health = Health::default();
-        (0..3)
-            .filter(|&node| node != to)
-            .for_each(|node| health.set_condition(node, Condition::Leaving));
-        shards.set_surroundings(
-            Geography::default(),
-            vec![vec![0, 1, 2]],
-            [].into(),
-            Arc::new(health),
-        );
-    }
-    eventually(|| (0..).zip(nodes).all(|(node, shards)| serves(shards) == (node == to)));
+    eventually(|| {
+        let is_led = nodes.iter().flat_map(|it| it.statuses()).any(|it| it.status.is_leader);
+        for shards in nodes {
+            let mut health = Health::default();
+            (0..3)
+                .filter(|&node| is_led && node != to)
+                .for_each(|node| health.set_condition(node, Condition::Leaving));
+            let owners = vec![vec![0, 1, 2]];
+            shards.set_surroundings(Geography::default(), owners, [].into(), Arc::new(health));
+        }
+        (0..).zip(nodes).all(|(node, shards)| serves(shards) == (node == to))
+    });
 }
 
 fn eventually(mut holds: impl FnMut() -> bool) {
