@@ -8,6 +8,7 @@ use onetrip_transport::Access;
 use super::batch::{SKIPPED, not_begun};
 use super::block::{Block, Missing, Watches, as_late};
 use super::state::{Handled, Session, too_large};
+use super::verbs::Role;
 use crate::libraries::LibrariesCopy;
 use crate::replies::Purpose;
 
@@ -91,6 +92,10 @@ impl Session {
         let counts = self.batch.is_some() && once.is_none() && self.is_under_0_5();
         let counted = Vec::from_iter((0..ops.len()).filter(|&at| counts && ops[at].publishes()));
         let purpose = if counted.is_empty() { Purpose::Answer } else { Purpose::Counted(counted) };
+        // The verbs inside a block take no role, but a cache must know of the ONCE.
+        if let Some(batch) = self.batch.as_mut().filter(|_| once.is_some()) {
+            batch.role = Role::Data;
+        }
         let once = once.or(self.enter_block(&ops, &mut watches));
         let request = match supplied {
             Ok(()) => self.block_of(&ops, &watches.marked, once.as_ref())?,

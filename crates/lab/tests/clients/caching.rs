@@ -195,6 +195,15 @@ fn a_read_that_is_answered_from_its_token_is_invalidated() {
 }
 
 #[test]
+fn a_block_under_once_in_a_new_batch_is_invalidated() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut reader = tracking(&cluster, "");
+    reader.write(b"BATCH b 3\r\nMULTI\r\nGET a\r\nONCE t EXEC\r\n").unwrap();
+    while reader.read().unwrap().text != "*1" {}
+    assert_eq!(invalidated(&reader.read().expect("a token's reply could stay cached")), "a");
+}
+
+#[test]
 fn prefixes_that_connections_share_count_once() {
     let cluster = Cluster::start("three-regions", |options| options);
     let prefixes = String::from_iter((0..256).map(|number| format!(" PREFIX {number}:")));
