@@ -53,10 +53,3 @@ Second readers found that these are not as strict as before.
 - D1409, O1432, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.
 - The experiment `upgrade` sends no batches, functions or pops. Outside tests did.
-
-## Pops through the packages that outstay their timeouts
-
-With `request_timeout_ms = 3000` and `local_reads = two-clocks`, broken connections and node faults,
-some pops with timeouts of at most 12 s had not returned after 90 s. That happened in both runs with
-those settings, and in none of three with the defaults. In one, two jobs were missing once those
-callers had been killed. The cause is not known.

@@ -38,7 +38,7 @@ pub const HONOURED_US: u64 = 1_000_000;
 /// No lease is granted while a write has waited for longer than this to be committed.
 pub(crate) const LONGEST_LAG_US: u64 = 600_000;
 /// So a holder may go on reading for this long without a write that the leader has run.
-const LONGEST_UNSEEN_US: u64 = LONGEST_LAG_US + HONOURED_US;
+pub(crate) const LONGEST_UNSEEN_US: u64 = LONGEST_LAG_US + HONOURED_US;
 /// With a shorter timeout, too little of it would be left before [`unseen_until`].
 pub const LEAST_REQUEST_TIMEOUT_US: u64 = 3_000_000;
 /// The longest that a holder keeps a read waiting for a write or for its disk.

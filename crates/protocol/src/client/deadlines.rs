@@ -14,7 +14,7 @@ use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
 
 /// Longer than a one-way trip between two regions.
-const LONGEST_MARGIN_US: u64 = 250_000;
+pub const LONGEST_MARGIN_US: u64 = 250_000;
 
 /// One write's deadline, by our clock and by the leader's.
 pub struct WriteDeadline {

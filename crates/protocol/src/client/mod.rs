@@ -56,6 +56,7 @@ use self::admission::Admission;
 pub use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;
+pub(crate) use self::deadlines::LONGEST_MARGIN_US;
 use self::deadlines::WriteDeadline;
 use self::encoder::Encoder;
 use self::following::Footprint;

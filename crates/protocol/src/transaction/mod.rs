@@ -344,8 +344,9 @@ impl<T> Coordinator<T> {
 
     fn finish(&mut self, cx: &mut Context<T>, id: JobId, result: Result<Completion, Failure>) {
         self.queue.wake_neighbours(id, &mut self.woken);
+        let usable_us = self.usable_us(id);
         let Job { command, born, open_checks, token, .. } = self.queue.remove(id);
-        if cx.now.mono_us >= born.mono_us + self.settings.give_up_after_us {
+        if cx.now.mono_us >= born.mono_us + usable_us {
             self.too_long_until_us = cx.now.mono_us + self.settings.give_up_after_us;
         }
         // The answer to an open check would be taken for the repeat's.

@@ -18,8 +18,9 @@ use onetrip_commands::{Key, Placement};
 use super::attempt::Attempt;
 use super::queue::{Job, JobId};
 use super::{Context, Coordinator, NO_KEYS_IN_TIME, Serial, stamp};
-use crate::client::{Failure, is_readers};
-use crate::ids::ShardId;
+use crate::client::{Failure, LONGEST_MARGIN_US, is_readers};
+use crate::ids::{Now, ShardId};
+use crate::lease::{LEAST_REQUEST_TIMEOUT_US, LONGEST_UNSEEN_US};
 use crate::line::Line;
 use crate::sabotage::{Break, broken};
 use crate::version::Version;
@@ -108,6 +109,9 @@ impl<T> Coordinator<T> {
             }
             return;
         }
+        if self.is_too_late(cx, id) {
+            return self.finish(cx, id, Err(Failure::OVERDUE));
+        }
         if self.would_spoil_its_attempt(cx, id) {
             return self.finish(cx, id, Err(Failure::TryAgain(NO_KEYS_IN_TIME)));
         }
@@ -146,13 +150,32 @@ impl<T> Coordinator<T> {
         self.begin(cx, batch.serial, attempt);
     }
 
+    /// How long before a write's deadline a leader [stops running it](crate::lease::unseen_until).
+    fn lead_for_leases_us(&self, id: JobId) -> u64 {
+        let applies = self.settings.tries_local_reads()
+            && self.settings.give_up_after_us >= LEAST_REQUEST_TIMEOUT_US
+            && !self.queue[id].command.read_only;
+        if applies { LONGEST_UNSEEN_US + LONGEST_MARGIN_US } else { 0 }
+    }
+
+    /// The part of its timeout in which the job can run.
+    pub(super) fn usable_us(&self, id: JobId) -> u64 {
+        self.settings.give_up_after_us - self.lead_for_leases_us(id)
+    }
+
+    /// Whether its decision would be refused, so that an attempt would only keep others waiting.
+    fn is_too_late(&self, cx: &Context<T>, id: JobId) -> bool {
+        let mono_us = cx.now.mono_us + self.lead_for_leases_us(id);
+        self.queue[id].is_overdue(Now { mono_us, ..cx.now })
+    }
+
     /// An attempt ends when any of its jobs times out. In a queue that is longer than the timeout,
     /// the oldest jobs are always about to. So they fail early, and their repeats
     /// [take their places](super::places) with time to spare.
     fn would_spoil_its_attempt(&self, cx: &Context<T>, id: JobId) -> bool {
         let job = &self.queue[id];
         cx.now.mono_us < self.too_long_until_us
-            && cx.now.mono_us >= job.arrived_us + self.settings.give_up_after_us / 5 * 3
+            && cx.now.mono_us >= job.arrived_us + self.usable_us(id) / 5 * 3
             && job.command.keys.iter().any(|key| self.hot_keys.is_contended(key))
     }
 
@@ -342,7 +365,7 @@ impl<T> Coordinator<T> {
         (can_run(&job.command)
             || is_watch(&job.command) && self.settings.version.has(Version::V0_5))
             && is_flush(id) == is_flush(batch.first)
-            && !job.is_overdue(cx.now)
+            && !self.is_too_late(cx, id)
             && !self.stands_aside(id)
             && job.unstamped_since_us.is_none()
             && job.command.keys.iter().all(is_available)

@@ -215,9 +215,10 @@ impl Leader {
         }
         self.shard.views.update_client(core, cx, request.id.session.client, execute.view);
         // Its client may only have misjudged our clock. It will send the write again, with a later
-        // deadline or to give it up.
+        // deadline or to give it up. A step that is late only for leases would hold its locks.
         if request.deadline != Deadline::Passed
             && request.deadline.is_overdue(core.deadline_clock(cx.now))
+            && (request.deadline.is_overdue(core.clock(cx.now)) || !Step::is_step(&request.command))
             && self.shard.tail.state().is_new(request.id)
         {
             return self.shard.views.tell(core, cx, request.id.session.client);

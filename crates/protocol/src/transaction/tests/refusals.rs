@@ -40,3 +40,20 @@ fn a_refused_lock_gets_no_release_whichever_refusal_comes_first() {
 fn a_lock_that_was_sent_is_released_when_its_decision_is_refused() {
     assert_eq!(releases_after(&[DECISION]), 1);
 }
+
+#[test]
+fn a_job_that_is_too_late_for_leases_locks_nothing() {
+    use crate::settings::LocalReads::{Off, TwoClocks};
+
+    for (local_reads, left_us, starts) in
+        [(Off, 1_700_000, true), (TwoClocks, 1_700_000, false), (TwoClocks, 2_000_000, true)]
+    {
+        let settings = ClientSettings { local_reads, ..ClientSettings::default() };
+        let now = Now { mono_us: settings.give_up_after_us - left_us, ..Now::default() };
+        let (mut coordinator, mut wire) = (Coordinator::new(0, SHARDS, settings), Wire::default());
+        let command = Command::parse(&["DEL", "a", "b"], Moment::default()).unwrap();
+        coordinator.submit_sent_at(now, (0, 0, now.mono_us + left_us), 0, command, 0, &mut wire);
+        wire.answer_checks(now, &mut coordinator);
+        assert_eq!((!wire.sent.is_empty(), wire.finished.is_empty()), (starts, starts));
+    }
+}
