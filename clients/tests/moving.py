@@ -120,8 +120,8 @@ class Moving(unittest.TestCase):
         self.old.hset("wordy", mapping={f"{number:4000}": 1 for number in range(1600)})
         self.old.function_load(library("shop", 10) + " " * 600_000)
         self.node_port = None
-        functions, names = self.compare()
-        self.assertEqual(("functions" in functions, "wordy" in names), (True, True))
+        shop, functions, names = self.compare()
+        self.assertEqual(("shop" in shop, "functions" in functions, "wordy" in names), (True, True, True))
 
     def test_the_way_back_has_what_was_written_since_the_switch(self):
         end_ms = int(time.time() + 3600) * 1000

@@ -10,7 +10,7 @@ use std::time::Duration;
 use onetrip_lab::{Fault, NodeState, process};
 use rand::prelude::*;
 
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, is_unsettled};
 
 #[test]
 fn bad_commands_get_errors_and_change_nothing() {
@@ -40,7 +40,8 @@ fn bad_commands_get_errors_and_change_nothing() {
         (&["EVAL", "this is not Lua", "0"], "script"),
     ];
     for (number, (command, complaint)) in cases.into_iter().enumerate() {
-        let reply = client.call(command).unwrap();
+        let reply =
+            eventually("it is judged", || client.call(command).ok().filter(|it| !is_unsettled(it)));
         assert!(
             reply.is_error("") && reply.to_string().to_lowercase().contains(complaint),
             "case {number}: {reply}"

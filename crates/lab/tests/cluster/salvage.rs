@@ -17,6 +17,13 @@ pub fn salvage(cluster: &TestCluster, to: &str, nodes: &[&str]) -> Result<String
     outcome(command.args(["salvage", "--to", to]).args(nodes).current_dir(cluster.dir()))
 }
 
+fn restore_what_is_left(cluster: &TestCluster) -> TestCluster {
+    let (restored, file) = (TestCluster::on("single-node"), cluster.dir().join("left"));
+    let node = &restored.names()[0];
+    outcome(&mut restored.tool(&[node], &["restore", "--from", file.to_str().unwrap()])).unwrap();
+    restored
+}
+
 fn contents(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
     let inside = path.read_dir().into_iter().flatten().flat_map(|it| contents(&it.unwrap().path()));
     let own = (path.metadata().unwrap().modified().unwrap(), fs::read(path).unwrap_or_default());
@@ -46,9 +53,8 @@ fn a_minority_gives_its_log_and_the_writes_that_only_its_witnesses_hold() {
     assert!(salvage(&cluster, "other", &["asia-1/log"]).unwrap_err().contains("no node file"));
     assert!(!cluster.dir().join("other.partial").exists());
 
-    let (restored, file) = (TestCluster::on("single-node"), cluster.dir().join("left"));
+    let restored = restore_what_is_left(&cluster);
     let node = &restored.names()[0];
-    outcome(&mut restored.tool(&[node], &["restore", "--from", file.to_str().unwrap()])).unwrap();
     assert_eq!(pipeline(&restored, node, (0..32).map(pay)), replies);
     let wallets = pipeline(&restored, node, (0..8).map(|at| words(&format!("GET {{p{at}}}:gold"))));
     assert!(wallets.iter().all(|wallet| wallet.int() == Some(40)), "{wallets:?}");
@@ -70,9 +76,8 @@ fn a_write_that_more_witnesses_hold_stays_behind_an_earlier_one_of_its_client() 
     cluster.apply(Fault::kill(cluster.names()));
     salvage(&cluster, "left", &["us-west-1", "asia-1", "sa-1"]).unwrap();
 
-    let (restored, file) = (TestCluster::on("single-node"), cluster.dir().join("left"));
+    let restored = restore_what_is_left(&cluster);
     let node = &restored.names()[0];
-    outcome(&mut restored.tool(&[node], &["restore", "--from", file.to_str().unwrap()])).unwrap();
     assert_eq!(restored.insist(node, &["GET", "wallet"]).int(), Some(2));
 }
 
@@ -108,7 +113,17 @@ fn keys_on_which_two_witnesses_hold_rival_writes_are_named() {
     cluster.assert_silent("asia-1", "other");
     cluster.apply(Fault::kill(cluster.names()));
     let report = salvage(&cluster, "left", &["us-west-1", "asia-1"]).unwrap();
-    assert!(report.lines().any(|line| line.trim() == "sword"), "{report}");
+    if !report.lines().any(|line| line.trim() == "sword") {
+        // A slow leader may have handed off to us-west, whose log then tells which write came
+        // first.
+        let log = fs::read_to_string(cluster.node("us-west-1").log).unwrap();
+        assert!(log.contains("fast path open"), "{report}");
+        let restored = restore_what_is_left(&cluster);
+        assert_eq!(
+            restored.insist(&restored.names()[0], &["GET", "sword"]).bytes().unwrap(),
+            b"ana"
+        );
+    }
 }
 
 #[test]
