@@ -368,7 +368,7 @@ cores, three runs of the tests of caching then failed in their setup, which got 
 reaches, so any change of the protocol could fail it. If its 500 schedules miss those two, it now runs
 more until they are reached.
 
-## Two more on a crowded machine
+## Three more on a crowded machine
 
 `keys_on_which_two_witnesses_hold_rival_writes_are_named` failed twice. Both times us-east was slow and
 the shard was handed to us-west, whose own log then had the acknowledged write, so nothing was in doubt.
@@ -377,3 +377,6 @@ In that case alone, the test now requires that the salvage has the acknowledged 
 `bad_commands_get_errors_and_change_nothing` got `UNKNOWN` for its greedy script, at a load average of
 over 400. The node's log says that it was stalled, but not whether by its disk or by that script. The
 test now repeats a command that gets `TRYAGAIN` or `UNKNOWN`, and requires the same errors.
+
+`a_bad_sector_is_damage_but_a_disk_that_fails_everywhere_keeps_its_data` gave every table a bad sector.
+A slow run had two tables, which the node rightly took for a failing disk. It now spoils one.

@@ -297,7 +297,9 @@ fn a_bad_sector_is_damage_but_a_disk_that_fails_everywhere_keeps_its_data() {
     eventually("it stops", || (cluster.node("eu-1").state == NodeState::Exited).then_some(()));
     assert!(!disks::take_set_aside(&data));
 
-    spoil(".sst");
+    let mut files = fs::read_dir(data.join("store")).unwrap().map(|it| it.unwrap().path());
+    let table = files.find(|file| file.extension() == Some("sst".as_ref())).unwrap();
+    spoil(table.to_str().unwrap());
     cluster.apply(Fault::start(["eu-1"]));
     cluster.assert_settles();
     assert!(disks::take_set_aside(&data));
