@@ -30,6 +30,16 @@ suspected, and where the checks of the fixes fall short.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
 - Not tried: `--lost` beside 0.4.0.
 
+## Shown, and not yet in the known issues
+
+- With `local_reads` and a timeout of 3 s, a script across shards that follows six fields is always
+  refused since the fix of H3021. `docs/local-reads.md` gives 1.6 s where a trade loses 1.85 s or more.
+- Each unknown `ONCE token EVALSHA` in a batch's first send takes a round trip, so a hundred time out.
+- A removed node accepts a revoked password, and answers `PUBSUB CHANNELS`.
+- A leaving subscriber can miss counted messages from a node of 0.4.0.
+- `PROMISES.md` says that the fence takes about a second. If each new leader dies during its replay, it
+  never comes, and the shard waits for the first dead region.
+
 ## What 0.4.0 did, and this release does not
 
 - The tools of 0.4.0 cannot read a finalized cluster's status, since it names the version 0.5.
@@ -40,6 +50,12 @@ suspected, and where the checks of the fixes fall short.
 
 Second readers found that these are not as strict as before.
 
+- `assert_served` runs a slow race again, so a command that is held in vain must show five times.
+- The writer of `readers_who_fill_a_shards_queue_have_no_writer_refused` now passes by its user's
+  eighth alone, so that test no longer shows that readers do not count against writers.
+- The test of D2801 has a timeout of 60 s, and the test of slow jobs has lost its queued job.
+- The further schedules of the test of rare paths can satisfy any counter, and not just the two.
+- `a_command_that_was_held_for_the_date_gets_no_second_timeout` now supplies its own deadline.
 - `a_full_shard_stores_no_script` checks its refusals only on disks that are running out, and no
   longer on those that are merely nearly full.
 - `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
