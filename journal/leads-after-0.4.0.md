@@ -50,6 +50,10 @@ suspected, and where the checks of the fixes fall short.
 
 Second readers found that these are not as strict as before.
 
+- `bad_commands_get_errors_and_change_nothing` repeats after `TRYAGAIN`, `UNKNOWN` and errors of its
+  socket, so a script that stalls the node would pass. The cause of its one failure is still unknown.
+- `keys_on_which_two_witnesses_hold_rival_writes_are_named` excuses an unnamed key if us-west has ever
+  led. It should look only at the time of the stall.
 - `assert_served` runs a slow race again, so a command that is held in vain must show five times.
 - The writer of `readers_who_fill_a_shards_queue_have_no_writer_refused` now passes by its user's
   eighth alone, so that test no longer shows that readers do not count against writers.
