@@ -295,3 +295,5 @@ One line each: what went wrong, what found it, and its regression test.
   Two drafts of that exemption left the room full for ever, and the simulator caught both: one
   counted the orphans that witnesses resend as a live client, and one did not even wake the waiting
   writes.
+- Slow links gave a script with a short chain across shards a final error. Found by an outside test of
+  an earlier fix. [W3001](bugs/W3001-slow-links-refuse-a-short-chain.md), `crates/sim/tests/chains.rs`

@@ -32,8 +32,6 @@ suspected, and where the checks of the fixes fall short.
 
 ## Shown, and not yet in the known issues
 
-- With `local_reads` and a timeout of 3 s, a script across shards that follows six fields is always
-  refused since the fix of H3021. `docs/local-reads.md` gives 1.6 s where a trade loses 1.85 s or more.
 - Each unknown `ONCE token EVALSHA` in a batch's first send takes a round trip, so a hundred time out.
 - A removed node accepts a revoked password, and answers `PUBSUB CHANNELS`.
 - A leaving subscriber can miss counted messages from a node of 0.4.0.

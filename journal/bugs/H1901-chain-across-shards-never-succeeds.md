@@ -12,6 +12,13 @@ nothing.
 
 ## The fix
 
+A repeat at the same node goes on from what the last send has learned, as
+[W3001](W3001-slow-links-refuse-a-short-chain.md) describes. The test is
+`repeats_follow_a_long_chain_to_its_end`. One send still cannot finish such a chain, so
+`a_long_chain_ends_at_its_first_send` is expected to fail, and the outside test's three sends are too few.
+
+## The first fix, which we undid
+
 A job with more than eight such tries gets a final error once they have left under a quarter of its
 timeout, or no time for three more. Three tries alone were too thin a margin on a crowded machine.
 The error says to give the keys one tag. No try counts for more than a second, so that an election
@@ -21,19 +28,7 @@ The script still does not run. Hashes already travel whole if they fit in the 4 
 transaction may carry, and these do not. Keeping the names for the repeat would need a dozen
 timeouts for this script, with its keys locked throughout.
 
-## The test
-
-`a_chain_across_shards_is_followed_or_else_refused_for_good`, for writes and for reads, and
-`quick_tries_leave_time_for_a_last_one_that_is_slow`.
-
-## The cost
-
-A chain that would have ended within that margin is now refused.
-
-## Slow tries
-
 On a crowded machine, two sends of three still timed out. We infer that their tries, which carry
 megabytes, took over the second that each counted for. A try now counts for up to the median of the job's
-tries, and five slow ones are enough. Six sends of six were then refused after 8 s. The test is
-`slow_tries_count_in_full_unless_they_are_the_exception`. A chain whose tries take a fifth of the timeout
-each still times out.
+tries, and five slow ones are enough. Six sends of six were then refused after 8 s. But a final error that goes by
+time also refuses a short chain on slow links.

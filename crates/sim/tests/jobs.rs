@@ -122,32 +122,6 @@ fn a_job_that_slow_machines_have_held_up_runs_when_it_is_repeated() {
     assert_eq!(rename(world), Ok(Reply::OK));
 }
 
-#[test]
-fn a_chain_across_shards_is_followed_or_else_refused_for_good() {
-    let (setup, mut executor) = (Setup { shards: 4, ..Setup::calm(3) }, Executor::default());
-    let world = &mut World::new(&setup, Dice::new(0), &mut executor, false);
-    wait(world, 5_000_000);
-    let links = String::from_iter((0..400).map(|at| format!(" {at} {}", at + 1)));
-    for key in ["a", "b"] {
-        let ballast = (0..5).map(|number| format!(" ballast{number} {}", "x".repeat(900_000)));
-        for fields in ballast.chain([links.clone()]) {
-            world.submit(0, 0, command(&format!("HSET {key}{fields}")), 0);
-            wait(world, 1_000_000);
-        }
-    }
-    for verb in ["EVAL", "EVAL_RO"] {
-        let mut follow = |links: &str| {
-            let script = "local at = '0' for step = 1, ARGV[1] do \
-                          at = redis.call('HGET', KEYS[step % 2 + 1], at) end return at";
-            let words = [verb, script, "2", "a", "b", links];
-            world.submit(2, 0, Command::parse(&words, Moment::default()).unwrap(), 0);
-            wait(world, 12_000_000).remove(0).1.unwrap()
-        };
-        assert_eq!(follow("12"), Reply::bulk("12"));
-        assert!(matches!(follow("400"), Reply::Error(why) if why.starts_with("ERR this script")));
-    }
-}
-
 /// The board's writes use up the room of their gateways and of the leader, and nothing is answered
 /// for longer than a gateway waits for a silent leader.
 #[test]

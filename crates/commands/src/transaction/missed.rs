@@ -140,6 +140,17 @@ pub struct Tries {
 }
 
 impl Tries {
+    /// How many were for new fields.
+    pub fn for_names(&self) -> u16 {
+        self.for_names
+    }
+
+    /// Those that count against a repeat which goes on from `wanted`. None do if it asks the time,
+    /// since slow links may have had it overtaken in each.
+    pub fn for_repeat(&self, wanted: &Wanted) -> Tries {
+        Tries { for_names: if wanted.has_times() { 0 } else { self.for_names }, others: 0 }
+    }
+
     /// Adds what a try was `missing` to what is `wanted`. True if another could get further.
     pub fn widen(&mut self, wanted: &mut Wanted, missing: &Wanted) -> bool {
         let names = wanted.missed.count();

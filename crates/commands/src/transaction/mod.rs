@@ -309,6 +309,13 @@ pub fn too_large() -> Reply {
     )
 }
 
+/// A hash that all sends of one request share, with its ONCE token if it has one.
+pub fn hash_for_repeats(request: &Command) -> u64 {
+    let text = crate::program::Program::decode(&request.program).map_or(0, |it| hash(it.text));
+    let token = request.keys.last().filter(|key| key.is_token());
+    text ^ token.map_or(0, |token| hash(token.as_bytes()))
+}
+
 /// Whether [`Step::Decide`] can run it.
 pub fn can_run(request: &Command) -> bool {
     matches!(request.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))

@@ -89,6 +89,13 @@ impl Wanted {
         wanted
     }
 
+    /// The same for another send of its one request, whose program has another moment and stamp.
+    pub fn for_repeat(mut self, repeat: &Command) -> Wanted {
+        let request = super::hash(&repeat.program);
+        self.rehearsals.iter_mut().for_each(|it| it.request = request);
+        self
+    }
+
     /// What a step on these keys needs of it. The rest may be as long as the request, and would be
     /// copied to every shard.
     pub fn of_keys(&self, keys: &[Key]) -> Wanted {

@@ -24,7 +24,6 @@
 //!   [stamped](onetrip_commands::late).
 
 mod attempt;
-mod chase;
 mod cleanup;
 mod crowds;
 mod hot_keys;
@@ -32,6 +31,7 @@ mod line_checks;
 mod local_reads;
 mod passed_on;
 mod places;
+mod progress;
 mod queue;
 mod schedule;
 mod sessions;
@@ -51,6 +51,7 @@ use self::hot_keys::HotKeys;
 pub use self::line_checks::LineCheck;
 use self::passed_on::PassedOn;
 use self::places::{KeptPlaces, Place};
+use self::progress::KeptProgress;
 use self::queue::{Job, JobId, Queue};
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure, Refusal};
@@ -125,6 +126,7 @@ pub struct Coordinator<T> {
     settings: ClientSettings,
     queue: Queue<T>,
     places: KeptPlaces,
+    progress: KeptProgress,
     /// Until then the queue counts as longer than the timeout.
     too_long_until_us: u64,
     passed_on: BTreeMap<JobId, PassedOn<T>>,
@@ -175,6 +177,7 @@ impl<T> Coordinator<T> {
             settings,
             queue: Queue::default(),
             places: KeptPlaces::default(),
+            progress: KeptProgress::default(),
             too_long_until_us: 0,
             passed_on: BTreeMap::new(),
             open_checks: HashMap::default(),
@@ -248,6 +251,9 @@ impl<T> Coordinator<T> {
         let job = self.queue.push(Now { mono_us: taken_us, ..now }, kept, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
         self.queue[job].deadline_us = deadline_us;
+        if is_stamped {
+            self.progress.resume(&mut self.queue[job]);
+        }
         self.woken.insert(job);
         self.check_lines_of_new(cx, job);
         self.schedule(cx);
@@ -300,6 +306,7 @@ impl<T> Coordinator<T> {
         let cx = &mut Context { now, host };
         self.hot_keys.tick(now);
         self.places.tick(now);
+        self.progress.tick(now);
         self.give_up_on_old_jobs(cx);
         self.tick_attempts(cx);
         // Nothing tells us when a stream's plain commands complete.
@@ -338,12 +345,16 @@ impl<T> Coordinator<T> {
     /// The job stays until its end is known, so that nothing behind it can overtake it.
     fn answer_early(&mut self, cx: &mut Context<T>, id: JobId, failure: Failure) {
         if let Some(token) = self.queue[id].token.take() {
+            self.progress.keep(cx.now, &self.queue[id]);
             cx.host.finish(token, Err(failure));
         }
     }
 
     fn finish(&mut self, cx: &mut Context<T>, id: JobId, result: Result<Completion, Failure>) {
         self.queue.wake_neighbours(id, &mut self.woken);
+        if result.is_err() && self.queue[id].token.is_some() {
+            self.progress.keep(cx.now, &self.queue[id]);
+        }
         let usable_us = self.usable_us(id);
         let Job { command, born, open_checks, token, .. } = self.queue.remove(id);
         if cx.now.mono_us >= born.mono_us + usable_us {

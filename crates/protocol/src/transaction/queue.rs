@@ -9,7 +9,6 @@ use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use super::Serial;
-use super::chase::Chase;
 use super::places::Place;
 use crate::client::UsersParts;
 use crate::deadline::NEVER_US;
@@ -50,7 +49,6 @@ pub struct Job<T> {
     pub held_since_us: Option<u64>,
     pub wanted: Wanted,
     pub tries: Tries,
-    pub chase: Chase,
     /// How many more of them may be decided in the shard of a [stubborn key](Job::stubborn_key).
     pub tries_away_left: u8,
     /// If it only reads: what to peek at, and how often that has been too little. It may include
@@ -181,7 +179,6 @@ impl<T> Queue<T> {
                 held_since_us: None,
                 wanted,
                 tries: Tries::default(),
-                chase: Chase::default(),
                 tries_away_left: TRIES_AWAY,
                 to_peek,
                 short_peeks: Tries::default(),

@@ -84,6 +84,7 @@ impl<T> Coordinator<T> {
             }
             // A guess names its request by a hash of the program, which has changed.
             (job.unstamped_since_us, job.wanted) = (None, Wanted::guess(&job.command));
+            self.progress.resume(job);
         }
         let job = &self.queue[id];
         // A command within one shard was here only to stay behind a transaction.
@@ -96,9 +97,6 @@ impl<T> Coordinator<T> {
         // The answers take a moment, and bear on the choice of its home.
         if job.open_checks > 0 {
             return;
-        }
-        if let Some(error) = job.chase.refusal(self.settings.give_up_after_us) {
-            return self.refuse(cx, id, &error);
         }
         if self.reads_without_locks(id) {
             return self.try_read(cx, id);

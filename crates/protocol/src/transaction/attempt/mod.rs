@@ -409,7 +409,7 @@ impl<T> Coordinator<T> {
         }
         match (rest, missing) {
             (_, Some(missing)) if self.learn_built_keys(rest, &missing) => self.requeue(cx, rest),
-            ([job, later @ ..], Some(missing)) if !self.widen(cx.now, *job, &missing) => {
+            ([job, later @ ..], Some(missing)) if !self.widen(*job, &missing) => {
                 self.refuse(cx, *job, &transaction::too_large());
                 self.requeue(cx, later);
             }

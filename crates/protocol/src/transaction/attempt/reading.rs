@@ -222,7 +222,6 @@ impl<T> Coordinator<T> {
                 }
                 if let ([job, ..], Some(missing)) = (rest, missing) {
                     let job = &mut self.queue[*job];
-                    job.chase.note_try(job.arrived_us, cx.now);
                     if !job.short_peeks.widen(&mut job.to_peek, &missing) {
                         job.must_lock = true;
                     }

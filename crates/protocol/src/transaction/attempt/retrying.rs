@@ -7,7 +7,7 @@ use onetrip_commands::{Reply, limits};
 
 use super::{Attempt, Phase};
 use crate::client::{Completion, Failure, Path};
-use crate::ids::{Now, ShardId};
+use crate::ids::ShardId;
 use crate::transaction::queue::JobId;
 use crate::transaction::{Context, Coordinator, Purpose, Serial};
 
@@ -145,10 +145,9 @@ impl<T> Coordinator<T> {
 
     /// Adds what a job turned out to need to what its locks will carry. True if another try could
     /// get further.
-    pub(super) fn widen(&mut self, now: Now, id: JobId, missing: &Wanted) -> bool {
+    pub(super) fn widen(&mut self, id: JobId, missing: &Wanted) -> bool {
         let job = &mut self.queue[id];
         job.is_misfit = true;
-        job.chase.note_try(job.arrived_us, now);
         // What it lacked away from its usual home is no reason to refuse it.
         if job.stubborn_key().is_some() {
             job.tries_away_left = if job.wanted.add(missing) { job.tries_away_left - 1 } else { 0 };

@@ -109,7 +109,7 @@ fn a_script_that_keeps_wanting_another_field_is_given_up_and_leaves_no_lock() {
           while at do at = redis.call('HGET', key, 'link' .. at) end
         end";
     let (reply, _) = world.call(&["EVAL", follow, "2", "a", "b"]);
-    assert!(matches!(&reply, Reply::Error(error) if error.contains("a longer chain")), "{reply:?}");
+    assert!(matches!(&reply, Reply::Error(error) if error.contains("in time")), "{reply:?}");
     world.assert_tidy();
 }
 

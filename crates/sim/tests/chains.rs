@@ -1,0 +1,98 @@
+//! Scripts that follow a chain of fields through two shards' hashes, which are too large to travel.
+
+use bytes::Bytes;
+use onetrip_commands::{Command, Executor, Moment, Once, Op, Reply, transaction};
+use onetrip_protocol::settings::LocalReads;
+use onetrip_sim::dice::Dice;
+use onetrip_sim::setup::Setup;
+use onetrip_sim::world::{Notice, Slowness, World};
+
+const FOLLOW: &str = "local at = '0' for step = 1, ARGV[1] do \
+                      at = redis.call('HGET', KEYS[step % 2 + 1], at) end return at";
+const GATEWAY: usize = 2;
+
+fn setup() -> Setup {
+    Setup { shards: 4, ..Setup::calm(3) }
+}
+
+/// `None` if the caller is told to repeat it.
+fn call(world: &mut World, words: &[&str], token: Option<&str>) -> Option<Reply> {
+    let op = Op::parse(words.iter().map(|it| Bytes::from(it.to_string())).collect()).unwrap();
+    let once = token.map(|it| Once { token: it.to_owned().into(), ttl_ms: 3_600_000 });
+    let moment = Moment { now_ms: world.gateway_clock_ms(GATEWAY), seed: world.env.now_us };
+    world.submit(GATEWAY, 0, Command::single(&op, once.as_ref(), moment).unwrap(), 0);
+    loop {
+        world.run_until(world.env.now_us + 100_000);
+        // The world caps its count of events, at what a fault schedule needs.
+        world.env.coverage = Default::default();
+        for notice in std::mem::take(&mut world.env.notices) {
+            if let Notice::Answered(_, result) = notice {
+                return result.ok().map(|done| Reply::decode(&done.reply));
+            }
+        }
+    }
+}
+
+fn with_chain(setup: Setup, test: impl FnOnce(&mut World)) {
+    let mut executor = Executor::default();
+    let world = &mut World::new(&setup, Dice::new(0), &mut executor, false);
+    world.run_until(5_000_000);
+    let links = String::from_iter((0..2_200).map(|at| format!(" {at} {}", at + 1)));
+    for key in ["a", "b"] {
+        let ballast = (0..5).map(|number| format!(" ballast{number} {}", "x".repeat(900_000)));
+        for fields in ballast.chain([links.clone()]) {
+            call(world, &Vec::from_iter(format!("HSET {key}{fields}").split(' ')), None).unwrap();
+        }
+    }
+    test(world);
+}
+
+/// The first final reply to so many sends. A write has a ONCE token.
+fn follow(world: &mut World, verb: &str, links: &str, sends: usize) -> Option<Reply> {
+    let token = (verb == "EVAL").then_some(links);
+    (0..sends).find_map(|_| call(world, &[verb, FOLLOW, "2", "a", "b", links], token))
+}
+
+#[test]
+fn repeats_follow_a_long_chain_to_its_end() {
+    with_chain(setup(), |world| {
+        for verb in ["EVAL", "EVAL_RO"] {
+            assert_eq!(follow(world, verb, "12", 1), Some(Reply::bulk("12")));
+            assert_eq!(follow(world, verb, "400", 30), Some(Reply::bulk("400")));
+        }
+    });
+}
+
+/// Known issue H1901.
+#[test]
+#[should_panic(expected = "timed out")]
+fn a_long_chain_ends_at_its_first_send() {
+    with_chain(setup(), |world| _ = follow(world, "EVAL", "400", 1).expect("it timed out"));
+}
+
+#[test]
+fn repeats_of_a_chain_beyond_the_limit_get_a_final_error() {
+    with_chain(setup(), |world| {
+        assert_eq!(follow(world, "EVAL", "2200", 80), Some(transaction::too_large()));
+    });
+}
+
+#[test]
+fn a_chain_that_slow_machines_have_held_up_runs_when_it_is_repeated() {
+    with_chain(setup(), |world| {
+        for node in 0..3 {
+            world.slow_down(node, Slowness { sync_us: 150_000, ..Default::default() });
+        }
+        assert_eq!(follow(world, "EVAL", "25", 1), None);
+        world.heal();
+        assert_eq!(follow(world, "EVAL", "25", 1), Some(Reply::bulk("25")));
+    });
+}
+
+#[test]
+fn repeats_finish_a_short_chain_in_the_time_that_leases_leave() {
+    let mut setup = Setup { shards: 4, ..Setup::calm(5) };
+    setup.set_local_reads(LocalReads::TwoClocks);
+    setup.client.give_up_after_us = 3_000_000;
+    with_chain(setup, |world| assert_eq!(follow(world, "EVAL", "12", 5), Some(Reply::bulk("12"))));
+}
