@@ -33,7 +33,6 @@ suspected, and where the checks of the fixes fall short.
 ## Shown, and not yet in the known issues
 
 - Each unknown `ONCE token EVALSHA` in a batch's first send takes a round trip, so a hundred time out.
-- A removed node accepts a revoked password, and answers `PUBSUB CHANNELS`.
 - A leaving subscriber can miss counted messages from a node of 0.4.0.
 - `PROMISES.md` says that the fence takes about a second. If each new leader dies during its replay, it
   never comes, and the shard waits for the first dead region.

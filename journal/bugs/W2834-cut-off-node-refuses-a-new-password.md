@@ -1,7 +1,5 @@
 # W2834: a cut-off node answers WRONGPASS to a new password
 
-This bug is open.
-
 ## How it showed
 
 An outside test of the clients found it. A password was added with `--keep-old` during a cut. The
@@ -14,11 +12,20 @@ has it too.
 
 ## The fix
 
-It is open, and no fix was tried. Without a lease, a failed login of any user but `@node` should get
-`TRYAGAIN`, and its connection should be closed, or a library takes the next `NOAUTH` as final.
-`log_in` in the tests of users accepts only `OK` or `WRONGPASS` just after a cut. The operator's
-tool should still say that the password may be wrong.
+Without a lease, a failed login of any user but `@node` gets `TRYAGAIN`. Its connection is closed,
+since a library would take the next `NOAUTH` as final. The same mistake was in two more places. A node
+that had missed the cluster's first user said that no password is configured, and a node that had
+lost its disk went by the users in its config. `onetrip bootstrap` still fails at once, since empty
+nodes learn no password by waiting.
+
+A test of earlier fixes also found that a node with no lease answered `PUBSUB CHANNELS`, even to a
+revoked password. That reply now needs the lease, as other data does.
 
 ## The test
 
-`known-issues/slow/W2834-cut-off-node-refuses-a-new-password.py`.
+`a_node_that_may_have_missed_a_new_password_does_not_call_it_wrong`. The helper `log_in` beside it now
+asks again after that `TRYAGAIN`, and still ends only with `OK` or `WRONGPASS`.
+
+## The cost
+
+A client whose password really is wrong repeats its login for as long as its node has no majority.

@@ -64,5 +64,5 @@ pub use scripts::Scripts;
 pub use shared::{Admin, Limits, Memory};
 pub use starting::{Starting, serve_while_starting};
 pub use tracking::Tracking;
-pub use users::Users;
+pub use users::{UNKNOWN_LOGIN, Users};
 pub use watch_turns::{WatchClaim, WatchTurns};

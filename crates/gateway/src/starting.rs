@@ -19,7 +19,7 @@ use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::resp::{Parsed, Parser, RequestLimit, Version, encode};
-use crate::users::Users;
+use crate::users::{UNKNOWN_LOGIN, Users};
 
 const CONNECTION_LIFE: Duration = Duration::from_secs(5);
 const MOST_CONNECTIONS: usize = 1024;
@@ -97,9 +97,7 @@ async fn serve_one(
                     .log_in(user.first().map_or(b"default", |user| user), password, from)
                     .await;
                 if login.is_none() {
-                    break Reply::error(
-                        "WRONGPASS invalid username-password pair or user is disabled.",
-                    );
+                    break Reply::error(format!("TRYAGAIN {UNKNOWN_LOGIN}"));
                 }
                 send(&mut socket, &Reply::OK).await?;
             }

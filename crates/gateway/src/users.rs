@@ -19,7 +19,11 @@ static SLOW_HASHING: LazyLock<FairSemaphore<(IpAddr, UserId)>> =
     LazyLock::new(|| FairSemaphore::new(1));
 
 /// No user of the cluster can have this name.
-const REPAIR_USER: &str = "@node";
+pub(crate) const REPAIR_USER: &str = "@node";
+
+/// What a failed login is told, after `TRYAGAIN`, by a node that may have missed a change of users.
+pub const UNKNOWN_LOGIN: &str = "the user name or password is wrong, or too new for this node, \
+                                 which has not heard from a majority of regions lately";
 
 /// The users of one node's Redis port. Until the first [`Users::replace`], nobody gets in.
 #[derive(Default)]

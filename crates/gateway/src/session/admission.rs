@@ -122,14 +122,19 @@ impl Session {
         self.shared.lease.holds_at(Uptime::now()) && !self.is_revoked()
     }
 
+    pub(super) fn check_may_get_data(&self) -> Result<(), Reply> {
+        let refusal = || Reply::error(format!("TRYAGAIN {OUT_OF_TOUCH}"));
+        self.may_get_data().then_some(()).ok_or_else(refusal)
+    }
+
     /// As [`Session::answer_in_turn`], for a reply that shows keys, and may have taken long.
     pub(super) fn answer_with_keys(
         &mut self,
         work: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
     ) -> Handled {
-        self.in_turn(work, |session, reply| match session.may_get_data() {
-            true => session.answer(reply),
-            false => Err(Reply::error(format!("TRYAGAIN {OUT_OF_TOUCH}"))),
+        self.in_turn(work, |session, reply| {
+            session.check_may_get_data()?;
+            session.answer(reply)
         })
     }
 

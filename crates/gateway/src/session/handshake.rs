@@ -10,6 +10,7 @@ use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
 use super::verbs::wrong_arity;
 use crate::resp::Version;
+use crate::users::{REPAIR_USER, UNKNOWN_LOGIN};
 
 /// Slows down guessing.
 const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(100);
@@ -38,6 +39,9 @@ impl Session {
     pub(super) fn auth(&mut self, args: Vec<Bytes>) -> Handled {
         let (user, password) = match &args[..] {
             [_] if self.shared.users.anonymous().is_some() => {
+                if !self.shared.lease.holds_at(self.now) {
+                    return Err(self.put_off_login());
+                }
                 return Err(Reply::error(
                     "ERR AUTH <password> called without any password configured for the default \
                      user. Are you sure your configuration is correct?",
@@ -57,6 +61,8 @@ impl Session {
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
         let (shared, address) = (self.shared.clone(), self.card.address);
+        // Asked first, since the node takes up new users before it renews its lease.
+        let can_tell = shared.lease.holds_at(self.now) || user == REPAIR_USER;
         let check = async move {
             let login = shared.users.log_in(&user, &password, address).await;
             if login.is_none() {
@@ -65,9 +71,12 @@ impl Session {
             login
         };
         self.after(check, move |session, login| {
-            let wrong =
-                || Reply::error("WRONGPASS invalid username-password pair or user is disabled.");
-            let login = login.ok_or_else(wrong)?;
+            let login = login.ok_or_else(|| match can_tell {
+                true => {
+                    Reply::error("WRONGPASS invalid username-password pair or user is disabled.")
+                }
+                false => session.put_off_login(),
+            })?;
             if !login.may_write() && session.readers_place.is_none() {
                 let Ok(place) = session.shared.readers_places.clone().try_acquire_owned() else {
                     session.shared.refused.fetch_add(1, Relaxed);
@@ -80,6 +89,12 @@ impl Session {
             session.update_card();
             then(session)
         })
+    }
+
+    /// It ends the connection, since a library would take the next command's NOAUTH as final.
+    fn put_off_login(&mut self) -> Reply {
+        self.closing = true;
+        Reply::error(format!("TRYAGAIN {UNKNOWN_LOGIN}"))
     }
 
     pub(super) fn hello(&mut self, args: Vec<Bytes>) -> Handled {

@@ -236,7 +236,10 @@ impl Session {
             Verb::SUnsubscribe => return self.unsubscribe(TopicKind::ShardChannel, &args),
             Verb::PubSub => {
                 let described = self.describe_pubsub(args);
-                return self.after(described, |it, reply| it.answer_or_queue(queued_words, reply?));
+                return self.after(described, |it, reply| {
+                    it.check_may_get_data()?;
+                    it.answer_or_queue(queued_words, reply?)
+                });
             }
             Verb::Ping if self.is_only_subscriber() && args.len() <= 1 => {
                 Reply::Array(vec![Reply::bulk("pong"), Reply::bulk(args.concat())])

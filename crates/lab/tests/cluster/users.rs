@@ -15,6 +15,7 @@ use crate::load::under_load;
 use crate::queues::wait_for_blocked;
 
 const ADMINS_PASSWORD: &str = "sesame";
+const CANNOT_TELL: &str = "TRYAGAIN the user name or password is wrong, or too new";
 
 fn start() -> TestCluster {
     TestCluster::with(|options| UpOptions {
@@ -37,9 +38,12 @@ fn admin(cluster: &TestCluster, node: &str, args: &str, input: &str) -> Output {
 
 /// A connection of the user `game`, unless the password is refused.
 fn log_in(cluster: &TestCluster, node: &str, password: &str) -> Option<Client> {
-    let mut client = cluster.client(node);
-    client.call(&["RESET"]).unwrap();
-    let reply = client.call(&["AUTH", "game", password]).unwrap();
+    let (client, reply) = eventually("the node can judge the password", || {
+        let mut client = cluster.client(node);
+        client.call(&["RESET"]).unwrap();
+        let reply = client.call(&["AUTH", "game", password]).unwrap();
+        (!reply.is_error(CANNOT_TELL)).then_some((client, reply))
+    });
     assert!(reply.is_ok() || reply.is_error("WRONGPASS"), "{reply}");
     reply.is_ok().then_some(client)
 }
@@ -126,6 +130,36 @@ fn a_node_that_missed_a_revocation_serves_nothing_to_that_password() {
         cluster.assert_settles();
         assert_eq!(cluster.insist(away, &["DBSIZE"]).int(), Some(0));
     }
+}
+
+#[test]
+fn a_node_that_may_have_missed_a_new_password_does_not_call_it_wrong() {
+    let cluster = start();
+    cluster.apply(Fault::cut(["eu"], false));
+    eventually("the others lead", || {
+        let added = admin(&cluster, "us-east-1", "user add game --access read-write", "new");
+        added.status.success().then_some(())
+    });
+    let channels = cluster.client("eu-1").call(&["PUBSUB", "CHANNELS"]).unwrap();
+    assert!(channels.is_error("TRYAGAIN this node has not heard"), "{channels}");
+
+    let assert_put_off = |login: &str| {
+        let answer = eventually("the node answers", || {
+            let mut client = TcpStream::connect(cluster.node("eu-1").resp).ok()?;
+            client.write_all(format!("{login}\r\nGET gold\r\nQUIT\r\n").as_bytes()).ok()?;
+            std::io::read_to_string(client).ok().filter(|answer| !answer.is_empty())
+        });
+        assert!(answer.starts_with("-TRYAGAIN") && answer.lines().count() == 1, "{answer}");
+    };
+    ["AUTH game new", "HELLO 3 AUTH game new"].into_iter().for_each(assert_put_off);
+    // Without its disk, it knows only the users in its config.
+    cluster.apply(Fault::wipe(["eu-1"]));
+    cluster.apply(Fault::start(["eu-1"]));
+    assert_put_off("AUTH game new");
+
+    cluster.apply(Fault::Heal);
+    cluster.wait_until("the node is back", |status| status.is_whole());
+    assert!(log_in(&cluster, "eu-1", "new").is_some() && log_in(&cluster, "eu-1", "bad").is_none());
 }
 
 #[test]

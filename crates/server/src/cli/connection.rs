@@ -59,7 +59,7 @@ pub struct Connection {
 
 /// A node's answer that asking again would not change.
 #[derive(Debug)]
-pub struct Rejection(String);
+pub struct Rejection(pub(super) String);
 
 impl std::fmt::Display for Rejection {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

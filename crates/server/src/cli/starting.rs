@@ -5,11 +5,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{anyhow, bail, ensure};
 use onetrip_commands::restore::RESTORING;
+use onetrip_gateway::UNKNOWN_LOGIN;
 use onetrip_protocol::ids::majority;
 use onetrip_protocol::node::Node;
 
 use super::choosing::{for_up_to, keep_trying};
-use super::connection::Target;
+use super::connection::{Rejection, Target};
 use crate::admin::ShardStatus;
 
 const EXISTS: &str = "this node belongs to a cluster already; nothing was changed";
@@ -55,8 +56,15 @@ pub(super) fn create(
     let confirm = confirmation.confirm.iter().flat_map(|id| ["CONFIRM", id]);
     let options = &Vec::from_iter(options.iter().copied().chain(confirm));
     let mut was_empty = false;
-    target
-        .keep_asking(may_wait, |node| node.bootstrap(options).inspect_err(|_| was_empty = true))?;
+    // Nodes that have no cluster yet will learn no other password by waiting.
+    let for_good = |error: anyhow::Error| match error.to_string().contains(UNKNOWN_LOGIN) {
+        true => Rejection(UNKNOWN_LOGIN.into()).into(),
+        false => error,
+    };
+    keep_trying(may_wait, || {
+        let asked = target.ask(|node| node.bootstrap(options).inspect_err(|_| was_empty = true));
+        asked.map_err(for_good)
+    })?;
     Ok(was_empty)
 }
 
