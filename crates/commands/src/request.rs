@@ -68,6 +68,9 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
     if program.has_loan || program.has_waited {
         return lending::run(program, scope);
     }
+    if scope.is_outdated {
+        return Ok(Reply::NilArray);
+    }
     for (name, mark) in &program.watches {
         if scope.slots[scope.index_of(name)?].header.mark.as_deref() != Some(mark) {
             return Ok(Reply::NilArray);

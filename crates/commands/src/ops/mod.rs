@@ -46,6 +46,8 @@ pub struct Scope<'s, 'a> {
     date: &'s Date<'s>,
     /// The request is one command, so nothing in it can look at what that command has left.
     pub is_one_command: bool,
+    /// The request carries a [listing](crate::restore::Listing) that no longer holds.
+    pub is_outdated: bool,
     /// A time for TIME to go by in place of the date. The keys' own times still count.
     pub fixed_time_ms: Option<u64>,
     /// The same, but for TIME alone.
@@ -97,6 +99,7 @@ impl<'s, 'a> Scope<'s, 'a> {
         let (is_one_command, fixed_time_ms, told_ms) = (false, None, None);
         let (has_caught_up, spans) = (false, BTreeMap::new());
         Scope {
+            is_outdated: false,
             slots,
             meter,
             moment,

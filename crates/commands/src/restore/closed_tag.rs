@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keyspace::layout::TAGS;
-use crate::{Cell, Command, Key};
+use crate::{Cell, Command};
 
 /// Begins each token that carries a pass. The pass follows, and then what sets the token apart.
 const PASS_PREFIX: &[u8] = b"\0onetrip restore\0";
@@ -61,6 +61,5 @@ impl ClosedTag {
 }
 
 pub(super) fn pass_of(command: &Command) -> Option<u64> {
-    let pass = |token: &Key| token.name().strip_prefix(PASS_PREFIX)?.first_chunk().copied();
-    command.keys.iter().filter(|key| key.is_token()).find_map(pass).map(u64::from_be_bytes)
+    super::number_in_token(command, PASS_PREFIX)
 }

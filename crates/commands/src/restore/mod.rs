@@ -3,6 +3,7 @@
 mod clear;
 mod closed_tag;
 mod gate;
+mod listing;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +13,12 @@ use bytes::Bytes;
 pub use self::closed_tag::ClosedTag;
 pub(crate) use self::gate::run;
 pub use self::gate::{Contents, GATE_CELL, Gate, GateState, Inspection, RESTORING};
+pub use self::listing::Listing;
 use crate::functions::Libraries;
 use crate::keyspace::{Header, Slot, Value, layout};
 use crate::token::{self, TokenId};
 use crate::transaction::{AttemptId, Receipt, ShardLock, Step, StepReply, is_record};
-use crate::{Cell, Cells, Executor, Key, Outcome, Version, slot_of_tag};
+use crate::{Cell, Cells, Command, Executor, Key, Outcome, Version, slot_of_tag};
 
 /// The cells before this are the protocol's, and mean nothing in another cluster.
 pub const FIRST_CELL: &[u8] = &[layout::TAGS];
@@ -28,6 +30,12 @@ const PROGRESS_CELL: &[u8] = &[layout::GATE, 0];
 
 pub(crate) fn is_header(cell: &[u8]) -> bool {
     layout::owner_of(cell).is_some_and(|(_, header_bytes)| header_bytes == cell.len())
+}
+
+/// The number that follows `prefix` in the command's ONCE token, if that begins so.
+fn number_in_token(command: &Command, prefix: &[u8]) -> Option<u64> {
+    let number = |token: &Key| token.name().strip_prefix(prefix)?.first_chunk().copied();
+    command.keys.iter().filter(|key| key.is_token()).find_map(number).map(u64::from_be_bytes)
 }
 
 /// `None` for a cell that belongs to no key, such as a tag's home.

@@ -35,6 +35,7 @@ mod pipelines;
 mod pubsub;
 mod queues;
 mod rebuilds;
+mod relay;
 mod repeated_changes;
 mod restore;
 mod restore_matching;

@@ -1,9 +1,12 @@
 //! Nobody sees half of a player that `restore --match` is putting back.
 
+use std::sync::Mutex;
+
 use onetrip_lab::resp::Value;
 
 use crate::backup_folders::Running;
 use crate::harness::{TestCluster, eventually, outcome};
+use crate::relay::relay;
 use crate::restore_points::run;
 
 const MATCH: [&str; 4] = ["restore", "--from", "backup", "--match"];
@@ -73,6 +76,31 @@ fn a_key_that_a_purchase_creates_during_a_restore_does_not_outlive_its_payment()
         panic!()
     };
     assert_eq!(cluster.insist("us-east-1", &["GET", "{ada}:paid"]).int(), Some(items.len() as i64));
+}
+
+#[test]
+fn a_copy_that_is_made_while_the_block_is_on_its_way_does_not_outlive_its_source() {
+    let cluster = TestCluster::on("single-node");
+    run(&cluster, &["SET {bob}:bag stick"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    // The second name comes last among the tag's cells.
+    for copy in ["{bob}:stash".into(), "x".repeat(255) + "{bob}"] {
+        run(&cluster, &["SET {bob}:bag crown"]);
+        let player = Mutex::new(Some(cluster.client("local-1")));
+        let at = relay(cluster.node("local-1").resp, move |request| {
+            if let Some(mut player) = player.lock().unwrap().take_if(|_| request.contains("MULTI"))
+            {
+                assert_eq!(player.call(&["COPY", "{bob}:bag", &copy]).unwrap().int(), Some(1));
+            }
+            false
+        });
+        let mut restore =
+            std::process::Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+        restore.current_dir(cluster.dir()).args(MATCH).args(["*{bob}*", "--at", &at]);
+        let done = outcome(&mut restore).unwrap();
+        assert!(done.contains("deleted 1 that"), "{done}");
+        assert_eq!(run(&cluster, &["GET {bob}:bag", "DBSIZE"]), [r#""stick""#, "1"]);
+    }
 }
 
 #[test]

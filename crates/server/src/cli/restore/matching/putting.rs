@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use onetrip_commands::restore::{ClosedTag, GateState, RESTORING};
+use onetrip_commands::restore::{ClosedTag, GateState, Listing, RESTORING};
 use onetrip_commands::shard_of_tag;
 use onetrip_pacing::Uptime;
 use onetrip_resp::Value;
@@ -15,8 +15,8 @@ use onetrip_resp::Value;
 use super::Patterns;
 use super::commands::{TagKeys, Words, size, words};
 use crate::backup::Request;
-use crate::cli::choosing::{self, KEEP_TRYING, as_passing, for_up_to};
-use crate::cli::connection::{Connection, Rejection, Target};
+use crate::cli::choosing::{self, KEEP_TRYING, for_up_to};
+use crate::cli::connection::{Rejection, Target};
 use crate::cli::restore::writing::keep_trying;
 
 /// No larger block is sent. These are within the limits of a request.
@@ -24,8 +24,6 @@ const BLOCK_BYTES: usize = 3 << 20;
 const BLOCK_COMMANDS: usize = 8_000;
 /// A block's token must outlast its repeats, whatever `once_ttl_s` is.
 const TOKEN_LIFE: Duration = Duration::from_secs(600);
-/// Each WATCH is a write, so a tag with more keys is closed instead.
-const MOST_WATCHED_KEYS: usize = 256;
 
 #[derive(Clone, Copy)]
 pub struct Putter<'a> {
@@ -39,32 +37,31 @@ pub struct Putter<'a> {
 enum Block {
     Ran,
     TooLarge,
-    /// The tag has changed since its keys were listed.
+    /// The tag has other keys than were listed.
     Outdated,
+}
+
+fn plain_token() -> Vec<u8> {
+    rand::random::<[u8; 16]>().into()
 }
 
 impl Putter<'_> {
     /// False if the tag needs [`Putter::put_closed`].
-    pub fn try_in_one_block(&self, tag: &[u8], keys: &TagKeys) -> Result<bool> {
-        if self.can_close && keys.names().len() > MOST_WATCHED_KEYS {
-            return Ok(false);
-        }
-        // A purchase may debit one key and create another, which the block must not spare.
-        let watch = [words(&Vec::from_iter([&b"WATCH"[..]].into_iter().chain(keys.names())))];
-        let is_current = |node: &mut Connection| {
-            node.run(&watch)?;
-            let list = Request::ListTag { tag: tag.to_vec().into() };
-            let present: Vec<Bytes> = node.backup(&list).map_err(as_passing)?;
-            let mut matching = present.iter().filter(|key| self.patterns.match_key(key));
-            match matching.all(|key| keys.names().any(|known| known == key)) {
-                true => Ok(true),
-                false => node.run(&[words(&[b"UNWATCH"])]).map(|_| false),
-            }
+    pub fn try_in_one_block(&self, tag: &[u8], keys: &mut TagKeys) -> Result<bool> {
+        let token = match self.can_close {
+            true => Listing::of(&self.list(tag, keys)?).token(rand::random()),
+            false => plain_token(),
         };
-        let token = rand::random::<[u8; 16]>();
-        let block =
-            self.run(&keys.commands(), &token, |node| Ok(!self.can_close || is_current(node)?));
-        Ok(block? == Block::Ran)
+        Ok(self.run(&keys.commands(), &token)? == Block::Ran)
+    }
+
+    /// Gives all the keys that the tag has now, and notes those that match.
+    fn list(&self, tag: &[u8], keys: &mut TagKeys) -> Result<Vec<Bytes>> {
+        let present: Vec<Bytes> =
+            keep_trying(self.target, &Request::ListTag { tag: tag.to_vec().into() })?;
+        let matching = present.iter().filter(|key| self.patterns.match_key(key));
+        matching.for_each(|key| keys.note_present(key));
+        Ok(present)
     }
 
     /// If this fails, the tag stays closed.
@@ -72,17 +69,14 @@ impl Putter<'_> {
         let closed = ClosedTag::new(tag, self.patterns.hash(), rand::random());
         let shard =
             choosing::keep_trying(for_up_to(KEEP_TRYING), || self.close(tag, keys, closed))?;
-        let present: Vec<Bytes> =
-            keep_trying(self.target, &Request::ListTag { tag: tag.to_vec().into() })?;
-        let matching = present.iter().filter(|key| self.patterns.match_key(key));
-        matching.for_each(|key| keys.note_present(key));
+        self.list(tag, keys)?;
         self.run_within_limits(&keys.commands(), &|| closed.token(rand::random()))?;
         self.open(shard, closed)
     }
 
     /// For a cluster that cannot close a tag. Users may see the tag between its blocks.
     pub fn put_open(&self, keys: &TagKeys) -> Result<()> {
-        self.run_within_limits(&keys.commands(), &|| rand::random::<[u8; 16]>().into())
+        self.run_within_limits(&keys.commands(), &plain_token)
     }
 
     pub fn open(&self, shard: u16, closed: ClosedTag) -> Result<()> {
@@ -110,7 +104,7 @@ impl Putter<'_> {
 
     /// Only the leader can tell how much work a block is, so one that is too large is halved.
     fn run_within_limits(&self, commands: &[Words], new_token: &dyn Fn() -> Vec<u8>) -> Result<()> {
-        if self.run(commands, &new_token(), |_| Ok(true))? == Block::Ran {
+        if self.run(commands, &new_token())? == Block::Ran {
             return Ok(());
         }
         ensure!(commands.len() > 1, "one command is over the limits of a request");
@@ -118,13 +112,7 @@ impl Putter<'_> {
         halves.try_for_each(|half| self.run_within_limits(half, new_token))
     }
 
-    /// Each try first asks `is_current`, on the connection that then gets the block.
-    fn run(
-        &self,
-        commands: &[Words],
-        token: &[u8],
-        is_current: impl Fn(&mut Connection) -> Result<bool>,
-    ) -> Result<Block> {
+    fn run(&self, commands: &[Words], token: &[u8]) -> Result<Block> {
         let bytes = || commands.iter().map(|command| size(command)).sum::<usize>();
         if commands.len() > BLOCK_COMMANDS || bytes() > BLOCK_BYTES {
             return Ok(Block::TooLarge);
@@ -138,7 +126,7 @@ impl Putter<'_> {
         .concat();
         let reply = self.target.keep_asking(for_up_to(KEEP_TRYING), |node| {
             ensure!(began.elapsed() < TOKEN_LIFE / 2, "a block has had no answer for too long");
-            if is_current(node)? { node.run(&block) } else { Ok(Value::Nil) }
+            node.run(&block)
         });
         let is_too_large =
             |refusal: &Rejection| refusal.to_string().contains("is over the limit of");
