@@ -16,7 +16,7 @@ const CALM: usize = 3;
 const AFTER: usize = 10;
 const BACKLOG: f64 = 200_000.0;
 
-fn leading_nodes(status: &Status) -> Vec<String> {
+pub(super) fn leading_nodes(status: &Status) -> Vec<String> {
     status.nodes.iter().filter(|node| node.leads > 0).map(|node| node.name.clone()).collect()
 }
 

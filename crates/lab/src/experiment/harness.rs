@@ -33,6 +33,12 @@ impl TestCluster {
             &cluster.nodes.iter().find(|node| node.pid.is_some()).context("no node runs")?.resp,
         )
     }
+
+    /// Has all running nodes share these cores.
+    pub fn confine_nodes(&self, cores: &[usize]) -> Result<()> {
+        let nodes = self.lab.cluster()?.nodes;
+        nodes.iter().filter_map(|node| node.pid).try_for_each(|pid| process::confine(pid, cores))
+    }
 }
 
 pub(super) struct Harness<'a> {

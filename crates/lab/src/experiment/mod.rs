@@ -15,6 +15,7 @@ mod leaderboard;
 mod links;
 mod owners;
 mod plot;
+mod recovery;
 mod saturation;
 mod scaling;
 mod stall;
@@ -85,6 +86,8 @@ enum Name {
     Upgrade,
     /// Twice the load that the cluster can take
     Overload,
+    /// How soon refusals end after a surge, a failover, sick leaders and a restart of all nodes
+    Recovery,
     /// The rate held by one, two and four nodes a region, each on one core
     Scaling,
     /// Uncontended trades between two players in different shards
@@ -180,6 +183,7 @@ impl Args {
                 Name::ReplaceNode => growth::replace_node,
                 Name::Upgrade => upgrade::upgrade,
                 Name::Overload => saturation::overload,
+                Name::Recovery => recovery::recovery,
                 Name::Scaling => scaling::scaling,
                 Name::Trades => transactions::trades,
                 Name::Deposits => transactions::deposits,

@@ -95,13 +95,31 @@ fn offer(harness: &mut Harness, label: &str, load: &Load) -> Result<Outcome> {
         cores.len() - 1
     );
     let (for_generator, for_nodes) = cores.split_at(count);
-    for pid in test_cluster.lab.cluster()?.nodes.iter().filter_map(|node| node.pid) {
-        process::confine(pid, for_nodes)?;
-    }
+    test_cluster.confine_nodes(for_nodes)?;
     process::confine(std::process::id(), for_generator)?;
     let outcome = harness.bench(label, &test_cluster, load);
     process::confine(std::process::id(), &cores)?;
     outcome
+}
+
+/// The most writes a second that complete, as rising rates are given to `offer`.
+pub(super) fn best_rate(
+    harness: &mut Harness,
+    first: &Load,
+    offer: impl Fn(&mut Harness, &Load) -> Result<Outcome>,
+) -> Result<f64> {
+    let mut best: f64 = 1.0;
+    for rate in rising_rates(first.rate) {
+        // Only writes are repeated, so with repeats they would take the reads' share.
+        let load = Load { rate, retry: false, ..first.clone() };
+        let completed = writes_per_second(&offer(harness, &load)?);
+        harness.figure(format!("writes/s completed of {rate} offered"), completed);
+        best = best.max(completed);
+        if completed < 0.95 * f64::from(rate) {
+            break;
+        }
+    }
+    Ok(best)
 }
 
 pub(super) fn overload(harness: &mut Harness) -> Result<()> {
@@ -110,17 +128,7 @@ pub(super) fn overload(harness: &mut Harness) -> Result<()> {
     // The same number of players throughout, or creating them would take longer than the runs.
     let players = first.player_count().min(Load::reference(STANDARD_RATE, 0).player_count());
     let first = Load { players: Some(players), ..first };
-    let mut best: f64 = 1.0;
-    for rate in rising_rates(first.rate) {
-        // Only writes are repeated, so with repeats they would take the reads' share.
-        let load = Load { rate, retry: false, ..first.clone() };
-        let completed = writes_per_second(&offer(harness, "rising", &load)?);
-        harness.figure(format!("writes/s completed of {rate} offered"), completed);
-        best = best.max(completed);
-        if completed < 0.95 * f64::from(rate) {
-            break;
-        }
-    }
+    let best = best_rate(harness, &first, |harness, load| offer(harness, "rising", load))?;
 
     let cold = Load { rate: (2.0 * best) as u32, warmup: 0, ..first.clone() };
     let outcome = offer(harness, "cold start", &cold)?;
