@@ -180,7 +180,7 @@ impl Client {
     pub fn submit_despite_full_disks(&self, command: Command, sent: Sent) -> Pending {
         let ((pending, recipient), stream) = (Pending::new(&self.shards), self.user.fresh_stream());
         let shard = shard_of(&command, stream.0, self.shards.count());
-        self.shards.submit([self.shards.submission(shard, stream, command, sent, recipient, 0)]);
+        self.shards.submit_one(shard, stream, command, sent, (recipient, 0));
         pending
     }
 
@@ -204,8 +204,7 @@ impl Client {
             return recipient.complete(ticket, Err(refusal));
         }
         let shard = shard_of(&command, stream.0, self.shards.count());
-        self.shards
-            .submit([self.shards.submission(shard, stream, command, sent, recipient, ticket)]);
+        self.shards.submit_one(shard, stream, command, sent, (recipient, ticket));
     }
 
     /// Sends a read that has no keys, such as a step of a scan, to a shard of the caller's choice.
@@ -213,14 +212,7 @@ impl Client {
         assert!(command.keys.is_empty() && shard < self.shards.count());
         let (pending, recipient) = Pending::new(&self.shards);
         let (stream, now) = (self.user.fresh_stream(), Sent::own_work());
-        self.shards.submit([self.shards.submission(
-            Some(shard),
-            stream,
-            command,
-            now,
-            recipient,
-            0,
-        )]);
+        self.shards.submit_one(Some(shard), stream, command, now, (recipient, 0));
         pending
     }
 }

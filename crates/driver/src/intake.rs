@@ -14,7 +14,18 @@ use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
 use crate::shards::Shards;
-use crate::{Error, Recipient, Sent, StreamId, Waiter};
+use crate::{Crowd, Error, Recipient, Sent, StreamId, Waiter};
+
+/// How a connection is kept from overloading a shard.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pace {
+    /// Its excess is refused.
+    Free,
+    /// It is a bulk load, which its gateway slows down. It is refused only in others' overloads.
+    Slowed,
+    /// It is a bulk load that would not repeat a command, so it is not refused even then.
+    OnlySlowed,
+}
 
 /// The way in for one thread's connections. A stream stays in order only if all its commands go
 /// through the same intake.
@@ -67,35 +78,30 @@ impl Intake {
     }
 
     /// As [`Client::submit_to`](crate::Client::submit_to), but it refuses the command if the
-    /// cluster is short of capacity. For a bulk load's command that it takes, it returns how many
-    /// are under way in that shard, and otherwise zero.
+    /// cluster is short of capacity. If it takes the command, it returns the crowd in that shard.
     pub fn submit(
         &self,
-        (stream, is_bulk_load): (StreamId, bool),
+        (stream, pace): (StreamId, Pace),
         command: Command,
         sent: Sent,
         recipient: Arc<dyn Recipient>,
         ticket: u64,
-    ) -> usize {
+    ) -> Option<Crowd> {
         if let Err(refusal) = self.shards.check_room(&command) {
             recipient.complete(ticket, Err(refusal));
-            return 0;
+            return None;
         }
         let shard = shard_of(&command, stream.0, self.shards.count());
-        if !self.admits(shard, stream, &command) {
+        if pace != Pace::OnlySlowed && !self.admits(shard, stream, &command) {
             self.shards.note_refused(1);
             recipient.complete(ticket, Err(Intake::OVERLOADED));
-            return 0;
+            return None;
         }
-        let mut submission =
-            self.shards.submission(shard, stream, command, sent, recipient, ticket);
-        let under_way = match is_bulk_load {
-            true => self.shards.admission.count_as_bulk(shard, &mut submission.token.stream),
-            false => 0,
-        };
+        let (submission, crowd) =
+            self.shards.submission(shard, (stream, pace), command, sent, (recipient, ticket));
         let (batch, task) = &mut *self.gathered.lock();
         batch.push(submission);
         task.take().into_iter().for_each(Waker::wake);
-        under_way
+        Some(crowd)
     }
 }

@@ -21,12 +21,12 @@ use onetrip_protocol::worker::{News, Order};
 use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
 use parking_lot::Mutex;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Crowd, Place, charged_bytes};
 use crate::full_shards::FullShards;
 use crate::links::Links;
 use crate::live::Live;
 use crate::stats::LiveStats;
-use crate::{Clock, Completion, Error, Recipient, Sent, Stats, StreamId};
+use crate::{Clock, Completion, Error, Pace, Recipient, Sent, Stats, StreamId};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
@@ -49,7 +49,7 @@ pub struct Waiter {
     began_us: u64,
     /// For how long the machine was known to have slept by then.
     slept_us: u64,
-    pub(crate) stream: StreamId,
+    place: Place,
     shard: Option<ShardId>,
     read_only: bool,
 }
@@ -184,27 +184,39 @@ impl Shards {
     pub fn submission(
         &self,
         shard: Option<ShardId>,
-        stream: StreamId,
+        (stream, pace): (StreamId, Pace),
         command: Command,
         sent: Sent,
-        recipient: Arc<dyn Recipient>,
-        ticket: u64,
-    ) -> Submission<Waiter> {
+        (recipient, ticket): (Arc<dyn Recipient>, u64),
+    ) -> (Submission<Waiter>, Crowd) {
         if shard.is_none() {
             self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
         }
-        self.admission.begin(shard, stream);
-        let read_only = command.read_only;
-        let token =
-            Waiter { recipient, ticket, began_us: 0, slept_us: 0, stream, shard, read_only };
-        Submission {
+        let holder = if pace == Pace::Free { stream } else { stream.user().bulk_stream() };
+        let (read_only, place) = (command.read_only, Place::new(holder, charged_bytes(&command)));
+        let crowd = self.admission.begin(shard, place);
+        let token = Waiter { recipient, ticket, began_us: 0, slept_us: 0, place, shard, read_only };
+        let submission = Submission {
             shard,
             stream: stream.0,
             command,
             sent_us: self.clock.signed_us(sent.time()),
             latest_deadline_us: self.latest_deadline_us(sent),
             token,
-        }
+        };
+        (submission, crowd)
+    }
+
+    /// Makes a [`Shards::submission`], and submits it at once.
+    pub fn submit_one(
+        &self,
+        shard: Option<ShardId>,
+        stream: StreamId,
+        command: Command,
+        sent: Sent,
+        recipient: (Arc<dyn Recipient>, u64),
+    ) {
+        self.submit([self.submission(shard, (stream, Pace::Free), command, sent, recipient).0]);
     }
 
     /// Every command passes through here. Its time counts from now.
@@ -270,7 +282,7 @@ impl Shards {
             let took_us = time.now.mono_us.saturating_sub(waiter.began_us);
             self.stats.record(waiter.read_only, took_us, &outcome);
             let done = outcome.as_ref().ok().map(|done| (done.path, took_us));
-            self.admission.end(waiter.shard, waiter.stream, waiter.read_only, done);
+            self.admission.end(waiter.shard, waiter.place, waiter.read_only, done);
             waiter.recipient.complete(waiter.ticket, outcome);
         }
     }

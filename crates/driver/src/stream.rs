@@ -37,6 +37,10 @@ impl UserId {
         UserId(if may_write { number } else { READER + number })
     }
 
+    pub(crate) fn may_write(self) -> bool {
+        self.0 < READER
+    }
+
     /// Stands for all its bulk loads where commands are counted. No connection has it.
     pub(crate) fn bulk_stream(self) -> StreamId {
         StreamId(u64::from(self.0) << USER_SHIFT | ((1 << USER_SHIFT) - 1))

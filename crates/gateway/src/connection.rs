@@ -200,6 +200,7 @@ impl Connection {
         if self.session.is_popping() && !ready!(self.poll_is_client_there(cx))? {
             return Poll::Ready(Ok(()));
         }
+        let was_bulk_load = self.session.is_bulk_load();
         let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
         self.session.now = Uptime::now();
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
@@ -209,11 +210,6 @@ impl Connection {
         }
         if self.session.is_popping() && self.has_client_left(cx)? {
             return Poll::Ready(Ok(()));
-        }
-        let was_bulk_load = self.session.is_bulk_load();
-        self.session.note_end_of_turn(starved);
-        if self.session.is_bulk_load() != was_bulk_load {
-            self.socket.limit_unread_bytes((!was_bulk_load).then_some(BULK_UNREAD_BYTES));
         }
         let (bytes, unread_bytes) =
             ((self.parsed_bytes(), self.received_bytes), || self.socket.most_unread_bytes() as u64);
@@ -232,6 +228,12 @@ impl Connection {
             self.session.give_up(cx);
         }
         let flushed = self.write_replies(cx)?;
+        if starved {
+            self.session.note_break();
+        }
+        if self.session.is_bulk_load() != was_bulk_load {
+            self.socket.limit_unread_bytes((!was_bulk_load).then_some(BULK_UNREAD_BYTES));
+        }
         let is_owed = !flushed || self.session.is_waiting();
         // A client that does not read has had its time by then.
         let is_debt = if is_out_of_time { self.session.is_waiting() } else { is_owed };

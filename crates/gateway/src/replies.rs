@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use onetrip_commands::published::{self, Publication, Published};
 use onetrip_commands::{Command, Reply, ScanPage};
-use onetrip_driver::Pending;
+use onetrip_driver::{COMMAND_OVERHEAD_BYTES, Pending, charged_bytes};
 use onetrip_driver::{Completion, Error, Outcome, Path, Recipient, Sent};
 use onetrip_pacing::Wait;
 use onetrip_protocol::prefetch::{prefetch, prefetch_at, prefetch_value};
@@ -106,10 +106,6 @@ impl Purpose {
 
 /// The places that a connection keeps when it has no use for them.
 const SPARE_SLOTS: usize = 16;
-/// About what the client charges for a command beyond its program and its keys.
-const COMMAND_OVERHEAD_BYTES: usize = 448;
-/// The most that listing a key in a request takes, beside the key itself.
-const KEY_OVERHEAD_BYTES: usize = 3;
 /// One reply in this many is timed for [`Wait::Order`].
 const TIMED_EVERY: u64 = 61;
 
@@ -253,8 +249,7 @@ impl Replies {
     ) -> (Arc<dyn Recipient>, u64) {
         let bytes = command.program.len() + COMMAND_OVERHEAD_BYTES;
         // The client charges for the keys too, so they must hold further commands back.
-        let key_bytes =
-            command.keys.iter().map(|key| key.as_bytes().len() + KEY_OVERHEAD_BYTES).sum();
+        let key_bytes = charged_bytes(command) - bytes;
         let expected_bytes = match purpose {
             Purpose::Answer | Purpose::Group(_) | Purpose::OrderedRead(_) => {
                 self.usual_bytes.saturating_sub(bytes).max(key_bytes)

@@ -9,7 +9,9 @@
 //! - `patience` tells a shortage from a pause or a burst, for which nothing is refused.
 //! - `window` limits the commands under way during a shortage, and `holders` shares them out.
 //! - `repeats` lets those go first that have been refused for longest.
+//! - `crowd` tells the gateway when to slow bulk loads down.
 
+mod crowd;
 mod delays;
 mod holders;
 mod patience;
@@ -24,6 +26,8 @@ use onetrip_protocol::client::Path;
 use onetrip_protocol::ids::{Now, ShardId};
 use parking_lot::Mutex;
 
+pub use self::crowd::{COMMAND_OVERHEAD_BYTES, Crowd, charged_bytes};
+pub use self::holders::Place;
 use self::patience::Signs;
 use self::repeats::FirstRefusals;
 use self::window::Window;
@@ -80,29 +84,20 @@ impl Admission {
     }
 
     /// Every command counts, including the node's own, which are never refused here.
-    pub fn begin(&self, shard: Option<ShardId>, stream: StreamId) {
-        self.window(shard).lock().holders.add(stream);
-    }
-
-    /// Has a command that has begun count as one of its user's bulk loads, under the `stream` that
-    /// it must end with. Returns how many commands are under way in the shard.
-    pub fn count_as_bulk(&self, shard: Option<ShardId>, stream: &mut StreamId) -> usize {
-        let holders = &mut self.window(shard).lock().holders;
-        holders.remove(std::mem::replace(stream, stream.user().bulk_stream()));
-        holders.add(*stream);
-        holders.total() as usize
+    pub fn begin(&self, shard: Option<ShardId>, place: Place) -> Crowd {
+        self.window(shard).lock().begin(place)
     }
 
     /// `done` has the command's path and how many microseconds it took, unless it has failed.
     pub fn end(
         &self,
         shard: Option<ShardId>,
-        stream: StreamId,
+        place: Place,
         is_read: bool,
         done: Option<(Path, u64)>,
     ) {
         let mut window = self.window(shard).lock();
-        window.holders.remove(stream);
+        window.holders.remove(place);
         match done {
             None => window.failures += 1,
             // A local read says nothing of the leader, and would hide its silence.

@@ -88,7 +88,7 @@ impl Queueing {
         let (now_ms, admission) = (self.now_ms, &self.clients[client]);
         while let Some((_, send)) = self.back[client].pop_front_if(|(at_ms, _)| *at_ms <= now_ms) {
             let took_us = (now_ms - send.sent_ms) * 1000;
-            admission.end(SHARD, send.stream, false, Some((Path::Ordered, took_us)));
+            admission.end(SHARD, Place::new(send.stream, 0), false, Some((Path::Ordered, took_us)));
             seen.answered[client] += 1;
         }
         if (now_ms + 7 * client as u64).is_multiple_of(TICK_US / 1000) {
@@ -109,8 +109,8 @@ impl Queueing {
         let (admission, name) = (&self.clients[send.client], send.number.to_le_bytes());
         let fails = self.cut_off == Some(send.client);
         if fails {
-            admission.begin(SHARD, send.stream);
-            admission.end(SHARD, send.stream, false, None);
+            admission.begin(SHARD, Place::new(send.stream, 0));
+            admission.end(SHARD, Place::new(send.stream, 0), false, None);
         }
         if fails || admission.may_refuse() {
             if fails || admission.refuses(SHARD, send.stream, &name) {
@@ -124,7 +124,7 @@ impl Queueing {
             }
             admission.admit(SHARD, &name);
         }
-        admission.begin(SHARD, send.stream);
+        admission.begin(SHARD, Place::new(send.stream, 0));
         self.out[send.client].push_back(Send { sent_ms: self.now_ms, ..send });
     }
 }
@@ -301,7 +301,7 @@ fn a_user_or_a_connection_that_overloads_a_shard_is_refused_alone() {
     });
     assert!(by_user.0.refused > 0 && by_user.0.refused_sevenths == 0, "{:?}", by_user.0);
     let admission = &by_connection.1.clients[1];
-    (0..100).for_each(|_| admission.begin(SHARD, hog));
+    (0..100).for_each(|_| admission.begin(SHARD, Place::new(hog, 0)));
     assert_eq!([hog, StreamId(2)].map(|it| admission.refuses(SHARD, it, b"new")), [true, false]);
 }
 
@@ -311,8 +311,8 @@ fn local_reads_after_a_busy_time_are_not_taken_for_a_cut() {
     world.run(2_000, 1, 10);
     world.run(1_000, 0, 10);
     for _ in 0..1_000 {
-        world.clients[1].begin(SHARD, StreamId(1));
-        world.clients[1].end(SHARD, StreamId(1), true, Some((Path::Local, 100)));
+        world.clients[1].begin(SHARD, Place::new(StreamId(1), 0));
+        world.clients[1].end(SHARD, Place::new(StreamId(1), 0), true, Some((Path::Local, 100)));
     }
     world.run(5_000, 0, 10);
     assert!(!world.clients[1].may_refuse());

@@ -10,8 +10,9 @@
 use onetrip_protocol::ids::Now;
 use onetrip_protocol::settings::TICK_US;
 
+use super::crowd::{Crowd, LEAST_BULK_PLACES, bulk_places_after};
 use super::delays::{Delays, Period, SPAN_US};
-use super::holders::Holders;
+use super::holders::{Holders, Place};
 use super::patience::{Patience, Signs, TOLERATED_QUEUE_US};
 use super::repeats::Seniority;
 use crate::StreamId;
@@ -41,6 +42,7 @@ pub struct Window {
     /// The commands that have failed since the last period in which one completed.
     pub failures: u64,
     completed_at_us: u64,
+    bulk_places: u64,
     state: State,
 }
 
@@ -78,7 +80,26 @@ impl Window {
     pub fn new(slack_us: u64) -> Window {
         let (holders, delays, patience) = Default::default();
         let state = State::Open(patience);
-        Window { holders, delays, slack_us, is_calm: true, failures: 0, completed_at_us: 0, state }
+        Window {
+            holders,
+            delays,
+            slack_us,
+            is_calm: true,
+            failures: 0,
+            completed_at_us: 0,
+            bulk_places: LEAST_BULK_PLACES,
+            state,
+        }
+    }
+
+    pub fn begin(&mut self, place: Place) -> Crowd {
+        self.holders.add(place);
+        let (commands, bytes) = self.holders.against(place.stream);
+        let bulk_places = match &self.state {
+            State::Open(_) => self.bulk_places,
+            State::Limited(limit) => limit.places / 2,
+        };
+        Crowd { commands, bytes, bulk_places: bulk_places as usize }
     }
 
     pub fn is_limited(&self) -> bool {
@@ -106,9 +127,11 @@ impl Window {
     }
 
     pub fn tick(&mut self, now: Now, signs: &mut Signs) {
-        let Window { holders, delays, slack_us, is_calm, failures, completed_at_us, state } = self;
+        let Window { holders, delays, slack_us, is_calm, failures, completed_at_us, state, .. } =
+            self;
         let period = delays.end_period(now.mono_us, holders.total());
-        if let Some(Period { completed, under_way, queue_us, .. }) = period {
+        if let Some(period @ Period { completed, under_way, queue_us, .. }) = period {
+            self.bulk_places = bulk_places_after(self.bulk_places, &period, *slack_us);
             *is_calm =
                 under_way == 0 || completed > 0 && queue_us <= TOLERATED_QUEUE_US + *slack_us;
         }

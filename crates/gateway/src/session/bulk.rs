@@ -1,30 +1,44 @@
 //! How many commands a connection may have under way, and how bulk loads are slowed down.
 //!
 //! A loader such as `redis-cli --pipe` sends as fast as TCP lets it, and repeats nothing. If one of
-//! its commands is refused for want of room, so are all behind it. So a connection that sends
-//! thousands of commands without a break counts as a *bulk load* until its input ends. Bulk loads
-//! share the room of one connection in a shard, and their queue is not taken for an overload.
+//! its commands is refused for want of room, so are all behind it. So a connection that has much
+//! under way counts as a *bulk load*. Bulk loads share at most half of a shard's room, and their
+//! queue is not taken for an overload.
+//!
+//! A client that sends ONCE tokens does repeat, and is better served by a quick refusal than by a
+//! long wait. So it is a bulk load only if its commands come without a break.
 
 use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_commands::Command;
+use onetrip_driver::{Crowd, Pace, Uptime};
 
 use super::state::Session;
 
 const COMMANDS_BEFORE_LOGIN: usize = 16;
-/// So many commands without a break, all still unanswered, begin a bulk load.
-const BULK_FROM: usize = 2048;
+/// A connection with this part of a shard's room begins a bulk load.
+const BULK_PART: usize = 16;
+/// In a crowded shard this part is enough, so that loads that begin together cannot fill it.
+const CROWDED_PART: usize = 4 * MOST_LOADS;
 /// More such connections at one node are an overload.
-const MOST_LOADS: usize = 16;
-/// Every load may have this many commands under way.
+const MOST_LOADS: usize = 64;
+const MOST_LOADS_WITH_TOKENS: usize = 16;
+/// Every load may have this many commands under way, unless they are large.
 const LEAST_DEPTH: usize = 16;
+/// A load that was slowed down is still one for this long, since a loader's input has gaps.
+const OUTLASTS_A_CROWD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Bulk {
     /// The commands from this ticket on have come without a break.
     unbroken_from: u64,
+    uses_tokens: bool,
     /// Set during a bulk load. See [`crate::shared::Shared::bulk_loads`].
     load: Option<Arc<()>>,
     /// How many commands it may have under way, if the shard of its last one is crowded.
     depth: Option<usize>,
+    slowed_at: Option<Uptime>,
 }
 
 impl Session {
@@ -32,51 +46,84 @@ impl Session {
         self.bulk.load.is_some()
     }
 
+    pub(super) fn pace(&self) -> Pace {
+        match self.is_bulk_load() {
+            false => Pace::Free,
+            true if self.bulk.uses_tokens => Pace::Slowed,
+            true => Pace::OnlySlowed,
+        }
+    }
+
     /// A connection gets half of what the client takes for one shard, so that a deep pipeline is
     /// slowed down before it, or anybody else, is refused.
     pub(super) fn has_room(&self) -> bool {
-        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
-        let most_commands =
-            if self.is_logged_in() { max_pending / 2 } else { COMMANDS_BEFORE_LOGIN };
-        self.replies.len() < self.bulk.depth.unwrap_or(most_commands)
-            && self.replies.likely_bytes() < max_pending_bytes / 2
+        let most_commands = if self.is_logged_in() { usize::MAX } else { COMMANDS_BEFORE_LOGIN };
+        self.replies.len() < self.bulk.depth.unwrap_or(most_commands) && !self.holds_part(2)
     }
 
-    /// Call after each turn. It `is_starved` if it has ended for lack of input.
-    pub fn note_end_of_turn(&mut self, is_starved: bool) {
-        let Session { bulk, replies, shared, .. } = self;
-        // Large commands fill the room with fewer.
-        let is_deep = |count: usize| {
-            count >= BULK_FROM
-                || count >= LEAST_DEPTH
-                    && replies.likely_bytes() >= shared.client.max_pending().1 / MOST_LOADS
-        };
-        let unbroken = (replies.next_ticket() - bulk.unbroken_from) as usize;
-        if is_starved {
-            bulk.unbroken_from = replies.next_ticket();
-            if !is_deep(replies.len()) {
-                (bulk.load, bulk.depth) = (None, None);
-            }
-        } else if bulk.load.is_none()
-            && is_deep(unbroken.min(replies.len()))
-            && Arc::strong_count(&shared.bulk_loads) <= MOST_LOADS
-        {
-            bulk.load = Some(shared.bulk_loads.clone());
+    /// Whether its commands would take this part of one shard's room.
+    fn holds_part(&self, part: usize) -> bool {
+        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
+        self.replies.len() >= max_pending / part
+            || self.replies.likely_bytes() >= max_pending_bytes / part
+    }
+
+    /// Call when a turn has ended for lack of input.
+    pub fn note_break(&mut self) {
+        self.bulk.unbroken_from = self.replies.next_ticket();
+        let was_slowed = self.bulk.slowed_at.is_some_and(|at| self.now < at + OUTLASTS_A_CROWD);
+        if self.replies.is_empty() || !was_slowed && !self.holds_part(BULK_PART) {
+            (self.bulk.load, self.bulk.depth) = (None, None);
         }
     }
 
-    /// Call with the number of commands that the node has under way in the shard of the last one.
-    pub(super) fn note_crowd(&mut self, under_way: usize) {
-        if !self.is_bulk_load() {
+    pub(super) fn note_token(&mut self, command: &Command) {
+        self.bulk.uses_tokens |= command.keys.last().is_some_and(|key| key.is_token());
+    }
+
+    fn bulk_loads(&self) -> usize {
+        Arc::strong_count(&self.shared.bulk_loads) - 1
+    }
+
+    pub(super) fn look_for_bulk_load(&mut self, is_crowded: bool) {
+        if !self.is_bulk_load() && self.begins_bulk_load(is_crowded) {
+            self.bulk.load = Some(self.shared.bulk_loads.clone());
+        }
+    }
+
+    fn begins_bulk_load(&self, is_crowded: bool) -> bool {
+        let own = self.replies.len();
+        if self.bulk.uses_tokens {
+            let unbroken = (self.replies.next_ticket() - self.bulk.unbroken_from) as usize;
+            return self.holds_part(BULK_PART)
+                && unbroken >= LEAST_DEPTH.max(own / 2)
+                && self.bulk_loads() < MOST_LOADS_WITH_TOKENS;
+        }
+        own > 1
+            && self.holds_part(if is_crowded { CROWDED_PART } else { BULK_PART })
+            && self.bulk_loads() < MOST_LOADS
+    }
+
+    /// Call after each command, with the crowd in its shard.
+    pub(super) fn note_crowd(&mut self, crowd: Crowd) {
+        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
+        let (places, bytes) = (crowd.bulk_places.min(max_pending / 2), max_pending_bytes / 2);
+        let is_crowded = crowd.commands >= places || crowd.bytes >= bytes;
+        self.look_for_bulk_load(is_crowded);
+        self.bulk.depth = None;
+        if !(is_crowded && self.is_bulk_load()) {
             return;
         }
-        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
-        let own = self.replies.len();
-        let room = max_pending.min(max_pending_bytes * own / self.replies.likely_bytes().max(1));
-        let share = room / 2 / (Arc::strong_count(&self.shared.bulk_loads) - 1);
+        let (own, loads) = (self.replies.len(), self.bulk_loads());
+        let by_bytes = bytes * own / self.replies.likely_bytes().max(1) / loads;
+        let mut share = places / loads;
         // A newcomer grows into its share only as the others give theirs up.
-        let depth = if under_way >= room / 4 * 3 { share.min(own) } else { share };
-        self.bulk.depth =
-            (under_way >= room / 2).then_some(depth.max(LEAST_DEPTH.min(share)).max(1));
+        if crowd.commands >= max_pending / 4 * 3 || crowd.bytes >= max_pending_bytes / 4 * 3 {
+            share = share.min(own);
+        }
+        let share = share.max(LEAST_DEPTH).min(by_bytes);
+        // It shrinks by degrees, since most of its commands may be in other shards.
+        self.bulk.depth = Some(share.max(own / 2).max(1));
+        self.bulk.slowed_at = Some(self.now);
     }
 }

@@ -1,6 +1,6 @@
 //! Refuses requests for overload before they are parsed.
 
-use onetrip_driver::{Error, Intake};
+use onetrip_driver::{Error, Intake, Pace};
 
 use super::state::Session;
 use crate::resp::{Glance, glance};
@@ -23,6 +23,11 @@ impl Session {
                 && self.stale_mode.is_none()
         };
         if !((self.is_shedding || self.intake.may_refuse()) && is_plain()) {
+            return 0;
+        }
+        // A slow shard is limited before it is crowded.
+        self.look_for_bulk_load(true);
+        if self.pace() == Pace::OnlySlowed {
             return 0;
         }
         let (mut count, mut end) = (0, 0);

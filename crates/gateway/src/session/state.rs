@@ -277,10 +277,11 @@ impl Session {
         sent: Sent,
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
-        let stream = self.stream();
-        let sender = (stream, self.is_bulk_load());
-        let under_way = self.intake.submit(sender, command, sent, recipient, ticket);
-        self.note_crowd(under_way);
+        self.note_token(&command);
+        let sender = (self.stream(), self.pace());
+        if let Some(crowd) = self.intake.submit(sender, command, sent, recipient, ticket) {
+            self.note_crowd(crowd);
+        }
     }
 
     /// When the command that is being handled counts as sent, or why it may not be sent now.

@@ -55,43 +55,93 @@ fn the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing() {
     Wire::open(&address).expect(&[("INCR n", &format!(":{}", served + 1))]);
 }
 
-/// Each loader sends `burst` slow writes at once, and then 50 more in each round of 10 ms.
-fn assert_loads_are_served(loaders: usize, burst: usize, rounds: usize) {
-    let cluster = Cluster::start("single-node", |options| {
-        options.set("shards", 1).set("request_timeout_ms", 300_000)
-    });
-    let (address, count) = (cluster.node(0).resp, burst + 50 * rounds);
-    let mut write = Vec::new();
-    encode(
-        &mut write,
-        &["EVAL", "for _ = 1, 999 do end return redis.call('INCR', KEYS[1])", "1", "n"],
-    );
-    let sockets = Vec::from_iter((0..loaders).map(|_| TcpStream::connect(&address).unwrap()));
-    std::thread::scope(|scope| {
-        for (mut tcp, write) in sockets.iter().zip(std::iter::repeat(&write)) {
-            scope.spawn(move || {
-                tcp.write_all(&write.repeat(burst)).unwrap();
-                for _ in 0..rounds {
-                    std::thread::sleep(Duration::from_millis(10));
-                    tcp.write_all(&write.repeat(50)).unwrap();
-                }
-            });
-            scope.spawn(move || {
-                let replies = BufReader::new(tcp).lines().take(count).map(Result::unwrap);
-                let errors = Vec::from_iter(replies.filter(|reply| !reply.starts_with(':')));
-                assert!(errors.is_empty(), "{} errors, such as {}", errors.len(), errors[0]);
-            });
-        }
-    });
-    Wire::open(&address).expect(&[("GET n", &format!("${}", loaders * count))]);
+/// Connections that each repeat one write, and never repeat it because it was refused.
+struct Loads<'a> {
+    loaders: usize,
+    /// Each sends so many writes at once, and then 50 more in each round of 10 ms.
+    burst: usize,
+    rounds: usize,
+    /// How many turns of a loop each write takes.
+    turns: usize,
+    /// What it stores, beside counting itself.
+    value: &'a str,
+}
+
+const ONE_LOAD: Loads = Loads { loaders: 1, burst: 0, rounds: 0, turns: 999, value: "" };
+
+impl Loads<'_> {
+    fn assert_served(self) {
+        let cluster = Cluster::start("single-node", |options| {
+            options.set("shards", 1).set("request_timeout_ms", 300_000)
+        });
+        self.assert_served_at(&cluster.node(0).resp);
+    }
+
+    /// So must be a client that writes to the same shard meanwhile.
+    fn assert_served_at(self, address: &str) {
+        let Loads { loaders, burst, rounds, turns, value } = self;
+        let script = format!(
+            "for _ = 1, {turns} do end redis.call('SET', KEYS[2], ARGV[1]) \
+             return redis.call('INCR', KEYS[1])"
+        );
+        let (mut write, count) = (Vec::new(), burst + 50 * rounds);
+        encode(&mut write, &["EVAL", &script, "2", "n", "{n}value", value]);
+        let sockets = Vec::from_iter((0..loaders).map(|_| TcpStream::connect(address).unwrap()));
+        let mut bystander = Wire::open(address);
+        std::thread::scope(|scope| {
+            let mut readers = Vec::new();
+            for (mut tcp, write) in sockets.iter().zip(std::iter::repeat(&write)) {
+                scope.spawn(move || {
+                    tcp.write_all(&write.repeat(burst)).unwrap();
+                    for _ in 0..rounds {
+                        std::thread::sleep(Duration::from_millis(10));
+                        tcp.write_all(&write.repeat(50)).unwrap();
+                    }
+                });
+                readers.push(scope.spawn(move || {
+                    let replies = BufReader::new(tcp).lines().take(count).map(Result::unwrap);
+                    let errors = Vec::from_iter(replies.filter(|reply| !reply.starts_with(':')));
+                    assert!(errors.is_empty(), "{} errors, such as {}", errors.len(), errors[0]);
+                }));
+            }
+            while !readers.iter().all(|reader| reader.is_finished()) {
+                bystander.expect(&[("SET {n}other 1", "+OK")]);
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        bystander.expect(&[("GET n", &format!("${}", loaders * count))]);
+    }
 }
 
 #[test]
 fn several_bulk_loads_into_one_shard_are_slowed_down_and_not_refused() {
-    assert_loads_are_served(4, 20_000, 0);
+    Loads { loaders: 4, burst: 20_000, ..ONE_LOAD }.assert_served();
+}
+
+#[test]
+fn dozens_of_loads_that_begin_together_are_not_refused() {
+    Loads { loaders: 40, burst: 1_500, ..ONE_LOAD }.assert_served();
 }
 
 #[test]
 fn a_burst_and_then_a_fixed_rate_is_not_refused() {
-    assert_loads_are_served(1, 5_000, 400);
+    Loads { burst: 5_000, rounds: 400, ..ONE_LOAD }.assert_served();
+}
+
+/// A shard gives such scripts half of its thread, so no machine runs 5,000 of them a second.
+#[test]
+fn a_fixed_rate_beyond_the_shards_is_not_refused_with_or_without_a_burst() {
+    for (burst, rounds) in [(1_000, 60), (0, 80)] {
+        Loads { burst, rounds, turns: 60_000, ..ONE_LOAD }.assert_served();
+    }
+}
+
+/// They are many times what the shard's room, or its log in memory, holds.
+#[test]
+fn loads_of_large_values_through_a_small_log_are_not_refused() {
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("shards", 8).set("memory_mb", 512).set("request_timeout_ms", 300_000)
+    });
+    let loads = Loads { loaders: 6, burst: 400, value: &"x".repeat(10_000), ..ONE_LOAD };
+    loads.assert_served_at(&cluster.node(2).resp);
 }
