@@ -73,6 +73,12 @@ impl Client {
         self.shards.avoid(nodes);
     }
 
+    /// These shards have a new leader, which may be further away than the last.
+    pub fn note_new_leader(&self, shards: &[ShardId]) {
+        let known = shards.iter().filter(|&&shard| shard < self.shards.count());
+        known.for_each(|&shard| self.shards.admission.note_new_leader(shard));
+    }
+
     /// From now on, refuses the writes that may grow these shards by more than they can spare.
     pub fn set_full_shards(&self, shards: BTreeMap<ShardId, Spare>) {
         self.shards.full.set(shards);

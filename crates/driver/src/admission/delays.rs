@@ -16,12 +16,17 @@ const RISE_A_SPAN_US: u64 = 200_000;
 /// No route is longer than this.
 pub const LONGEST_DISTANCE_US: u64 = 1_000_000;
 const REMEMBERED_PERIODS: usize = 6;
+/// A new leader's distance is measured in the last of so many periods from the news of it. The
+/// old one's last answers arrive in the others.
+const MEASURING_PERIODS: u8 = 3;
 
 #[derive(Default)]
 pub struct Delays {
     /// Writes, and reads.
     kinds: [Kind; 2],
     period_began_us: u64,
+    /// How many of the [`MEASURING_PERIODS`] are left.
+    measuring_periods: u8,
     /// The last periods in which commands completed, newest first.
     pub recent: VecDeque<Period>,
 }
@@ -62,6 +67,23 @@ impl Delays {
         kind.quickest_us = kind.quickest_us.min(took_us);
     }
 
+    /// Soon lets the distances rise by as much as in a span. The quickest command brings them down
+    /// again, unless the new route is that much longer.
+    pub fn note_new_leader(&mut self) {
+        self.measuring_periods = MEASURING_PERIODS;
+    }
+
+    /// Meanwhile a queue must drain, or it would pass for a part of the new distance.
+    pub fn is_measuring_route(&self) -> bool {
+        self.measuring_periods > 0
+    }
+
+    fn lengthen_route(&mut self, detour_us: u64) {
+        for distance_us in self.kinds.iter_mut().flat_map(|kind| &mut kind.distances_us) {
+            *distance_us = distance_us.saturating_add(detour_us);
+        }
+    }
+
     /// Ends the period, if it is over.
     pub fn end_period(&mut self, now_us: u64, under_way: u64) -> Option<Period> {
         let length_us = now_us.checked_sub(self.period_began_us).filter(|&us| us >= PERIOD_US)?;
@@ -89,6 +111,10 @@ impl Delays {
             self.recent.push_front(period);
             self.recent.truncate(REMEMBERED_PERIODS);
         }
+        self.measuring_periods = self.measuring_periods.saturating_sub(1);
+        if self.measuring_periods == 1 {
+            self.lengthen_route(RISE_A_SPAN_US);
+        }
         Some(period)
     }
 
@@ -104,9 +130,7 @@ impl Delays {
         };
         if now.under_way < then.under_way / 8 * 7 && self.recent.iter().all(is_same) {
             let detour_us = now.queue_us.min(then.queue_us);
-            for distance_us in self.kinds.iter_mut().flat_map(|kind| &mut kind.distances_us) {
-                *distance_us = distance_us.saturating_add(detour_us);
-            }
+            self.lengthen_route(detour_us);
             for period in &mut self.recent {
                 let part_us = detour_us.min(period.queue_us);
                 period.queue_us -= part_us;

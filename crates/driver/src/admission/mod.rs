@@ -106,6 +106,10 @@ impl Admission {
         }
     }
 
+    pub fn note_new_leader(&self, shard: ShardId) {
+        self.window(Some(shard)).lock().delays.note_new_leader();
+    }
+
     /// Call it every [`TICK_US`](onetrip_protocol::settings::TICK_US), with the cluster's date.
     /// True if so many shards are limited that the whole cluster is overloaded.
     pub fn tick(&self, now: Now) -> bool {

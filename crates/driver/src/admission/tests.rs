@@ -301,7 +301,7 @@ fn a_user_or_a_connection_that_overloads_a_shard_is_refused_alone() {
     });
     assert!(by_user.0.refused > 0 && by_user.0.refused_sevenths == 0, "{:?}", by_user.0);
     let admission = &by_connection.1.clients[1];
-    (0..100).for_each(|_| admission.begin(SHARD, Place::new(hog, 0)));
+    (0..100).for_each(|_| _ = admission.begin(SHARD, Place::new(hog, 0)));
     assert_eq!([hog, StreamId(2)].map(|it| admission.refuses(SHARD, it, b"new")), [true, false]);
 }
 
@@ -372,4 +372,35 @@ fn refusals_end_soon_after_a_sick_leader_is_replaced_by_a_near_or_a_far_one() {
         world.run(soon_ms, 4, 30);
         assert_eq!(world.run(2_000, 4, 30).refused, 0, "{detour_ms} ms further away");
     }
+}
+
+#[test]
+fn news_of_a_leader_keeps_its_distance_from_passing_for_a_queue() {
+    for detour_ms in [0, 20, 40, 70, 100, 150, 190] {
+        for sick_ms in [6_000, 8_000, 9_300, 10_500, 12_000] {
+            let mut world = Queueing::new();
+            world.run(2_000, 4, 30);
+            assert!(world.run(sick_ms, 4, 8).refused > 0);
+            world.detour_ms = detour_ms;
+            world.clients.iter().for_each(|admission| admission.note_new_leader(0));
+            world.run(2_500, 4, 30);
+            let refused = world.run(3_000, 4, 30).refused;
+            assert_eq!(refused, 0, "{detour_ms} ms further away, after {sick_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn new_leaders_that_are_overloaded_too_end_with_a_short_queue() {
+    let mut world = Queueing::new();
+    world.run(2_000, 1, 10);
+    for _ in 0..5 {
+        world.run(6_000, 4, 10);
+        world.clients.iter().for_each(|admission| admission.note_new_leader(0));
+    }
+    let after = world.run(15_000, 4, 10);
+    assert!(after.longest_queue < 10 * 300, "{after:?}");
+    let steady = world.run(10_000, 4, 10);
+    assert!(steady.longest_queue < 10 * 100, "{steady:?}");
+    assert!(steady.answered.iter().all(|&answered| answered > 20_000 / 3 * 2), "{steady:?}");
 }

@@ -175,7 +175,10 @@ impl Window {
                 *state = State::Open(Patience::default());
             }
             State::Limited(limit) => {
-                if let Some(Period { queue_us, .. }) = measured {
+                // The nearest node would take for good what the others leave in that drain.
+                if let Some(Period { queue_us, .. }) = measured
+                    && !delays.is_measuring_route()
+                {
                     // With no queue, the cluster could have taken more.
                     let is_dry = queue_us < *slack_us + QUEUE_US / 2;
                     limit.dry_periods = if is_dry { limit.dry_periods + 1 } else { 0 };
@@ -186,7 +189,8 @@ impl Window {
                     let widened = if is_dry { limit.places + step } else { 0 };
                     limit.places = fitting_places().max(widened).max(LEAST_PLACES);
                 }
-                limit.is_draining = now.wall_ms % (SPAN_US / 1000) < DRAINS_FOR_MS;
+                limit.is_draining =
+                    now.wall_ms % (SPAN_US / 1000) < DRAINS_FOR_MS || delays.is_measuring_route();
                 limit.ticks_since_refusal += 1;
                 limit.seniority.tick(delays.completed_in(TICK_US));
             }

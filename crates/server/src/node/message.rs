@@ -32,6 +32,8 @@ pub enum NodeMessage {
     WatchClaim(WatchClaim),
     /// Takes the place of `DiskNearlyFull` from version 0.5 on.
     DiskCanSpare(Spare),
+    /// The sender has come to lead these shards. From version 0.5 on.
+    HasTakenOver(Vec<ShardId>),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.

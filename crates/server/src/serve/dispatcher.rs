@@ -43,6 +43,9 @@ impl Handler for Dispatcher {
             }
             Ok(NodeMessage::DiskNearlyFull) => server.full_disks.hear(from, None),
             Ok(NodeMessage::DiskCanSpare(spare)) => server.full_disks.hear(from, Some(spare)),
+            Ok(NodeMessage::HasTakenOver(shards)) => {
+                server.client().inspect(|client| client.note_new_leader(&shards));
+            }
             Ok(NodeMessage::WatchClaim(claim)) => _ = server.watch_turns.hear(claim),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),

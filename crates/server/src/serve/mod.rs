@@ -26,6 +26,7 @@ mod sampler;
 mod services;
 mod shutdown;
 mod stopped;
+mod takeovers;
 
 pub(crate) use self::folder::NODE_FILE_VERSION;
 pub use self::stopped::StoppedNode;
