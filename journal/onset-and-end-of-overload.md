@@ -54,7 +54,8 @@ user was still refused beside a greedy one. Quick growth after a cut made other 
 the repeats, so it is left out there.
 
 The whole cure is for the sessions to tell admission of each new leader, so that it forgets the old
-distance. That is not built.
+distance. [That has since been built](bugs/H3340-further-leader-passes-for-a-queue.md), with a
+message from the leader.
 
 ## Review
 
