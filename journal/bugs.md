@@ -297,3 +297,7 @@ One line each: what went wrong, what found it, and its regression test.
   writes.
 - Slow links gave a script with a short chain across shards a final error. Found by an outside test of
   an earlier fix. [W3001](bugs/W3001-slow-links-refuse-a-short-chain.md), `crates/sim/tests/chains.rs`
+- Bulk loads that began together were refused, and other clients with them. Found by an outside test of
+  an earlier fix. [H2607](bugs/H2607-bulk-loads-are-refused.md), `crates/lab/tests/clients/overload.rs`
+- Gateways took the way to a new leader for a queue, and went on refusing. Found by a trial on forty
+  machines. [H3340](bugs/H3340-further-leader-passes-for-a-queue.md), `crates/driver/src/admission/tests.rs`

@@ -46,7 +46,7 @@ pub use outcome::Outcome;
 pub use preload::PreloadArgs;
 pub use recorder::Window;
 pub use rendezvous::RendezvousArgs;
-pub use report::{FAILED_MS, Latency, Report};
+pub use report::{FAILED_MS, HomeReads, Latency, Report};
 pub use shape::{Shape, Span};
 pub use tally::{Failure, Series};
 pub use workload::PURCHASE;

@@ -149,10 +149,11 @@ pub struct HomeReads {
 }
 
 impl HomeReads {
-    fn new(outcome: &Outcome) -> Option<HomeReads> {
+    /// Those that fell due in these seconds.
+    pub fn new(outcome: &Outcome, seconds: std::ops::Range<usize>) -> Option<HomeReads> {
         let (mut all, mut local) = (Histogram::default(), 0);
         for region in outcome.regions() {
-            let reads = outcome.series(region, Series::StayingReads);
+            let reads = outcome.during(region, Series::StayingReads, seconds.clone());
             // While its own nodes are down, a region's reads go to one with another floor.
             let has_left =
                 outcome.tally.regions[&region].sent_elsewhere.contains(&Series::StayingReads);
@@ -275,7 +276,7 @@ impl Report {
                 .map(|ttl| load.once && 2 * ttl <= (load.warmup + load.seconds).into()),
             regions,
             per_write: PerWrite::new(outcome),
-            home_reads: HomeReads::new(outcome),
+            home_reads: HomeReads::new(outcome, 0..usize::MAX),
             failures: tally.failures.clone(),
             errors: tally.errors.clone(),
             repeats: tally.repeats,

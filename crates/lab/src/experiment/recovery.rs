@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use super::failover::leading_nodes;
 use super::harness::{Harness, TestCluster};
 use super::saturation::best_rate;
-use crate::bench::{Load, Outcome, Share, Span, Window};
+use crate::bench::{HomeReads, Load, Outcome, Share, Span, Window};
 use crate::{Fault, process};
 
 const NODE_CORES: usize = 3;
@@ -72,7 +72,10 @@ pub(super) fn recovery(harness: &mut Harness) -> Result<()> {
 }
 
 fn try_causes(harness: &mut Harness, cores: &[usize]) -> Result<()> {
-    let first = Load { players: Some(70_000), ..Load::reference(10_000, 5) };
+    // So many that the leaders feel it if the leases lapse.
+    let has_local_reads = harness.args.set.iter().any(|it| it.starts_with("local_reads"));
+    let reads_per_write = if has_local_reads { 5.0 } else { 1.0 };
+    let first = Load { players: Some(70_000), reads_per_write, ..Load::reference(5_000, 5) };
     let rate = match harness.args.rate {
         Some(rate) => rate,
         None => {
@@ -108,6 +111,10 @@ fn try_causes(harness: &mut Harness, cores: &[usize]) -> Result<()> {
             .figure("  writes/s completed after 10 s", served as f64 / f64::from(WATCHED_S))
             .at_least(0.95 * f64::from(rate));
         harness.p99_during("  p99 after 10 s", &outcome, recovered as usize..usize::MAX);
+        let reads = HomeReads::new(&outcome, recovered as usize..usize::MAX);
+        if let Some(reads) = reads.filter(|_| has_local_reads) {
+            harness.figure("  home reads that were local after 10 s, %", 100.0 * reads.local_share);
+        }
     }
     Ok(())
 }

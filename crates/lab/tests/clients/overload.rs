@@ -131,8 +131,8 @@ fn a_burst_and_then_a_fixed_rate_is_not_refused() {
 /// A shard gives such scripts half of its thread, so no machine runs 5,000 of them a second.
 #[test]
 fn a_fixed_rate_beyond_the_shards_is_not_refused_with_or_without_a_burst() {
-    for (burst, rounds) in [(1_000, 60), (0, 80)] {
-        Loads { burst, rounds, turns: 60_000, ..ONE_LOAD }.assert_served();
+    for burst in [1_000, 0] {
+        Loads { burst, rounds: 200, turns: 60_000, ..ONE_LOAD }.assert_served();
     }
 }
 
