@@ -49,7 +49,7 @@ bystander. `a_steady_backlog_is_not_taken_for_much_older_than_it_is` covers the 
 
 `a_burst_and_then_a_fixed_rate_is_not_refused` brings back a case that was once dropped. A fast
 machine serves its rate, so `a_fixed_rate_beyond_the_shards_is_not_refused_with_or_without_a_burst`
-has slower commands.
+has slower commands. Both already passed after the first fix.
 
 ## The cost
 

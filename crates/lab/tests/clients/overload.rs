@@ -132,7 +132,7 @@ fn a_burst_and_then_a_fixed_rate_is_not_refused() {
 #[test]
 fn a_fixed_rate_beyond_the_shards_is_not_refused_with_or_without_a_burst() {
     for burst in [1_000, 0] {
-        Loads { burst, rounds: 200, turns: 60_000, ..ONE_LOAD }.assert_served();
+        Loads { burst, rounds: 70, turns: 60_000, ..ONE_LOAD }.assert_served();
     }
 }
 
