@@ -19,7 +19,7 @@ majority, so one of them has a sound disk. That needs three things, and the mode
 - The operator's word waits for a majority of the node and its custodians, and not for one custodian.
 
 The model confirms a note in one step. The code therefore wants a moment at which all the
-custodians' answers held. `restarts/log.rs` has the joint resumption, with several stops.
+custodians' answers held. `restarts/log` has the joint resumption, with several stops.
 
 ## What we turned down
 
