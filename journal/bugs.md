@@ -301,3 +301,5 @@ One line each: what went wrong, what found it, and its regression test.
   an earlier fix. [H2607](bugs/H2607-bulk-loads-are-refused.md), `crates/lab/tests/clients/overload.rs`
 - Gateways took the way to a new leader for a queue, and went on refusing. Found by a trial on forty
   machines. [H3340](bugs/H3340-further-leader-passes-for-a-queue.md), `crates/driver/src/admission/tests.rs`
+- A new leader fenced no dead voter while its replay waited for a lock. Found by an outside check of
+  the promises. [H3260](bugs/H3260-fence-waits-for-a-stalled-replay.md)

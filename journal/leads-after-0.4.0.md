@@ -34,8 +34,6 @@ suspected, and where the checks of the fixes fall short.
 
 - Each unknown `ONCE token EVALSHA` in a batch's first send takes a round trip, so a hundred time out.
 - A leaving subscriber can miss counted messages from a node of 0.4.0.
-- `PROMISES.md` says that the fence takes about a second. If each new leader dies during its replay, it
-  never comes, and the shard waits for the first dead region.
 
 ## What 0.4.0 did, and this release does not
 

@@ -34,7 +34,8 @@ those reports before it bars a voter.
 
 In one run of `stop-in-turn`, two leaders in a row died during their replay, so the first dead voter
 was never excused. Until a barrier is committed, that voter may be the only sound witness of a write,
-which is what the break `ExcuseBeforeBarrier` shows. Only a faster recovery narrows this.
+which is what the break `ExcuseBeforeBarrier` shows. The replays were waiting for locks, and
+[the log now takes them as they are](bugs/H3260-fence-waits-for-a-stalled-replay.md).
 
 ## The simulator's operator
 

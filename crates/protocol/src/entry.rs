@@ -133,6 +133,8 @@ pub enum Op {
     DropFromBacklog(RequestId),
     /// The fence from here on. No write comes before it in its entry.
     Fence(Box<Fence>),
+    /// See [`crate::state::State::stalled`].
+    Stalled(Vec<Bytes>),
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller

@@ -345,6 +345,8 @@ breaks! {
     ExcuseBeforeCommit,
     /// A voter is excused before the writes that it may have witnessed have been recovered.
     ExcuseBeforeBarrier,
+    /// A new leader looks for the stalled writes in the witnesses, though its log has them.
+    AskWitnessesForStalled,
     /// A voter's bar is lifted before a majority knows that it is no longer excused.
     UnbarBeforeCommit,
     /// The operator's word lifts a fence though it names no voter as lost.

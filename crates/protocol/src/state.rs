@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::by_seq::BySeq;
@@ -82,6 +83,13 @@ pub struct State {
     /// The voters that do not count. It stays empty while 0.3.0 may have to read the state.
     #[serde(deserialize_with = "crate::codec::appended", skip_serializing_if = "Fence::is_empty")]
     pub fence: Fence,
+    /// Unless it is empty: the encoded requests that a recovery has yet to replay, because they
+    /// wait for locks. Every other write that may have completed is in the log. So a successor asks
+    /// no witness, and a dead one may be excused before the barrier.
+    ///
+    /// Invariant: it is empty if the fence is, or else it would be read in the fence's place.
+    #[serde(deserialize_with = "crate::codec::appended", skip_serializing_if = "Vec::is_empty")]
+    pub stalled: Vec<Bytes>,
 }
 
 /// The replica that is about to replace its region's voter. Clients send it all that they send the
@@ -192,8 +200,16 @@ impl State {
                     self.fence.readmitted.clear();
                 }
                 (self.barrier_term, self.replayable.backlog) = (term, None);
+                self.stalled.clear();
             }
-            Op::Fence(fence) => self.fence = *fence,
+            Op::Fence(fence) => {
+                // The witnesses keep their records until the barrier, and now all are asked again.
+                if fence.excused.is_empty() {
+                    self.stalled.clear();
+                }
+                self.fence = *fence;
+            }
+            Op::Stalled(requests) => self.stalled = requests,
             Op::Cutoff { until_ms, .. } => self.replayable.cutoff = TermTime { term, ms: until_ms },
             Op::Backlog(ids) => self.replayable.backlog = Some(ids),
             Op::DropFromBacklog(id) => {

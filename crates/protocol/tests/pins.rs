@@ -56,12 +56,16 @@ fn pins_short_forms() {
 fn pins_replica_state() {
     let mut pins = Pins::new("replica", &[DATA, WIRE]);
     for (label, mut state) in pins.samples::<State>() {
+        if !state.stalled.is_empty() && !state.fence.is_empty() {
+            pins.bytes("StalledState", &label, codec::encode(&state));
+        }
+        state.stalled.clear();
         pins.bytes("FencedState", &label, codec::encode(&state));
         state.fence = Default::default();
         pins.bytes("State", &label, codec::encode(&state));
     }
     pins.keep_released("type State ");
-    for root in ["State", "FencedState"] {
+    for root in ["State", "FencedState", "StalledState"] {
         pins.reads(root, |bytes| codec::decode::<State>(bytes).is_ok());
     }
     pins.constant("state-cell", STATE_CELL);

@@ -8,6 +8,7 @@
 use smallvec::SmallVec;
 use stateright::{Model, Property};
 
+use super::Quorum;
 use crate::check::{Check, Checkable, Size};
 use crate::{has, is_majority, majorities, members, set_of};
 
@@ -24,8 +25,7 @@ enum Break {
 struct Witnesses {
     regions: usize,
     /// The quorum of both writes.
-    named: u8,
-    at_least: u32,
+    quorum: Quorum,
     entries: usize,
     restarts: u8,
     broken: Option<Break>,
@@ -115,10 +115,6 @@ impl Witnesses {
         self.broken == Some(rule)
     }
 
-    fn shortfall(&self, holders: u8) -> u32 {
-        (self.named & !holders).count_ones().max(self.at_least.saturating_sub(holders.count_ones()))
-    }
-
     /// The witnesses that the leader names to the client. With more than there are, it is not fast.
     fn needed(&self, state: &State) -> u8 {
         let unfit = self.those(|at| {
@@ -127,9 +123,9 @@ impl Witnesses {
                     && !self.is(Break::CountEarlierRun)
         });
         match self.everyone() & !unfit {
-            fit if self.shortfall(fit) > 0 => !0,
-            fit if unfit != 0 && self.shortfall(self.named) > 0 => fit,
-            _ => self.named,
+            fit if self.quorum.shortfall(fit) > 0 => !0,
+            fit if unfit != 0 && self.quorum.shortfall(self.quorum.named) > 0 => fit,
+            _ => self.quorum.named,
         }
     }
 
@@ -144,10 +140,8 @@ impl Witnesses {
             })
         };
         let judges_right = |heard: u8, silent: u8, forgetful| {
-            let passes = |request| {
-                let holders = listing(request) & heard;
-                holders != 0 && self.shortfall(holders | silent) <= forgetful
-            };
+            let passes =
+                |request| self.quorum.may_be_met(listing(request) & heard, silent, forgetful);
             passes(Request::Write) && !passes(Request::Rival)
         };
         let (all, excused) = (self.everyone(), fenced(log));
@@ -158,7 +152,7 @@ impl Witnesses {
     fn is_complete(&self, state: &State) -> bool {
         state.log.contains(&Entry::Write)
             && state.needed & !state.recorded == 0
-            && self.shortfall(state.recorded) == 0
+            && self.quorum.shortfall(state.recorded) == 0
     }
 }
 
@@ -257,8 +251,7 @@ pub fn checks() -> Vec<Check> {
         );
         Check::family(&name, size, breaks, |broken| Witnesses {
             regions,
-            named,
-            at_least,
+            quorum: Quorum { named, at_least },
             entries,
             restarts,
             broken,

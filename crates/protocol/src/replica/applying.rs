@@ -170,6 +170,7 @@ impl Replica {
                 | Op::Nonce(_)
                 | Op::Cutoff { .. }
                 | Op::Backlog(_)
+                | Op::Stalled(_)
                 | Op::DropFromBacklog(_)
                 | Op::DateLead(_)
                 | Op::Expiring(_)

@@ -33,6 +33,7 @@ enum Break {
     ResumeAfterChange,
     ResumeByBarred,
     ResumeByDoubted,
+    ExtensionReplacesEntries,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +54,8 @@ struct Restarts {
     /// Otherwise a disk goes back only to its clean stop.
     has_any_copy: bool,
     has_hung_disks: bool,
+    /// A restarted replica may be offered any longer log.
+    has_extensions: bool,
     /// One replica may be lost for good, and be named as such. It counts as no faulty disk.
     has_loss: bool,
     /// The last replica is no voter at first, and may replace one.
@@ -199,6 +202,12 @@ enum Step {
     Append {
         leader: usize,
         to: usize,
+        up_to: u8,
+    },
+    /// A restarted replica takes entries from a voter whose disk hangs.
+    Extend {
+        replica: usize,
+        leader: usize,
         up_to: u8,
     },
     Restart {

@@ -162,6 +162,23 @@ impl Restarts {
         }
     }
 
+    /// The offer may be of any age, and so of any log that any replica has ever had.
+    pub(super) fn extensions(&self, state: &State, at: usize, steps: &mut Vec<Step>) {
+        let replica = &state.replicas[at];
+        for (leader, Leader { log, .. }) in state.leaders.iter().enumerate() {
+            for (up_to, last) in (1..).zip(log) {
+                if last.term <= replica.term
+                    && !has(last.barred, at)
+                    && (log[..usize::from(up_to)].starts_with(&replica.log)
+                        || !replica.log.starts_with(&log[..usize::from(up_to)])
+                            && self.is(Break::ExtensionReplacesEntries))
+                {
+                    steps.push(Step::Extend { replica: at, leader, up_to });
+                }
+            }
+        }
+    }
+
     /// The leader may want any minority fenced, at any time.
     pub(super) fn fence_steps(&self, state: &State, number: usize, steps: &mut Vec<Step>) {
         let leader = &state.leaders[number];

@@ -15,6 +15,7 @@ pub fn checks() -> Vec<Check> {
             (model.stops == 1, ", a stop"),
             (model.stops > 1, ", several stops"),
             (model.has_hung_disks, ", hung disks"),
+            (model.has_extensions, ", extensions"),
             (model.has_loss, ", a loss"),
             (model.has_spare, ", a change"),
         ];
@@ -32,6 +33,7 @@ pub fn checks() -> Vec<Check> {
         stops: 0,
         has_any_copy: true,
         has_hung_disks: false,
+        has_extensions: false,
         has_loss: false,
         has_spare: false,
         broken: None,
@@ -83,13 +85,37 @@ pub fn checks() -> Vec<Check> {
         family(Size::Large, Restarts { stops: 2, entries: 1, ..loss }, &[]),
         family(Size::Large, Restarts { stops: 2, has_any_copy: false, entries: 1, ..change }, &[]),
         family(Size::Large, Restarts { stops: 2, has_any_copy: false, ..prompt }, &[]),
-        family(Size::Quick, Restarts { has_hung_disks: true, entries: 1, ..three }, &[]),
         family(
-            Size::Large,
-            Restarts { has_hung_disks: true, entries: 1, excused: 0b10000, ..prompt },
+            Size::Quick,
+            Restarts { has_hung_disks: true, has_extensions: true, entries: 1, ..three },
             &[],
         ),
-        family(Size::Large, Restarts { has_hung_disks: true, stops: 0, entries: 1, ..change }, &[]),
+        family(
+            Size::Large,
+            Restarts { has_hung_disks: true, has_extensions: true, excused: 0b100, ..plain },
+            &[],
+        ),
+        family(
+            Size::Quick,
+            Restarts { has_extensions: true, leaders: 3, entries: 1, ..stop },
+            &[Break::ExtensionReplacesEntries],
+        ),
+        family(
+            Size::Large,
+            Restarts {
+                has_hung_disks: true,
+                has_extensions: true,
+                entries: 1,
+                excused: 0b10000,
+                ..prompt
+            },
+            &[],
+        ),
+        family(
+            Size::Large,
+            Restarts { has_hung_disks: true, has_extensions: true, stops: 0, entries: 1, ..change },
+            &[],
+        ),
         family(Size::Quick, three, &doubt),
         family(Size::Quick, Restarts { excused: 0b100, ..three }, &fence),
         family(Size::Large, Restarts { entries: 3, ..three }, &[]),

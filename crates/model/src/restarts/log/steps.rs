@@ -117,6 +117,10 @@ impl Model for Restarts {
                 steps.extend((least..=leader.sent[to]).map(append));
             }
         }
+        if self.has_extensions {
+            members(state.those(|it| it.standing != Standing::Sure) & !gone)
+                .for_each(|at| self.extensions(state, at, steps));
+        }
         (0..self.replicas)
             .filter(|&at| !has(gone, at))
             .for_each(|at| self.faults(state, at, steps));
@@ -181,6 +185,9 @@ impl Model for Restarts {
                     *matched = up_to.max(*matched);
                     self.advance_commit(&mut state.leaders[leader]);
                 }
+            }
+            Step::Extend { replica, leader, up_to } => {
+                state.replicas[replica].log = before.leaders[leader].log[..up_to.into()].into()
             }
             Step::Restart { replica, term, length } => {
                 state.enter_term(replica, term);

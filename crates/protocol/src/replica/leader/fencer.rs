@@ -13,6 +13,8 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+
 use super::replication::{Followers, Group};
 use crate::entry::Op;
 use crate::fence::Fence;
@@ -105,8 +107,15 @@ impl Fencer {
         fence.barred.len() > fence.excused.len() || self.callers.values().any(|it| it.awaits_answer)
     }
 
-    /// Takes the next step towards fencing just the voters that are dead.
-    pub fn advance(&mut self, core: &mut Core, cx: &mut Context, group: &mut Group) {
+    /// Takes the next step towards fencing just the voters that are dead. `stalled` is all that a
+    /// replay has left, if the log may take that.
+    pub fn advance(
+        &mut self,
+        core: &mut Core,
+        cx: &mut Context,
+        group: &mut Group,
+        stalled: Option<Vec<Bytes>>,
+    ) {
         let (members, health) = (&core.committed.members, &cx.surroundings.health);
         let fence = &group.tail.state().fence;
         let is_stalled = |id: ReplicaId| health.condition(id.node()) == Condition::Stalled;
@@ -119,10 +128,21 @@ impl Fencer {
                 self.seen_us.insert(id, end_us.unwrap_or(heard_us));
             }
         }
-        let next = self.next_fence(core, cx, group);
+        // Otherwise a voter may be the only witness that remembers a write of an earlier term.
+        let has_all_writes = group.tail.state().barrier_term == core.term()
+            || !group.tail.state().stalled.is_empty()
+            || broken(Break::ExcuseBeforeBarrier);
+        let next = self.next_fence(core, cx, group, has_all_writes || stalled.is_some());
         if (&next.barred, &next.excused) != (&fence.barred, &fence.excused) {
-            for &id in next.excused.iter().filter(|id| !fence.excused.contains(id)) {
+            let mut newly_excused = next.excused.iter().filter(|id| !fence.excused.contains(id));
+            for id in newly_excused.clone() {
                 core.report(cx, Milestone::Fenced { node: id.node() });
+            }
+            if newly_excused.next().is_some()
+                && !has_all_writes
+                && let Some(requests) = stalled
+            {
+                group.tail.log(core, Op::Stalled(requests));
             }
             group.tail.close(core, cx.now);
             self.changed_at = group.tail.open_index(core);
@@ -132,7 +152,7 @@ impl Fencer {
         self.answer_callers(core, cx, &group.tail.state().fence);
     }
 
-    fn next_fence(&self, core: &Core, cx: &Context, group: &Group) -> Fence {
+    fn next_fence(&self, core: &Core, cx: &Context, group: &Group, may_excuse: bool) -> Fence {
         let (members, fence) = (&core.committed.members, &group.tail.state().fence);
         let is_present = |id: ReplicaId| {
             let is_recent = |&at_us| cx.now.mono_us < at_us + core.settings.election_timeout_us;
@@ -149,9 +169,6 @@ impl Fencer {
                 && core.committed.barrier_term < core.term()
                 && (core.lost_voters.contains(&id) || core.is_fence_overruled(fence, half))
         };
-        // Until then it may be the only witness that remembers a write of an earlier term.
-        let has_recovered =
-            group.tail.state().barrier_term == core.term() || broken(Break::ExcuseBeforeBarrier);
         let mut next = fence.clone();
         for &id in &fence.barred {
             let is_wanted = is_present(id) || is_only_cut_from_us(core, cx, group.followers, id);
@@ -165,7 +182,7 @@ impl Fencer {
                     next.barred.retain(|&it| it != id)
                 }
                 (false, false)
-                    if has_recovered
+                    if may_excuse
                         && (is_majority(core, 0, has_last_step)
                             || broken(Break::ExcuseBeforeCommit)) =>
                 {

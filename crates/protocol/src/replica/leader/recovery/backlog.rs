@@ -212,7 +212,13 @@ impl Backlog {
         !self.stalled.is_empty()
     }
 
-    /// Whether one that does has any of these keys.
+    /// The bodies of those requests, if there are any, and no others are left.
+    pub fn only_stalled(&self) -> Option<impl Iterator<Item = &Bytes> + Clone> {
+        (self.has_stalled() && self.is_indexed() && self.waiting.is_empty())
+            .then(|| self.stalled.keys().map(|id| &self.bodies.fetched[id]))
+    }
+
+    /// Whether a stalled request has any of these keys.
     pub fn is_stalled_on(&self, keys: &[Key]) -> bool {
         self.has_stalled() && keys.iter().any(|key| self.stalled_keys.contains(key))
     }

@@ -8,7 +8,8 @@
 //! Otherwise we wait for everybody's, of which any minority may have forgotten a request. It then
 //! counts as held by those who list it and by any minority more, as if those had been silent. An
 //! [excused](crate::fence) witness is not waited for. No request that our log lacks has completed
-//! with its help, so it counts as holding none.
+//! with its help, so it counts as holding none. If it was excused before the barrier, the log has
+//! [all that is left to replay](State::stalled), and no witness is asked.
 //!
 //! The witnesses first send the ids of their records, which are small. Most of those are in our log
 //! or our own witness already, so only the rest have their bodies [fetched](super::fetching).
@@ -92,8 +93,25 @@ impl Recovery {
             step: Step::Listing,
             retry_at_us: 0,
         };
-        recovery.restart(core, cx, state);
+        if state.stalled.is_empty() || broken(Break::AskWitnessesForStalled) {
+            recovery.restart(core, cx, state);
+        } else {
+            recovery.inherit(state);
+        }
         Some(recovery)
+    }
+
+    /// Takes up [what a predecessor had left](State::stalled), which may all have completed.
+    fn inherit(&mut self, state: &State) {
+        let holders = Regions::all(self.voters.len());
+        for body in &state.stalled {
+            let (id, _) = codec::decode_prefix::<RequestId>(body).expect("a leader encoded it");
+            if state.is_new(id) {
+                self.held.insert(id, Held { holders, ..Held::default() });
+                self.bodies.fetched.insert(id, body.clone());
+            }
+        }
+        self.step = Step::Done;
     }
 
     /// Whether we have the body of every request that may have completed.

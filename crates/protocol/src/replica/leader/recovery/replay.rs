@@ -13,6 +13,7 @@
 //! to be served. Those never stall, so two recovering shards cannot wait for each other.
 //! Nor does a write stall on a lock that the log lists as lasting, since it cannot have completed.
 
+use bytes::Bytes;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::Step;
@@ -29,6 +30,10 @@ use crate::replica::{Context, Core, Task, Warm, WarmId};
 use crate::sabotage::{Break, broken};
 use crate::settings::FULL_MESSAGE_BYTES;
 use crate::state::State;
+use crate::version::Version;
+
+/// How much [`State::stalled`] may hold. The state is saved with every apply batch.
+const MOST_STALLED_BYTES: usize = 2 << 20;
 
 /// A new leader's progress through its backlog.
 ///
@@ -49,6 +54,8 @@ pub struct Replay {
     filled_at: Option<Index>,
     announce_at_us: u64,
     is_finished: bool,
+    /// The date of a stalled write depends on which witnesses have listed it.
+    needs_holders: bool,
 }
 
 enum Replayed {
@@ -73,6 +80,7 @@ impl Replay {
             filled_at: None,
             announce_at_us: 0,
             is_finished: false,
+            needs_holders: false,
         }
     }
 
@@ -121,6 +129,14 @@ impl Replay {
     /// Whether [`Replay::replay_in_order`] has found nothing left, so that the barrier is due.
     pub fn is_finished(&self) -> bool {
         self.is_finished
+    }
+
+    /// What to log as [`State::stalled`], if nothing is left but writes that wait for locks.
+    pub fn rest_for_log(&self, core: &Core) -> Option<Vec<Bytes>> {
+        let bodies = self.backlog.only_stalled()?;
+        let fits = bodies.clone().map(Bytes::len).sum::<usize>() <= MOST_STALLED_BYTES;
+        (fits && !self.needs_holders && core.settings.version.has(Version::V0_5))
+            .then(|| bodies.cloned().collect())
     }
 
     /// How many writes have been replayed.
@@ -305,6 +321,7 @@ impl Replay {
                 core.counters.recovered_writes += 1;
             }
             Replayed::Stalled => {
+                self.needs_holders |= self.date_after_freeze_ms(cx, &request, may_hold).is_some();
                 self.backlog.stall(&request, may_hold);
                 core.counters.stalled_replays += 1;
             }
