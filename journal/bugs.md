@@ -303,3 +303,5 @@ One line each: what went wrong, what found it, and its regression test.
   machines. [H3340](bugs/H3340-further-leader-passes-for-a-queue.md), `crates/driver/src/admission/tests.rs`
 - A new leader fenced no dead voter while its replay waited for a lock. Found by an outside check of
   the promises. [H3260](bugs/H3260-fence-waits-for-a-stalled-replay.md)
+- After a restart, a shard waited while the disk with its longest log hung. Found by a test of an
+  earlier fix. [H2207](bugs/H2207-hung-disk-with-the-longest-log-stops-a-restart.md)

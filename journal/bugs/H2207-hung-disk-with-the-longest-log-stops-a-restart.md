@@ -1,6 +1,6 @@
 # H2207: a hung disk with the longest log stops a restart
 
-This is open, and is what remains of [O160](O160-power-cut-and-a-cut-link-stop-a-shard.md). A test of
+This is what remained of [O160](O160-power-cut-and-a-cut-link-stop-a-shard.md). A test of
 that fix killed all three nodes while the leader's log was ahead, and hung its disk once it ran
 again. Nothing was served until `trust-disks` was run. Release 0.4.0 waits too.
 
@@ -11,11 +11,22 @@ refuses every shorter log, and may catch a candidate up only within the term in 
 
 ## The fix
 
-None has been tried. Its refusal cannot be ignored, since it and one old disk may have committed
-those entries. Nor does it help to keep a stalled node from campaigning, since that term may be the
-first thing that it tries to save. It could save something before it asks for pre-votes, but a
-difference beyond the limits of catching up would still stop the shard.
+Its refusal cannot be ignored, since it and one old disk may have committed those entries. So it hands
+them over. A voter whose disk hangs answers a restarted replica's pre-vote with the next entries of its
+log, whatever their terms, changes of members included. A long difference takes several rounds. The
+receiver takes them only if they begin where its log ends, confirms nothing, and campaigns anew.
 
-## The test
+Replacing entries would not be safe, even by a more recent log. The receiver may have told a leader
+where its log ends, and that leader would then commit other entries than it holds. So the wait remains
+if every other voter's log ends in entries that the hung one lacks. That takes two failed terms in a
+row, of which the second left entries on the hung disk alone.
 
-`known-issues/slow/H2207-hung-disk-with-the-longest-log-stops-a-restart.py` is expected to fail.
+## The tests
+
+The model has the step `Extend`. The scenario `restart_mends_itself_when_the_longest_log_hangs` waits
+without the fix, and `late_entries_of_a_hung_voter_replace_none` loses a write under the break
+`ExtensionReplacesEntries`.
+
+## The cost
+
+There is a new message, so it needs a finalized upgrade.

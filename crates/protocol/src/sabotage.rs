@@ -327,6 +327,8 @@ breaks! {
     CountVotesForEarlierBoot,
     /// A mute candidate acknowledges the entries with which a voter has caught it up.
     MuteConfirmsCatchUp,
+    /// A restarted replica takes a hung voter's entries, though its log has changed meanwhile.
+    ExtensionReplacesEntries,
     /// A node says that a replica is lost, though the candidate lacks a change that it has noted.
     ReplacedCountsAsLost,
     /// A node says that a replica is lost, though it has no note of that replica.

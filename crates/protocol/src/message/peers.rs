@@ -204,6 +204,8 @@ pub enum PeerBody {
     UnsavedVote(LostVote),
     /// An encoded [`PeerMessage`] on its way round a link that is down.
     Relayed(Bytes),
+    /// Entries for a restarted candidate, from a voter with a longer log whose disk hangs.
+    Extension(#[serde(with = "crate::codec::proto")] raft::Message),
 }
 
 /// A new leader's question for a page of a witness's list.
@@ -316,7 +318,7 @@ impl PeerBody {
             PeerBody::Raft(message) if message.msg_type == MessageType::MsgAppend => {
                 if message.context == DETOUR { Lane::Recovery } else { Lane::Log }
             }
-            PeerBody::PreVoteCatchUp(_) => Lane::Log,
+            PeerBody::PreVoteCatchUp(_) | PeerBody::Extension(_) => Lane::Log,
             PeerBody::RecordIds { .. }
             | PeerBody::FetchRecords { .. }
             | PeerBody::Records { .. }

@@ -157,11 +157,18 @@ impl Replica {
     ) {
         let Ballot { raft: request, sender, is_sure, .. } = ballot;
         let (is_barred, core) = (self.bars(from), &mut self.core);
+        // Only the longest log gets everybody's votes, and with a hung disk we cannot lead.
+        if core.answers_from_memory(cx)
+            && !is_sure
+            && !is_barred
+            && let Some(append) = core.raft.offer_extension(&request, catch_up_bytes(core))
+        {
+            core.tell_peer(cx, from, PeerBody::Extension(append));
         // The entries count as our pre-vote, so they wait for our disk as our vote will. Otherwise,
         // with our disk hung, the candidate would go ahead on them, never get our vote, and miss
         // the entries of a voter that it does need. A sure candidate would take them for a sure
         // pre-vote. A doubted one needs them most, since the longest log may not reach everybody.
-        if (core.is_sure() || !is_sure)
+        } else if (core.is_sure() || !is_sure)
             && !is_barred
             && let Some(append) = core.raft.offer_catch_up(&request, catch_up_bytes(core))
         {

@@ -51,12 +51,16 @@ impl Core {
         cx.out.to_peers.push(message);
     }
 
+    /// Whether our disk hangs while a restart may wait for us.
+    pub(super) fn answers_from_memory(&self, cx: &Context) -> bool {
+        !self.mute_peers.is_empty()
+            && cx.surroundings.health.condition(self.id.node()) == Condition::Stalled
+            && self.settings.version.has(Version::V0_5)
+    }
+
     /// If our disk hangs, tells `to` what it may know of a `reply` that waits for the disk.
     pub(super) fn answer_from_memory(&self, cx: &mut Context, to: ReplicaId, reply: &PeerBody) {
-        if self.mute_peers.is_empty()
-            || cx.surroundings.health.condition(self.id.node()) != Condition::Stalled
-            || !self.settings.version.has(Version::V0_5)
-        {
+        if !self.answers_from_memory(cx) {
             return;
         }
         let answer = match *reply {
@@ -76,7 +80,6 @@ impl Core {
                 boot,
                 page: RecordPage { is_sure: false, ..page.clone() },
             },
-            PeerBody::PreVoteCatchUp(_) if self.mute_peers.contains(&to.node()) => reply.clone(),
             _ => return,
         };
         self.tell_peer(cx, to, answer);

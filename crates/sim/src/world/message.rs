@@ -154,7 +154,7 @@ impl Message {
                 | PeerBody::UnchangedAt { .. } => Kind::Resume,
                 PeerBody::KeepLog { .. } | PeerBody::Hurry => Kind::Heartbeat,
                 PeerBody::LacksRecord { .. } => Kind::LacksRecord,
-                PeerBody::PreVoteCatchUp(_) => Kind::PreVoteCatchUp,
+                PeerBody::PreVoteCatchUp(_) | PeerBody::Extension(_) => Kind::PreVoteCatchUp,
                 PeerBody::ListRecords { .. } | PeerBody::ListReadmitted { .. } => Kind::ListRecords,
                 PeerBody::RecordIds { .. } => Kind::RecordIds,
                 PeerBody::FetchRecords { .. } => Kind::FetchRecords,
