@@ -305,3 +305,5 @@ One line each: what went wrong, what found it, and its regression test.
   the promises. [H3260](bugs/H3260-fence-waits-for-a-stalled-replay.md)
 - After a restart, a shard waited while the disk with its longest log hung. Found by a test of an
   earlier fix. [H2207](bugs/H2207-hung-disk-with-the-longest-log-stops-a-restart.md)
+- A frozen gateway's overdue write could run if the next leader knew no date at first. Found in the
+  simulator. [D3261](bugs/D3261-leader-without-a-date-renews-a-frozen-deadline.md)

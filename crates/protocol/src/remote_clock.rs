@@ -59,6 +59,10 @@ impl RemoteClock {
     /// Takes a reading of the clock named `of`, made at `date_ms`, unless a recent one was quicker
     /// on its way. `timeout_us` is how long a write is given.
     pub fn hear(&mut self, now: Now, (of, ms): (u64, u64), date_ms: u64, timeout_us: u64) {
+        // A leader that knows no date cannot show what we have lost. It runs nothing yet anyway.
+        if date_ms == 0 && self.is_known() {
+            return;
+        }
         let same = self.best.filter(|best| best.of == of);
         let expected_ms = same.map(|best| best.reached_ms(now.mono_us));
         self.hear_date(now, date_ms, timeout_us);
