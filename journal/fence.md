@@ -171,3 +171,10 @@ load average of about 150, one shard took 15 s to serve after a restart of all n
 such episodes did not repeat. The experiment `upgrade` failed at that load too: beside 0.3.0, shards
 were still changing leaders 90 s after one was killed. At about 90 it passed. We take both for want
 of cores, but have not shown that.
+
+## The operator's word beside an unsaved vote
+
+No check of the model has both. One that does finds a run in which a voter answers from memory, crashes,
+is trusted, and then confirms an entry of the term before. The model lets an append arrive at any time,
+and this one outlives both its sender's process and its receiver's, which no link allows. We have not
+shown that every such run needs that.

@@ -35,3 +35,18 @@ A second review stepped, froze and sped up a minority's clocks on real processes
 regions, with every command that takes or tells a time. No key went more than 1.2 s early, except by
 [D490](D490-wrong-clocks-that-creep-take-the-date-along.md) and
 [D491](D491-clocks-that-are-wrong-in-turn-make-a-majority.md).
+
+## A majority that restarts without a date
+
+This is open. Clocks over 3.5 s apart, or under half of the nodes, give no date, and nothing is served.
+We looked at two ways out, and took neither.
+
+- **Serve what needs no date.** Every write needs one, for its deadline. A gateway that was frozen while
+  the nodes restarted learns of that only from the date in the new leader's view. With the break
+  `ServeWithoutDate`, a write that had been frozen for 30 s ran at once. That trial also found
+  [D3261](D3261-leader-without-a-date-renews-a-frozen-deadline.md). Reads of keys without a time to live
+  could be served, after a replay without the date. We have not built that.
+- **Keep the date across a restart of the process,** as an offset from the kernel's monotonic clock. Let
+  two nodes be stopped, their machines paused, and one wall clock then be set right. Both offsets and the
+  other clock agree on the old time, just as if the right clock were fast. Times to live would count from
+  there and end early, with only one wrong clock. It would not help after a power cut either.

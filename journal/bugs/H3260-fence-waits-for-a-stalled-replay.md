@@ -35,3 +35,12 @@ There is a new kind of operation in the log, and a new field in the state, so it
 upgrade. The fence still waits for the barrier if the stalled requests are over 2 MiB, or if one takes
 its date from a witness that was frozen. A large backlog must be replayed first in any case, since
 no leader may do without a witness before the log has what that one held.
+
+## Afterwards
+
+Of 17 more episodes, at a load average of up to 266 on 32 cores, one waited, for another reason. Seven of
+its shards fenced the first region within a second. In the eighth, the first candidate lacked two entries
+and lost, and there was no leader for 2.9 s. Only a leader can fence.
+
+The same check's `kill-all` cannot be met while a region stays down. All five die in one moment, so no
+entry can be logged in between, and [the proof of O5](O5-four-regions-wait-for-the-fifth.md) stands.

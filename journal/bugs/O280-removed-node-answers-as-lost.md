@@ -24,6 +24,12 @@ Every node notes, beside its config, its replicas and the last change of members
 saved. Once emptied, it answers only for those replicas, and only to a candidate whose log reaches
 that far. [The design](../members-note.md) has the argument and the options.
 
+## What is still open
+
+A power cut that costs a whole machine waits. The rebuilt node holds the same bytes as the removed one
+above, and the other two may too, so no rule can serve here and wait there. That could change only if a
+replacement counted as finished once every region had it, and not while one is down.
+
 ## The tests
 
 - `a_removed_node_that_is_built_anew_does_not_help_an_old_disk_to_serve` is the story above, and
