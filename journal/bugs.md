@@ -307,3 +307,6 @@ One line each: what went wrong, what found it, and its regression test.
   earlier fix. [H2207](bugs/H2207-hung-disk-with-the-longest-log-stops-a-restart.md)
 - A frozen gateway's overdue write could run if the next leader knew no date at first. Found in the
   simulator. [D3261](bugs/D3261-leader-without-a-date-renews-a-frozen-deadline.md)
+- A region's local reads could stay off for minutes after its node had been slow. Found by the experiment
+  `recovery`. [H3341](bugs/H3341-local-reads-stay-off-after-a-slow-spell.md),
+  `a_node_that_was_slow_may_hold_a_lease_as_soon_as_it_keeps_up`

@@ -17,6 +17,8 @@ use crate::ids::NodeId;
 pub const STALLED_AFTER_US: u64 = 1_000_000;
 /// A node's queues are this long only if they are growing.
 const SWAMPED_FROM_US: u64 = 150_000;
+/// A write may wait so much longer for a slow node that holds a lease.
+const HOLDERS_LAG_US: u64 = 30_000;
 
 /// How able a node is to lead and to witness, best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -143,6 +145,12 @@ impl Health {
     pub fn can_own(&self, node: NodeId) -> bool {
         let health = self.of(node);
         health.condition < Condition::Slow || self.can_work(node) && health.is_slow_only_to_sync
+    }
+
+    /// Whether it may hold [leases](crate::lease). A node counts as slow for minutes after it last
+    /// was, and its region's reads would load the leaders meanwhile, so its present lag decides.
+    pub fn can_hold_leases(&self, node: NodeId) -> bool {
+        self.can_work(node) && self.of(node).witness_delay_us() < HOLDERS_LAG_US
     }
 
     /// Whether messages pass both ways, for all that either has said.

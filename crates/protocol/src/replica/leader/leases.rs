@@ -17,7 +17,6 @@ use super::replication::Followers;
 use super::tail::Tail;
 use crate::codec;
 use crate::deadline::TermTime;
-use crate::health::Condition;
 use crate::ids::{Index, LeaderEpoch, Now, ReplicaId};
 use crate::lease::{HONOURED_US, LONGEST_LAG_US, LeaseMessage, LeaseStart, RENEW_EVERY_US};
 use crate::replica::{Context, Core};
@@ -183,5 +182,21 @@ impl Leases {
 
 /// Every commit waits for a holder, so it must be healthy and not about to leave.
 fn is_fit_to_hold(cx: &Context, tail: &Tail, id: ReplicaId) -> bool {
-    tail.state().counts_alone(id) && cx.surroundings.health.condition(id.node()) < Condition::Slow
+    tail.state().counts_alone(id) && cx.surroundings.health.can_hold_leases(id.node())
+}
+
+#[test]
+fn a_node_that_was_slow_may_hold_a_lease_as_soon_as_it_keeps_up() {
+    use crate::health::{Condition, Health, NodeHealth};
+
+    let super::testing::Leading { mut host, leader } = super::testing::Leading::serving();
+    let mut is_fit = |condition, slow_by_us| {
+        let (id, health) =
+            (host.core.id, NodeHealth { condition, slow_by_us, ..Default::default() });
+        host.surroundings.health = Health::from_iter([(id.node(), health)]).into();
+        host.step(|_, cx| is_fit_to_hold(cx, &leader.shard.tail, id))
+    };
+    assert!(is_fit(Condition::Fit, 0) && is_fit(Condition::Slow, 14_000));
+    assert!(!is_fit(Condition::Slow, 200_000));
+    assert!(!is_fit(Condition::Stalled, 0) && !is_fit(Condition::Leaving, 0));
 }
