@@ -19,6 +19,8 @@ These are the seconds until the last refusal, in one run each. A run ends 20 s a
 Other work shared those cores, at load averages of about 40 in the first row and about 100 or more in
 the others. So the capacity changed from second to second, and one figure proves little. In a further
 run with local reads, at 10,000 writes a second, the control itself had a fifth of its requests refused.
+In the last row, the surge's run had refusals before the surge, and the failover's had none until 18 s
+after the failover. Neither counts for or against the fix.
 
 ## The causes
 
@@ -29,7 +31,7 @@ a node that was slow](H3341-local-reads-stay-off-after-a-slow-spell.md). Three m
   and more. So one node can stay limited beside others that keep the cluster busy. After one surge, a
   single region went on refusing for 9 s longer than the rest, with every lease running.
 - When leases lapse, their reads load the leaders. From 10 s after a surge only 43% of the home reads
-  were quicker than a round trip, in both runs, against over 90% in the controls. That count cannot tell
+  were quicker than a round trip, against 98% in the control. That count cannot tell
   a lapsed lease from a local read that waited for a core.
 - Only trials on forty machines have shown [caches that shrink](../six-times-the-memory.md#what-is-not-solved).
 
