@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::history::Time;
+
 /// How far a wallet may go below zero. Wallets start empty, so those of one group always sum to
 /// zero.
 pub const OVERDRAFT: i64 = 100;
@@ -111,6 +113,8 @@ pub enum Op {
     /// A transaction after a WATCH of `slot` and a read of it that gave `seen`.
     Watched {
         slot: Slot,
+        /// When the WATCH was sent.
+        since: Time,
         seen: Option<String>,
         body: Vec<Op>,
     },

@@ -71,10 +71,11 @@ impl<'a> Caller<'a> {
             Answer::Text(text) => Some(text.clone()),
             _ => None,
         });
+        let since = read[0].sent();
         active.record(read);
         match seen {
             Some(seen) if watching && active.allow_doubt() => {
-                let mut transaction = requests(vec![Op::Watched { slot, seen, body }]);
+                let mut transaction = requests(vec![Op::Watched { slot, since, seen, body }]);
                 self.exchange(active, &node, transaction.iter_mut().collect(), PATIENT, 0);
                 active.record(transaction);
             }

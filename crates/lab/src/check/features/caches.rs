@@ -16,7 +16,7 @@ pub fn play(player: &mut Player) -> Result<()> {
     call(&mut cache, &["CLIENT", "TRACKING", "ON"])?;
     while player.goes_on() {
         read(&mut cache, &key)?;
-        require(is_invalidated_before(&mut cache, &["INCR", &key])?, Promise::Caches, || {
+        require(is_invalidated_before(&mut cache, &["INCR", &key])?, Promise::OwnWrites, || {
             format!("a connection's own write of {key} was answered before its invalidation")
         })?;
         read(&mut cache, &key)?;

@@ -9,8 +9,8 @@ pub fn check(group: &Group) -> Vec<Violation> {
     let diary = last_diary(group);
     let faults = group.requests.iter().flat_map(|request| {
         let appended = diary.and_then(|(read, diary)| appended_once(request, read, diary));
-        let faults = [no_error(request), same_reply(request), gold_conserved(request), appended];
-        faults
+        let aborted = aborted_for_a_reason(request, group);
+        [no_error(request), same_reply(request), gold_conserved(request), appended, aborted]
             .into_iter()
             .flatten()
             .map(move |(promise, what)| (promise, format!("{what}: {request}")))
@@ -51,6 +51,34 @@ fn gold_conserved(request: &Request) -> Fault {
         _ => Some(0),
     });
     (gold.sum::<Option<i64>>() != Some(0)).then_some((Promise::Atomic, "gold was made or lost"))
+}
+
+/// An EXEC may abort only if a write can have changed its key since the WATCH.
+fn aborted_for_a_reason(request: &Request, group: &Group) -> Fault {
+    let (&Op::Watched { slot, since, .. }, (Answer::Nil, aborted)) =
+        (&request.op, request.answer()?)
+    else {
+        return None;
+    };
+    let explains = |rival: &Request| {
+        let until = match (&rival.op, rival.answer()) {
+            (Op::Watched { .. } | Op::Take(_), Some((Answer::Nil, _))) => return false,
+            (Op::Delete(_), Some((Answer::Int(0), _))) => return false,
+            (_, Some((_, answered))) => answered,
+            (_, None) if rival.is_refused() => return false,
+            (_, None) => rival.deadline(),
+        };
+        writes(&rival.op, slot) && rival.sent() <= aborted && since <= until
+    };
+    (!group.requests.iter().any(explains))
+        .then_some((Promise::Watch, "an EXEC was aborted though nobody changed its key"))
+}
+
+fn writes(op: &Op, slot: Slot) -> bool {
+    match op {
+        Op::Multi(body) | Op::Watched { body, .. } => body.iter().any(|op| writes(op, slot)),
+        _ => !op.is_read() && op.slots().contains(&slot),
+    }
 }
 
 fn last_diary(group: &Group) -> Option<(&Request, &str)> {

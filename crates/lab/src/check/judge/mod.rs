@@ -30,11 +30,14 @@ pub enum Promise {
     Deadline,
     HonestErrors,
     Atomic,
+    Watch,
     Progress,
     StaysUp,
     Feed,
     Functions,
     Caches,
+    /// A cache is told of its own connection's write before the reply.
+    OwnWrites,
     Messages,
     /// Not the store's promise but the check's: what it could not judge, it does not pass.
     Conclusive,

@@ -30,7 +30,7 @@ impl Store {
                 return false;
             }
         }
-        // WATCH may abort although the value is as it was, as it does in Redis.
+        // The value may have changed and changed back. `effects` requires a write that explains it.
         if matches!((op, answer), (Op::Watched { .. }, Answer::Nil)) {
             return true;
         }

@@ -98,7 +98,7 @@ fn a_write_in_doubt_may_take_effect_only_until_its_deadline() {
 }
 
 #[test]
-fn only_a_long_script_may_run_out_of_time() {
+fn no_valid_command_may_fail_not_even_a_long_script_for_its_time() {
     let late = "ERR the script's processor time in milliseconds is over the limit of 50";
     let failing = |op, error: &str| {
         broken(&history([
@@ -246,14 +246,35 @@ fn only_one_buyer_gets_the_item() {
     assert_eq!(race(text("b")), [Linearizable]);
 }
 
+fn watched_since(since_ms: u64) -> Op {
+    let body = vec![Op::Add(Slot::Counter, 1)];
+    Op::Watched { slot: Slot::Note(0), since: since_ms * 1000, seen: None, body }
+}
+
+#[test]
+fn a_watched_transaction_may_abort_only_if_the_key_can_have_changed() {
+    let beside = |span, op, outcome| {
+        broken(&history([(span, op, outcome), (ms(2100, 2200), watched_since(2000), NIL)]))
+    };
+    let swap = |note| Op::Swap(Slot::Note(note), "x".into());
+    assert_eq!(beside(ms(1900, 2001), swap(0), NIL), []);
+    assert_eq!(beside(ms(2199, 2300), swap(0), NIL), []);
+    assert_eq!(beside(ms(1001, 1002), swap(0), UNKNOWN), []);
+    assert_eq!(beside(ms(999, 1002), swap(0), UNKNOWN), [Watch]);
+    assert_eq!(beside(ms(1900, 1999), swap(0), NIL), [Watch]);
+    assert_eq!(beside(ms(2201, 2300), swap(0), NIL), [Watch]);
+    assert_eq!(beside(ms(2010, 2020), swap(0), REFUSED), [Watch]);
+    assert_eq!(beside(ms(2010, 2020), swap(1), NIL), [Watch]);
+    assert_eq!(beside(ms(2010, 2020), Op::Take(Slot::Note(0)), NIL), [Watch]);
+    assert_eq!(beside(ms(2010, 2020), watched_since(2005), list(&[Answer::Int(1)])), [Watch]);
+}
+
 #[test]
 fn a_watched_transaction_must_abort_if_the_key_changed() {
     let exec = |outcome| {
-        let watched =
-            Op::Watched { slot: Slot::Note(0), seen: None, body: vec![Op::Add(Slot::Counter, 1)] };
         broken(&history([
             (ms(0, 1), Op::Swap(Slot::Note(0), "x".into()), NIL),
-            (ms(2, 3), watched, outcome),
+            (ms(2, 3), watched_since(0), outcome),
         ]))
     };
     assert_eq!(exec(NIL), []);
