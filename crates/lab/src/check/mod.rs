@@ -8,6 +8,7 @@
 //! Last, a second cluster with short-lived tokens is given [`hang_ups`], [`held_sends`] and
 //! [`held_changes`].
 
+mod beside;
 mod clients;
 mod evidence;
 mod features;
@@ -29,6 +30,7 @@ use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use rand::prelude::*;
 
+pub(crate) use self::beside::check_beside;
 use self::clients::{Clients, World};
 use self::feed_checker::FeedChecker;
 use self::health::{Status, Verdict};

@@ -1,6 +1,7 @@
 //! A cluster of the previous release is upgraded under load, taken back, and upgraded for good.
 //!
-//! Unlike a missed target, a step that goes wrong or a write that fails is an error here.
+//! Unlike a missed target, a step that goes wrong or a write that fails is an error here. The
+//! clients of the fault check play throughout, with their batches, functions and pops.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::harness::{Harness, TestCluster};
 use crate::bench::{Load, Report, Share, UnevenShares, Window};
+use crate::check::check_beside;
 use crate::check::health::{self, PATIENCE, Status};
 use crate::process::{self, wait_for};
 use crate::{Fault, Node};
@@ -51,11 +53,13 @@ pub(super) fn upgrade(harness: &mut Harness) -> Result<()> {
     let (old, new) = (old.clone(), process::binary("onetrip")?);
     let (steps, replayed) = Default::default();
     let mut story = Story { cluster, old, new, first, second, others, steps, replayed };
-    let (outcome, ()) =
+    let (outcome, ((), judged)) =
         harness.bench_while("upgrading", cluster, &load, &Share::default(), |window| {
-            story.tell(window).inspect_err(|error| eprintln!("{error:#}; the load runs on"))
+            check_beside(&cluster.lab, || story.tell(window))
+                .inspect_err(|error| eprintln!("{error:#}; the load runs on"))
         })?;
 
+    harness.note(format!("the clients of the fault check played too: {judged}"));
     for (version, writes) in story.replayed {
         harness.figure(format!("writes that {version} leaders replayed"), writes as f64);
     }

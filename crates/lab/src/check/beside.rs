@@ -1,0 +1,64 @@
+//! The check's clients and judge without its nemesis, beside faults that somebody else deals.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::prelude::*;
+
+use super::clients::{Clients, World};
+use super::history::{Clock, History};
+use super::judge::{self, Coverage, Promise};
+use super::{ROUND, VIOLATIONS_SHOWN, features, health};
+use crate::local::Lab;
+use crate::process::wait_for;
+
+/// The fewest among which there is one of each kind.
+const TEAMS: usize = 12;
+
+/// Plays rounds until `work` ends, and fails if a reply broke a promise. No wait is judged.
+/// Also returns a description of what was.
+pub fn check_beside<T>(lab: &Lab, work: impl FnOnce() -> Result<T>) -> Result<(T, String)> {
+    let timeout = health::request_timeout(lab)?;
+    thread::scope(|scope| {
+        let (working, ended) = mpsc::channel();
+        let rounds = scope.spawn(move || play_rounds(lab, timeout, &ended));
+        let result = work();
+        drop(working);
+        let coverage = rounds.join().expect("a client panicked");
+        Ok((result?, coverage?.to_string()))
+    })
+}
+
+fn play_rounds(lab: &Lab, timeout: Duration, ended: &Receiver<()>) -> Result<Coverage> {
+    let (clock, mut rng) = (Clock::start(), StdRng::seed_from_u64(rand::random()));
+    let mut all_clients = Clients::new(TEAMS, 0, StdRng::from_rng(&mut rng));
+    let (mut coverage, mut breaches, mut goes_on) = (Coverage::default(), 0, true);
+    while goes_on {
+        let cluster = lab.cluster()?;
+        let world =
+            World::new(clock, timeout.as_micros() as u64, cluster.topology.regions, cluster.nodes);
+        let (groups, (features, mut violations)) = thread::scope(|scope| {
+            let features = scope.spawn(|| features::play(&world, StdRng::from_rng(&mut rng)));
+            let clients = scope.spawn(|| all_clients.play(&world));
+            let waited = ended.recv_timeout(Duration::from_micros(ROUND));
+            goes_on = waited == Err(RecvTimeoutError::Timeout);
+            world.end();
+            let done = wait_for(health::PATIENCE, || Ok(clients.is_finished().then_some(())));
+            world.abandon();
+            ensure!(done?.is_some(), "the clients' last requests were never answered");
+            let groups = clients.join().expect("a client panicked");
+            Ok((groups, features.join().expect("a client panicked")))
+        })?;
+        // The nodes of 0.4.0 answer a connection's own write before they invalidate it.
+        violations.retain(|it| it.promise != Promise::OwnWrites);
+        let history = History { groups, features, ..History::default() };
+        coverage.add(&history);
+        violations.extend(judge::judge(&history));
+        violations.iter().take(VIOLATIONS_SHOWN).for_each(|it| eprintln!("BROKEN {it}"));
+        breaches += violations.len();
+    }
+    ensure!(breaches == 0, "the clients saw {breaches} breaches of promises");
+    coverage.shortfall(false).map_or(Ok(coverage), |violation| Err(violation.into()))
+}
