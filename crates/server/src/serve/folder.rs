@@ -385,11 +385,12 @@ mod tests {
         for start in ["bytes stopped ", "type Custodian ", "type StopNote ", "type root StopNote"] {
             pins.keep_released(start);
         }
-        pins.reads(STOP_NOTE, |bytes| {
-            fs::write(&note, bytes).unwrap();
-            // Nothing has resumed by those notes since 0.3.0, so they must count as none.
-            folder.load_stop_note().unwrap().is_none()
-        });
+        for sample in pins.released(STOP_NOTE) {
+            fs::write(&note, sample.bytes).unwrap();
+            // Nothing resumes by the notes of releases before 0.5.0, so they must count as none.
+            let is_read = folder.load_stop_note().unwrap().is_some();
+            assert_eq!(is_read, sample.label.ends_with("-0.5"), "the note of {}", sample.release);
+        }
         pins.check();
     }
 
