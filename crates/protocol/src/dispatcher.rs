@@ -261,3 +261,37 @@ impl<T> transaction::Host<T> for Shards<T> {
         self.out.done.push((token, result));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::{Member, MemberState};
+
+    #[test]
+    fn a_command_that_was_held_for_the_date_gets_no_second_timeout() {
+        let (name, address, state) = ("a".into(), String::new(), MemberState::Active);
+        let members = vec![Member { id: 0, name, region: 0, address, state }];
+        let map = ClusterMap::initial(Default::default(), vec!["eu".into()], 1, members);
+        let mut dispatcher = Dispatcher::new(1, 0, &map, ClientSettings::default());
+        let timeout_us = dispatcher.settings().give_up_after_us;
+        let at = |mono_us| ClusterTime {
+            now: Now { mono_us, wall_ms: 1, slept_us: 0 },
+            is_date_known: mono_us > 0,
+        };
+        let submission = Submission {
+            shard: Some(0),
+            stream: 0,
+            command: Command::parse(&["GET", "ann"], Default::default()).unwrap(),
+            sent_us: 0,
+            latest_deadline_us: u64::MAX,
+            token: (),
+        };
+        dispatcher.submit(at(0), submission);
+        for now_us in [timeout_us / 2, timeout_us - 1] {
+            dispatcher.tick(at(now_us), |_, _| false);
+            assert!(dispatcher.undated.is_empty() && dispatcher.outbox().done.is_empty());
+        }
+        dispatcher.tick(at(timeout_us), |_, _| false);
+        assert!(matches!(dispatcher.outbox().done[..], [((), Err(Failure::TryAgain(_)))]));
+    }
+}

@@ -7,7 +7,7 @@ use onetrip_sim::coverage::{Coverage, Stat};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::schedule::{self, Options};
 use onetrip_sim::setup::Setup;
-use onetrip_sim::world::{Notice, World, names_in};
+use onetrip_sim::world::{Notice, World};
 
 fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
     let (mut executor, mut coverage) = (Executor::default(), Coverage::default());
@@ -31,14 +31,15 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
     ];
     // One schedule in a thousand reaches these, so whether the first 500 do is chance.
     let rarest = [Stat::StagedLost, Stat::TermsForRestarts];
-    for first in (0..5_000).step_by(50) {
-        if rarest.iter().any(|&stat| coverage.total(stat) == 0) {
-            let options = Options { forgetful: true, ..Options::default() };
-            coverage.add_schedule(&run_all(first..first + 50, options));
-        }
-    }
-    for &stat in Stat::ALL.iter().filter(|stat| !needs_an_option.contains(stat)) {
+    for &stat in Stat::ALL.iter().filter(|it| !needs_an_option.contains(it) && !rarest.contains(it))
+    {
         assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
+    }
+    let mut firsts = (0..5_000).step_by(50);
+    while let Some(stat) = rarest.iter().find(|&&stat| coverage.total(stat) == 0) {
+        let first = firsts.next().unwrap_or_else(|| panic!("no schedule reached {stat:?}"));
+        let options = Options { forgetful: true, ..Options::default() };
+        coverage.add_schedule(&run_all(first..first + 50, options));
     }
 }
 
@@ -123,8 +124,7 @@ fn local_reads_keep_every_promise() {
     assert!(coverage.total(Stat::LocalReads) > 500 && coverage.total(Stat::Freezes) > 10);
 }
 
-/// Local reads have messages that 0.3.0 lacks. The hosts go on sending them, since they never hear
-/// of a version that falls.
+/// The hosts go on sending the new forms, since they never hear of a version that falls.
 #[test]
 fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
     let (mut setup, mut executor) = (Setup::calm(3), Executor::default());
@@ -133,7 +133,6 @@ fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
     world.run_until(5_000_000);
     assert!(world.env.notices.is_empty());
     world.env.finalized_us = u64::MAX;
-    world.env.old_names = Some(names_in(&onetrip_pins::previous_release().with_file_name("0.3.0")));
     world.run_until(10_000_000);
     let noticed = world.env.notices.first();
     assert!(matches!(noticed, Some(Notice::Broken(it)) if it.promise == Promise::OldFormsOnly));

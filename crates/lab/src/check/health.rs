@@ -66,6 +66,18 @@ pub fn running(lab: &Lab) -> Result<Vec<Node>> {
     Ok(lab.cluster()?.nodes.into_iter().filter(|node| node.state == NodeState::Running).collect())
 }
 
+/// All that the nodes have logged, one after another.
+pub fn logs(lab: &Lab) -> Result<String> {
+    lab.cluster()?.nodes.iter().map(|node| Ok(std::fs::read_to_string(&node.log)?)).collect()
+}
+
+/// Rises at each step of a change of leader. Such a change takes entries around a stall of the log.
+pub fn leader_changes(lab: &Lab) -> Result<usize> {
+    let logs = logs(lab)?;
+    let steps = ["handing off", "taking over", "fast path open"];
+    Ok(steps.iter().map(|step| logs.matches(step).count()).sum())
+}
+
 /// Waits until the status `is` as wanted. `meanwhile` runs before each look, and may end the wait.
 pub fn wait_until(
     lab: &Lab,

@@ -1,9 +1,13 @@
 //! What the gateway adds to Redis, and how it holds up against clients that behave badly.
 
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
 use onetrip_commands::{limits, sha1_hex};
 use onetrip_lab::Fault;
+use onetrip_lab::check::health;
 use onetrip_lab::resp::encode;
 
+use crate::starvation::Starvation;
 use crate::wire::Wire;
 use crate::{Cluster, starvation};
 
@@ -88,15 +92,35 @@ fn a_bad_client_is_cut_off_and_others_carry_on() {
     assert_eq!(good.read(), None);
 }
 
-/// No heartbeat leaves a thread that gets no core. So elections, and timeouts beside them, are
-/// excused if a thread was [starved](starvation), which a machine that is merely busy does not do.
+/// A heartbeat's interval and one script can take the rest of an election timeout.
+const MISSES_HEARTBEATS: Starvation = Starvation {
+    waits: Duration::from_millis(250),
+    within: Duration::from_millis(500),
+    times_its_run: 10,
+};
+/// From a missed heartbeat to a new leader, with time for a split vote.
+const ELECTION: Duration = Duration::from_secs(3);
+
+/// When each leader was elected, by the times of day in the nodes' logs.
+fn elections(cluster: &Cluster) -> Vec<Instant> {
+    let logs = health::logs(cluster).unwrap();
+    let (now, now_s) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap().as_secs_f64());
+    let time_of = |line: &str| {
+        let clock = line.split(['T', 'Z']).nth(1).unwrap().split(':');
+        let second = clock.fold(0.0, |sum, part| sum * 60.0 + part.parse::<f64>().unwrap());
+        now - Duration::from_secs_f64((now_s - second) % 86_400.0)
+    };
+    logs.lines().filter(|line| line.contains("INFO elected ")).map(time_of).collect()
+}
+
+/// No heartbeat leaves a thread that gets no core. So an election is excused if a thread was
+/// [starved](starvation) just before it, which a machine that is merely busy does not do. A timeout
+/// is excused only if the request met such an election.
 #[test]
 fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
     let cluster = Cluster::start("three-regions", |options| options);
     let [mut good, mut hog] = [0, 0].map(|node| Wire::open(&cluster.node(node).resp));
-    let elections =
-        || cluster.status(&cluster.node(0).name).unwrap()["elections"].as_u64().unwrap();
-    let (before, mut requests) = (elections(), Vec::new());
+    let (began, mut requests) = (Instant::now(), Vec::new());
     // The first two would run for many seconds within the limit on steps.
     let colliding =
         "local t, k = {}, 2^52 for i = 1, 9000 do t[k + i * 16383] = 1 end while not t[k] do end";
@@ -105,31 +129,39 @@ fn runaway_scripts_fail_nobody_else_and_unseat_no_leader() {
     for (number, script) in runaways.enumerate() {
         encode(&mut requests, &["EVAL", script, "1", &format!("{{p}}{number}")]);
     }
-    let ((failures, after), was_starved) = starvation::watch(&cluster, || {
+    let ((failure, replies), scheduling) = starvation::watch(&cluster, || {
         hog.write(&requests).unwrap();
         let failure = (1..=20).find_map(|number| {
+            let sent = Instant::now();
             let reply = good.call(&["EVAL", "return redis.call('INCR', KEYS[1])", "1", "{p}n"]);
             (reply.text != format!(":{number}"))
-                .then(|| format!("{} (the good client)", reply.text))
+                .then(|| (format!("{} (the good client)", reply.text), sent..Instant::now()))
         });
-        // The hog's scripts take turns for about as long as their deadline allows, so its last
-        // ones may time out. No such reply is excused for the other client.
-        let is_stopped = |it: &String| {
-            it.contains("over the limit")
-                || it.starts_with("-UNKNOWN")
-                || it.ends_with(onetrip_protocol::deadline::REFUSAL)
-        };
-        let replies = Vec::from_iter((0..62).map(|_| hog.read().unwrap().text));
-        assert!(replies.iter().any(|it| it.contains("over the limit")), "none ran: {replies:?}");
-        let unexpected = replies.into_iter().filter(|it| !is_stopped(it));
-        (Vec::from_iter(unexpected.chain(failure)), elections())
+        (failure, Vec::from_iter((0..62).map(|_| hog.read().unwrap().text)))
     });
-    if after == before {
-        return assert!(failures.is_empty(), "{failures:?}");
+    let all_along = began..Instant::now();
+    assert!(replies.iter().any(|it| it.contains("over the limit")), "none ran: {replies:?}");
+    let mut elections = elections(&cluster);
+    assert!(!elections.is_empty(), "the logs do not show even the first elections");
+    elections.retain(|at| all_along.contains(at));
+    for &at in &elections {
+        let is_explained = scheduling.shows(&MISSES_HEARTBEATS, at - ELECTION..at);
+        assert!(is_explained, "no starved thread explains an election after {:?}", at - began);
     }
-    assert!(was_starved, "an election that no starved thread explains");
-    let is_timeout = |it: &String| it.starts_with("-UNKNOWN") || it.starts_with("-TRYAGAIN");
-    assert!(failures.iter().all(is_timeout), "{failures:?}");
+    // The hog's scripts take turns for about as long as their deadline allows, so its last ones
+    // may time out. No such reply is excused for the other client.
+    let is_stopped = |it: &String| {
+        it.contains("over the limit")
+            || it.starts_with("-UNKNOWN")
+            || it.ends_with(onetrip_protocol::deadline::REFUSAL)
+    };
+    let unexpected = replies.into_iter().filter(|it| !is_stopped(it));
+    for (reply, call) in unexpected.map(|it| (it, all_along.clone())).chain(failure) {
+        let is_timeout = reply.starts_with("-UNKNOWN") || reply.starts_with("-TRYAGAIN");
+        let met_election =
+            elections.iter().any(|at| (call.start..call.end + ELECTION).contains(at));
+        assert!(is_timeout && met_election, "{reply}");
+    }
 }
 
 /// Recovery does not replay a long script, so witnesses alone must not complete one.
@@ -138,10 +170,7 @@ fn a_long_script_waits_for_the_log() {
     let cluster = Cluster::start("three-regions", |options| options);
     let mut wire = Wire::open(&cluster.node(0).resp);
     let script = "for i = 1, ARGV[1] do end return redis.call('INCR', KEYS[1])";
-    let leader_changes = || {
-        let logs = [0, 1, 2].map(|at| std::fs::read_to_string(cluster.node(at).log).unwrap());
-        ["handing off", "taking over", "fast path open"].map(|it| logs.concat().matches(it).count())
-    };
+    let leader_changes = || health::leader_changes(&cluster).unwrap();
     for key in (0..10).map(|attempt| format!("n{attempt}")) {
         let before = leader_changes();
         assert_eq!(wire.call(&["EVAL", script, "1", &key, "100000"]).text, ":1");
@@ -154,6 +183,11 @@ fn a_long_script_waits_for_the_log() {
             return assert!(long.text.starts_with("-UNKNOWN"), "{long:?}");
         }
         cluster.fault(Fault::Heal).unwrap();
+        // That is just when a script that was wrongly acknowledged would be lost.
+        let count = |start| [&short, &long].iter().filter(|it| it.text.starts_with(start)).count();
+        let (least, stored) = (1 + count(":"), wire.insist(&["GET", &key]));
+        let possible = least..=least + count("-UNKNOWN");
+        assert!(possible.contains(&stored[1..].parse().unwrap()), "{short:?} {long:?} {stored}");
     }
     panic!("a leader changed in every attempt");
 }

@@ -20,6 +20,7 @@ mod overload;
 mod repeats;
 mod security;
 mod slots;
+#[path = "../common/starvation.rs"]
 mod starvation;
 mod watch_turns;
 mod wire;

@@ -5,12 +5,18 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_lab::{Fault, NodeState, process};
 use rand::prelude::*;
 
 use crate::harness::{TestCluster, eventually, is_unsettled};
+use crate::starvation::{self, Starvation};
+
+/// On a thread with under a quarter of a core, a runaway script never reaches its limit. It is
+/// stopped for the heartbeats' sake, and begun again until its request times out.
+const ENDS_NO_LONG_SCRIPT: Starvation =
+    Starvation { waits: Duration::from_secs(1), within: Duration::from_secs(10), times_its_run: 2 };
 
 #[test]
 fn bad_commands_get_errors_and_change_nothing() {
@@ -40,8 +46,15 @@ fn bad_commands_get_errors_and_change_nothing() {
         (&["EVAL", "this is not Lua", "0"], "script"),
     ];
     for (number, (command, complaint)) in cases.into_iter().enumerate() {
-        let reply =
-            eventually("it is judged", || client.call(command).ok().filter(|it| !is_unsettled(it)));
+        let reply = eventually("a thread has the time to judge it", || {
+            let sent = Instant::now();
+            let (reply, scheduling) = starvation::watch(&cluster, || client.call(command).unwrap());
+            let is_runaway = command.contains(&&*looping) || command.contains(&&*greedy);
+            let is_excused = is_runaway
+                && is_unsettled(&reply)
+                && scheduling.shows(&ENDS_NO_LONG_SCRIPT, sent..Instant::now());
+            (!is_excused).then_some(reply)
+        });
         assert!(
             reply.is_error("") && reply.to_string().to_lowercase().contains(complaint),
             "case {number}: {reply}"

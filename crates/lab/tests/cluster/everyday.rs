@@ -47,7 +47,8 @@ fn a_thousand_pipelined_increments_come_back_in_order() {
     let mut client = cluster.client("asia-1");
     (0..1000).for_each(|_| client.send(&["INCR", "visits"]));
     for count in 1..=1000 {
-        assert_eq!(client.receive().unwrap().int(), Some(count));
+        let reply = client.receive().unwrap();
+        assert_eq!(reply.int(), Some(count), "{reply}");
     }
     cluster.assert_settles();
 }

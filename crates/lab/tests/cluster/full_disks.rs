@@ -126,6 +126,11 @@ fn deletions_make_room_though_nothing_else_is_written() {
 
 #[test]
 fn a_full_shard_stores_no_script_no_copy_of_a_value_and_no_result_of_a_job() {
+    assert_stores_nothing_new(NEARLY_FULL);
+    assert_stores_nothing_new(RUNNING_OUT);
+}
+
+fn assert_stores_nothing_new(free_share: f64) {
     let (disks, cluster) = with_small_disks("single-node", 1);
     let node = &cluster.names()[0];
     for first in (0..20_000).step_by(1000) {
@@ -134,7 +139,7 @@ fn a_full_shard_stores_no_script_no_copy_of_a_value_and_no_result_of_a_job() {
         cluster.insist(node, &Vec::from_iter(["ZADD", "board"].into_iter().chain(members)));
     }
     cluster.insist(node, &["SET", "save", &random_text(10_000)]);
-    disks.leave_free(&cluster, node, RUNNING_OUT);
+    disks.leave_free(&cluster, node, free_share);
     wait_for_full_shards(&cluster, node);
 
     let mut client = cluster.client(node);
@@ -147,7 +152,12 @@ fn a_full_shard_stores_no_script_no_copy_of_a_value_and_no_result_of_a_job() {
         let [_, read, _] = [(); 3].map(|()| client.receive().unwrap());
         read
     };
-    eventually("the leader refuses", || read_and_prolong("GET").is_error(REFUSAL).then_some(()));
+    // Until then, tokens may use what room the disk can spare.
+    if free_share <= RUNNING_OUT {
+        eventually("the leader refuses", || {
+            read_and_prolong("GET").is_error(REFUSAL).then_some(())
+        });
+    }
     assert!(!read_and_prolong("STRLEN").is_error(REFUSAL));
 
     let trim = ["ONCE", "1", "ZREMRANGEBYRANK", "board", "0", "999"];

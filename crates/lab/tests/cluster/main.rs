@@ -47,6 +47,8 @@ mod sleep;
 mod snapshots;
 mod stale_reads;
 mod starting;
+#[path = "../common/starvation.rs"]
+mod starvation;
 mod tokens;
 mod tools;
 mod transactions;

@@ -161,7 +161,7 @@ fn a_cluster_that_a_restore_creates_is_never_ready_without_its_data() {
             fails(taken, "only a part");
         }
     });
-    // A node goes by its own replicas, which apply the end of the restore after the leaders do.
+    // Nothing promises that at once: a follower may lag, and a starved node calls itself stalled.
     eventually("all are ready", || readiness().iter().all(|it| is_ready(it)).then_some(()));
     new.wait_until_whole();
 }

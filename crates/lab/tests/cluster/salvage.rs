@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::SystemTime;
 
+use onetrip_lab::check::health;
 use onetrip_lab::process::binary;
 use onetrip_lab::{Fault, UpOptions};
 
@@ -99,11 +100,18 @@ fn shards_that_no_folder_holds_are_named() {
 
 #[test]
 fn keys_on_which_two_witnesses_hold_rival_writes_are_named() {
+    assert!((0..10).any(|_| names_rival_writes()), "a leader changed in every attempt");
+}
+
+/// False if the attempt was spoilt, since a log that is left tells which write came first.
+fn names_rival_writes() -> bool {
     let cluster = TestCluster::with(|it| it.set("shards", 1).set("leader_regions", "us-east"));
     for node in ["us-west-1", "asia-1"] {
         assert!(cluster.insist(node, &["SET", node, "1"]).is_ok());
     }
     cluster.assert_settles();
+    let before = health::leader_changes(&cluster).unwrap();
+    let is_led_from_the_west = cluster.leaders() == ["us-west-1"];
     cluster.apply(Fault::StallLog);
     cluster.apply(Fault::cut(["asia"], false));
     assert!(cluster.insist("us-west-1", &["SET", "sword", "ana", "NX"]).is_ok());
@@ -113,17 +121,14 @@ fn keys_on_which_two_witnesses_hold_rival_writes_are_named() {
     cluster.assert_silent("asia-1", "other");
     cluster.apply(Fault::kill(cluster.names()));
     let report = salvage(&cluster, "left", &["us-west-1", "asia-1"]).unwrap();
-    if !report.lines().any(|line| line.trim() == "sword") {
-        // A slow leader may have handed off to us-west, whose log then tells which write came
-        // first.
-        let log = fs::read_to_string(cluster.node("us-west-1").log).unwrap();
-        assert!(log.contains("fast path open"), "{report}");
-        let restored = restore_what_is_left(&cluster);
-        assert_eq!(
-            restored.insist(&restored.names()[0], &["GET", "sword"]).bytes().unwrap(),
-            b"ana"
-        );
+    if report.lines().any(|line| line.trim() == "sword") {
+        return true;
     }
+    let has_changed = health::leader_changes(&cluster).unwrap() > before;
+    assert!(is_led_from_the_west || has_changed, "{report}");
+    let restored = restore_what_is_left(&cluster);
+    assert_eq!(restored.insist(&restored.names()[0], &["GET", "sword"]).bytes().unwrap(), b"ana");
+    false
 }
 
 #[test]

@@ -151,6 +151,20 @@ fn a_user_who_fills_the_session_has_no_other_user_refused() {
 }
 
 #[test]
+fn readers_who_fill_the_session_leave_a_writer_all_of_it() {
+    let get = Command::parse(&["GET", "gold"], Moment::default()).unwrap();
+    let settings = ClientSettings { max_pending: 80, ..ClientSettings::default() };
+    let mut client = ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], settings);
+    for first_stream in [FIRST_READERS_STREAM, 0] {
+        let mut out = Outbox::default();
+        for stream in first_stream..first_stream + 100 {
+            client.submit(NOW, stream, (get.clone(), NEVER_US), (), &mut out);
+        }
+        assert_eq!(out.done.len(), 20);
+    }
+}
+
+#[test]
 fn a_write_is_not_given_up_before_its_deadline_when_the_timeout_is_lowered() {
     let mut client = ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], ClientSettings::default());
     let (set, mut out) =

@@ -90,8 +90,6 @@ pub struct Env<'a> {
     pub bootstrap_request: BootstrapRequest,
     /// When the active version is raised. Zero for a cluster that begins with the newest.
     pub finalized_us: u64,
-    /// What may be written until then, if not the names of the previous release.
-    pub old_names: Option<onetrip_pins::Vocabulary<'static>>,
     pub notices: Vec<Notice>,
     pub replays: Replays,
     pub coverage: Coverage,
@@ -109,7 +107,6 @@ impl<'a> Env<'a> {
             has_had_leader: false,
             bootstrap_request: BootstrapRequest::default(),
             finalized_us: setup.finalized_us,
-            old_names: None,
             load: 0.0,
             share_across_shards: 0.0,
             now_us: 0,

@@ -37,7 +37,6 @@ pub use self::gateway::Gateway;
 pub use self::machine::Machine;
 pub use self::message::{Host, Kind, Message};
 pub use self::network::{Filter, FilterId, Hosts, Slowness};
-pub use self::versions::names_in;
 use crate::coverage::{Coverage, Stat};
 use crate::dice::Dice;
 use crate::setup::{Setup, Weather};

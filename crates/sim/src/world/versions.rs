@@ -4,7 +4,6 @@
 //! The check knows a form by the names of its variants and fields. It does not see new meanings of
 //! bytes that are laid out by hand, as in cells, short forms and abridged entries.
 
-use std::path::Path;
 use std::sync::LazyLock;
 
 use onetrip_pins::Vocabulary;
@@ -20,15 +19,11 @@ use crate::check::Promise;
 /// Hosts hear of the raise after different multiples of this.
 const HEARING_STEP_US: u64 = 400_000;
 
-static OLD_NAMES: LazyLock<Vocabulary> =
-    LazyLock::new(|| names_in(&onetrip_pins::previous_release()));
-
-/// The names in the folder of a release's pins.
-pub fn names_in(release: &Path) -> Vocabulary<'static> {
-    let groups = onetrip_pins::files(release);
+static OLD_NAMES: LazyLock<Vocabulary> = LazyLock::new(|| {
+    let groups = onetrip_pins::files(&onetrip_pins::previous_release());
     let lines = groups.iter().flat_map(|(_, file)| onetrip_pins::read(file));
     Vocabulary::new(lines.map(|line| &*line.leak()))
-}
+});
 
 impl Env<'_> {
     /// The active version that a host with a cluster map knows of by now.
@@ -72,7 +67,7 @@ impl Env<'_> {
         check: impl FnOnce(&Vocabulary) -> Result<(), String>,
     ) {
         if self.now_us < self.finalized_us
-            && let Err(name) = check(self.old_names.as_ref().unwrap_or(&OLD_NAMES))
+            && let Err(name) = check(&OLD_NAMES)
         {
             let detail = format!("{host} wrote {name}, which version {} lacks", Version::OLDEST);
             self.notices.push(Notice::Broken(Promise::OldFormsOnly.broken(detail)));

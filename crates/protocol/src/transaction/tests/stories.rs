@@ -442,20 +442,6 @@ fn a_release_does_not_follow_a_refusal_that_may_wait_for_it() {
 }
 
 #[test]
-fn a_command_that_was_held_for_the_date_gets_no_second_timeout() {
-    let (settings, mut wire) = (ClientSettings::default(), super::Wire::default());
-    let at = |mono_us| Now { mono_us, wall_ms: 1, slept_us: 0 };
-    let timeout_us = settings.give_up_after_us;
-    let mut coordinator = super::Coordinator::new(1, super::SHARDS, settings);
-    let command = Command::parse(&["GET", "ann"], Moment::default()).unwrap();
-    coordinator.submit_sent_at(at(timeout_us / 2), (0, 0, timeout_us), 0, command, 7, &mut wire);
-    coordinator.tick(at(timeout_us - 1), &|_| false, &mut wire);
-    assert!(wire.finished.is_empty());
-    coordinator.tick(at(timeout_us), &|_| false, &mut wire);
-    assert!(matches!(wire.finished[..], [(7, Err(super::Failure::TryAgain(_)))]));
-}
-
-#[test]
 fn a_held_command_without_keys_gets_no_second_timeout() {
     let (settings, mut wire) = (ClientSettings::default(), super::Wire::default());
     let at = |mono_us| Now { mono_us, wall_ms: 1, slept_us: 0 };

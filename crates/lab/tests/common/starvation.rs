@@ -3,8 +3,8 @@
 //! A thread that a script holds is running, and one on a busy machine waits often and briefly.
 //! Neither is starved.
 
-use std::collections::HashMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -14,32 +14,47 @@ use std::time::{Duration, Instant};
 use onetrip_commands::limits;
 use onetrip_lab::Lab;
 
-/// A thread is starved if it waits this long for a core within one election timeout, and runs for
-/// a tenth of that at most. A heartbeat's interval and one script can take the rest of the timeout.
-const STARVED: Duration = Duration::from_millis(250);
-const ELECTION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A thread is held if it has four scripts' processor time without sleeping. It should rest after
 /// each, however busy the machine is.
 const HELD: Duration = Duration::from_millis(4 * limits::SCRIPT_MS as u64);
 const SAMPLE_EVERY: Duration = Duration::from_millis(20);
 
-/// Runs `work`, and also returns whether a thread was starved meanwhile, and none was held.
-pub fn watch<T>(lab: &Lab, work: impl FnOnce() -> T) -> (T, bool) {
+/// How much of a core a thread must lack before a test may blame the machine.
+pub struct Starvation {
+    /// It waits this long for a core,
+    pub waits: Duration,
+    /// within this time,
+    pub within: Duration,
+    /// and at least so many times as long as it runs.
+    pub times_its_run: u32,
+}
+
+/// What the kernel has counted for each thread, from moment to moment.
+pub struct Scheduling(Vec<Vec<Sample>>);
+
+impl Scheduling {
+    /// Whether a thread was so starved at some time in `span`, and none was ever held.
+    pub fn shows(&self, starvation: &Starvation, span: Range<Instant>) -> bool {
+        self.0.iter().any(|samples| is_starved(samples, starvation, &span))
+            && self.0.iter().all(|samples| longest_run(samples) < HELD)
+    }
+}
+
+/// Runs `work`, and samples the threads meanwhile.
+pub fn watch<T>(lab: &Lab, work: impl FnOnce() -> T) -> (T, Scheduling) {
     let threads = heartbeat_threads(lab);
+    let mut samples = Vec::from_iter(threads.iter().map(|it| Vec::from_iter(Sample::of(it))));
     thread::scope(|scope| {
         let (working, ended) = mpsc::channel::<()>();
         let sampler = scope.spawn(move || {
-            let (mut samples, mut is_last) = (HashMap::<_, Vec<_>>::new(), false);
             loop {
-                for thread in &threads {
-                    samples.entry(thread).or_default().extend(Sample::of(thread));
+                let is_last = ended.recv_timeout(SAMPLE_EVERY) != Err(RecvTimeoutError::Timeout);
+                for (thread, samples) in threads.iter().zip(&mut samples) {
+                    samples.extend(Sample::of(thread));
                 }
                 if is_last {
-                    let longest = samples.values().map(|it| longest_starvation(it)).max();
-                    return longest >= Some(STARVED)
-                        && samples.values().all(|it| longest_run(it) < HELD);
+                    return Scheduling(samples);
                 }
-                is_last = ended.recv_timeout(SAMPLE_EVERY) != Err(RecvTimeoutError::Timeout);
             }
         });
         let result = work();
@@ -82,21 +97,21 @@ impl Sample {
     }
 }
 
-fn longest_starvation(samples: &[Sample]) -> Duration {
-    let mut longest = Duration::ZERO;
-    for (position, first) in samples.iter().enumerate() {
-        // The sampler may have been starved too, so the first sample past the timeout still counts.
+fn is_starved(samples: &[Sample], starvation: &Starvation, span: &Range<Instant>) -> bool {
+    for (position, first) in samples.iter().enumerate().filter(|(_, it)| it.at <= span.end) {
+        // The sampler may have been starved too, so the first sample past that time still counts.
         for last in &samples[position + 1..] {
             let (waited, ran) = (last.waited - first.waited, last.ran - first.ran);
-            if ran <= waited / 10 {
-                longest = longest.max(waited);
+            let enough = starvation.waits.max(ran * starvation.times_its_run);
+            if waited >= enough && last.at >= span.start {
+                return true;
             }
-            if last.at - first.at >= ELECTION_TIMEOUT {
+            if last.at - first.at >= starvation.within {
                 break;
             }
         }
     }
-    longest
+    false
 }
 
 fn longest_run(samples: &[Sample]) -> Duration {
