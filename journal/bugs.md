@@ -310,3 +310,6 @@ One line each: what went wrong, what found it, and its regression test.
 - A region's local reads could stay off for minutes after its node had been slow. Found by the experiment
   `recovery`. [H3341](bugs/H3341-local-reads-stay-off-after-a-slow-spell.md),
   `a_node_that_was_slow_may_hold_a_lease_as_soon_as_it_keeps_up`
+- One cut link kept a region from writing, if its node had just stalled and its ballots were relayed.
+  Found by the simulator. [H3380](bugs/H3380-relayed-ballots-hide-a-cut-link.md),
+  `a_node_that_restarts_behind_a_cut_link_after_a_stall_is_served`

@@ -1,7 +1,7 @@
 //! Faults in a minority that do not heal, with default settings on the reference topology.
 
 use onetrip_commands::{Command, Executor, Moment};
-use onetrip_protocol::ids::{NodeId, Regions, Term};
+use onetrip_protocol::ids::{NodeId, Region, Regions, Term};
 use onetrip_sim::dice::Dice;
 use onetrip_sim::lasting::{Lasting, Outage, RECOVERY_US};
 use onetrip_sim::setup::Setup;
@@ -93,6 +93,27 @@ fn setups() -> [Setup; 4] {
     let doubled =
         Setup { shards: 2, bootstrap_nodes: [[0, 1, 2, 3, 4]; 2].concat(), ..Setup::calm(5) };
     [Setup::calm(3), Setup::calm(5), pinned, doubled]
+}
+
+/// The leader last heard that the node was stalled, and now gets its ballots by way of a third.
+#[test]
+fn a_node_that_restarts_behind_a_cut_link_after_a_stall_is_served() {
+    let (setup, mut executor, mut load) = (Setup::calm(3), Executor::default(), Load::default());
+    let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+    load.run(&mut world, 7_000_000);
+    let (leader, _) = world.leader(0).unwrap();
+    let node = (leader + 1) % 3;
+    Lasting::HungLog(node).begin(&mut world);
+    load.run(&mut world, 3_000_000);
+    world.machines[usize::from(node)].log_stalled_until_us = 0;
+    Lasting::CutLink(leader as Region, node as Region).begin(&mut world);
+    world.crash(node);
+    world.start(node);
+    load.run(&mut world, RECOVERY_US);
+    let first = load.writes.len();
+    load.run(&mut world, WATCHED_US);
+    let unanswered = load.writes[first..first + 100].iter().find(|(.., done_us)| done_us.is_none());
+    assert_eq!(unanswered, None);
 }
 
 #[test]

@@ -131,7 +131,7 @@ impl Rebalancer {
     pub fn rebalance_leader(&mut self, core: &Core, cx: &Context, group: &Group) -> Balance {
         let (followers, here) = (group.followers, core.id.region());
         let (up, ready) = self.working_regions(core, cx, followers);
-        let alive = up.union(cut_off(core, cx, followers, up));
+        let alive = up.union(cut_off(core, cx, up));
         let must_leave = !up.contains(here);
         let is_informed = costs::geography(core, cx, alive).knows_all(alive);
         let mut ranking = rank(core, cx, alive, |region| self.traffic.share(region, alive));
@@ -247,14 +247,12 @@ impl Rebalancer {
     }
 }
 
-/// The regions that are silent to us only because our link to them is down: one of `up` reaches
-/// them.
-fn cut_off(core: &Core, cx: &Context, followers: &Followers, up: Regions) -> Regions {
+/// The regions that one of `up` reaches, though our link to them is down. What we last heard of
+/// their health is out of date, and a message that is relayed to us does not let them write.
+fn cut_off(core: &Core, cx: &Context, up: Regions) -> Regions {
     let reached = up.iter().map(|region| costs::reached_from(core, cx, region));
     let reached = reached.fold(Regions::NONE, Regions::union);
-    let silent = core.committed.members.voters.iter().filter(|&&id| !followers.is_up(core, id));
-    let alive: Regions = silent.map(|id| id.region()).filter(|&it| reached.contains(it)).collect();
-    alive.without(costs::reached_from(core, cx, core.id.region()))
+    reached.without(costs::reached_from(core, cx, core.id.region()))
 }
 
 /// Whether we lead a busy cluster's shard in place of a voter that is not `up`, and neither our
