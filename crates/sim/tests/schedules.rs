@@ -1,7 +1,6 @@
 //! A few random schedules. `./test` runs many more through the simulator's own command line.
 
-use onetrip_commands::Executor;
-use onetrip_protocol::settings::LocalReads;
+use onetrip_commands::{Command, Executor};
 use onetrip_sim::check::Promise;
 use onetrip_sim::coverage::{Coverage, Stat};
 use onetrip_sim::dice::Dice;
@@ -127,13 +126,20 @@ fn local_reads_keep_every_promise() {
 /// The hosts go on sending the new forms, since they never hear of a version that falls.
 #[test]
 fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
-    let (mut setup, mut executor) = (Setup::calm(3), Executor::default());
-    setup.set_local_reads(LocalReads::TwoClocks);
+    let (mut setup, mut executor) = (Setup { shards: 4, ..Setup::calm(3) }, Executor::default());
+    setup.client.retry_after_us = 1;
     let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(5_000_000);
     assert!(world.env.notices.is_empty());
     world.env.finalized_us = u64::MAX;
-    world.run_until(10_000_000);
+    // A request that is sent again while it waits for a trade's lock gets a new message.
+    for ticket in 0..200 {
+        let words = [&["MSET", "a", "1", "b", "1", "c", "1"][..], &["INCR", "a"]][ticket % 2];
+        let command = Command::parse(words, Default::default()).unwrap();
+        world.submit(ticket % 3, ticket as u64, command, ticket);
+        world.run_until(world.env.now_us + 50_000);
+        world.env.notices.retain(|it| matches!(it, Notice::Broken(_)));
+    }
     let noticed = world.env.notices.first();
     assert!(matches!(noticed, Some(Notice::Broken(it)) if it.promise == Promise::OldFormsOnly));
 }
