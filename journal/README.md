@@ -167,6 +167,7 @@ repository.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
 - [leads-after-0.4.0](leads-after-0.4.0.md): suspected bugs, and where the checks fall short.
 - [time-of-the-tests](time-of-the-tests.md): where `./test` spent its time, and what was cut.
+- [loosened-tests](loosened-tests.md): verdicts on tests that were loosened after they failed.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.
 - [following-the-guide](following-the-guide.md): the guides and examples, tried as they are written.
