@@ -45,26 +45,13 @@ suspected, and where the checks of the fixes fall short.
 
 Second readers found that these are not as strict as before.
 
-- `bad_commands_get_errors_and_change_nothing` repeats after `TRYAGAIN`, `UNKNOWN` and errors of its
-  socket, so a script that stalls the node would pass. The cause of its one failure is still unknown.
-- `keys_on_which_two_witnesses_hold_rival_writes_are_named` excuses an unnamed key if us-west has ever
-  led. It should look only at the time of the stall.
 - `assert_served` runs a slow race again, so a command that is held in vain must show five times.
-- The writer of `readers_who_fill_a_shards_queue_have_no_writer_refused` now passes by its user's
-  eighth alone, so that test no longer shows that readers do not count against writers.
 - The test of D2801 has a timeout of 60 s, and the test of slow jobs has lost its queued job.
-- The further schedules of the test of rare paths can satisfy any counter, and not just the two.
-- `a_command_that_was_held_for_the_date_gets_no_second_timeout` now supplies its own deadline.
-- `a_full_shard_stores_no_script` checks its refusals only on disks that are running out, and no
-  longer on those that are merely nearly full.
-- `a_new_form_that_is_sent_before_finalizing_is_noticed` uses the names of 0.3.0. There are new
-  forms now, so it could use the default again.
 - `assert_served` in `queues.rs` runs a wrong race again if it took 1.5 s. A command that is held for
   3 s in vain always takes that long, so such a bug is noticed only if it shows five times running.
 
 ## Tests that are missing
 
 - The closed tag of `restore --match` has no scenario or deliberate break.
-- D1409, O1432, H1806 and H1807 have only their reproducers.
+- O1432, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.
-- The experiment `upgrade` sends no batches, functions or pops. Outside tests did.
