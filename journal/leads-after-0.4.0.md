@@ -32,6 +32,8 @@ suspected, and where the checks of the fixes fall short.
 
 ## Shown, and not yet in the known issues
 
+- Seed 33900058 with `--harsh` fails `Progress` at 59448381. Beside a dead node and two cut links, a
+  voter that reaches no majority is elected and resigns, so the shard serves only after 5.2 s.
 - Each unknown `ONCE token EVALSHA` in a batch's first send takes a round trip, so a hundred time out.
 - A leaving subscriber can miss counted messages from a node of 0.4.0.
 

@@ -72,11 +72,12 @@ functions, blocking pops, trades and watched blocks through every step, the way 
 first run found that a connection's own write was answered before its invalidation. The changelog
 lists that bug of 0.4.0, so the experiment leaves that one promise out.
 
-UPGRADES
+A second run collapsed in its first step, at a load average of 300. A third did all twelve steps with
+no wrong reply, but they outlasted its load. On a crowded machine, pass `--seconds 420`.
 
 ## Failures that were tried again
 
-The tests ran on two cores of a machine with a load average of 120 to 220, with their data in memory.
+The tests of K63 and K70 ran on two cores of a machine with a load average of 120 to 220, with their data in memory.
 So a disk that stalls was not tried.
 
 | Entry | Failure | Result |
@@ -85,5 +86,5 @@ So a disk that stalls was not tried.
 | K63 | A node held one replica of two | It passed 50 times, five at once. The cause stays unknown. |
 | K70 | A pipelined increment got no number | It passed 200 times, ten at once. It now prints the reply. |
 | K70 | Waits for compactions | Four such tests passed 32 times each. |
-| K65 | A shard took 15 s to serve after all nodes had restarted | RESTARTS |
-| K66 | Five simulated schedules | Of 15,000 new ones at 59448381, one failed on the placement of witnesses, as seed 3625 had. That was a new bug, [H3380](bugs/H3380-relayed-ballots-hide-a-cut-link.md), which cannot have caused the old failure. SWEEPS We did not trace the five old seeds. |
+| K65 | A shard took 15 s to serve after all nodes had restarted | Seen again. Of 56 such restarts under load, eight took 12 to 32 s, all in one spell at a load average over 140. The others took 3 to 9 s. In the worst, nodes called themselves stalled though their data was in memory, so new leaders stepped down or handed off. |
+| K66 | Five simulated schedules | Of 15,000 new ones at 59448381, one failed on the placement of witnesses, as seed 3625 had. That was a new bug, [H3380](bugs/H3380-relayed-ballots-hide-a-cut-link.md), which cannot have caused the old failure. Of 12,000 more after its fix, one failed, which is [a lead](leads-after-0.4.0.md). We did not trace the five old seeds. |
