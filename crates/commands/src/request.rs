@@ -76,6 +76,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
             return Ok(Reply::NilArray);
         }
     }
+    scope.know_only(&program.watches);
     scope.is_one_command = matches!(&program.calls[..], [Call::Run(spec, _)] if !spec.is_script());
     let mut reply_bytes = 0;
     let mut run_call = |(position, call): (usize, &Call)| {
@@ -105,6 +106,9 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
         };
         scope.meter.running()?;
         scope.check_waiters()?;
+        if program.is_divisible {
+            scope.know_only(&[]);
+        }
         scope.published[published..].iter_mut().for_each(|it| it.position = position);
         let reply = answer.unwrap_or_else(|error| error);
         reply_bytes += reply.size();

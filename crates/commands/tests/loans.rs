@@ -7,7 +7,7 @@ use onetrip_commands::awaited::Overtaken;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::{Gate, GateState};
 use onetrip_commands::{
-    Command, Deadlines, Key, Once, Reply, Spared, blocking, limits, tag_of_cell,
+    Command, Deadlines, Key, Once, Op, Reply, Spared, Watch, blocking, limits, tag_of_cell,
 };
 
 /// Pops `a`, runs `meanwhile`, puts `a` back, and gives the shard.
@@ -216,14 +216,16 @@ fn a_job_ends_a_loan_only_if_it_would_have_removed_the_member() {
         ("ZREMRANGEBYSCORE k 3 4", "a b"),
         ("ZREMRANGEBYSCORE k 2 4", "a"),
         ("ZREMRANGEBYRANK k 0 -1", ""),
-        ("ZUNIONSTORE k 1 k", "b c"),
+        ("ZUNIONSTORE k 1 k", "a b c"),
+        ("ZUNIONSTORE k 1 other", "d"),
     ] {
-        let mut shard = put_back_after(&["ZADD k 1 a 2 b 3 c"], "BZPOPMIN k 0", |shard| {
-            shard.executor.prefer_jobs(true);
-            shard.job_step = Some(100);
-            shard.run(line);
-            assert_eq!(shard.jobs, 1);
-        });
+        let mut shard =
+            put_back_after(&["ZADD k 1 a 2 b 3 c", "ZADD other 4 d"], "BZPOPMIN k 0", |shard| {
+                shard.executor.prefer_jobs(true);
+                shard.job_step = Some(100);
+                shard.run(line);
+                assert_eq!(shard.jobs, 1);
+            });
         assert_eq!(shard.run("ZRANGE k 0 -1"), list(expected), "{line}");
     }
 }
@@ -247,5 +249,62 @@ fn a_deadline_that_had_passed_before_the_push_does_not_drop_an_element() {
     let undo = shard.borrow("BLPOP k 0", "token");
     ["PERSIST k", "LPOP k"].into_iter().for_each(|line| _ = shard.run(line));
     shard.submit(&undo[0]);
+    assert_eq!(shard.run("LRANGE k 0 -1"), list("a"));
+}
+
+fn run_block(shard: &mut Shard, lines: &[&str], watches: &[Watch], adjust: fn(&mut Command)) {
+    let parse = |line: &&str| Op::parse(line.split(' ').map(|it| it.to_owned().into()).collect());
+    let ops = Vec::from_iter(lines.iter().map(|line| parse(line).unwrap()));
+    let mut block = Command::block(&ops, watches, None, shard.moment()).unwrap();
+    adjust(&mut block);
+    assert!(matches!(shard.submit(&block), Reply::Array(_)));
+}
+
+#[test]
+fn a_request_that_has_looked_at_the_key_removes_no_lent_element() {
+    for (lines, expected) in [
+        (&["LRANGE k 0 -1", "LTRIM k 1 0"][..], "a"),
+        (&["LRANGE k 0 -1", "DEL k"], "a"),
+        (&["LPOP k 9", "PEXPIRE k 0"], "a"),
+        (&["COPY k copy", "UNLINK k"], "a"),
+        (&["EVAL redis.call('LLEN',KEYS[1]);redis.call('DEL',KEYS[1]) 1 k"], "a"),
+        (&["RPUSH other b", "RENAMENX other k"], "a b"),
+        (&["RPUSH other b", "COPY other k"], "a b"),
+        (&["SORT k ALPHA STORE k"], "a"),
+        (&["RPUSH other b", "COPY other k REPLACE"], "b"),
+        (&["LLEN other", "DEL k k"], ""),
+        (&["DEL k", "LLEN k", "DEL k"], ""),
+    ] {
+        let after = list_after(|shard| run_block(shard, lines, &[], |_| ()));
+        assert_eq!(after, list(expected), "{lines:?}");
+    }
+    let mut shard =
+        put_back_after(&["ZADD k 1 a 2 b", "PEXPIRE k 5000"], "BZPOPMIN k 0", |shard| {
+            run_block(shard, &["ZRANGE k 0 -1", "ZREMRANGEBYRANK k 0 -1"], &[], |_| ());
+        });
+    assert_eq!([shard.run("ZRANGE k 0 -1"), shard.run("PTTL k")], [list("a"), Reply::Int(5000)]);
+}
+
+#[test]
+fn a_watch_is_a_look_but_an_earlier_command_of_a_batch_is_none() {
+    let after = list_after(|shard| {
+        let Reply::Bulk(mark) = shard.submit(&Command::watch(b"k", shard.moment()).unwrap()) else {
+            panic!()
+        };
+        run_block(shard, &["DEL k"], &[Watch { key: "k".into(), mark }], |_| ());
+    });
+    assert_eq!(after, list("a"));
+    let after =
+        list_after(|shard| run_block(shard, &["LLEN k", "DEL k"], &[], Command::allow_division));
+    assert_eq!(after, list(""));
+}
+
+#[test]
+fn a_drain_across_shards_removes_no_lent_element() {
+    let mut shard = put_back_after(&["RPUSH k a b"], "BLPOP k 0", |shard| {
+        let script = "redis.call('COPY', KEYS[1], KEYS[2]) return redis.call('DEL', KEYS[1])";
+        let drain = Command::parse(&["EVAL", script, "2", "k", "near"], shard.moment()).unwrap();
+        assert_eq!(shard.submit_across(&drain, |key| *key == Key::user(b"k")).0, Reply::Int(1));
+    });
     assert_eq!(shard.run("LRANGE k 0 -1"), list("a"));
 }

@@ -5,10 +5,14 @@
 //! outlasts pushes and pops, even that of the last element. It ends when the key is deleted,
 //! flushed, replaced or restored, or expires. RENAME removes no element, so its source keeps the
 //! loan.
+//!
+//! Dropping the elements counts their return as having come just before the removal. That cannot be
+//! if the same request has first looked at the key and missed them. So then the loan stays, and
+//! they return afterwards.
 
 use super::collection::{Kind, Summary};
 use super::timer::Timer;
-use super::{Header, Value};
+use super::{Header, Slot, Value};
 use crate::limits;
 
 /// Without a fault, an element is back within a few round trips.
@@ -30,6 +34,23 @@ pub struct Loan {
     /// The last such deadline that passed before the key got another, or 0. An element that was
     /// taken under one no later than this has expired.
     pub lapsed_ms: u64,
+}
+
+/// How much of a key a request has had before it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Knowledge {
+    Unnamed,
+    /// The command that is running is the first to name it.
+    Named,
+    /// What the request does or answers may depend on the key's elements.
+    Seen,
+}
+
+impl Slot<'_> {
+    /// Called when a command removes whatever the key may hold.
+    pub fn end_loan(&mut self) {
+        self.changed |= self.header.loan.take_if(|_| self.knowledge != Knowledge::Seen).is_some();
+    }
 }
 
 /// Nodes may share one, which only keeps a loan for longer.

@@ -28,7 +28,7 @@ mod hash;
 mod header;
 pub mod layout;
 pub mod list;
-mod loan;
+pub mod loan;
 mod slot;
 pub mod string;
 pub mod timer;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::hash::Fields;
+use super::loan::Knowledge;
 use super::string::STRING_FIELD;
 use super::{Header, Value, garbage, layout, list};
 use crate::cells::InlineCell;
@@ -19,6 +20,8 @@ pub struct Slot<'a> {
     pub edits: Fields,
     /// Whether a user's command has changed the key.
     pub changed: bool,
+    /// What the request knows of the key. It is followed only if the key has a loan.
+    pub knowledge: Knowledge,
     /// Its cells stand in for another shard's, and some of its fields were left behind.
     pub is_partial: bool,
     /// Where to note the calls on a list or collection that is partial, so that they can be
@@ -55,6 +58,7 @@ impl<'a> Slot<'a> {
             header: stored.clone(),
             edits: Fields::new(),
             changed: false,
+            knowledge: Knowledge::Unnamed,
             is_partial: false,
             calls: None,
             told_elsewhere_ms: Some(0),
@@ -98,7 +102,7 @@ impl<'a> Slot<'a> {
 
     /// Says whether the key existed.
     pub fn delete(&mut self, meter: &Meter) -> Result<bool, Reply> {
-        self.changed |= self.header.loan.take().is_some();
+        self.end_loan();
         self.empty(meter)
     }
 

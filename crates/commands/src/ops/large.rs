@@ -80,8 +80,11 @@ impl Scope<'_, '_> {
                 return if is_trim { slot.empty(meter) } else { slot.delete(meter) }.map(drop);
             }
             slot.switch_to_staged(generation, value);
-            slot.header.loan.take_if(|_| !is_trim);
-            return if is_trim { Ok(()) } else { slot.set_expiry(None, meter) };
+            if is_trim {
+                return Ok(());
+            }
+            slot.end_loan();
+            return slot.set_expiry(None, meter);
         }
         let mut result = work(self);
         if self.deferral.is_eager && self.is_one_command && meter.knows_jobs() {

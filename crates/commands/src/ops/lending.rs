@@ -1,11 +1,13 @@
-//! Runs the tries of a [blocking pop](crate::blocking), and the block that undoes one.
+//! Runs the tries of a [blocking pop](crate::blocking), and the block that undoes one. It also
+//! follows what other requests see of a key that has a [loan](crate::keyspace::loan).
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Answer, Pop, Scope};
 use crate::blocking::Terms;
+use crate::keyspace::loan::Knowledge;
 use crate::program::{Call, Program, malformed};
-use crate::table::Verb;
+use crate::table::{Spec, Verb};
 use crate::{Moment, Reply, limits, text};
 
 /// For a program that [has a loan](Program::has_loan) or [has waited](Program::has_waited).
@@ -76,4 +78,39 @@ fn put_back(calls: &[Call], key: &[u8], loan: &[u8], scope: &mut Scope) -> Answe
         scope.run(Verb::PExpireAt.spec(), &[key, at_ms.to_string().as_bytes()])?;
     }
     Ok(Reply::OK)
+}
+
+impl Scope<'_, '_> {
+    /// Called before commands that are one step to their sender, who has seen the watched keys.
+    pub fn know_only(&mut self, watches: &[(&[u8], &[u8])]) {
+        if self.has_loans {
+            self.slots.iter_mut().for_each(|slot| slot.knowledge = Knowledge::Unnamed);
+            watches.iter().for_each(|(name, _)| self.note_key(name, true));
+        }
+    }
+
+    /// Called before each command. One that names a key twice has it as both source and target.
+    pub(super) fn note_keys_of(&mut self, spec: &Spec, args: &[&[u8]]) {
+        if !self.has_loans {
+            return;
+        }
+        let indexes = spec.key_indexes(args).into_iter().flatten();
+        let mut names = Vec::from_iter(indexes.map(|index| args[index]));
+        if matches!(spec.verb, Verb::Del | Verb::Unlink) {
+            names.sort_unstable();
+            names.dedup();
+        }
+        let needs_no_target = spec.verb == Verb::RenameNx
+            || spec.verb == Verb::Copy && !args[2..].iter().any(|it| text::is(it, "REPLACE"));
+        names.into_iter().for_each(|name| self.note_key(name, needs_no_target));
+    }
+
+    fn note_key(&mut self, name: &[u8], is_seen: bool) {
+        let Some(index) = self.find(name) else { return };
+        let knowledge = &mut self.slots[index].knowledge;
+        *knowledge = match knowledge {
+            Knowledge::Unnamed if !is_seen => Knowledge::Named,
+            _ => Knowledge::Seen,
+        };
+    }
 }

@@ -67,6 +67,8 @@ pub struct Scope<'s, 'a> {
     /// What the request has published so far.
     pub published: Vec<Published>,
     published_bytes: usize,
+    /// Whether any key had a loan at the start.
+    has_loans: bool,
     /// Whether all the slots have one tag, once a script has built a key.
     has_one_tag: Option<bool>,
     /// Each deadline that the request has given as a span, with the time from which that counted.
@@ -100,6 +102,7 @@ impl<'s, 'a> Scope<'s, 'a> {
         let (has_caught_up, spans) = (false, BTreeMap::new());
         Scope {
             is_outdated: false,
+            has_loans: slots.iter().any(|slot| slot.header.loan.is_some()),
             slots,
             meter,
             moment,
@@ -256,6 +259,7 @@ impl<'s, 'a> Scope<'s, 'a> {
         self.meter.charge(
             cost::CALL + args.iter().map(|arg| 1 + cost::copying(arg.len())).sum::<usize>(),
         )?;
+        self.note_keys_of(spec, args);
         let run = match spec.verb {
             Ping if args.is_empty() => return Ok(Reply::Status("PONG".into())),
             Ping | Echo if args.len() == 1 => return Ok(Reply::bulk(args[0])),

@@ -263,3 +263,18 @@ fn a_key_gets_no_other_type_while_its_element_is_on_its_way_back() {
         reply => assert!(began.elapsed() > Duration::from_millis(1900), "SET got {reply} at once"),
     }
 }
+
+#[test]
+fn an_element_that_a_drain_has_missed_goes_back() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    for (token, clearing) in [("t", "LTRIM q 1 0"), ("u", "DEL q"), ("v", "DEL a b c q")] {
+        cluster.insist(node, &["ONCE", token, "RPUSH", "q", "lent", "other"]);
+        let client = &mut cluster.client(node);
+        assert_eq!(say(client, &[&format!("BATCH {token} 1"), "BLPOP q 0"])[1], r#"["q", "lent"]"#);
+        let drained = say(client, &["MULTI", "LRANGE q 0 -1", clearing, "EXEC"]).remove(3);
+        assert!(drained.starts_with(r#"[["other"], "#), "{drained}");
+        cluster.insist(node, &["GIVEUP", token, "BLPOP", "q", "0"]);
+        assert_eq!(say(client, &["LPOP q 9"]), [r#"["lent"]"#], "{clearing}");
+    }
+}
