@@ -47,6 +47,8 @@ pub enum Message {
     /// Asks for a `Clear` once these keys of one shard have served the waiters that have an offer
     /// now, and that began before this [time](Wait::since). It may get an `Elsewhere`.
     Yield(u64, Vec<Source>, (u64, u64)),
+    /// It lasts until it is withdrawn, or answered by `Elsewhere`. Since 0.5.
+    StandBy(u64, Standby),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +62,8 @@ pub enum Answer {
     /// The pop has found nothing after all, and the waiter keeps its turn.
     Missed,
     Clear,
+    /// The sender now leads the shard of this standby. It is repeated until that is withdrawn.
+    Leads,
 }
 
 impl Answer {
@@ -115,6 +119,15 @@ pub struct Wait {
     /// The caller's pop. It has a token, so it takes an element once however often it is run.
     /// Its places share it, since it has all their keys.
     pub attempt: Arc<Command>,
+}
+
+/// Tells a follower's node that a caller waits for these keys of one shard.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Standby {
+    pub shard: ShardId,
+    pub sources: Vec<Source>,
+    /// As in its [`Wait`].
+    pub since: (u64, u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -112,6 +112,7 @@ impl Services {
             Message::Yield(number, sources, since) => {
                 self.queues.handle_yield(line, number, sources, since)
             }
+            Message::StandBy(number, standby) => self.queues.handle_standby(line, number, standby),
             Message::Withdraw(number) => self.queues.handle_withdraw(line, number),
             Message::Refresh(asked_us) => self.checkpoints.handle_refresh(line, asked_us),
             Message::Fresh { asked_us, shard, index } => {

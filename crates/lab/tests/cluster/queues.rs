@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onetrip_lab::Fault;
 use onetrip_lab::resp::{Client, Value};
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::harness::{TestCluster, eventually, info_number, is_unsettled};
 use crate::lost_waiters::{self, FAR, LEADER};
@@ -373,4 +373,27 @@ fn a_trickle_on_the_first_key_of_idle_waiters_does_not_starve_their_second() {
         while other.call(&["LLEN", "{q}:low"]).is_ok_and(|it| it != Value::Int(0)) {}
     });
     assert!(is_taken, "the job stays although most waiters are idle");
+}
+
+/// Each race is run as soon as the new leader serves, while the old one still has the waiters.
+#[test]
+fn waiters_keep_their_turns_at_a_new_leader() {
+    const LEADERS: [&str; 2] = ["us-east", "us-west"];
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        ..options.set("shards", 1).set("leader_regions", LEADERS.join(","))
+    });
+    cluster.wait_until("the leader is placed", |status| {
+        status.is_whole() && status.leaders().iter().all(|node| node.name != FAR)
+    });
+    let old = cluster.leaders().remove(0);
+    let new = &format!("{}-1", LEADERS[usize::from(old == LEADER)]);
+    let mut waiters = [(FAR, "a"), (FAR, "b"), (new, "b")]
+        .map(|(node, key)| block(&cluster, node, key, &format!("BLPOP {key} 0")));
+    cluster.apply(Fault::Pause { nodes: vec![old] });
+    cluster.insist(new, &["SET", "elected", "1"]);
+    let race = ["RPUSH b job next", "RPUSH a job", "DEL a", "RPUSH a next"];
+    say(&mut cluster.client(new), &race);
+    let expected = [r#"["a", "job"]"#, r#"["b", "job"]"#, r#"["b", "next"]"#];
+    assert_eq!(waiters.each_mut().map(answer), expected);
 }

@@ -8,16 +8,18 @@
 //! element had come. What it takes is written to that caller's socket, kept for a repeat, or put
 //! back.
 //!
-//! - [`waiters`] is the caller's side. It runs the pop once, has it [`waiting`] in line, and ends
-//!   it. The connection takes part through its [`caller`].
+//! - [`waiters`] is the caller's side. It runs the pop once, has it [`waiting`] in line at its
+//!   keys' [`leaders`], and ends it. The connection takes part through its [`caller`].
 //! - [`serving`] runs beside each shard's leader. It watches the log for elements, offers them to
 //!   those whose turn it is in their [`queue`], and runs the pops of those that accept their
-//!   [`offers`].
+//!   [`offers`]. The shard's other nodes keep [`standbys`] for them.
 
 mod caller;
+mod leaders;
 mod offers;
 mod queue;
 mod serving;
+mod standbys;
 mod waiters;
 mod waiting;
 

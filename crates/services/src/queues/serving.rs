@@ -20,9 +20,10 @@ use tokio::time::{sleep, timeout};
 
 use super::offers::{LOG_LAG, Offer, Offers};
 use super::queue::Queue;
+use super::standbys::Standbys;
 use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply, insist};
 use crate::line::Line;
-use crate::message::{Answer, Message, Wait};
+use crate::message::{Answer, Message, Standby, Wait};
 use crate::node::Node;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -60,6 +61,7 @@ struct State {
     /// The queues that may want a pop.
     hungry: HashSet<Source>,
     offers: Offers,
+    standbys: Standbys,
     yields: BTreeMap<WaiterId, Yield>,
     /// Counts the turns of [`Queues::keep_serving`] that have ended.
     round: u64,
@@ -166,6 +168,10 @@ impl Queues {
         state.waiters.insert(id, Waiter { line, wait, is_asked_first, has_offer: false });
     }
 
+    pub fn handle_standby(&self, line: &Arc<Line>, number: u64, standby: Standby) {
+        self.state.lock().standbys.add(self.node.host.awaited(), line, number, standby);
+    }
+
     pub fn handle_accept(&self, line: &Line, number: u64) {
         let state = &mut *self.state.lock();
         if let Some(waiter) = state.waiters.get(&(line.id, number)) {
@@ -196,14 +202,16 @@ impl Queues {
     pub fn handle_withdraw(&self, line: &Line, number: u64) {
         let (state, id) = (&mut *self.state.lock(), (line.id, number));
         state.yields.remove(&id);
+        state.standbys.remove(self.node.host.awaited(), id..=id);
         self.remove(state, id);
     }
 
     pub fn handle_closed(&self, line: &Line) {
-        let state = &mut *self.state.lock();
-        while let Some((&id, _)) = state.waiters.range((line.id, 0)..(line.id + 1, 0)).next() {
+        let (state, ids) = (&mut *self.state.lock(), (line.id, 0)..=(line.id, u64::MAX));
+        while let Some((&id, _)) = state.waiters.range(ids.clone()).next() {
             self.remove(state, id);
         }
+        state.standbys.remove(self.node.host.awaited(), ids);
     }
 
     /// Runs on a worker's thread, so it only takes notes.
@@ -254,9 +262,10 @@ impl Queues {
             }
             let state = &mut *self.state.lock();
             self.learn_from_log(state);
-            if !state.counters.is_empty() && checked_lead.elapsed() >= TICK / 2 {
+            let is_idle = state.counters.is_empty() && state.standbys.is_empty();
+            if !is_idle && checked_lead.elapsed() >= TICK / 2 {
                 checked_lead = Uptime::now();
-                self.send_away_unless_leading(state);
+                self.direct_to_leaders(state);
             }
             for source in std::mem::take(&mut state.hungry) {
                 self.make_offers(state, source);
@@ -271,9 +280,17 @@ impl Queues {
     }
 
     /// Waiters in two places would be served out of turn, and a follower can miss entries.
-    fn send_away_unless_leading(&self, state: &mut State) {
+    fn direct_to_leaders(&self, state: &mut State) {
         let leaders = self.node.host.leaders();
         let leads = |shard: ShardId| leaders.get(&shard) == Some(&self.node.identity.node);
+        let map = self.node.client.map();
+        for shard in 0..map.shards() {
+            if leads(shard) {
+                state.standbys.call_in(shard);
+            } else if !map.owners(shard).contains(&self.node.identity.node) {
+                state.standbys.send_away(self.node.host.awaited(), shard);
+            }
+        }
         if (0..).zip(&self.watches).all(|(shard, it)| leads(shard) || it.lock().sources.is_empty())
         {
             return;
@@ -292,14 +309,16 @@ impl Queues {
     /// Offers each element to a waiter.
     fn make_offers(&self, state: &mut State, source: Source) {
         let Some(counter) = state.counters.get_mut(&source) else { return };
+        let oldest_absent = state.standbys.oldest(&source);
         // A pop takes from one key, so a second offer to it would keep an element from the others.
-        let is_free = |(_, id): &Place| {
+        let is_free = |(since, id): &Place| {
             let Waiter { line, wait, .. } = &state.waiters[id];
             line.is_responsive()
+                && oldest_absent.is_none_or(|oldest| *since <= oldest)
                 && state.by_token.range(wait.places()).all(|(_, it)| !state.waiters[it].has_offer)
         };
         let begun = counter.queue.begin_pops(state.round, is_free);
-        // Waiters whose nodes are silent are looked at again with the next tick.
+        // Waiters that were passed over are looked at again with the next tick.
         if counter.queue.wants_pop() {
             state.hungry.insert(source.clone());
         }

@@ -1,6 +1,5 @@
 //! Takes a blocking pop from its first try to its answer, on its caller's node.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,9 +9,8 @@ use onetrip_commands::blocking::BlockingPop;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
 use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
-use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -73,7 +71,7 @@ fn has_ended(reply: &Bytes) -> bool {
 pub struct Waiters {
     pub(super) node: Arc<Node>,
     /// Where each shard's leader is thought to be.
-    pub(super) leaders: Mutex<BTreeMap<ShardId, NodeId>>,
+    pub(super) leaders: Vec<watch::Sender<NodeId>>,
     last_serial: AtomicU64,
     count: AtomicUsize,
     persisting: Semaphore,
@@ -108,7 +106,9 @@ pub(super) enum Interruption {
 
 impl Waiters {
     pub(crate) fn new(node: Arc<Node>) -> Waiters {
-        let (leaders, last_serial, count, stops) = Default::default();
+        let shards = 0..node.client.map().shards();
+        let leaders = shards.map(|shard| watch::Sender::new(node.owner(shard))).collect();
+        let (last_serial, count, stops) = Default::default();
         Waiters {
             node,
             leaders,

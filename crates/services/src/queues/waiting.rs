@@ -1,6 +1,5 @@
 //! A pop's time in line: it follows each key's leader, and decides whether to accept an offer.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,6 @@ use onetrip_commands::{Command, Reply, blocking};
 use onetrip_driver::Uptime;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_protocol::version::Version;
-use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -19,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::caller::Caller;
 use super::waiters::{Call, Interruption, RETRY_AFTER, Waiters, final_reply};
 use crate::line::SUSPECT_AFTER;
-use crate::message::{Answer, Message, Wait};
+use crate::message::{Answer, Message, Standby, Wait};
 
 /// How often a waiter that is in doubt reads its token, at the least.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -61,6 +59,7 @@ impl Call {
             };
             places.spawn(place.keep());
         }
+        let _standbys = is_asked_first.then(|| self.stand_by());
         tokio::select! {
             biased;
             Some(Ok(reply)) = places.join_next() => {
@@ -69,6 +68,18 @@ impl Call {
             }
             Err(interruption) = self.follow(news) => Err(interruption),
         }
+    }
+
+    /// The standbys last until the tasks are dropped.
+    fn stand_by(&self) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
+        for (shard, sources) in self.waiters.by_shard(self.request.pop.sources()) {
+            let standby = Arc::new(Standby { shard, sources, since: self.since });
+            for region in 0..self.client().map().owners(shard).len() {
+                tasks.spawn(self.waiters.clone().stand_by(standby.clone(), region));
+            }
+        }
+        tasks
     }
 
     async fn follow(&mut self, mut news: mpsc::Receiver<News>) -> Result<(), Interruption> {
@@ -118,11 +129,8 @@ impl Call {
         sources: Vec<Source>,
         longest: Duration,
     ) -> impl Future<Output = ()> + use<> {
-        let (mut by_shard, mut questions) = (BTreeMap::<_, Vec<_>>::new(), JoinSet::new());
-        for source in sources {
-            by_shard.entry(self.waiters.shard_of(&source)).or_default().push(source);
-        }
-        for (shard, sources) in by_shard {
+        let mut questions = JoinSet::new();
+        for (shard, sources) in self.waiters.by_shard(sources) {
             questions.spawn(self.waiters.clone().yield_at(shard, sources, self.since));
         }
         async move { _ = timeout(longest, questions.join_all()).await }
@@ -178,43 +186,6 @@ impl Call {
     }
 }
 
-impl Waiters {
-    fn shard_of(&self, source: &Source) -> ShardId {
-        source.key.shard(self.node.client.map().shards())
-    }
-
-    fn leader_of(&self, shard: ShardId) -> NodeId {
-        *self.leaders.lock().entry(shard).or_insert_with(|| self.node.owner(shard))
-    }
-
-    /// `asked` has not answered as the shard's leader, and may have `named` another.
-    fn note_other_leader(&self, shard: ShardId, asked: NodeId, named: Option<NodeId>) {
-        let map = self.node.client.map();
-        let next = named.or_else(|| map.owners(shard).choose(&mut rand::rng()).copied());
-        // Another waiter may have found the leader meanwhile.
-        if let Some(known) = self.leaders.lock().get_mut(&shard).filter(|it| **it == asked) {
-            *known = next.expect("a shard has owners");
-        }
-    }
-
-    async fn yield_at(self: Arc<Self>, shard: ShardId, sources: Vec<Source>, since: (u64, u64)) {
-        loop {
-            let line = self.node.line_to(self.leader_of(shard));
-            line.wait_for_room().await;
-            let named = match line
-                .request(|number| Message::Yield(number, sources.clone(), since))
-                .next()
-                .await
-            {
-                Some(Answer::Clear) => return,
-                Some(Answer::Elsewhere(named)) => named,
-                _ => None,
-            };
-            self.note_other_leader(shard, line.peer, named);
-        }
-    }
-}
-
 /// A pop's place in the line for one key.
 struct Place {
     waiters: Arc<Waiters>,
@@ -230,7 +201,7 @@ impl Place {
         let shard = self.waiters.shard_of(&self.wait.source);
         loop {
             let leader = self.waiters.leader_of(shard);
-            match self.wait_at(leader).await {
+            match self.wait_at(shard, leader).await {
                 Ok(reply) => return reply,
                 Err(named) => self.waiters.note_other_leader(shard, leader, named),
             }
@@ -240,16 +211,26 @@ impl Place {
     }
 
     /// The error names the node to try next, if one is known.
-    async fn wait_at(&self, leader: NodeId) -> Result<Bytes, Option<NodeId>> {
+    async fn wait_at(&self, shard: ShardId, leader: NodeId) -> Result<Bytes, Option<NodeId>> {
         let line = self.waiters.node.line_to(leader);
         line.wait_for_room().await;
         let joined = Uptime::now();
         let mut place = line.request(|number| (self.request)(number, self.wait.clone()));
+        let mut has_accepted = false;
         loop {
-            match place.next().await.ok_or(None)? {
+            // A leader that has fallen silent sends nobody away.
+            let answer = tokio::select! {
+                biased;
+                answer = place.next() => answer.ok_or(None)?,
+                () = self.waiters.wait_for_other_leader(shard, leader), if !has_accepted => {
+                    return Err(Some(leader));
+                }
+            };
+            has_accepted = matches!(answer, Answer::Offer);
+            match answer {
                 Answer::Served(reply) => return Ok(reply),
                 Answer::Elsewhere(named) => return Err(named),
-                Answer::Clear => return Err(None),
+                Answer::Clear | Answer::Leads => return Err(None),
                 Answer::Missed => _ = self.news.send(News::Missed).await,
                 Answer::Offer => {
                     let (acceptance, is_accepted) = oneshot::channel();

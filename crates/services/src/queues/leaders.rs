@@ -1,0 +1,103 @@
+//! How a caller's node finds its keys' leaders, and keeps their successors informed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onetrip_commands::blocking::Source;
+use onetrip_protocol::ids::{NodeId, ShardId};
+use rand::seq::IndexedRandom;
+use tokio::time::{sleep, timeout};
+
+use super::waiters::{RETRY_AFTER, Waiters};
+use crate::message::{Answer, Message, Standby};
+
+/// A node may be down for long, and every waiter tries it so often.
+const STAND_BY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+impl Waiters {
+    pub(super) fn shard_of(&self, source: &Source) -> ShardId {
+        source.key.shard(self.node.client.map().shards())
+    }
+
+    pub(super) fn leader_of(&self, shard: ShardId) -> NodeId {
+        *self.leaders[usize::from(shard)].borrow()
+    }
+
+    pub(super) fn by_shard(
+        &self,
+        sources: impl IntoIterator<Item = Source>,
+    ) -> BTreeMap<ShardId, Vec<Source>> {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for source in sources {
+            by_shard.entry(self.shard_of(&source)).or_default().push(source);
+        }
+        by_shard
+    }
+
+    /// Ends once another than `node` is thought to lead the shard.
+    pub(super) async fn wait_for_other_leader(&self, shard: ShardId, node: NodeId) {
+        _ = self.leaders[usize::from(shard)].subscribe().wait_for(|&leader| leader != node).await;
+    }
+
+    /// `asked` has not answered as the shard's leader, and may have `named` another.
+    pub(super) fn note_other_leader(&self, shard: ShardId, asked: NodeId, named: Option<NodeId>) {
+        let map = self.node.client.map();
+        let next = named.or_else(|| map.owners(shard).choose(&mut rand::rng()).copied());
+        // Another waiter may have found the leader meanwhile.
+        self.leaders[usize::from(shard)].send_if_modified(|known| {
+            *known == asked && std::mem::replace(known, next.expect("a shard has owners")) != *known
+        });
+    }
+
+    /// Keeps the standby at the shard's node in `region`, unless the pop waits there.
+    pub(super) async fn stand_by(self: Arc<Self>, standby: Arc<Standby>, region: usize) {
+        let shard = standby.shard;
+        loop {
+            let node = self.node.client.map().owners(shard)[region];
+            if self.leader_of(shard) == node {
+                // The shard may also move to another node of the leader's region.
+                _ = timeout(STAND_BY_AGAIN_AFTER, self.wait_for_other_leader(shard, node)).await;
+                continue;
+            }
+            let line = self.node.line_to(node);
+            line.wait_for_room().await;
+            let mut asked = line.request(|number| Message::StandBy(number, (*standby).clone()));
+            loop {
+                let Some(Answer::Leads) = asked.next().await else {
+                    sleep(STAND_BY_AGAIN_AFTER).await;
+                    break;
+                };
+                self.note_other_leader(shard, self.leader_of(shard), Some(node));
+                // That wakes the pop's places, which must join before this is withdrawn.
+                sleep(RETRY_AFTER).await;
+                line.wait_for_room().await;
+                if self.leader_of(shard) == node {
+                    break;
+                }
+            }
+        }
+    }
+
+    pub(super) async fn yield_at(
+        self: Arc<Self>,
+        shard: ShardId,
+        sources: Vec<Source>,
+        since: (u64, u64),
+    ) {
+        loop {
+            let line = self.node.line_to(self.leader_of(shard));
+            line.wait_for_room().await;
+            let named = match line
+                .request(|number| Message::Yield(number, sources.clone(), since))
+                .next()
+                .await
+            {
+                Some(Answer::Clear) => return,
+                Some(Answer::Elsewhere(named)) => named,
+                _ => None,
+            };
+            self.note_other_leader(shard, line.peer, named);
+        }
+    }
+}
