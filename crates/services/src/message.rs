@@ -49,6 +49,11 @@ pub enum Message {
     Yield(u64, Vec<Source>, (u64, u64)),
     /// It lasts until it is withdrawn, or answered by `Elsewhere`. Since 0.5.
     StandBy(u64, Standby),
+
+    /// The receiver has been removed from the cluster, so only its `Relay`s are heeded. Since 0.5.
+    Removed,
+    /// Has a write run for a removed node. Answered by `Served`, or by `Elsewhere` if it fails.
+    Relay(u64, Command),
 }
 
 #[derive(Serialize, Deserialize)]

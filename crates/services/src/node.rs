@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use onetrip_commands::awaited::Awaited;
@@ -52,6 +53,8 @@ pub(crate) struct Node {
     pub identity: NodeIdentity,
     pub client: Client,
     pub host: Box<dyn Host>,
+    /// A peer has said that this node is no longer in the cluster.
+    pub is_removed: AtomicBool,
     pub dialed: Mutex<BTreeMap<NodeId, Arc<Line>>>,
     /// Takes new lines, to be connected and run.
     pub dialer: mpsc::UnboundedSender<Arc<Line>>,

@@ -1,6 +1,7 @@
 //! Puts the services together: runs their lines, and hands each message to the one that it is for.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onetrip_driver::Client;
@@ -12,7 +13,7 @@ use tokio::time::sleep;
 use crate::line::{Line, Receiver};
 use crate::message::Message;
 use crate::node::{Host, Node};
-use crate::queues::Queues;
+use crate::queues::{Queues, run_relayed};
 use crate::stale::Checkpoints;
 use crate::{PubSub, StaleReads, Waiters};
 
@@ -32,6 +33,7 @@ pub struct Services {
     queues: Arc<Queues>,
     checkpoints: Arc<Checkpoints>,
     endpoint: Endpoint,
+    node: Arc<Node>,
 }
 
 impl Services {
@@ -39,16 +41,18 @@ impl Services {
     pub fn start(endpoint: &Endpoint, client: Client, host: impl Host) -> Arc<Services> {
         let (dialer, mut new_lines) = mpsc::unbounded_channel();
         let (identity, host) = (endpoint.identity(), Box::new(host));
-        let node = Arc::new(Node { identity, client, host, dialed: Default::default(), dialer });
+        let (is_removed, dialed) = Default::default();
+        let node = Arc::new(Node { identity, client, host, is_removed, dialed, dialer });
         let checkpoints = Arc::new(Checkpoints::new(node.clone()));
         let services = Arc::new(Services {
             client: node.client.clone(),
             pubsub: Arc::new(PubSub::new(node.clone())),
             waiters: Arc::new(Waiters::new(node.clone())),
             stale_reads: Arc::new(StaleReads::new(node.clone(), checkpoints.clone())),
-            queues: Arc::new(Queues::new(node)),
+            queues: Arc::new(Queues::new(node.clone())),
             checkpoints,
             endpoint: endpoint.clone(),
+            node,
         });
         let pool = endpoint.pool();
         pool.spawn(services.pubsub.clone().keep_peers_informed());
@@ -67,7 +71,15 @@ impl Services {
 
     /// Serves a connection that another node has dialed, until it ends.
     pub async fn accept(self: Arc<Self>, from: NodeId, stream: Stream) {
-        self.run(Line::new(from), Some(stream)).await
+        let line = Line::new(from);
+        if !self.endpoint.is_removed(from) {
+            return self.run(line, Some(stream)).await;
+        }
+        line.send(&Message::Removed);
+        let receiver: Receiver = Arc::new(move |line, message| {
+            matches!(message, Message::Relay(..)).then(|| self.handle(line, message))?
+        });
+        line.run(Some(stream), &receiver).await
     }
 
     /// Must be given the data of each entry that a replica of this node adds to its log.
@@ -119,6 +131,13 @@ impl Services {
                 self.stale_reads.handle_fresh(shard, line.instant(asked_us), index)
             }
             Message::Read(number, read) => self.checkpoints.handle_read(line, number, read),
+            Message::Removed => {
+                self.node.is_removed.store(true, Relaxed);
+                self.waiters.stop();
+            }
+            Message::Relay(number, command) => {
+                tokio::spawn(run_relayed(self.node.clone(), line.clone(), number, command));
+            }
             Message::Ping(_) | Message::Pong(_) | Message::Answer(..) => {
                 unreachable!("a line handles these itself")
             }

@@ -203,7 +203,8 @@ impl Endpoint {
         self.0.removed.send_replace(removed.map(|node| node.id).collect());
     }
 
-    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
+    /// Whether `node` has been removed from the cluster.
+    pub fn is_removed(&self, node: NodeId) -> bool {
         self.0.removed.borrow().contains(&node)
     }
 

@@ -188,7 +188,8 @@ fn admit(endpoint: &Endpoint, preamble: Preamble, hello: Hello) -> Result<Purpos
         return Err(Refusal::NotMember);
     }
     let node = hello.credentials.node.map(|(node, _)| node);
-    check_not_removed(endpoint, node)?;
+    // The services let a removed node return its pops' elements, and do nothing else for it.
+    check_not_removed(endpoint, node.filter(|_| preamble.lane != SERVICES_LANE))?;
     match (preamble.message_lane(), hello.credentials.node, hello.client) {
         // The client may be of an earlier cluster at this address. It would judge our answers by
         // that cluster's terms and commit indexes.

@@ -7,6 +7,7 @@ use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, Slowness, UpOptions};
 
 use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
+use crate::membership::change;
 use crate::queues::{answer, block, wait_for_blocked};
 use crate::transactions::say;
 
@@ -277,4 +278,26 @@ fn an_element_that_a_drain_has_missed_goes_back() {
         cluster.insist(node, &["GIVEUP", token, "BLPOP", "q", "0"]);
         assert_eq!(say(client, &["LPOP q 9"]), [r#"["lent"]"#], "{clearing}");
     }
+}
+
+#[test]
+fn a_node_that_was_removed_during_a_pause_still_puts_its_element_back() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        nodes_per_region: Some(2),
+        ..options.set("shards", 1).set("leader_regions", "us-east")
+    });
+    push(&cluster, "q", "first");
+    let (mut caller, nodes) = (cluster.client("eu-2"), || vec!["eu-2".into()]);
+    cluster.insist("eu-2", &["SET", "warm", "1"]);
+    // The pop runs, and the node is paused before it hears the reply.
+    let slowness = Slowness { link: 2500, ..Slowness::default() };
+    cluster.apply(Fault::Slow { nodes: nodes(), slowness });
+    send(&mut caller, &["BLPOP q 0"]);
+    sleep(Duration::from_secs(1));
+    cluster.apply(Fault::Pause { nodes: nodes() });
+    change(&cluster, &["remove", "eu-2"]);
+    cluster.apply(Fault::Resume { nodes: nodes() });
+    cluster.apply(Fault::Heal);
+    assert_served_or_kept(&cluster, &mut caller, "q", "first");
 }

@@ -293,7 +293,7 @@ fn a_node_puts_its_pops_elements_back_before_it_is_removed() {
     const JOBS: i64 = 2000;
     let cluster = TestCluster::with(|options| UpOptions {
         topology: Some("three-regions".into()),
-        ..options.set("leader_regions", "us-east").set("request_timeout_ms", 60_000)
+        ..options.set("leader_regions", "us-east")
     });
     cluster.apply(Fault::Add { region: "eu".into() });
     let push = [&["ONCE", "fill", "RPUSH", "q"][..], &["a-job"; JOBS as usize]].concat();

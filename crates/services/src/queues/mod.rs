@@ -15,6 +15,7 @@
 //!   [`offers`]. The shard's other nodes keep [`standbys`] for them.
 
 mod caller;
+mod insisting;
 mod leaders;
 mod offers;
 mod queue;
@@ -24,5 +25,6 @@ mod waiters;
 mod waiting;
 
 pub use self::caller::{Handover, PopEvent, PopRequest, PopToken};
+pub(crate) use self::insisting::run_relayed;
 pub(crate) use self::serving::Queues;
 pub use self::waiters::Waiters;

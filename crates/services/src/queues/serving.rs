@@ -18,10 +18,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::insisting::insist;
 use super::offers::{LOG_LAG, Offer, Offers};
 use super::queue::Queue;
 use super::standbys::Standbys;
-use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply, insist};
+use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply};
 use crate::line::Line;
 use crate::message::{Answer, Message, Standby, Wait};
 use crate::node::Node;
@@ -428,7 +429,7 @@ impl Queues {
             && !line.is_all_received().await
         {
             let receipt = blocking::receipt(&wait.attempt, wait.since, &Reply::decode(&reply));
-            insist(&self.node.client, receipt, Uptime::now() + PERSISTENCE).await;
+            insist(&self.node, receipt, Uptime::now() + PERSISTENCE).await;
         }
     }
 

@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
+use super::insisting::insist;
 use crate::line::SUSPECT_AFTER;
 use crate::node::Node;
 
@@ -22,7 +23,6 @@ pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The packages take a node that is silent for much longer to be dead.
 const LONGEST_WAIT_IN_BATCH: Duration = Duration::from_secs(10);
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
-const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// For so long a pop tries to learn what it has taken, and then to put that back.
 pub(super) const PERSISTENCE: Duration = Duration::from_millis(limits::PUT_BACK_MS);
 /// A shard that stays down leaves ever more pops in doubt. Beyond so many, they persist only for as
@@ -36,21 +36,6 @@ const FORGOTTEN: &str = "this node was out of touch for so long that the pop's t
 /// The reply of a command that has run. `None` if it may be worth repeating.
 pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
     Some(outcome.ok()?.reply).filter(|reply| *reply != Gate::refusal())
-}
-
-/// Repeats a write that is right however late it runs, and whose token outlasts [`PERSISTENCE`].
-pub(super) async fn insist(client: &Client, command: Command, until: Uptime) -> Option<Bytes> {
-    let mut pause = RETRY_AFTER;
-    loop {
-        let sent = Some(Sent::own_work()).filter(|now| now.time() < until)?;
-        if let Some(reply) =
-            final_reply(client.submit_despite_full_disks(command.clone(), sent).await)
-        {
-            return Some(reply);
-        }
-        sleep(pause).await;
-        pause = LONGEST_RETRY_AFTER.min(2 * pause);
-    }
 }
 
 /// Uses up the pop's token, unless a try has.
@@ -369,7 +354,7 @@ impl Call {
         let until = Uptime::now()
             + if permit.is_ok() { PERSISTENCE } else { Duration::from_millis(limits::LOAN_MS) };
         let ask = async |command| {
-            insist(self.client(), command, until).await.ok_or(Error::Unknown(FORGOTTEN))
+            insist(&self.waiters.node, command, until).await.ok_or(Error::Unknown(FORGOTTEN))
         };
         let closing = closing(&self.attempt);
         let reply = if spares_token { blocking::ENDED.encode() } else { ask(closing).await? };
@@ -392,14 +377,14 @@ impl Call {
 
     /// Returns what the pop has taken, unless a repeat may come for it.
     async fn put_back(&self, reply: &Bytes) {
-        let (client, PopRequest { pop, token, .. }) = (self.client(), &self.request);
+        let PopRequest { pop, token, .. } = &self.request;
         // Another send of a batch may have put it back, up to a token's life before this one came.
         let from = token.shared().map_or_else(Uptime::now, |_| self.unused_at);
         if token.may_be_repeated() {
             return;
         }
         for part in pop.undo(&self.attempt, reply, undo_life_ms(self.kept_ms)) {
-            let reply = insist(client, part, from + PERSISTENCE).await;
+            let reply = insist(&self.waiters.node, part, from + PERSISTENCE).await;
             if reply.is_none_or(|it| Reply::decode(&it).is_error()) {
                 tracing::warn!("could not put back an element whose caller had gone");
             }
