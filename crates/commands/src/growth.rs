@@ -2,6 +2,7 @@
 
 use crate::program::{self, Call, Program, kind};
 use crate::restore::Gate;
+use crate::table::Verb;
 use crate::{Command, Effects, Spec};
 
 /// A reply may be this much longer than its request, and still count as nothing.
@@ -21,6 +22,8 @@ pub enum Growth {
 pub fn of_request(command: &Command) -> Growth {
     match command.program.first().copied() {
         _ if command.read_only => Growth::Slight,
+        // By itself, a blocking move always has a token, so its element counts as a reply.
+        Some(kind::BLOCK) if has_call(command, is_blocking_move) => Growth::Unbounded,
         Some(kind::SINGLE | kind::BLOCK) if !has_call(command, Spec::may_grow) => Growth::Slight,
         _ if Gate::is_restoring(command) => Growth::Restoring,
         // Removals need these, and so does an operator who adds nodes.
@@ -49,6 +52,10 @@ pub fn of_reply(command: &Command, reply: &[u8], effects: &Effects) -> usize {
 /// Whether its token may store a copy of values that stay where they are.
 pub fn copies_values(command: &Command) -> bool {
     has_token(command) && has_call(command, Spec::reads_values)
+}
+
+fn is_blocking_move(spec: &Spec) -> bool {
+    matches!(spec.verb, Verb::BLMove | Verb::BRPopLPush)
 }
 
 fn has_token(command: &Command) -> bool {

@@ -279,6 +279,12 @@ fn a_restore_on_nearly_full_disks_either_ends_or_changes_nothing() {
     }
 }
 
+/// A reply that is no longer than its request needs no room. So an element of 1000 bytes can always
+/// be moved from the first of these lists, but may be refused to a pop from the second.
+fn lists(queue: u64) -> [String; 2] {
+    [&"new".repeat(330), "ready"].map(|list| format!("{{{queue}}}{list}"))
+}
+
 /// The leader runs a waiter's try ahead of a rival, also just after it has refused that try.
 #[test]
 fn a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element() {
@@ -287,7 +293,6 @@ fn a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element() {
         ..options.set("shards", 1).set("leader_regions", "us-east")
     });
     let (node, queues) = ("us-east-1", 0..8);
-    let lists = |queue| ["new", "ready"].map(|list| format!("{{{queue}}}{list}"));
     for [new, _] in queues.clone().map(lists) {
         cluster.insist(node, &["ONCE", "1", "RPUSH", &new, &random_text(1000)]);
     }
@@ -299,12 +304,11 @@ fn a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element() {
         waiter.send(&["BLPOP", &ready, "2"]);
         waiter.flush().unwrap();
         std::thread::sleep(Duration::from_millis(300));
-        let block = [&["MULTI"][..], &["BLMOVE", &new, &ready, "LEFT", "LEFT", "0"], &["EXEC"]];
-        block.iter().for_each(|command| mover.send(command));
+        mover.send(&["BLMOVE", &new, &ready, "LEFT", "LEFT", "0"]);
         mover.flush().unwrap();
         std::thread::sleep(Duration::from_millis(20 * queue));
         let taken = rival.call(&["LPOP", &ready, "1"]).unwrap();
-        block.iter().for_each(|_| _ = mover.receive().unwrap());
+        mover.receive().unwrap();
         (queue, waiter, taken.items().is_some() || taken.is_error("UNKNOWN"))
     }));
     cluster.names().iter().for_each(|node| disks.give_room(&cluster, node));
@@ -314,6 +318,23 @@ fn a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element() {
             assert_eq!(cluster.insist(node, &["EXISTS", &new, &ready]).int(), Some(1));
         }
     }
+}
+
+#[test]
+fn a_waiter_with_no_room_for_its_element_gets_no_nil_and_a_block_cannot_move_it() {
+    let (disks, cluster) = with_small_disks("single-node", 1);
+    let (node, [new, ready]) = (&cluster.names()[0], lists(0));
+    cluster.insist(node, &["ONCE", "1", "RPUSH", &new, &random_text(1000)]);
+    disks.leave_free(&cluster, node, 0.3);
+    wait_for_full_shards(&cluster, node);
+    let mut waiter = crate::queues::block(&cluster, node, &ready, &format!("BLPOP {ready} 15"));
+    cluster.insist(node, &["ONCE", "2", "BLMOVE", &new, &ready, "LEFT", "LEFT", "0"]);
+    let reply = waiter.receive().unwrap();
+    assert!(reply.is_error("TRYAGAIN"), "{reply}");
+    let block = ["MULTI", "BLMOVE {0}ready {0}other LEFT LEFT 0", "EXEC"];
+    let reply = crate::transactions::say(&mut waiter, &block).remove(2);
+    assert!(reply.contains("TRYAGAIN"), "{reply}");
+    assert_eq!(cluster.insist(node, &["LLEN", &ready]).int(), Some(1));
 }
 
 /// A larger node's reserve would grow with its store.

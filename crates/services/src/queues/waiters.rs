@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::blocking::BlockingPop;
-use onetrip_commands::restore::Gate;
+use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
 use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::NodeId;
@@ -77,6 +77,8 @@ pub(super) struct Call {
     pub unused_at: Uptime,
     /// How many tries may have run whose replies have not come.
     pub open_tries: usize,
+    /// It has lost its place after accepting an offer, so that element may still be there.
+    pub has_failed_try: bool,
 }
 
 /// Why a wait has ended without a reply. A try may still be on its way then.
@@ -129,6 +131,7 @@ impl Waiters {
             caller: Caller(sender),
             unused_at: request.sent.time(),
             open_tries: 0,
+            has_failed_try: false,
             request,
         };
         // It is held until the pop is counted, so that no stop can miss it.
@@ -272,16 +275,16 @@ impl Call {
         let time_is_up = async { tokio::join!(time_is_up, is_nil).1 };
         let (caller, mut stops) = (self.caller.clone(), self.waiters.stops.subscribe());
         let why = tokio::select! {
-                    biased;
-                    served = self.wait_in_lines() => return served.map(Ok),
-                    why = caller.gives_up() => why,
-                    () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
-        is_nil = time_is_up => match is_nil {
+            biased;
+            served = self.wait_in_lines() => return served.map(Ok),
+            why = caller.gives_up() => why,
+            () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
+            is_nil = time_is_up => match is_nil && !self.has_failed_try {
                 true => return Err(Interruption::TimedOut),
                 false => return self.try_at_last().await,
             },
-                    () = time_to_repeat => STILL_WAITING,
-                };
+            () = time_to_repeat => STILL_WAITING,
+        };
         if why == STILL_WAITING && self.request.follows_a_pop {
             _ = timeout(LONGEST_WAIT_IN_BATCH / 5, self.began_ms()).await;
         }
@@ -319,17 +322,17 @@ impl Call {
     /// element out of turn.
     async fn try_at_last(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
         let sent = Sent::after(Uptime::now());
-        if !(self.is_in_doubt() && self.unused_at.elapsed() >= self.life())
-            && self.caller.may_take().await
-            && let Ok(reply) = self.try_now(blocking::in_turn(&self.attempt), sent).await?
+        if self.is_in_doubt() && self.unused_at.elapsed() >= self.life()
+            || !self.caller.may_take().await
         {
-            return if blocking::found_nothing(&reply) {
-                Err(Interruption::TimedOut)
-            } else {
-                Ok(Ok(reply))
-            };
+            return Err(Interruption::Failed("this node was out of touch as the wait ended"));
         }
-        Err(Interruption::Failed("the waiters ahead of this pop were not served in time"))
+        match self.try_now(blocking::in_turn(&self.attempt), sent).await? {
+            Ok(reply) if blocking::found_nothing(&reply) => Err(Interruption::TimedOut),
+            Ok(reply) if reply == Gate::refusal() => Err(Interruption::Failed(RESTORING)),
+            Ok(reply) => Ok(Ok(reply)),
+            Err(Error::TryAgain(why) | Error::Unknown(why)) => Err(Interruption::Failed(why)),
+        }
     }
 
     /// When the pop began to wait, according to the first of its sends that has asked this.

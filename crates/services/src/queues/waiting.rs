@@ -84,6 +84,7 @@ impl Call {
 
     async fn follow(&mut self, mut news: mpsc::Receiver<News>) -> Result<(), Interruption> {
         let mut seen = Sighting { gate: None, at: self.request.sent.time() };
+        let mut has_accepted = false;
         loop {
             let (longest, look_every) = (self.client().request_timeout(), self.look_every());
             let until_look = [
@@ -95,8 +96,15 @@ impl Call {
             });
             match timeout(gate_in.min(token_in), news.recv()).await.ok().flatten() {
                 None if gate_in < token_in => self.look_at_gate(&mut seen).await?,
-                None | Some(News::Lost) => self.look_at_token().await?,
-                Some(News::Missed) => self.open_tries -= 1,
+                None => self.look_at_token().await?,
+                Some(News::Lost) => {
+                    self.has_failed_try |= has_accepted;
+                    self.look_at_token().await?;
+                }
+                Some(News::Missed) => {
+                    self.open_tries -= 1;
+                    (has_accepted, self.has_failed_try) = (false, false);
+                }
                 Some(News::Offer(source, joined, acceptance)) => {
                     self.yield_to_older(self.preferred_elsewhere(&source), SUSPECT_AFTER / 2).await;
                     // A restore keeps the gates shut for a timeout, and ends the waits in line.
@@ -109,6 +117,7 @@ impl Call {
                     }
                     if self.caller.may_take().await {
                         self.open_tries += 1;
+                        has_accepted = true;
                         _ = acceptance.send(());
                     }
                 }
