@@ -194,23 +194,46 @@ fn a_waiter_is_served_before_the_command_behind_the_push() {
     }
 }
 
+/// Runs `work` beside reads of an idle key from afar, and also gives the longest that one took.
+fn with_slowest_read<T: Send>(
+    cluster: &TestCluster,
+    work: impl FnOnce() -> T + Send,
+) -> (T, Duration) {
+    let (mut reader, mut slowest) = (cluster.client(FAR), Duration::ZERO);
+    thread::scope(|scope| {
+        let (mut last, work) = (Instant::now(), scope.spawn(work));
+        loop {
+            let is_last = work.is_finished();
+            reader.call(&["EXISTS", "{q}idle"]).unwrap();
+            slowest = slowest.max(std::mem::replace(&mut last, Instant::now()).elapsed());
+            if is_last {
+                return (work.join().unwrap(), slowest);
+            }
+        }
+    })
+}
+
 /// Each waiter is a node, a pop and its expected reply. `race` gets a connection to the leader's
-/// node, and a fresh token. A waiter whose node is silent for 1.5 s is rightly passed over, so a
-/// race that has taken that long and gone wrong is run again.
+/// node, and a fresh token. A waiter whose node is silent for 1.5 s is rightly passed over. So a
+/// race is void if it took that long while the machine held up even the reads of an idle key.
 #[track_caller]
 fn assert_served<const N: usize>(
     cluster: &TestCluster,
     waiters: [(&str, &str, &str); N],
-    race: impl Fn(&mut Client, u64),
+    race: impl Fn(&mut Client, u64) + Sync,
 ) {
     let expected = waiters.map(|(.., reply)| reply);
     for tries_left in (0..5).rev() {
         cluster.insist(LEADER, &["DEL", "q", "a", "b", "{q}a", "{q}b"]);
         let mut clients = waiters.map(|(node, pop, _)| block(cluster, node, "q", pop));
-        let began = Instant::now();
-        race(&mut cluster.client(LEADER), rand::random());
-        let (took, replies) = (began.elapsed(), clients.each_mut().map(answer));
-        if replies == expected || took < Duration::from_millis(1500) || tries_left == 0 {
+        let (took, slowest_read) = with_slowest_read(cluster, || {
+            let began = Instant::now();
+            race(&mut cluster.client(LEADER), rand::random());
+            began.elapsed()
+        });
+        let is_void = took.as_millis() >= 1500 && slowest_read.as_millis() >= 500;
+        let replies = clients.each_mut().map(answer);
+        if replies == expected || !is_void || tries_left == 0 {
             return assert_eq!(replies, expected, "{waiters:?} after {took:?}");
         }
     }
