@@ -25,8 +25,7 @@ suspected, and where the checks of the fixes fall short.
   Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
 - The Rust client's `PUBLISH` may overtake its pipeline's writes, and a job's refusal for want of room
   may reach that client as a final error.
-- A `BLMOVE` in a block skips the check for room. With elements of 900 kB and 15 MiB free, a cluster
-  stalled until it was given room. A node with much memory and 152 MB free refused a restore of 1 MB.
+- A node with much memory and 152 MB free refused a restore of 1 MB.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
 - Not tried: `--lost` beside 0.4.0.
 
@@ -47,10 +46,7 @@ suspected, and where the checks of the fixes fall short.
 
 Second readers found that these are not as strict as before.
 
-- `assert_served` runs a slow race again, so a command that is held in vain must show five times.
-- The test of D2801 has a timeout of 60 s, and the test of slow jobs has lost its queued job.
-- `assert_served` in `queues.rs` runs a wrong race again if it took 1.5 s. A command that is held for
-  3 s in vain always takes that long, so such a bug is noticed only if it shows five times running.
+- The test of slow jobs has lost its queued job.
 
 ## Tests that are missing
 

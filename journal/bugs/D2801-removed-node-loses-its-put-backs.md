@@ -1,4 +1,4 @@
-# D2801: a node that is removed loses the elements that it was putting back
+# D2801: a node that was removed lost the elements that it was putting back
 
 ## How it shows
 
@@ -18,13 +18,19 @@ Before the removal, the node is asked to end its pops and finish their put-backs
 stops. It takes pops again after a timeout, in case the removal has failed. Keeping its links open
 would have brought S1508 back.
 
-A node that has not finished within a third of the timeout is removed as a dead one is, and loses
-those elements. Until the upgrade is finalized, no other node can be asked, so the bug remains then.
+That left a node which is paused, cut off or slow just then, and any node before the upgrade is
+finalized. So a removed node may still dial a line. Its peer tells it of the removal, and heeds nothing
+on that line but the writes by which a pop ends and puts its elements back. The node gets no lease that
+way, so it hands no element to a caller.
+
+A node that stays out of reach for ten minutes after its removal counts as dead. Its shards keep no
+token or loan for it beyond their usual lives.
 
 ## The test
 
-`a_node_puts_its_pops_elements_back_before_it_is_removed`.
+`a_node_puts_its_pops_elements_back_before_it_is_removed` and
+`a_node_that_was_removed_during_a_pause_still_puts_its_element_back`.
 
 ## The cost
 
-A removal takes a few round trips longer if the node has pops under way.
+A removal takes a few round trips longer if the node has pops under way. Lines have two new messages.

@@ -1,6 +1,4 @@
-# W2984: commands get ahead of waiters just after a change of leader
-
-This bug is open.
+# W2984: commands got ahead of waiters just after a change of leader
 
 ## How it shows
 
@@ -11,14 +9,33 @@ waiter got ahead in the same way.
 
 ## The cause
 
-Only the leader's node knows who waits. Its successor serves before the waiters have joined again.
+Only the leader's node knew who waits, and its successor served before the waiters had joined again.
+A leader also held nothing back until its barrier was committed, which is just when it gets the writes
+that its predecessor had held.
 
-## What might fix it
+## The fix
 
-A leader that hands off could send its lines along, but one that dies cannot. So a new leader would
-have to hold every removal from a list or a sorted set until each node has said that its waiters are
-back, or for 3 s. Neither has been tried.
+A waiter keeps a standby at each follower's node, which counts as a waiter there. A node that has come
+to lead calls those waiters in, and serves no younger ones until they have joined. Writes are held from
+when the barrier is logged.
+
+That alone left nine of 400. The new leader's read of a key's length waited behind the held write, so
+the leader now tells its node which keys hold writes back. And a waiter that had accepted an offer of the
+old leader stayed there, so it now joins the new one as well.
+
+Holding every removal for 3 s after a change of leader would have needed no message. But it would stall
+each leaderboard and queue at every handoff, whether anybody waited or not.
+
+This is still open for a leader that dies. Its successor replays the writes that the witnesses have,
+since any of them may have completed, and holds back no write during that replay. Three workers of 400
+were overtaken so. Holding the replay for their sake would delay the whole shard's recovery.
 
 ## The test
 
-`known-issues/slow/W2984-new-leader-overtakes-waiters.py`, which is expected to fail.
+`waiters_keep_their_turns_at_a_new_leader`, and the scenario `waiter_is_served_first_after_a_handoff`.
+`known-issues/slow/W2984-*` shows what is open.
+
+## The cost
+
+A wait sends two small messages more to each follower of its shards. A waiter now finds the successor
+of a silent leader at once, where it took 5 s.

@@ -1,6 +1,4 @@
-# W2986: on nearly full disks, a waiter gets nil beside an element
-
-This bug is open.
+# W2986: on nearly full disks, a waiter got nil beside an element
 
 ## How it shows
 
@@ -9,12 +7,21 @@ A test of the fixes had a `BLPOP` time out with nil, though its list had had an 
 ## The cause
 
 Since the fix of D2310, a try that is refused for want of room leaves the waiter in line, and its
-timeout does not tell of the refusal.
+timeout did not tell of the refusal.
 
-## What might fix it
+The test had filled the list by a `BLMOVE` in a block, which skipped the check for room. By itself that
+command has a token, and so is checked by the size of its reply.
 
-Answer `TRYAGAIN` at the timeout if the last try was refused.
+## The fix
+
+A waiter that has lost its place after accepting an offer, for whatever reason, tries once more when its
+time is up. So it gets the element, or nil if that has gone, or the refusal. A blocking move in a block
+is refused as `LMOVE` is.
 
 ## The test
 
-`known-issues/slow/W2986-waiter-gets-nil-on-full-disks.py`, which is expected to fail.
+`a_waiter_with_no_room_for_its_element_gets_no_nil_and_a_block_cannot_move_it`.
+
+## The cost
+
+Such a timeout is answered a round trip later.

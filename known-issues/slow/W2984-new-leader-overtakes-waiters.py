@@ -1,4 +1,4 @@
-"""Just after a change of leader, a DEL takes the job of a worker that has waited for seconds."""
+"""A DEL that is sent as its leader dies takes the job of a worker that has waited for seconds."""
 
 import threading
 import time
@@ -15,8 +15,8 @@ with lab.Lab("new-leader", shards=2, leader_regions="us-east") as cluster:
     for number, worker in enumerate(workers):
         worker.send(lab.enc("BLPOP", number, 0))
     time.sleep(3)
-    region = "us-east" if lab.CONTROL else "us-west"
-    threading.Timer(0.5, cluster.tool, ["config", "set", "leader_regions", region]).start()
+    if not lab.CONTROL:
+        threading.Timer(0.5, cluster.fault, ["kill", "us-east-1"]).start()
     for number in range(WORKERS):
         producer.send(lab.enc("RPUSH", number, "job") + lab.enc("DEL", number) + lab.enc("RPUSH", number, "next"))
         time.sleep(0.03)

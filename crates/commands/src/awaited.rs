@@ -36,6 +36,8 @@ struct State {
     waiters: HashMap<Source, BTreeSet<WaiterId>>,
     tries: BTreeMap<TryId, Try>,
     last_turn: u64,
+    /// The keys of the commands that have been held back lately.
+    held_keys: BTreeSet<Key>,
 }
 
 /// A pop that has accepted an offer.
@@ -75,6 +77,21 @@ impl Awaited {
             waiters.remove(source);
             self.keys.store(waiters.len(), Relaxed);
         }
+    }
+
+    /// Called for a command that is held back. The node may not know that its keys have elements,
+    /// and its read of their lengths may be stuck behind that very command.
+    pub fn note_held(&self, keys: &[Key]) {
+        let awaited = Vec::from_iter(keys.iter().filter(|key| self.all_waiters(key) > 0).cloned());
+        self.lock().held_keys.extend(awaited);
+    }
+
+    /// What has [held commands back](Awaited::note_held) since the last call, or may have.
+    pub fn take_held(&self) -> impl Iterator<Item = Source> + use<> {
+        let of_both_kinds = |key: Key| {
+            [false, true].map(|is_sorted_set| Source { key: key.clone(), is_sorted_set })
+        };
+        std::mem::take(&mut self.lock().held_keys).into_iter().flat_map(of_both_kinds)
     }
 
     /// Lets the leader run this try itself. Its submission may be stuck in its session, behind the

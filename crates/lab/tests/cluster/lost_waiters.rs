@@ -1,5 +1,7 @@
 //! A blocking pop's element reaches one caller or stays in its key, however the wait is disturbed.
 
+use std::io::Write;
+use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -288,16 +290,23 @@ fn a_node_that_was_removed_during_a_pause_still_puts_its_element_back() {
         ..options.set("shards", 1).set("leader_regions", "us-east")
     });
     push(&cluster, "q", "first");
-    let (mut caller, nodes) = (cluster.client("eu-2"), || vec!["eu-2".into()]);
+    let mut caller = TcpStream::connect(cluster.node("eu-2").resp).unwrap();
+    let nodes = || vec!["eu-2".into()];
     cluster.insist("eu-2", &["SET", "warm", "1"]);
     // The pop runs, and the node is paused before it hears the reply.
     let slowness = Slowness { link: 2500, ..Slowness::default() };
     cluster.apply(Fault::Slow { nodes: nodes(), slowness });
-    send(&mut caller, &["BLPOP q 0"]);
-    sleep(Duration::from_secs(1));
+    caller.write_all(b"BLPOP q 0\r\n").unwrap();
+    sleep(Duration::from_millis(500));
+    // It still reads whatever the node has written.
+    caller.shutdown(Shutdown::Write).unwrap();
+    sleep(Duration::from_millis(500));
     cluster.apply(Fault::Pause { nodes: nodes() });
     change(&cluster, &["remove", "eu-2"]);
     cluster.apply(Fault::Resume { nodes: nodes() });
     cluster.apply(Fault::Heal);
-    assert_served_or_kept(&cluster, &mut caller, "q", "first");
+    let is_served = std::io::read_to_string(caller).unwrap().contains("first");
+    eventually("the job is with its caller or in its list", || {
+        (jobs(&cluster, "q") == if is_served { "[]" } else { r#"["first"]"# }).then_some(())
+    });
 }

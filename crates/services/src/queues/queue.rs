@@ -62,6 +62,11 @@ impl<P: Copy + Ord> Queue<P> {
         }
     }
 
+    /// The key seems to have an element, which the log would have shown if it were new.
+    pub fn note_held(&mut self) {
+        self.note_found(self.length.max(1), 0);
+    }
+
     /// A pop that is under way may have taken its element already, so a new element needs another.
     /// And one that has ended may have taken none of this key's, so the rest need theirs still.
     ///

@@ -231,7 +231,7 @@ impl Queues {
         }
     }
 
-    fn learn_from_log(&self, state: &mut State) {
+    fn learn_from_replicas(&self, state: &mut State) {
         for (shard, watch) in (0..).zip(&self.watches) {
             if std::mem::take(&mut watch.lock().is_restored) {
                 self.end_waits(state, |source| self.shard_of(source) == shard);
@@ -242,6 +242,10 @@ impl Queues {
                 counter.queue.note_change(length);
                 self.review(state, &source);
             }
+        }
+        for source in self.node.host.awaited().take_held() {
+            state.counters.get_mut(&source).into_iter().for_each(|it| it.queue.note_held());
+            self.review(state, &source);
         }
     }
 
@@ -262,7 +266,7 @@ impl Queues {
                 self.node.host.awaited().heed();
             }
             let state = &mut *self.state.lock();
-            self.learn_from_log(state);
+            self.learn_from_replicas(state);
             let is_idle = state.counters.is_empty() && state.standbys.is_empty();
             if !is_idle && checked_lead.elapsed() >= TICK / 2 {
                 checked_lead = Uptime::now();

@@ -1,5 +1,6 @@
 //! A pop's time in line: it follows each key's leader, and decides whether to accept an offer.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,7 +58,7 @@ impl Call {
                 caller: self.caller.clone(),
                 news: sender.clone(),
             };
-            places.spawn(place.keep());
+            places.spawn(async move { place.keep().await });
         }
         let _standbys = is_asked_first.then(|| self.stand_by());
         tokio::select! {
@@ -206,7 +207,7 @@ struct Place {
 
 impl Place {
     /// Follows the key's leader until it has served the wait.
-    async fn keep(self) -> Bytes {
+    async fn keep(&self) -> Bytes {
         let shard = self.waiters.shard_of(&self.wait.source);
         loop {
             let leader = self.waiters.leader_of(shard);
@@ -217,6 +218,12 @@ impl Place {
             // If other news is waiting, the next regular look will do.
             _ = self.news.try_send(News::Lost);
         }
+    }
+
+    /// The same, in a form that [`Place::keep`] can itself await.
+    fn keep_anew(&self) -> Pin<Box<dyn Future<Output = Bytes> + Send + '_>> {
+        _ = self.news.try_send(News::Lost);
+        Box::pin(self.keep())
     }
 
     /// The error names the node to try next, if one is known.
@@ -231,8 +238,15 @@ impl Place {
             let answer = tokio::select! {
                 biased;
                 answer = place.next() => answer.ok_or(None)?,
-                () = self.waiters.wait_for_other_leader(shard, leader), if !has_accepted => {
-                    return Err(Some(leader));
+                () = self.waiters.wait_for_other_leader(shard, leader) => {
+                    if !has_accepted {
+                        return Err(Some(leader));
+                    }
+                    // The old leader's node still has the try, and may yet give its reply.
+                    return Ok(tokio::select! {
+                        Some(Answer::Served(reply)) = async move { place.next().await } => reply,
+                        reply = self.keep_anew() => reply,
+                    });
                 }
             };
             has_accepted = matches!(answer, Answer::Offer);

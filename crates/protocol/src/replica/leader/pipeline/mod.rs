@@ -138,7 +138,7 @@ impl Pipeline<'_, '_> {
             outcome = self.run(&work, ExecutionMode { is_long: false, ..mode });
         }
         self.cx.executor.set_steady_time(None);
-        if outcome == Err(Blocker::Waiters) && self.serve_waiters() {
+        if outcome == Err(Blocker::Waiters) && self.serve_waiters(work.command()) {
             return self.attempt(work, ExecutionMode::PLAIN);
         }
         if let Err(blocker) = outcome {

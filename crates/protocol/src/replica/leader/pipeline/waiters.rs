@@ -95,15 +95,16 @@ impl Pipeline<'_, '_> {
     }
 
     /// Runs the pops that have accepted an offer. Returns whether any has got its element.
-    pub(super) fn serve_waiters(&mut self) -> bool {
+    pub(super) fn serve_waiters(&mut self, held: &Command) -> bool {
         let (awaited, now_ms) = (self.cx.executor.awaited().clone(), self.cx.now.wall_ms);
+        awaited.note_held(&held.keys);
         self.phase.is_serving(self.core)
             && awaited.run_tries(self.core.shard, now_ms, |attempt| self.run_try(attempt))
     }
 
     fn may_wait(&self, write: &Write) -> bool {
         let now = self.core.deadline_clock(self.cx.now);
-        self.phase.is_serving(self.core)
+        self.phase.has_logged_barrier()
             && (!write.wait.has_lasted(LONGEST_WAIT_MS * 1000, self.cx.now)
                 || self.throttles.holds.served_us.contains_key(&write.request.id.session))
             && !write
