@@ -67,7 +67,7 @@ pub enum Answer {
     /// The pop has found nothing after all, and the waiter keeps its turn.
     Missed,
     Clear,
-    /// The sender now leads the shard of this standby. It is repeated until that is withdrawn.
+    /// The sender now leads the shard of this standby. That stays, but gets no further answer.
     Leads,
 }
 

@@ -23,10 +23,14 @@ pub fn start() -> TestCluster {
         topology: Some("three-regions".into()),
         ..options.set("leader_regions", "us-east").set("once_ttl_s", 4)
     });
-    cluster.wait_until("us-east leads all", |status| {
-        status.is_whole() && status.leaders().iter().all(|node| node.name == LEADER)
-    });
+    wait_until_us_east_leads(&cluster);
     cluster
+}
+
+fn wait_until_us_east_leads(cluster: &TestCluster) {
+    cluster.wait_until("us-east leads all", |status| {
+        status.is_whole() && status.leaders().iter().all(|node| node.name.starts_with("us-east"))
+    });
 }
 
 fn push(cluster: &TestCluster, key: &str, job: &str) {
@@ -289,6 +293,7 @@ fn a_node_that_was_removed_during_a_pause_still_puts_its_element_back() {
         nodes_per_region: Some(2),
         ..options.set("shards", 1).set("leader_regions", "us-east")
     });
+    wait_until_us_east_leads(&cluster);
     push(&cluster, "q", "first");
     let mut caller = TcpStream::connect(cluster.node("eu-2").resp).unwrap();
     let nodes = || vec!["eu-2".into()];

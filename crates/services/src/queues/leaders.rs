@@ -62,7 +62,8 @@ impl Waiters {
             }
             let line = self.node.line_to(node);
             line.wait_for_room().await;
-            let mut asked = line.request(|number| Message::StandBy(number, (*standby).clone()));
+            let ask = || line.request(|number| Message::StandBy(number, (*standby).clone()));
+            let mut asked = ask();
             loop {
                 let Some(Answer::Leads) = asked.next().await else {
                     sleep(STAND_BY_AGAIN_AFTER).await;
@@ -75,6 +76,7 @@ impl Waiters {
                 if self.leader_of(shard) == node {
                     break;
                 }
+                asked = ask();
             }
         }
     }

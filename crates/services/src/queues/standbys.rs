@@ -18,7 +18,7 @@ use crate::message::{Answer, Message, Standby};
 #[derive(Default)]
 pub struct Standbys {
     by_id: BTreeMap<WaiterId, Standby>,
-    by_shard: BTreeMap<(ShardId, WaiterId), Arc<Line>>,
+    unanswered: BTreeMap<(ShardId, WaiterId), Arc<Line>>,
     by_source: HashMap<Source, BTreeMap<Place, Arc<Line>>>,
 }
 
@@ -34,13 +34,13 @@ impl Standbys {
             let places = self.by_source.entry(source.clone()).or_default();
             places.insert((standby.since, id), line.clone());
         }
-        self.by_shard.insert((standby.shard, id), line.clone());
+        self.unanswered.insert((standby.shard, id), line.clone());
         self.by_id.insert(id, standby);
     }
 
     pub fn remove(&mut self, awaited: &Awaited, ids: RangeInclusive<WaiterId>) {
         for (id, Standby { shard, sources, since }) in self.by_id.extract_if(ids, |_, _| true) {
-            self.by_shard.remove(&(shard, id));
+            self.unanswered.remove(&(shard, id));
             for source in sources {
                 awaited.leave(&source, id);
                 let places = self.by_source.get_mut(&source);
@@ -57,23 +57,23 @@ impl Standbys {
         places.find(|(_, line)| line.is_responsive()).map(|(&(since, _), _)| since)
     }
 
-    /// Tells the shard's waiters that this node leads it.
-    pub fn call_in(&self, shard: ShardId) {
-        for (id, line) in self.of_shard(shard).filter(|(_, line)| line.is_responsive()) {
+    /// Tells the shard's waiters, each once, that this node leads it.
+    pub fn call_in(&mut self, shard: ShardId) {
+        for (id, line) in self.take_unanswered(shard) {
             line.send(&Message::Answer(id.1, Answer::Leads));
         }
     }
 
     /// For a shard that has moved to another node.
     pub fn send_away(&mut self, awaited: &Awaited, shard: ShardId) {
-        for (id, line) in Vec::from_iter(self.of_shard(shard)) {
+        for (id, line) in self.take_unanswered(shard) {
             line.send(&Message::Answer(id.1, Answer::Elsewhere(None)));
             self.remove(awaited, id..=id);
         }
     }
 
-    fn of_shard(&self, shard: ShardId) -> impl Iterator<Item = (WaiterId, Arc<Line>)> {
-        let all = self.by_shard.range((shard, (0, 0))..=(shard, (u64::MAX, u64::MAX)));
-        all.map(|(&(_, id), line)| (id, line.clone()))
+    fn take_unanswered(&mut self, shard: ShardId) -> Vec<(WaiterId, Arc<Line>)> {
+        let all = (shard, (0, 0))..=(shard, (u64::MAX, u64::MAX));
+        self.unanswered.extract_if(all, |_, _| true).map(|((_, id), line)| (id, line)).collect()
     }
 }

@@ -230,6 +230,9 @@ impl Place {
     async fn wait_at(&self, shard: ShardId, leader: NodeId) -> Result<Bytes, Option<NodeId>> {
         let line = self.waiters.node.line_to(leader);
         line.wait_for_room().await;
+        if self.waiters.leader_of(shard) != leader {
+            return Err(Some(leader));
+        }
         let joined = Uptime::now();
         let mut place = line.request(|number| (self.request)(number, self.wait.clone()));
         let mut has_accepted = false;
