@@ -295,9 +295,9 @@ fn a_node_that_was_removed_during_a_pause_still_puts_its_element_back() {
     });
     wait_until_us_east_leads(&cluster);
     push(&cluster, "q", "first");
-    let mut caller = TcpStream::connect(cluster.node("eu-2").resp).unwrap();
-    let nodes = || vec!["eu-2".into()];
-    cluster.insist("eu-2", &["SET", "warm", "1"]);
+    let mut caller = TcpStream::connect(cluster.node(FAR).resp).unwrap();
+    let nodes = || vec![FAR.into()];
+    cluster.insist(FAR, &["SET", "warm", "1"]);
     // The pop runs, and the node is paused before it hears the reply.
     let slowness = Slowness { link: 2500, ..Slowness::default() };
     cluster.apply(Fault::Slow { nodes: nodes(), slowness });
@@ -307,7 +307,7 @@ fn a_node_that_was_removed_during_a_pause_still_puts_its_element_back() {
     caller.shutdown(Shutdown::Write).unwrap();
     sleep(Duration::from_millis(500));
     cluster.apply(Fault::Pause { nodes: nodes() });
-    change(&cluster, &["remove", "eu-2"]);
+    change(&cluster, &["remove", FAR]);
     cluster.apply(Fault::Resume { nodes: nodes() });
     cluster.apply(Fault::Heal);
     let is_served = std::io::read_to_string(caller).unwrap().contains("first");

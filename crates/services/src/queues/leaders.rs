@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onetrip_commands::awaited::LONGEST_WAIT_MS;
 use onetrip_commands::blocking::Source;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use super::waiters::{RETRY_AFTER, Waiters};
+use super::waiting::JoinedAt;
 use crate::message::{Answer, Message, Standby};
 
 /// A node may be down for long, and every waiter tries it so often.
 const STAND_BY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+const LONGEST_ABSENCE: Duration = Duration::from_millis(LONGEST_WAIT_MS);
 
 impl Waiters {
     pub(super) fn shard_of(&self, source: &Source) -> ShardId {
@@ -36,7 +39,7 @@ impl Waiters {
     }
 
     /// Ends once another than `node` is thought to lead the shard.
-    pub(super) async fn wait_for_other_leader(&self, shard: ShardId, node: NodeId) {
+    async fn wait_for_other_leader(&self, shard: ShardId, node: NodeId) {
         _ = self.leaders[usize::from(shard)].subscribe().wait_for(|&leader| leader != node).await;
     }
 
@@ -51,7 +54,12 @@ impl Waiters {
     }
 
     /// Keeps the standby at the shard's node in `region`, unless the pop waits there.
-    pub(super) async fn stand_by(self: Arc<Self>, standby: Arc<Standby>, region: usize) {
+    pub(super) async fn stand_by(
+        self: Arc<Self>,
+        standby: Arc<Standby>,
+        region: usize,
+        joined_at: JoinedAt,
+    ) {
         let shard = standby.shard;
         loop {
             let node = self.node.client.map().owners(shard)[region];
@@ -70,13 +78,24 @@ impl Waiters {
                     break;
                 };
                 self.note_other_leader(shard, self.leader_of(shard), Some(node));
-                // That wakes the pop's places, which must join before this is withdrawn.
-                sleep(RETRY_AFTER).await;
-                line.wait_for_room().await;
+                _ = timeout(LONGEST_ABSENCE, self.move_in(&standby, node, &joined_at)).await;
                 if self.leader_of(shard) == node {
                     break;
                 }
                 asked = ask();
+            }
+        }
+    }
+
+    /// Ends once the pop has joined all those lines at `leader`.
+    async fn move_in(&self, standby: &Standby, leader: NodeId, joined_at: &JoinedAt) {
+        for source in &standby.sources {
+            let joined_at = || joined_at.lock().get(source).copied();
+            while joined_at() != Some(leader) {
+                // A node that has fallen silent sends nobody away.
+                let line = joined_at().map(|node| self.node.line_to(node));
+                line.filter(|it| !it.is_responsive()).inspect(|it| it.close());
+                sleep(RETRY_AFTER / 2).await;
             }
         }
     }

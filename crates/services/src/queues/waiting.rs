@@ -1,6 +1,6 @@
 //! A pop's time in line: it follows each key's leader, and decides whether to accept an offer.
 
-use std::pin::Pin;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +9,9 @@ use onetrip_commands::blocking::Source;
 use onetrip_commands::restore::{Gate, GateState, Inspection, RESTORING};
 use onetrip_commands::{Command, Reply, blocking};
 use onetrip_driver::Uptime;
-use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -25,6 +26,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// A wait that ends sooner than this share of a timeout need not read its shard's gate.
 const FIRST_LOOK_IN_A_TIMEOUT: u32 = 20;
 const MAY_HAVE_MISSED_RESTORE: &str = "this node was out of touch as the wait began";
+
+/// The node at which a pop has last joined each of its keys' lines.
+pub(super) type JoinedAt = Arc<Mutex<HashMap<Source, NodeId>>>;
 
 /// What a pop hears from its place in one key's line.
 enum News {
@@ -49,7 +53,7 @@ impl Call {
         // Leaders of 0.4.0 may run a try at any time.
         self.open_tries += usize::from(!is_asked_first);
         let (mut places, (sender, news)) = (JoinSet::new(), mpsc::channel(1));
-        let attempt = Arc::new(self.attempt.clone());
+        let (attempt, joined_at) = (Arc::new(self.attempt.clone()), JoinedAt::default());
         for source in self.request.pop.sources() {
             let place = Place {
                 waiters: self.waiters.clone(),
@@ -57,10 +61,11 @@ impl Call {
                 request: if is_asked_first { Message::Join } else { Message::Wait },
                 caller: self.caller.clone(),
                 news: sender.clone(),
+                joined_at: joined_at.clone(),
             };
-            places.spawn(async move { place.keep().await });
+            places.spawn(place.keep());
         }
-        let _standbys = is_asked_first.then(|| self.stand_by());
+        let _standbys = is_asked_first.then(|| self.stand_by(&joined_at));
         tokio::select! {
             biased;
             Some(Ok(reply)) = places.join_next() => {
@@ -72,12 +77,16 @@ impl Call {
     }
 
     /// The standbys last until the tasks are dropped.
-    fn stand_by(&self) -> JoinSet<()> {
+    fn stand_by(&self, joined_at: &JoinedAt) -> JoinSet<()> {
         let mut tasks = JoinSet::new();
         for (shard, sources) in self.waiters.by_shard(self.request.pop.sources()) {
             let standby = Arc::new(Standby { shard, sources, since: self.since });
             for region in 0..self.client().map().owners(shard).len() {
-                tasks.spawn(self.waiters.clone().stand_by(standby.clone(), region));
+                tasks.spawn(self.waiters.clone().stand_by(
+                    standby.clone(),
+                    region,
+                    joined_at.clone(),
+                ));
             }
         }
         tasks
@@ -203,15 +212,16 @@ struct Place {
     request: fn(u64, Wait) -> Message,
     caller: Caller,
     news: mpsc::Sender<News>,
+    joined_at: JoinedAt,
 }
 
 impl Place {
     /// Follows the key's leader until it has served the wait.
-    async fn keep(&self) -> Bytes {
+    async fn keep(self) -> Bytes {
         let shard = self.waiters.shard_of(&self.wait.source);
         loop {
             let leader = self.waiters.leader_of(shard);
-            match self.wait_at(shard, leader).await {
+            match self.wait_at(leader).await {
                 Ok(reply) => return reply,
                 Err(named) => self.waiters.note_other_leader(shard, leader, named),
             }
@@ -220,40 +230,15 @@ impl Place {
         }
     }
 
-    /// The same, in a form that [`Place::keep`] can itself await.
-    fn keep_anew(&self) -> Pin<Box<dyn Future<Output = Bytes> + Send + '_>> {
-        _ = self.news.try_send(News::Lost);
-        Box::pin(self.keep())
-    }
-
     /// The error names the node to try next, if one is known.
-    async fn wait_at(&self, shard: ShardId, leader: NodeId) -> Result<Bytes, Option<NodeId>> {
+    async fn wait_at(&self, leader: NodeId) -> Result<Bytes, Option<NodeId>> {
         let line = self.waiters.node.line_to(leader);
         line.wait_for_room().await;
-        if self.waiters.leader_of(shard) != leader {
-            return Err(Some(leader));
-        }
         let joined = Uptime::now();
         let mut place = line.request(|number| (self.request)(number, self.wait.clone()));
-        let mut has_accepted = false;
+        self.joined_at.lock().insert(self.wait.source.clone(), leader);
         loop {
-            // A leader that has fallen silent sends nobody away.
-            let answer = tokio::select! {
-                biased;
-                answer = place.next() => answer.ok_or(None)?,
-                () = self.waiters.wait_for_other_leader(shard, leader) => {
-                    if !has_accepted {
-                        return Err(Some(leader));
-                    }
-                    // The old leader's node still has the try, and may yet give its reply.
-                    return Ok(tokio::select! {
-                        Some(Answer::Served(reply)) = async move { place.next().await } => reply,
-                        reply = self.keep_anew() => reply,
-                    });
-                }
-            };
-            has_accepted = matches!(answer, Answer::Offer);
-            match answer {
+            match place.next().await.ok_or(None)? {
                 Answer::Served(reply) => return Ok(reply),
                 Answer::Elsewhere(named) => return Err(named),
                 Answer::Clear | Answer::Leads => return Err(None),
