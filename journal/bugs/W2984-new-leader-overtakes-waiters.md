@@ -21,7 +21,7 @@ when the barrier is logged.
 
 That alone left nine of 400. The new leader's read of a key's length waited behind the held write, so
 the leader now tells its node which keys hold writes back. And a waiter that had accepted an offer of the
-old leader stayed there, so a standby lasts until its waiter has really joined. We first woke every
+old leader stayed there, so it now joins the new one as well. We first woke every
 place as soon as a new leader was known. With 150,000 places, that made the leaders change again.
 
 Holding every removal for 3 s after a change of leader would have needed no message. But it would stall

@@ -39,7 +39,7 @@ impl Waiters {
     }
 
     /// Ends once another than `node` is thought to lead the shard.
-    async fn wait_for_other_leader(&self, shard: ShardId, node: NodeId) {
+    pub(super) async fn wait_for_other_leader(&self, shard: ShardId, node: NodeId) {
         _ = self.leaders[usize::from(shard)].subscribe().wait_for(|&leader| leader != node).await;
     }
 

@@ -1,6 +1,7 @@
 //! A pop's time in line: it follows each key's leader, and decides whether to accept an offer.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,7 +64,7 @@ impl Call {
                 news: sender.clone(),
                 joined_at: joined_at.clone(),
             };
-            places.spawn(place.keep());
+            places.spawn(async move { place.keep().await });
         }
         let _standbys = is_asked_first.then(|| self.stand_by(&joined_at));
         tokio::select! {
@@ -217,7 +218,7 @@ struct Place {
 
 impl Place {
     /// Follows the key's leader until it has served the wait.
-    async fn keep(self) -> Bytes {
+    async fn keep(&self) -> Bytes {
         let shard = self.waiters.shard_of(&self.wait.source);
         loop {
             let leader = self.waiters.leader_of(shard);
@@ -230,6 +231,12 @@ impl Place {
         }
     }
 
+    /// The same, in a form that [`Place::keep`] can itself await.
+    fn keep_anew(&self) -> Pin<Box<dyn Future<Output = Bytes> + Send + '_>> {
+        _ = self.news.try_send(News::Lost);
+        Box::pin(self.keep())
+    }
+
     /// The error names the node to try next, if one is known.
     async fn wait_at(&self, leader: NodeId) -> Result<Bytes, Option<NodeId>> {
         let line = self.waiters.node.line_to(leader);
@@ -237,8 +244,22 @@ impl Place {
         let joined = Uptime::now();
         let mut place = line.request(|number| (self.request)(number, self.wait.clone()));
         self.joined_at.lock().insert(self.wait.source.clone(), leader);
+        let (shard, mut has_accepted) = (self.waiters.shard_of(&self.wait.source), false);
         loop {
-            match place.next().await.ok_or(None)? {
+            let answer = tokio::select! {
+                biased;
+                answer = place.next() => answer.ok_or(None)?,
+                // The try may yet have a reply. But it may also be stuck behind a write that the
+                // new leader holds back for this very pop.
+                () = self.waiters.wait_for_other_leader(shard, leader), if has_accepted => {
+                    return Ok(tokio::select! {
+                        Some(Answer::Served(reply)) = async move { place.next().await } => reply,
+                        reply = self.keep_anew() => reply,
+                    });
+                }
+            };
+            has_accepted = matches!(answer, Answer::Offer);
+            match answer {
                 Answer::Served(reply) => return Ok(reply),
                 Answer::Elsewhere(named) => return Err(named),
                 Answer::Clear | Answer::Leads => return Err(None),
