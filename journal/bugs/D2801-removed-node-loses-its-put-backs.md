@@ -23,8 +23,8 @@ finalized. So a removed node may still dial a line. Its peer tells it of the rem
 on that line but the writes by which a pop ends and puts its elements back. The node gets no lease that
 way, so it hands no element to a caller.
 
-A node that stays out of reach for ten minutes after its removal counts as dead. Its shards keep no
-token or loan for it beyond their usual lives.
+A node that stays out of reach after its removal, for ten minutes or for `once_ttl_s`, counts as dead.
+Its shards keep no token or loan for it beyond their usual lives.
 
 ## The test
 

@@ -22,7 +22,8 @@ replaced by two.
 This bug is still open for a push to the first key that the log has yet to show when the try runs,
 and for a first key that is never empty. Taking from the second key then was W2100, and deferring
 the try starved that key. Holding pushes back until the first key is empty would stall their
-sessions for every other key.
+sessions for every other key. Deferring the try only for older waiters would keep the order, but leave
+the second key's job lying until they had all been served. Those two have not been tried.
 
 ## The test
 
