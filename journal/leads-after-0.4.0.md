@@ -5,6 +5,8 @@ suspected, and where the checks of the fixes fall short.
 
 ## Leads that nobody has shown
 
+- A read-only user's 64 deep pipelines can take all of a node's places for bulk loads. A writer's loads
+  that begin together would then be refused in part.
 - An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that
   counts as sleep, and so only ends deadlines and leases early.
 - A lost reply may make `--match` restore a tag twice. Of two at once, one fails after two minutes.
