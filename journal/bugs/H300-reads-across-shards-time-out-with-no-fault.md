@@ -161,3 +161,28 @@ wait a second for pins. No format changes, since a peek's date tells the read's 
 Twelve trades a second are about all that these keys can take: 4% fail even if no read ever locks or holds
 them back. Holding decisions back too left no read failing there, but three trades in four. Firm pins from
 2 s, with no exception for old reads in the writers' second, failed 8% of the trades at five a second.
+
+## A fourth attempt, which is not in the code
+
+An outside test has 40 clients at ten nodes trade among eight keys, and ten read them all. Pins hold the
+trades up, and reads lock only after 6 s, which leaves no time for a turn. But one turn serves all that wait
+at a gateway, so we tried to have everybody take turns, and to keep those short:
+
+- A crowd is decided in the lowest shard that has one of its contended keys, so that gateways agree.
+- While one of an early decision's locks is queued, no younger lock takes the deciding shard's keys.
+- The first step in a lock's queue waits half as long again.
+- Nothing runs beneath the lock of an attempt that is over a second old.
+- If four writers wait for a key, and one is that old, a read is told to lock at once.
+
+| 40 simulated seconds, two to four seeds | Reads that failed, without and with | Trades that failed | Median trade, s |
+|---|---|---|---|
+| The outside test's load | 22%, 0 | 19%, 0 | 5.5, 4.3 |
+| Fifteen gateways, 12 trades a second | 2.4%, 0 | 60%, 0 | 6.5, 4.0 |
+| Fifteen gateways, 4 trades a second | 0, 0 | 0, 0 | 0.5, 1.4 |
+
+On real processes, at a load average of about 100 on 32 cores, the outside test passed only two runs of four. A
+turn took 0.5 to 1 s there, against 0.45 s in the simulator. We did not find out how much of that was the machine's.
+
+These did not help: keeping the place of a step that had timed out, longer waits for all steps, and having a
+read lock because a trade waits at its own gateway. With any such rules the wait grows with the number of
+gateways. To end that, they would have to hand their transactions to one of them.
