@@ -46,14 +46,7 @@ suspected, and where the checks of the fixes fall short.
 - A change of functions takes 9 s before finalizing, and while a node has just fallen silent or
   restarted. An `FCALL` that is pipelined behind it can then time out.
 
-## Tests that became weaker
-
-Second readers found that these are not as strict as before.
-
-- The test of slow jobs has lost its queued job.
-
 ## Tests that are missing
 
-- The closed tag of `restore --match` has no scenario or deliberate break.
 - O1432, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.

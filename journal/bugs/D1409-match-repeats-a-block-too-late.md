@@ -10,7 +10,7 @@ with 7,000 elements.
 **Fix.** Its tokens ask for ten minutes, and it sends no block more than five minutes after its
 first try, by a clock that counts sleep.
 
-**Test.** None in the repository, since showing it takes over two minutes. It was checked with a
-link that falls silent.
+**Test.** `a_blocks_token_asks_to_outlive_its_repeats` checks the token's life. The whole fault takes
+over two minutes, and was tried with a link that falls silent.
 
 **Cost.** Where `once_ttl_s` is under 600, each block keeps a token in a cell of its own.

@@ -97,6 +97,13 @@ fn a_job_that_outlasts_its_timeout_is_refused_in_every_region() {
         let (_, result) = wait(world, 5_000_000).remove(0);
         assert!(matches!(result, Err(Failure::TryAgain(_))), "client {client}: {result:?}");
     }
+    // So is one that has waited behind another.
+    world.submit(0, 1, command("RENAME {b}log {b}old"), 0);
+    wait(world, 500_000);
+    world.submit(1, 1, command("COPY {b}log {b}copy"), 0);
+    let results = wait(world, 5_000_000);
+    let refused = results.iter().filter(|it| matches!(it.1, Err(Failure::TryAgain(_))));
+    assert_eq!(refused.count(), 2, "{results:?}");
 }
 
 #[test]

@@ -181,3 +181,22 @@ fn a_share_of_the_feed_goes_on_from_its_cursor_beside_a_closed_tag() {
     eventually("the feed gives changes", || cluster.dir().join("seen").exists().then_some(()));
     feed.kill();
 }
+
+/// The tool may repeat a block for five minutes, whatever `once_ttl_s` is.
+#[test]
+fn a_blocks_token_asks_to_outlive_its_repeats() {
+    let cluster = TestCluster::on("single-node");
+    run(&cluster, &["SET {bob}:bag stick"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    let (tell, requests) = std::sync::mpsc::channel();
+    let at = relay(cluster.node("local-1").resp, move |request| {
+        _ = tell.send(request.to_owned());
+        false
+    });
+    let mut restore = std::process::Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+    outcome(restore.current_dir(cluster.dir()).args(MATCH).args(["{bob}*", "--at", &at])).unwrap();
+    let sent = String::from_iter(requests.try_iter());
+    let life_ms =
+        sent.lines().skip_while(|&word| word != "ONCE").skip_while(|&word| word != "PX").nth(2);
+    assert!(life_ms.unwrap().parse::<u64>().unwrap() >= 600_000);
+}

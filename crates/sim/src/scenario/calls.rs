@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use onetrip_commands::restore::{Gate, GateState, RESTORING};
+use onetrip_commands::restore::{ClosedTag, Gate, GateState, RESTORING};
 use onetrip_commands::{Command, Key, Reply, log_end, slot_of_tag};
 use onetrip_protocol::client::{Completion, Failure, Path};
 use onetrip_protocol::ids::Index;
@@ -49,15 +49,21 @@ impl Calls {
     /// `words` are those after the gateway's name.
     pub fn send(&mut self, world: &mut World, gateway: usize, mut words: Words) {
         let mut verb = words.word();
-        if ["shut-gate", "open-gate"].contains(&verb) {
-            let states = [
-                GateState::Unused,
-                GateState::Reserved { attempt: 1 },
-                GateState::Abandoned { attempt: 1 },
-            ];
-            let (at, caller) = (usize::from(verb == "open-gate"), Caller { gateway, stream: 0 });
+        let states = match verb {
+            "shut-gate" | "open-gate" => {
+                Some([GateState::Reserved { attempt: 1 }, GateState::Abandoned { attempt: 1 }])
+            }
+            "close-tag" | "open-tag" => {
+                let tag = ClosedTag::new(words.word().as_bytes(), 0, 1);
+                Some([GateState::TagClosed(tag), GateState::TagOpened { pass: tag.pass }])
+            }
+            _ => None,
+        };
+        if let Some([shut, open]) = states {
+            let (from, to) =
+                if verb.starts_with("open") { (shut, open) } else { (GateState::Unused, shut) };
             self.lines.push(words.line.into());
-            return self.recorder.change_gate(world, states[at], states[at + 1], caller);
+            return self.recorder.change_gate(world, from, to, Caller { gateway, stream: 0 });
         }
         if verb == "ask-log-end" {
             self.lines.push(words.line.into());
