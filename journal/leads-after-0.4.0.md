@@ -35,6 +35,7 @@ suspected, and where the checks of the fixes fall short.
 
 ## Shown, and not yet in the known issues
 
+- In [one upgrade from 0.4.0](loosened-tests.md), 73 scripts were refused since they could not be read.
 - Seed 33900058 with `--harsh` fails `Progress` at 59448381. Beside a dead node and two cut links, a
   voter that reaches no majority is elected and resigns, so the shard serves only after 5.2 s.
 - Each unknown `ONCE token EVALSHA` in a batch's first send takes a round trip, so a hundred time out.

@@ -75,6 +75,15 @@ lists that bug of 0.4.0, so the experiment leaves that one promise out.
 A second run collapsed in its first step, at a load average of 300. A third did all twelve steps with
 no wrong reply, but they outlasted its load. On a crowded machine, pass `--seconds 420`.
 
+The fourth failed with no wrong reply, since 73 requests got "TRYAGAIN the script could not be read
+from the cluster". A restarted node must fetch each script again, and both releases give that error
+whatever made the fetch fail. We do not know the step or the release, and did not excuse it. The fifth
+run was meant to find them, and passed instead, at a load average of 50 to 85. It had 1,086,800
+requests of load, and 47,818 of the check's clients, besides 141 batches and 453 calls of functions.
+
+The fault check ran four times for 200 s with its new rule for `EXEC`, which no run broke. One passed.
+Three ended early for slow requests, while a soak took the load average to between 200 and 330.
+
 ## Failures that were tried again
 
 The tests of K63 and K70 ran on two cores of a machine with a load average of 120 to 220, with their data in memory.
