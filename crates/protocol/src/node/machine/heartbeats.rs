@@ -170,12 +170,13 @@ impl Node {
     }
 
     fn send_round(&mut self, now_us: u64, nodes: Vec<NodeId>, out: &mut Vec<Action>) {
-        self.rounds += 1;
         self.has_minor_news = false;
         self.distances.hear_own(now_us, self.settings.region);
         for node in nodes {
             self.send(now_us, node, out);
         }
+        // Only now, since a silent node that was picked by its turn must get the map in that turn.
+        self.rounds += 1;
     }
 
     pub(super) fn send(&self, now_us: u64, to: NodeId, out: &mut Vec<Action>) {

@@ -60,6 +60,28 @@ fn emptied_nodes_are_found_though_no_bootstrap_node_knows_the_cluster() {
 }
 
 #[test]
+fn a_busy_node_sends_its_map_to_a_silent_one_however_many_have_come_and_gone() {
+    let mut world = World::running(1, 1, 1);
+    world.replace(&[0]);
+    for new in 2..45 {
+        let name = format!("n{new}");
+        let add = MapChange::Add { address: name.clone(), name: name.clone(), region: "r0".into() };
+        world.hosts.push(Host::default());
+        world.change_map(1, add);
+        let mut is_told = false;
+        for step in 0..1000 {
+            world.hosts[1].disk.lsn += 1;
+            world.run_ms(STEP_US / 1000);
+            let mut sent = world.in_flight.iter().filter(|(_, to, _)| usize::from(*to) == new);
+            is_told |= step > 500 && sent.any(|(.., heartbeat)| heartbeat.formed.is_some());
+        }
+        assert!(is_told, "{name}");
+        world.change_map(1, MapChange::Drain { name: name.clone() });
+        world.change_map(1, MapChange::Remove { name });
+    }
+}
+
+#[test]
 fn a_node_is_found_after_all_the_others_in_its_map_were_replaced() {
     let mut world = World::running(3, 1, 1);
     world.kill(0);
