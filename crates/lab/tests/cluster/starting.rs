@@ -169,6 +169,18 @@ fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
     assert!(is_ok && add.contains("lists no `nodes`"), "{set}, {add}");
 }
 
+#[test]
+fn a_check_refuses_a_move_that_comes_too_early() {
+    let mut cluster = Deployment::init_for_bootstrap_within(3600);
+    FIRST_NODES.iter().for_each(|name| cluster.serve(name));
+    succeeds(cluster.tool("a-1", "bootstrap"));
+    let check = || cluster.offline("serve --check --config a-1/onetrip.toml", b"");
+    succeeds(check());
+    let [old, new] = [9001, 9002].map(|port| cluster.address("a-1", port));
+    cluster.edit("a-1", |config| config.replace(&old, &new));
+    fails(check(), "until `bootstrap_before` has passed");
+}
+
 /// The whole life of the line `bootstrap_before`, which `onetrip init` writes.
 #[test]
 fn configs_create_a_cluster_unconfirmed_only_for_as_long_as_it_cannot_grow() {

@@ -3,6 +3,7 @@
 //! The node may be running meanwhile. It replaces each file that is read here in one step.
 
 use std::io::ErrorKind;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
 use nix::unistd::{AccessFlags, access};
@@ -45,6 +46,8 @@ fn check_folder(config: &Config) -> anyhow::Result<Option<DataFolder>> {
     let found = folder.load()?;
     let map = if let Found::Saved(_, record) = &found { record.map() } else { None };
     config.check_users(map)?;
+    let wall_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    map.map_or(Ok(()), |map| config.check_unmoved(map, wall_ms))?;
     if let Some(problem) = map.and_then(|map| config.problem_beside(map)) {
         eprintln!("warning: {} {problem}", config.name);
     }
