@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
-use onetrip_lab::Fault;
 use onetrip_lab::resp::{Client, Value};
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::backup::{assert_whole, during_trades, pipeline, words};
 use crate::backup_folders::Running;
@@ -260,6 +260,38 @@ fn an_interrupted_restore_leaves_no_data_behind_and_resumes_though_points_were_a
     outcome(&mut command(&[])).unwrap();
     assert_eq!(run(&new, &["GET gold"]), [r#""1""#]);
     assert_eq!(scratch.read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_restore_keeps_to_its_point_though_it_broke_off_with_the_first_shard_open() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        nodes_per_region: Some(2),
+        ..options
+    });
+    let nodes = cluster.names();
+    // This key is in slot 0, which the first node holds.
+    run(&cluster, &["SET 06S 1"]);
+    let follower = Follower::start(&cluster);
+    let good = now();
+    run(&cluster, &["SET 06S 2"]);
+    follower.stop();
+    let rollback = ["restore", "--from", "game/", "--replace", "--until", &good];
+    let mut first = Running::of(cluster.tool(&nodes[..1], &rollback));
+    first.wait_until_it_says("yet to time out");
+    cluster.apply(Fault::kill(&nodes[1..]));
+    assert_eq!(cluster.insist(&nodes[0], &["GET", "06S"]).to_string(), r#""1""#);
+    first.signal(libc::SIGKILL);
+    first.finish().unwrap_err();
+    cluster.apply(Fault::kill(&nodes[..1]));
+    cluster.apply(Fault::start(&nodes));
+    eventually("the second node is back, and closed", || {
+        let status = outcome(&mut cluster.tool(&nodes[..1], &["status"]));
+        status.ok().filter(|it| it.contains("NOT READY") && it.contains("2 of 2 nodes up"))
+    });
+
+    restore(&cluster, &cluster, &[]).unwrap();
+    assert_eq!(run(&cluster, &["GET 06S", "DBSIZE"]), [r#""1""#, "1"]);
 }
 
 /// Passes connections on to the node. The answer to a backup's first request waits for `delay`.
