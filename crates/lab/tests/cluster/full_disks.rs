@@ -1,9 +1,12 @@
 //! Disks that fill up.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 use std::time::Duration;
 
-use onetrip_lab::UpOptions;
+use onetrip_lab::process::spawn_tied;
+use onetrip_lab::{Fault, UpOptions};
 use rand::distr::{Alphanumeric, SampleString};
 use tempfile::TempDir;
 
@@ -348,11 +351,11 @@ fn with_a_fixed_reserve() -> (Disks, TestCluster) {
 }
 
 /// Restores the backup in `game/`, with room for about 4 MiB.
-fn assert_restores_in_little_room(disks: &Disks, cluster: &TestCluster) {
+fn restore_in_little_room(disks: &Disks, cluster: &TestCluster) -> Result<String, String> {
     let nodes = cluster.names();
     let running_out_at = gauge(cluster, &nodes[0], "disk_least_free_bytes") / 2.0;
     disks.leave_bytes(cluster, &nodes[0], running_out_at + f64::from(8 << 20));
-    outcome(&mut cluster.tool(&nodes, &["restore", "--from", "game/", "--replace"])).unwrap();
+    outcome(&mut cluster.tool(&nodes, &["restore", "--from", "game/", "--replace"]))
 }
 
 #[test]
@@ -364,7 +367,7 @@ fn a_restore_point_needs_no_room_for_what_was_deleted_before_it() {
     let follower = Follower::start(&cluster);
     keys.iter().for_each(|key| _ = cluster.insist(node, &["DEL", key]));
     follower.stop();
-    assert_restores_in_little_room(&disks, &cluster);
+    restore_in_little_room(&disks, &cluster).unwrap();
 }
 
 #[test]
@@ -376,5 +379,30 @@ fn a_backup_is_not_judged_by_how_its_first_keys_compress() {
         cluster.insist(&nodes[0], &["SET", &key.to_string(), &value]);
     }
     outcome(&mut cluster.tool(&nodes, &["backup", "--to", "game/"])).unwrap();
-    assert_restores_in_little_room(&disks, &cluster);
+    restore_in_little_room(&disks, &cluster).unwrap();
+}
+
+#[test]
+fn a_rollback_does_not_count_on_the_room_that_an_unfinished_backup_keeps() {
+    let (disks, cluster) = with_a_fixed_reserve();
+    let nodes = cluster.names();
+    let store =
+        |key: u8| _ = cluster.insist(&nodes[0], &["SET", &key.to_string(), &random_text(1 << 20)]);
+    (0..12).for_each(store);
+    outcome(&mut cluster.tool(&nodes, &["backup", "--to", "game/"])).unwrap();
+    (12..40).for_each(store);
+    // A clean stop writes the store out.
+    cluster.apply(Fault::term(&nodes));
+    cluster.apply(Fault::start(&nodes));
+    assert_eq!(cluster.insist(&nodes[0], &["DBSIZE"]).int(), Some(40));
+    let mut unfinished = cluster.tool(&nodes, &["backup", "--to", "-"]);
+    unfinished.stdout(Stdio::piped());
+    let mut unfinished = spawn_tied(unfinished).unwrap();
+    unfinished.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+
+    let refusal = restore_in_little_room(&disks, &cluster).unwrap_err();
+    assert!(refusal.contains("no key was changed") && refusal.contains("finish it"), "{refusal}");
+    assert_eq!(cluster.insist(&nodes[0], &["DBSIZE"]).int(), Some(40));
+    assert!(unfinished.wait_with_output().unwrap().status.success());
+    restore_in_little_room(&disks, &cluster).unwrap();
 }

@@ -37,7 +37,7 @@ impl Question {
                 if compacts {
                     server.disk.compact();
                 }
-                Answer::Capacity(server.disk.capacity())
+                Answer::Capacity(server.shards.capacity_beside_backups())
             }
             Question::Hashing(id) => Answer::Hashing(server.shards.digest_progress(id)),
             Question::UnfinishedDigests => {

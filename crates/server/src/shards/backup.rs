@@ -8,7 +8,7 @@ use onetrip_commands::restore::{FIRST_CELL, GATE_CELL, GateState};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::state::{STATE_CELL, State};
-use onetrip_storage::Frozen;
+use onetrip_storage::{Capacity, Frozen};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -110,6 +110,15 @@ impl Shards {
                 BackupAnswer::Done
             }
         }
+    }
+
+    /// Emptying the store gives no room back while an unfinished backup keeps its cells.
+    pub fn capacity_beside_backups(&self) -> Option<Capacity> {
+        let mut capacity = self.host.disk.capacity()?;
+        if self.host.backups.keep_any_cells() {
+            capacity.emptied_bytes = capacity.emptied_bytes.min(capacity.more_bytes);
+        }
+        Some(capacity)
     }
 
     /// Returns an encoded `Result<Page, String>`, which can be passed on to another node as it is.

@@ -74,6 +74,11 @@ impl Backups {
         };
     }
 
+    pub fn keep_any_cells(&self) -> bool {
+        let backups = self.0.lock();
+        backups.values().flat_map(|it| it.shards.values()).any(|it| !matches!(it, Kept::Awaited))
+    }
+
     pub fn drop_expired(&self) {
         self.0.lock().retain(|_, backup| backup.renewed.elapsed() < LEASE);
     }

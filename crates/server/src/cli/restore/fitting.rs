@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use indicatif::HumanBytes;
 use onetrip_commands::{shard_of_tag, slots_of_shard};
 use onetrip_protocol::version::Version;
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::writing::keep_trying;
 use crate::backup::Request;
 use crate::backup::room::{Rooms, Shortfall};
+use crate::cli::choosing::for_up_to;
 use crate::cli::connection::Target;
 use crate::cli::stored::Checked;
 use crate::cli::upgrade::active_version;
@@ -27,6 +28,10 @@ const RUN_BYTES: u64 = 64 << 10;
 /// The space of cleared data is waited for until none has come back for this long.
 const PATIENCE: Duration = Duration::from_secs(15);
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Until then a restore point keeps the present data, as any unfinished backup does.
+const POINT_MARKED_WITHIN: Duration = Duration::from_secs(4);
+const KEPT_FOR_BACKUPS: &str = "If a backup is running or was interrupted, the nodes keep the \
+                                present data for it; finish it, or wait 15 minutes after it stopped";
 
 /// The room that each of the cluster's shards will take. It is empty if that is of no concern.
 #[derive(Default)]
@@ -35,7 +40,7 @@ pub struct Needs(Vec<u64>);
 /// Fails unless the backup fits in the place of the cluster's data.
 pub fn check_backup(target: &Target, backup: &Checked) -> Result<Needs> {
     let request = Request::Rooms { compacts: false };
-    let rooms: Rooms = match target.ask(|node| node.backup(&request)) {
+    let mut rooms: Rooms = match target.ask(|node| node.backup(&request)) {
         Ok(rooms) => rooms,
         // A node of release 0.4.0 cannot tell.
         Err(_) if active_version(target)? < Version::V0_5 => return Ok(Needs::default()),
@@ -47,7 +52,13 @@ pub fn check_backup(target: &Target, backup: &Checked) -> Result<Needs> {
         return Ok(Needs::default());
     }
     let needs = times(stored_share(backup)? * SAMPLE_MARGIN);
-    refuse_for(rooms.obstacle(&needs, true)).map(|()| Needs(needs))
+    let may_wait = for_up_to(POINT_MARKED_WITHIN);
+    while rooms.obstacle(&needs, true).is_some() && may_wait() {
+        std::thread::sleep(ASK_EVERY);
+        rooms = target.ask(|node| node.backup(&request)).unwrap_or(rooms);
+    }
+    refuse_for(rooms.obstacle(&needs, true)).map_err(|why| anyhow!("{why}. {KEPT_FOR_BACKUPS}"))?;
+    Ok(Needs(needs))
 }
 
 /// Fails unless so many bytes of a tag fit. Its old keys give their space back only later.
