@@ -295,6 +295,18 @@ One line each: what went wrong, what found it, and its regression test.
   Two drafts of that exemption left the room full for ever, and the simulator caught both: one
   counted the orphans that witnesses resend as a live client, and one did not even wake the waiting
   writes.
+- A rollback cleared the cluster and then lacked the room that an interrupted backup kept.
+  Found by an outside test of the operator's tools.
+  [H3180](bugs/H3180-rollback-counts-on-a-backups-room.md), `crates/lab/tests/cluster/full_disks.rs`
+- A busy node never sent the map to an added one, once the cluster had had many nodes.
+  Found by an outside test of the operator's tools.
+  [H3181](bugs/H3181-added-node-never-gets-the-map.md), `crates/protocol/src/node/tests/contacts.rs`
+- A restore that had opened its first shard was not resumed at its own point.
+  Found by an outside test of the operator's tools.
+  [O3182](bugs/O3182-half-opened-restore-loses-its-point.md), `crates/lab/tests/cluster/restore_points.rs`
+- `serve --check` passed a change of `peer` that a start refuses.
+  Found by an outside test of the operator's tools.
+  [O3183](bugs/O3183-check-passes-an-early-move.md), `crates/lab/tests/cluster/starting.rs`
 - Slow links gave a script with a short chain across shards a final error. Found by an outside test of
   an earlier fix. [W3001](bugs/W3001-slow-links-refuse-a-short-chain.md), `crates/sim/tests/chains.rs`
 - Bulk loads that began together were refused, and other clients with them. Found by an outside test of
