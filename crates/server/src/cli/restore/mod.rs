@@ -143,7 +143,7 @@ fn check_version(target: &Target, needed: Version) -> Result<()> {
 
 /// The checksum of the backup of which the cluster has a part. Empty nodes have no answer to that.
 fn begun_restore(target: &Target) -> Option<u64> {
-    target.status().ok().filter(|status| status.restoring)?;
+    target.status().ok()?;
     // The first gate may have opened before the others. A node of 0.4.0 tells only of that one.
     let gates = target.ask(|node| node.backup(&Request::Gates));
     let gates = gates.or_else(|_| target.ask(prepare).map(|ready| vec![ready.first_gate])).ok()?;
