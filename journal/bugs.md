@@ -325,3 +325,18 @@ One line each: what went wrong, what found it, and its regression test.
 - One cut link kept a region from writing, if its node had just stalled and its ballots were relayed.
   Found by the simulator. [H3380](bugs/H3380-relayed-ballots-hide-a-cut-link.md),
   `a_node_that_restarts_behind_a_cut_link_after_a_stall_is_served`
+- The Rust client reported NOSCRIPT for a call that ran later. Found by an outside test of the clients.
+  [D3140](bugs/D3140-rust-noscript-for-a-call-that-runs.md), `crates/client/src/chain/tests.rs`
+- The Rust client's `PUBLISH` overtook its pipeline's writes. Found by an outside test of the clients.
+  [W3141](bugs/W3141-rust-message-overtakes-its-write.md), `crates/lab/tests/clients/library.rs`
+- A package's `PUBLISH` that got `TRYAGAIN` was dropped, and answered 0. Found by an outside test of the
+  clients. [W3142](bugs/W3142-package-drops-a-refused-message.md), `clients/tests/cases.py`
+- A read-only user's `ONCE token EXEC` left its block open. Found by an outside test of the clients.
+  [W3143](bugs/W3143-forbidden-once-exec-leaves-its-block-open.md),
+  `crates/lab/tests/clients/security.rs`
+- Many calls of a missing script or function timed their pipeline out. Found by an outside test of the
+  clients. [H3144](bugs/H3144-missing-code-times-a-pipeline-out.md),
+  `crates/lab/tests/clients/functions.rs`
+- An `FCALL` with too few keys, or a bad `#!lua` line, discarded its block. Found by an outside test of
+  the clients. [O3145](bugs/O3145-malformed-call-discards-its-block.md),
+  `crates/lab/tests/clients/functions.rs`

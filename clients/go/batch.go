@@ -56,7 +56,7 @@ type batch struct {
 	replies                     []frame
 	token                       string
 	began, beganDate, lastReply time.Time
-	sends                       int
+	sends, refusals             int
 	problem                     error
 	pause                       time.Duration
 	// The age at which a blocking pop was last known to be waiting.
@@ -101,13 +101,20 @@ func (b *batch) header() frame {
 	if b.isWatching && (b.sends > 0 || b.hasLostWatch) {
 		words = append(words, "LOSTWATCH")
 	}
-	b.sends++
+	b.sends, b.refusals = b.sends+1, 0
 	return command(words...)
 }
 
 func (b *batch) noteReply(place int, reply frame) {
 	if reply.invitesRepeat() {
 		b.problem = reply
+		if strings.HasPrefix(reply.Error(), "TRYAGAIN ") {
+			b.refusals++
+		}
+		if b.sends == 1 && b.refusals == len(b.commands) && b.commands[0].is("PUBLISH", "SPUBLISH") {
+			// Nothing has run, and only a first send publishes a leading message.
+			b.sends = 0
+		}
 		if reply.Error() == "UNKNOWN still waiting" {
 			b.lastReply, b.waited, b.pause = time.Now(), b.age(), 0
 		}

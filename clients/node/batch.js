@@ -26,6 +26,7 @@ class Batch {
   waitedMs = 0;
   pauseMs = FIRST_PAUSE_MS;
   sends = 0;
+  refusals = 0;
   /** @type {Error} */
   problem = new Error("Connection is closed.");
   isHopeless = false;
@@ -58,6 +59,7 @@ class Batch {
     if (this.wasWatching && (this.sends > 0 || this.watch.isLost)) header.push("LOSTWATCH");
     if (this.beginsWatch) this.watch.isLost = false;
     this.sends++;
+    this.refusals = 0;
     return header;
   }
 
@@ -79,6 +81,12 @@ class Batch {
   noteOutcome(call, outcome) {
     if (outcome.status === "rejected" && !isFinal(outcome.reason)) {
       this.problem = outcome.reason;
+      // It must be this call's own reply, and not an error of the connection.
+      if (outcome.reason.message.startsWith("TRYAGAIN ") && outcome.reason.command?.name === "batched") this.refusals++;
+      if (this.sends === 1 && this.refusals === this.calls.length && this.calls[0].name.endsWith("publish")) {
+        // Nothing has run, and only a first send publishes a leading message.
+        this.sends = 0;
+      }
       if (outcome.reason.message === "UNKNOWN still waiting") {
         [this.lastReply, this.waitedMs, this.pauseMs] = [performance.now(), this.#ageMs(), 0];
       }

@@ -250,6 +250,18 @@ def write_is_repeated_after_unknown_and_tryagain(do, stage):
 
 
 @case()
+def refused_message_goes_out_unless_an_earlier_send_may_have(do, stage):
+    refuse = answer(b"+OK\r\n-TRYAGAIN busy\r\n")
+    with stage.listening("@") as heard:
+        for first, word, receivers in [(refuse, "first", "1"), (cut_at_reply(1), "second", "0")]:
+            stage.relay.at("PUBLISH", first)
+            stage.relay.at("PUBLISH", refuse)
+            assert do("call", f"PUBLISH @ {word}") == receivers
+        stage.ask("PUBLISH @ last")
+        assert [heard() for _ in range(3)] == ["first", "second", "last"]
+
+
+@case()
 def write_in_doubt_is_unknown_if_the_login_is_refused(do, stage):
     stage.relay.at("INCR", then_turn_away(cut_at_reply(1), 600, b"-WRONGPASS no\r\n" * 8))
     assert do("call", "INCR @").startswith(UNKNOWN)

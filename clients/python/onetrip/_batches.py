@@ -58,6 +58,7 @@ class Batch:
         self.last_reply_s = self.began_s
         self.began_date_s, self.age_s = time.time(), 0.0
         self.sends = 0
+        self.refusals = 0
         # The age at which a blocking pop was last known to be waiting.
         self.waited_ms = 0
         self.pause_s = 0.0
@@ -82,7 +83,7 @@ class Batch:
             words += ["WAITED", self.waited_ms]
         if self.conversation.is_watching and (self.sends or self.conversation.has_lost_watch):
             words.append("LOSTWATCH")
-        self.sends += 1
+        self.sends, self.refusals = self.sends + 1, 0
         data = b"".join([pack(*words), *(command.packed for command in self.commands)])
         return [data[at : at + _WRITE_BYTES] for at in range(0, len(data), _WRITE_BYTES)]
 
@@ -98,6 +99,10 @@ class Batch:
     def note_reply(self, place: int, reply: Any) -> None:
         if invites_repeat(reply):
             self.problem = reply
+            self.refusals += text_of(reply).startswith("TRYAGAIN ")
+            if self.sends == 1 and self.refusals == len(self.commands) and self.commands[0].name.endswith(b"PUBLISH"):
+                # Nothing has run, and only a first send publishes a leading message.
+                self.sends = 0
             if text_of(reply) == "UNKNOWN still waiting":
                 self.last_reply_s, self.pause_s = time.monotonic(), 0.0
                 self.waited_ms = self._age_ms()

@@ -48,6 +48,7 @@ mod options;
 mod pipeline;
 mod request;
 mod router;
+mod stretch;
 
 pub use client::Client;
 pub use error::{ConnectError, Error};

@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::pin::Pin;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 use crate::connection::Message;
 use crate::request::{Fate, Request};
 use crate::router::Submission;
+use crate::stretch::Stretch;
 use crate::{Client, Error};
 
 /// A program may give the largest number for "never", which could not be added to a time.
@@ -28,7 +30,7 @@ const LEAST_SEND_TIME: Duration = Duration::from_millis(500);
 ///
 /// Each method starts its command before it returns, without waiting for earlier ones. Commands
 /// that share a hash tag, and so all those on one key, take effect in the order of the calls,
-/// whichever is awaited first.
+/// whichever is awaited first. A PUBLISH goes out once all earlier calls have been answered.
 #[derive(Clone)]
 pub struct Pipeline {
     client: Client,
@@ -36,12 +38,18 @@ pub struct Pipeline {
     tags: RandomState,
     /// Unless it is the cluster's.
     once_ttl: Option<Duration>,
+    stretch: Arc<Mutex<Arc<Stretch<Submission>>>>,
 }
 
 impl Client {
     /// A new pipeline, whose commands have no order relative to those of any other.
     pub fn pipeline(&self) -> Pipeline {
-        Pipeline { client: self.clone(), tags: RandomState::default(), once_ttl: None }
+        Pipeline {
+            client: self.clone(),
+            tags: RandomState::default(),
+            once_ttl: None,
+            stretch: Arc::default(),
+        }
     }
 }
 
@@ -79,21 +87,29 @@ impl Pipeline {
         let is_gateways = |name: &W| ["ping", "echo"].iter().any(|it| is_option(name.as_ref(), it));
         let is_wrapped = !is_block && commands[0].first().is_some_and(is_gateways);
         match self.prepare(token, commands, is_block || is_wrapped) {
-            Ok(mut submission) => {
+            Ok((mut submission, is_message)) => {
                 submission.request.caller = Some(caller);
-                _ = self.client.0.submissions.send(submission);
+                let router = &self.client.0.submissions;
+                let mut stretch = self.stretch.lock().expect("nothing panics under this lock");
+                if is_message {
+                    stretch.end_with(submission, router.clone());
+                } else {
+                    submission.request.stretch = Some(stretch.clone());
+                    _ = router.send(submission);
+                }
             }
             Err(error) => _ = caller.send(Err(error)),
         }
         Answer { told, is_wrapped }
     }
 
+    /// Also says whether it publishes, and has no key to keep its order by.
     fn prepare<W: AsRef<[u8]>>(
         &self,
         token: Option<&[u8]>,
         commands: &[&[W]],
         is_block: bool,
-    ) -> Result<Submission, Error> {
+    ) -> Result<(Submission, bool), Error> {
         let ops = parse(commands)?;
         if !is_block && ops[0].blocks() {
             let why = "ERR a blocking pop would hold up the other calls on its connection; send it \
@@ -105,6 +121,9 @@ impl Pipeline {
         let mut tags: Vec<_> = keys().map(|(_, key)| self.tags.hash_one(key.tag())).collect();
         tags.sort_unstable();
         tags.dedup();
+        // A pipeline's messages share a tag, which keeps their order.
+        let is_message = tags.is_empty() && ops.iter().any(Op::publishes);
+        tags.extend(is_message.then(|| self.tags.hash_one(())));
         // The node keeps a token under the least of the tags.
         let least = keys().min_by(|(_, left), (_, right)| left.tag().cmp(right.tag()));
         let shard = least.as_ref().map_or(0, |(_, key)| key.shard(shards));
@@ -128,12 +147,13 @@ impl Pipeline {
             token: once.map(|once| (once.token, least.map(|it| it.0.clone()).unwrap_or_default())),
             is_bare_publish,
             caller: None,
+            stretch: None,
             give_up_at: now + patience,
             fate: Fate::Unapplied,
             why: "no node has answered in time",
             _place: place.ok_or(Error::TryAgain("too many requests are waiting for this shard"))?,
         };
-        Ok(Submission { tags, shard: (!is_across).then_some(shard), request })
+        Ok((Submission { tags, shard: (!is_across).then_some(shard), request }, is_message))
     }
 
     /// This call may be the caller's last repeat, at the very end of the token's life. So our own

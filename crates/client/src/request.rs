@@ -9,6 +9,8 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::connection::Message;
+use crate::router::Submission;
+use crate::stretch::Stretch;
 use crate::{ClientSettings, Error};
 
 pub struct Request {
@@ -19,6 +21,8 @@ pub struct Request {
     pub is_bare_publish: bool,
     /// `None` once it has been told.
     pub caller: Option<oneshot::Sender<Result<Reply, Error>>>,
+    /// Held until then.
+    pub stretch: Option<Arc<Stretch<Submission>>>,
     pub give_up_at: Instant,
     pub fate: Fate,
     /// Why it has no answer yet.
@@ -53,6 +57,7 @@ impl Request {
         if let Some(caller) = self.caller.take() {
             _ = caller.send(result);
         }
+        self.stretch = None;
     }
 
     /// Tells the caller what is known. No send may be under way.

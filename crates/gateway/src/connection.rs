@@ -396,6 +396,7 @@ impl Connection {
             self.read_bytes =
                 (read * 2).max(self.read_bytes / 8 * 7).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         }
+        self.session.forget_look_ups();
         self.input_ended = read == 0;
         self.received_bytes += read as u64;
         self.made_progress = true;

@@ -11,6 +11,8 @@
 //!   send harmless.
 //! - If a later write is in doubt, nobody can tell whether the earlier commands were overtaken. So
 //!   the chain waits out the timeout, and then asks which of the tokens are used.
+//! - It does the same if a repeat finds its script or function missing. That spends no token, and
+//!   so leaves the old send able to run.
 
 #[cfg(test)]
 mod tests;
@@ -50,6 +52,8 @@ pub struct Chain {
     /// Nor while a send that ended at this time may still take effect.
     outlasts: Option<Instant>,
     failed_rounds: u32,
+    /// A repeat has found its code missing, so no other would end the doubt either.
+    must_check: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -61,6 +65,12 @@ enum Round {
     Closed,
     /// It asks about the tokens of the writes that are in doubt.
     Checking,
+}
+
+fn is_missing_code(error: &str) -> bool {
+    const BEGINNINGS: [&str; 3] =
+        ["NOSCRIPT ", "ERR Function not found", "ERR Can not execute a script with write flag"];
+    BEGINNINGS.iter().any(|beginning| error.starts_with(beginning))
 }
 
 impl Chain {
@@ -113,7 +123,7 @@ impl Chain {
         let may_be_overtaken = fates().skip(1).any(|fate| fate != Fate::Unapplied);
         let (round, count) = match (in_doubt_since, last_applied) {
             _ if !self.is_ready(now) => (Round::Closed, 0),
-            (Some(_), _) if !may_be_overtaken => (Round::Closed, 1),
+            (Some(_), _) if !may_be_overtaken && !self.must_check => (Round::Closed, 1),
             (Some(since), _) if now.at < since + now.doubt => {
                 self.outlasts = Some(since);
                 (Round::Closed, 0)
@@ -131,6 +141,7 @@ impl Chain {
             }
             (None, None) => (Round::Open, self.requests.len()),
         };
+        self.must_check &= in_doubt_since.is_some();
         self.round = round;
         count
     }
@@ -183,6 +194,14 @@ impl Chain {
                 request.why = why;
                 if is_write && request.fate != Fate::Applied {
                     request.fate = Fate::InDoubt(now);
+                }
+            }
+            Err(Error::Failed(why) | Error::Invalid(why))
+                if request.fate != Fate::Unapplied && is_missing_code(&why) =>
+            {
+                match request.fate {
+                    Fate::Applied => request.fail(),
+                    _ => self.must_check = true,
                 }
             }
             // That says nothing of the earlier send.

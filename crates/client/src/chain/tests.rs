@@ -32,6 +32,7 @@ fn request(number: u8, is_write: bool, until: Instant) -> (Request, oneshot::Rec
         },
         is_bare_publish: false,
         caller: Some(caller),
+        stretch: None,
         give_up_at: until,
         fate: Fate::Unapplied,
         why: "",
@@ -156,4 +157,30 @@ fn a_refusal_after_a_lost_send_is_unknown_and_nothing_is_sent_after_its_time() {
         now += Duration::from_millis(100);
     }
     assert_eq!(answer.try_recv(), Ok(Err(Error::Unknown("full"))));
+}
+
+#[test]
+fn missing_code_is_reported_only_once_a_lost_send_can_no_longer_run() {
+    for why in ["NOSCRIPT No matching script. Please use EVAL.", "ERR Function not found"] {
+        let (began, mut chain) = (Instant::now(), Chain::default());
+        let (request, mut answer) = request(0, true, began + Duration::from_secs(30));
+        chain.push(request);
+        chain.send(at(began), drop);
+        chain.handle(at(began), Err(Error::Unknown("lost")));
+        let mut now = began;
+        while answer.is_empty() {
+            now += Duration::from_millis(100);
+            let mut sent = None;
+            if chain.is_ready(at(now)) {
+                chain.send(at(now), |message| sent = Some(message.bytes));
+            }
+            match sent.as_deref() {
+                Some([_, _]) => chain.handle(at(now), Err(Error::Failed(why.into()))),
+                Some(_) => chain.handle(at(now), Ok(Reply::Int(0))),
+                None => {}
+            }
+        }
+        assert!(now >= began + DOUBT);
+        assert_eq!(answer.try_recv(), Ok(Err(Error::Failed(why.into()))));
+    }
 }

@@ -30,7 +30,10 @@ impl Session {
         if args.len() < 2 {
             return Err(wrong_arity("fcall"));
         }
-        check_key_count(&args)?;
+        match check_key_count(&args) {
+            Err(error) if self.fails_at_exec() => return self.queue(Op::constant(&args, error)),
+            checked => checked?,
+        }
         let call = Call { args, is_read_only };
         if self.block.is_some() {
             let stand_in = self.failing(&call, "")?;
@@ -106,13 +109,14 @@ impl Session {
         failing_call(&call.args, !call.is_read_only && self.may_write(), error)
     }
 
-    /// The node's copy, if that is current and has these calls' functions.
+    /// The node's copy, if that is current and has these calls' functions or has just been fetched.
     pub(super) fn current_libraries<'a>(
         &self,
         calls: impl IntoIterator<Item = &'a Call>,
     ) -> Option<LibrariesCopy> {
         let copy = self.shared.libraries.current(&self.shared.client)?;
-        calls.into_iter().all(|call| copy.libraries.has_function(&call.args[0])).then_some(copy)
+        let is_known = |call: &Call| copy.libraries.has_function(&call.args[0]);
+        (self.look_ups.has_libraries || calls.into_iter().all(is_known)).then_some(copy)
     }
 
     /// Goes on with the `current` copy, or else with a new one.
@@ -136,7 +140,13 @@ impl Session {
         then: impl FnOnce(&mut Session, LibrariesCopy) -> Handled + Send + 'static,
     ) -> Handled {
         let (copies, client) = (self.shared.libraries.clone(), self.client_of_user());
-        self.look_up(|sent| copies.fetch(client, sent), then)
+        self.look_up(
+            |sent| copies.fetch(client, sent),
+            |session, copy| {
+                session.look_ups.has_libraries = true;
+                then(session, copy)
+            },
+        )
     }
 
     /// Only the answer to a change waits for other nodes' calls, so that the commands behind it

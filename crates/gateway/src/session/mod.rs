@@ -166,6 +166,14 @@ impl Session {
         }
         let allowed = about.needs.map_or(Ok(()), |needs| self.require(needs, about.name));
         self.watches.broken |= verb == Verb::Watch && allowed.is_err() && self.is_logged_in();
+        // A client takes its block for ended, whatever the answer.
+        if allowed.is_err()
+            && verb == Verb::Once
+            && is_option(&words[words.len() - 1], "exec")
+            && self.block.take().is_some()
+        {
+            self.watches.take();
+        }
         allowed?;
         if self.block.is_some() && about.in_block == InBlock::Refused {
             return Err(Reply::error(format!(

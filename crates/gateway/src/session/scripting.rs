@@ -19,7 +19,25 @@ use crate::settling::in_doubt;
 
 const MAX_EXISTS_SCRIPTS: usize = 1024;
 
+/// What a connection has looked up since it last read input, or waited for anything else. The
+/// commands that it has were sent before that, so the answers hold for them too.
+#[derive(Default)]
+pub(super) struct LookUps {
+    missing_scripts: Vec<Sha>,
+    pub has_libraries: bool,
+}
+
 impl Session {
+    pub fn forget_look_ups(&mut self) {
+        self.look_ups = LookUps::default();
+    }
+
+    /// Whether a malformed script or call is to be queued, as in Redis. Release 0.4.0 would tell
+    /// the repeat of such a block that it was discarded.
+    pub(super) fn fails_at_exec(&self) -> bool {
+        self.block.is_some() && self.is_under_0_5()
+    }
+
     pub(super) fn script(&mut self, args: Vec<Bytes>) -> Handled {
         match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
             (b"LOAD", [source]) => {
@@ -75,6 +93,7 @@ impl Session {
                 })
             }
             Some((source, _)) => self.run_script(op, once, Some(source)),
+            None if self.look_ups.missing_scripts.contains(&sha) => self.run_script(op, once, None),
             None => {
                 let (client, fetch) =
                     (self.client_of_user(), Command::fetch_script(sha.as_bytes()));
@@ -83,6 +102,7 @@ impl Session {
                 };
                 self.look_up(fetch, move |session, source| {
                     source.iter().for_each(|it| session.shared.scripts.insert(sha, it, Some(0)));
+                    session.look_ups.missing_scripts.extend(source.is_none().then_some(sha));
                     session.run_script(op, once, source)
                 })
             }
@@ -101,7 +121,9 @@ impl Session {
     ) -> Handled {
         let sent = self.time_of_sending(!self.has_look_up_failed)?;
         self.shared.client.check_deadline(sent)?;
+        let earlier = std::mem::take(&mut self.look_ups);
         self.after(fetch(sent), |session, fetched| {
+            session.look_ups = earlier;
             session.has_look_up_failed = fetched.is_err();
             // Whatever became of the read, the script has not been sent.
             let unread = |_| Reply::error("TRYAGAIN the script could not be read from the cluster");

@@ -20,6 +20,7 @@ use super::bulk::Bulk;
 use super::caching::Caching;
 use super::publishing::MessageTurns;
 use super::pubsub::Subscriber;
+use super::scripting::LookUps;
 use super::stale_reads::StaleMode;
 use super::watching::WatchLoop;
 use crate::budget::Account;
@@ -81,6 +82,7 @@ pub struct Session {
     pub(super) changed_libraries_at: Option<Uptime>,
     /// Its last try to fetch a script or the libraries has failed.
     pub(super) has_look_up_failed: bool,
+    pub(super) look_ups: LookUps,
     /// Set while CLIENT TRACKING is on.
     pub(super) caching: Option<Box<Caching>>,
     /// Set from BATCH to its last command.
@@ -137,6 +139,7 @@ impl Session {
             changes_libraries_until: 0,
             changed_libraries_at: None,
             has_look_up_failed: false,
+            look_ups: LookUps::default(),
             caching: None,
             batch: None,
             message_turns: None,
@@ -222,7 +225,10 @@ impl Session {
     }
 
     pub(super) fn run(&mut self, mut op: Op, once: Option<Once>) -> Handled {
-        op.apply_script_flags()?;
+        match op.apply_script_flags() {
+            Err(Reply::Error(error)) if self.fails_at_exec() => op.fail_script(&error),
+            applied => applied?,
+        }
         if self.block.is_some() {
             return self.queue(op);
         }
@@ -350,6 +356,7 @@ impl Session {
             let result = work.await;
             Box::new(|session: &mut Session| then(session, result)) as Continuation
         });
+        self.forget_look_ups();
         self.suspended = Some(Suspended { behind_earlier: false, work });
         Ok(())
     }

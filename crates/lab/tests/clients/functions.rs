@@ -285,3 +285,25 @@ fn raising_a_short_timeout_refuses_no_call() {
         std::thread::sleep(std::time::Duration::from_millis(50));
     }
 }
+
+#[test]
+fn a_malformed_call_or_script_fails_by_itself_in_a_block() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut game = Wire::open(&cluster.node(0).resp);
+    game.expect(&[("MULTI", "+OK"), ("FCALL f 2 a", "+QUEUED"), ("ECHO ran", "+QUEUED")]);
+    assert_eq!(game.call(&["EVAL", "#!lua flags=none\nreturn 1", "0"]).text, "+QUEUED");
+    let replies = game.call(&["EXEC"]).items;
+    assert_eq!(Vec::from_iter(replies.iter().map(|it| &it.text[..4])), ["-ERR", "$ran", "-ERR"]);
+}
+
+/// A round trip for each call would make the write overdue on any machine.
+#[test]
+fn a_pipeline_does_not_look_missing_code_up_for_each_call() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    for call in [format!("EVALSHA {} 0", "0".repeat(40)), "FCALL missing 0".into()] {
+        let lines = [vec![call; 200], vec!["SET done 1".into()]].concat();
+        let gets_through =
+            |_| Wire::open(&cluster.node(2).resp).pipeline(&lines)[200].text == "+OK";
+        assert!((0..5).any(gets_through), "{}", lines[0]);
+    }
+}

@@ -341,3 +341,17 @@ async fn the_peer_port_says_that_it_is_not_for_clients() {
     let error = Client::connect(Options::new([cluster.node(0).peer])).await.err().unwrap();
     assert!(error.to_string().contains("peer port, which is only for other nodes"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_waits_for_its_pipelines_earlier_calls() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let store = connect(&cluster, 2).await.pipeline();
+    let writes =
+        Vec::from_iter((0..20).map(|it| store.call(&["MSET", &it.to_string(), "1", "last", "1"])));
+    let mut writes = Vec::from_iter(writes.into_iter().map(tokio::task::unconstrained));
+    _ = store.call(&["PUBLISH", "news", "saved"]).await;
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    assert!(writes.iter_mut().all(|it| std::pin::Pin::new(it).poll(&mut context).is_ready()));
+    let publish = async || store.call(&["PUBLISH", "news", "more"]).await.ok();
+    assert_eq!(eventually("a message goes out", publish).await, Reply::Int(0));
+}

@@ -112,6 +112,12 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
         |user: &str| std::fs::read_to_string(dir.join(format!("{user}.password"))).unwrap();
     let open = || Wire::open_with(&at, Some(&dir.join("ca.pem")));
     open().expect(&[
+        (&format!("AUTH reader {}", password("reader")), "+OK"),
+        ("MULTI", "+OK"),
+        ("ONCE t EXEC", "-NOPERM"),
+        ("PING", "+PONG"),
+    ]);
+    open().expect(&[
         ("GET k", "-NOAUTH"),
         ("HELLO 3", "-NOAUTH"),
         (&format!("AUTH {}", password("reader")), "-WRONGPASS"),

@@ -27,6 +27,8 @@ final class Batch {
     private long waitedMs;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean isHopeless;
+    /** How many more replies must be TRYAGAIN to show that no send has run anything. */
+    private int unrefused;
     boolean wasSent;
     RuntimeException problem;
 
@@ -58,6 +60,7 @@ final class Batch {
         if (wasSent) words.addObjects("AGAIN", ageMs(), answered());
         if (waitedMs > 0) words.addObjects("WAITED", waitedMs);
         if (conversation.isWatching && (wasSent || conversation.hasLostWatch)) words.add("LOSTWATCH");
+        unrefused = wasSent ? Integer.MAX_VALUE : commands.size();
         wasSent = true;
         return words;
     }
@@ -65,6 +68,9 @@ final class Batch {
     void noteReply(int place, Object reply) {
         if (invitesRepeat(reply)) {
             problem = (JedisDataException) reply;
+            boolean isUntouched = begins(reply, "TRYAGAIN ") && --unrefused == 0;
+            // Only a first send publishes a leading message.
+            if (isUntouched && Conversation.nameOf(commands.get(0)).endsWith("PUBLISH")) wasSent = false;
             if (problem.getMessage().equals("UNKNOWN still waiting")) {
                 lastReplyNs = System.nanoTime();
                 waitedMs = ageMs();
