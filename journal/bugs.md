@@ -340,3 +340,6 @@ One line each: what went wrong, what found it, and its regression test.
 - An `FCALL` with too few keys, or a bad `#!lua` line, discarded its block. Found by an outside test of
   the clients. [O3145](bugs/O3145-malformed-call-discards-its-block.md),
   `crates/lab/tests/clients/functions.rs`
+- A package's pipeline of calls to a large library was never answered. Found by an outside test of the
+  clients. [H3146](bugs/H3146-large-library-closes-a-batchs-connection.md),
+  `crates/lab/tests/clients/repeats.rs`

@@ -1,5 +1,6 @@
 //! One Redis command, checked as far as Redis checks it before queueing it in a MULTI.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -170,6 +171,21 @@ impl Op {
             *spec = if spec.writes { Verb::Eval } else { Verb::EvalRo }.spec();
             argv[1] = source;
         }
+    }
+
+    /// Takes the copy of its script that is among `sources`, or else adds its own. Returns the bytes
+    /// that this has saved.
+    pub fn share_source(&mut self, sources: &mut HashSet<Bytes>) -> usize {
+        let (Some(source), Form::Call { argv, .. }) = (self.script_source().cloned(), &mut self.0)
+        else {
+            return 0;
+        };
+        let Some(shared) = sources.get(&source) else {
+            sources.insert(source);
+            return 0;
+        };
+        argv[1] = shared.clone();
+        source.len()
     }
 
     /// Obeys the flags in the first line of its script, if it has any, and leaves plain Lua.

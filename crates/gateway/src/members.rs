@@ -1,6 +1,6 @@
 //! The commands of a batch that run as one block, while they wait for its reply.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use bytes::Bytes;
 use onetrip_commands::Op;
@@ -21,6 +21,11 @@ pub struct Members {
 
 impl Members {
     pub fn held_bytes(&self) -> usize {
-        self.waiting.iter().map(|(_, op)| size_of::<(usize, Op)>() + op.memory_bytes()).sum()
+        let mut sources = HashSet::new();
+        let bytes = |(_, op): &(usize, Op)| {
+            let shared = op.script_source().filter(|source| !sources.insert(source.as_ptr()));
+            size_of::<(usize, Op)>() + op.memory_bytes() - shared.map_or(0, Bytes::len)
+        };
+        self.waiting.iter().map(bytes).sum()
     }
 }

@@ -14,7 +14,7 @@ use onetrip_commands::{Command, Once, Op, Reply, is_option, limits, parse_intege
 use onetrip_driver::{Sent, Uptime};
 
 use super::block::{Watches, lost_watch};
-use super::groups::{Group, Groups};
+use super::groups::{Group, Groups, long_source_bytes};
 use super::missing_code::Refusals;
 use super::publishing::Permission;
 use super::state::{Handled, Session};
@@ -25,6 +25,8 @@ use crate::settling::Place;
 
 /// Leaves room in a group's token for its place.
 const TOKEN_BYTES: usize = limits::TOKEN_BYTES / 2;
+/// Each request has its own copy of its scripts. Beyond this much, a round leaves them to a repeat.
+const ROUND_SOURCE_BYTES: usize = 16 << 20;
 /// Stands for a reply that the client has from an earlier send.
 pub(super) const SKIPPED: Reply = Reply::Status(Bytes::from_static(b"SKIPPED"));
 
@@ -257,16 +259,30 @@ impl Session {
         else {
             return;
         };
-        let (round, answered) = (batch.groups.take_round(), batch.answered);
+        let (mut round, answered) = (batch.groups.take_round(), batch.answered);
         let arrived_after = std::mem::replace(&mut self.arrived_after, batch.arrived_after);
         let first = round[0].places[0];
         let count = round.iter().map(|group| group.ops.len()).sum();
         let writes = round.iter().flat_map(|group| &group.ops).any(Op::writes);
         let mut by_place = Vec::from_iter((0..count).map(|_| None));
+        // Every repeat must get further.
+        round.sort_by_key(|group| group.places.iter().copied().find(|&place| place > answered));
+        let mut source_bytes = 0;
         for Group { ops, places } in round {
             if places.iter().all(|&place| place <= answered) {
                 continue;
             }
+            let own_bytes: usize = ops.iter().map(long_source_bytes).sum();
+            if own_bytes > 0 && source_bytes >= ROUND_SOURCE_BYTES {
+                for place in places {
+                    let later = Reply::error(
+                        "TRYAGAIN this batch has too many long scripts to run at once",
+                    );
+                    by_place[place - first] = Some((Err(later), Purpose::Answer));
+                }
+                continue;
+            }
+            source_bytes += own_bytes.min(limits::REQUEST_BYTES);
             let once = self.token_for(&ops, places[0]);
             // Only a block's token is blind to whether the script of an EVALSHA is known.
             if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || ops[0].is_script()) {

@@ -9,6 +9,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hasher};
 
+use bytes::Bytes;
 use onetrip_commands::{Key, Op};
 
 /// Leaves most of a request's limit on work to the commands themselves.
@@ -41,6 +42,8 @@ pub struct Groups {
     held_back: HashSet<u64>,
     /// The same for every read and script, since a WATCH may be meant to guard what they find.
     holds_back_reads: bool,
+    /// The round's long scripts, of which its ops share one copy.
+    sources: HashSet<Bytes>,
     commands: usize,
     bytes: usize,
     memory_bytes: usize,
@@ -84,7 +87,7 @@ impl Groups {
         self.holds_back_reads = true;
     }
 
-    pub fn add(&mut self, op: Op, sent_bytes: usize, place: usize) {
+    pub fn add(&mut self, mut op: Op, sent_bytes: usize, place: usize) {
         let owner = tags(&op).find_map(|tag| self.owners.get(&tag).copied()).unwrap_or_else(|| {
             self.round.push(Group::default());
             self.round.len() - 1
@@ -93,6 +96,9 @@ impl Groups {
         self.commands += 1;
         self.bytes += size(&op, sent_bytes);
         self.memory_bytes += op.memory_bytes() + size_of::<Group>() + 4 * size_of::<Op>();
+        if long_source_bytes(&op) > 0 {
+            self.memory_bytes -= op.share_source(&mut self.sources);
+        }
         self.round[owner].ops.push(op);
         self.round[owner].places.push(place);
     }
@@ -101,6 +107,7 @@ impl Groups {
     pub fn take_round(&mut self) -> Vec<Group> {
         self.sent.extend(self.owners.drain().map(|(tag, _)| tag));
         (self.commands, self.bytes, self.memory_bytes) = (0, 0, 0);
+        self.sources.clear();
         std::mem::take(&mut self.round)
     }
 
@@ -123,6 +130,11 @@ impl Groups {
         let tags = self.owners.len() + self.sent.len() + self.held_back.len();
         self.memory_bytes + tags * TAG_MEMORY_BYTES
     }
+}
+
+/// The size of its script, if that is more than a round counts for it.
+pub fn long_source_bytes(op: &Op) -> usize {
+    op.script_source().map(Bytes::len).filter(|&bytes| bytes > SCRIPT_BYTES).unwrap_or(0)
 }
 
 fn size(op: &Op, sent_bytes: usize) -> usize {

@@ -325,3 +325,21 @@ fn a_message_does_not_go_out_after_its_deadline() {
     wire.expect(&[("BLPOP jobs 3.2", ""), ("PUBLISH news late", "-TRYAGAIN")]);
     assert_eq!(heard(&mut subscriber, &mut wire), "");
 }
+
+#[test]
+fn a_batch_of_calls_to_a_large_library_gets_through() {
+    let (_cluster, mut wire) = single_node();
+    load(&mut wire, "", 250_000);
+    let calls = Vec::from_iter((0..600).map(|it| format!("FCALL pay 1 {}", it % 300)));
+    let mut replies = Vec::new();
+    for send in 0..100 {
+        let again = format!(" AGAIN 1 {}", replies.len()).repeat(send.min(1));
+        let all = wire.pipeline(&[vec![format!("BATCH t 600{again}")], calls.clone()].concat());
+        let new = all.into_iter().skip(1 + replies.len()).map(|it| it.text);
+        replies.extend(new.take_while(|text| text.starts_with(':')));
+        if replies.len() == calls.len() {
+            break;
+        }
+    }
+    assert_eq!(replies, [[":1"; 300], [":2"; 300]].concat());
+}
