@@ -343,3 +343,5 @@ One line each: what went wrong, what found it, and its regression test.
 - A package's pipeline of calls to a large library was never answered. Found by an outside test of the
   clients. [H3146](bugs/H3146-large-library-closes-a-batchs-connection.md),
   `crates/lab/tests/clients/repeats.rs`
+- A package's blocking pop was out of line for a moment every 10 s. Found by an outside test of the
+  clients. [W3147](bugs/W3147-packages-pop-leaves-its-line.md), `crates/lab/tests/clients/repeats.rs`

@@ -173,8 +173,8 @@ impl Op {
         }
     }
 
-    /// Takes the copy of its script that is among `sources`, or else adds its own. Returns the bytes
-    /// that this has saved.
+    /// Takes the copy of its script that is among `sources`, or else adds its own. Returns the
+    /// bytes that this has saved.
     pub fn share_source(&mut self, sources: &mut HashSet<Bytes>) -> usize {
         let (Some(source), Form::Call { argv, .. }) = (self.script_source().cloned(), &mut self.0)
         else {
