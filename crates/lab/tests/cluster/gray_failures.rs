@@ -110,6 +110,21 @@ fn one_signal_ends_a_node_whose_disk_hangs_in_the_end() {
     assert!(log_of_a_stop_on_a_hung_disk(1).contains("the disk hangs; stopping"));
 }
 
+#[test]
+fn one_signal_ends_a_node_that_starts_on_a_hung_disk() {
+    let mut cluster = TestCluster::on("single-node");
+    let name = &cluster.names()[0];
+    cluster.expect_to_end(&[name]);
+    cluster.apply(Fault::hang_disk([name]));
+    cluster.apply(Fault::kill([name]));
+    // This returns once the node listens, and its signal handlers are set before that.
+    cluster.apply(Fault::start([name]));
+    let pid = cluster.node(name).pid.unwrap();
+    // SAFETY: `kill` has no preconditions.
+    unsafe { libc::kill(pid as i32, libc::SIGTERM) };
+    eventually("the node has ended", || fs::read_link(format!("/proc/{pid}/exe")).err());
+}
+
 fn log_of_a_stop_on_a_hung_disk(signals: usize) -> String {
     let mut cluster = TestCluster::with(|options| {
         UpOptions { topology: Some("single-node".into()), ..options }.set("memory_mb", 128)

@@ -88,11 +88,13 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let mut told_to_stop =
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
     fail_stop::note_signals_to_stop()?;
-    shutdown::end_at_second_signal()?;
+    let (report_start, started) = tokio::sync::oneshot::channel();
+    shutdown::enforce_signals(started)?;
     let (server, gateway) = tokio::select! {
         started = start(config) => started?,
         () = told_to_stop() => return Ok(()),
     };
+    _ = report_start.send(());
     told_to_stop().await;
     tracing::info!("handing off before stopping; a second signal stops at once");
     let told_at = Instant::now();

@@ -10,6 +10,7 @@ use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::lease::HONOURED_US;
 use onetrip_protocol::settings::LocalReads;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 
 use super::fail_stop::exit_now;
 use crate::node::{Event, Server};
@@ -25,20 +26,29 @@ const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
 const CONSENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Nor may its last writes, once one has taken this long.
 const HUNG_AFTER: Duration = Duration::from_secs(20);
+/// A node that is still starting has nothing to hand off, and waits only this long for its disk.
+const STUCK_START_TIMEOUT: Duration = Duration::from_secs(8);
 /// For a thread that only waits. With a size of its own it starts whatever `RUST_MIN_STACK` says,
 /// by which a test makes the disk's first thread fail.
 pub const SMALL_STACK_BYTES: usize = 1 << 20;
 
+/// Ends the process at a second signal, or at the first if the node is stuck before it has
+/// `started`.
+///
 /// It has a thread of its own, since the main one waits for the disk as it opens and closes it.
-pub fn end_at_second_signal() -> std::io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+pub fn enforce_signals(started: oneshot::Receiver<()>) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut terminate, mut interrupt) = {
         let _inside = runtime.enter();
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
     let wait = async move {
-        for _ in 0..2 {
-            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        let mut next_signal =
+            async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+        next_signal().await;
+        tokio::select! {
+            () = next_signal() => {}
+            Err(_) = tokio::time::timeout(STUCK_START_TIMEOUT, started) => {}
         }
         exit_now(0)
     };
