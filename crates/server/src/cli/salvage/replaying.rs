@@ -14,6 +14,7 @@ use onetrip_commands::restore::GateState;
 use onetrip_commands::token::{self, PACK_CELLS, TokenId};
 use onetrip_commands::{Cells, Effects, Executor, Key, Outcome};
 use onetrip_protocol::codec;
+use onetrip_protocol::deadline::Deadline;
 use onetrip_protocol::entry::Op;
 use onetrip_protocol::ids::{RequestId, Term};
 use onetrip_protocol::message::{Request, RequestView};
@@ -35,10 +36,7 @@ pub fn replay<'a>(
     for (witness, saved) in witnesses.enumerate() {
         for (term, body) in records(saved)? {
             let request = RequestView::parse(body).context("a witness record cannot be read")?;
-            if term >= state.barrier_term
-                && state.is_new(request.id)
-                && !state.replayable.cuts_off(request.deadline)
-            {
+            if may_run(&state, term, request.id, request.deadline) {
                 let new = || (Request::from(&request), term, Holders::new());
                 let (_, latest, holders) = requests.entry(request.id).or_insert_with(new);
                 *latest = term.max(*latest);
@@ -87,6 +85,15 @@ pub fn replay<'a>(
     let keys = writes.flat_map(|request| &request.command.keys).filter_map(Key::user_name);
     findings.unreplayed_keys.extend(keys.map(Vec::from));
     Ok(())
+}
+
+/// Whether the log leaves room for a request that was recorded in that term. A later leader that
+/// has left it out of its backlog has gone on to serve its keys without it.
+fn may_run(state: &State, term: Term, id: RequestId, deadline: Deadline) -> bool {
+    term >= state.barrier_term
+        && (term >= state.term || state.replayable.may_be_in_backlog(id))
+        && state.is_new(id)
+        && !state.replayable.cuts_off(deadline)
 }
 
 /// A request, with the latest term in which it was recorded, and its holders.
@@ -176,4 +183,16 @@ impl Cells for Unpacked<'_> {
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.cells.scan(from, until, visit);
     }
+}
+
+#[test]
+fn a_write_that_a_later_leader_has_done_without_is_not_run() {
+    let session = onetrip_protocol::ids::SessionId { client: 1, born_ms: 1 };
+    let [kept, dropped] = [1, 2].map(|seq| RequestId { session, seq });
+    let mut state = State::default();
+    state.apply(1, 1, Op::Barrier);
+    state.apply(2, 2, Op::Backlog([kept].into_iter().collect()));
+    state.term = 2;
+    let runs = |(term, id)| may_run(&state, term, id, Deadline::None);
+    assert_eq!([(1, kept), (1, dropped), (2, dropped)].map(runs), [true, false, true]);
 }

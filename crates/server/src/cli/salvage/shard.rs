@@ -86,12 +86,13 @@ pub(super) fn salvage(
     })?;
     let committed = replicas.iter().map(|it| it.saved.hard_state.commit.max(it.state.index)).max();
     let (committed, mut rivals) = (committed.unwrap_or(0), Rivals::default());
+    let whose = || format!("while reading {}", best.survivor.node.name);
     while state.index < last {
         let mut changes = Vec::new();
-        for entry in disk.entries((shard, best.cells), state.index + 1, last)? {
+        for entry in disk.entries((shard, best.cells), state.index + 1, last).with_context(whose)? {
             let data = entry.data.slice_ref(entry::data_of(&entry));
             entry::ops(&data).for_each(|op| state.apply(entry.term, entry.index, op));
-            state.index = entry.index;
+            (state.term, state.index) = (entry.term, entry.index);
             if entry.index > committed {
                 let keys = entry::effects(&data).filter_map(|(cell, _)| key_of_cell(cell));
                 rivals.note_uncommitted(entry.term, keys);
@@ -109,7 +110,7 @@ pub(super) fn salvage(
         ..Findings::default()
     };
     replaying::replay(replicas.iter().map(|it| &it.saved), state, &cells, rivals, &mut findings)?;
-    cells.write(store).with_context(|| format!("while reading {}", best.survivor.node.name))?;
+    cells.write(store).with_context(whose)?;
     Ok(Some(findings))
 }
 
