@@ -107,6 +107,14 @@ class Moving(unittest.TestCase):
             subprocess.run(command, stdin=deleted, check=True, capture_output=True)
         self.assertEqual(self.old.get("item:sold"), b"sword")
 
+    def test_a_pattern_deletes_the_keys_that_redis_lists_for_it(self):
+        names = {b"apple", b"pear", b"^up", b"!bang", b"a*", b"a]", b"a\\b", b"b\nc"}
+        for pattern in ("[^a]*", "[!a]*", r"a\*", r"?[\]x]", "[p-b]*"):
+            self.old.mset(dict.fromkeys(names, 1))
+            listed = set(self.old.keys(pattern))
+            self.compare("--back", "--repair", "--delete", pattern)
+            self.assertEqual(names - set(self.old.keys()), listed, pattern)
+
     def test_a_repair_goes_on_if_a_key_expires_while_it_is_read(self):
         self.old.mset({"session": "x", "wallet": 70})
         self.new.mset({"session": "x", "wallet": 100})

@@ -10,9 +10,10 @@ It exits with 1 if it listed anything, and with 2 if it could not finish. It nee
 
 import argparse
 import os
+import re
 import sys
 from collections.abc import Iterator
-from fnmatch import fnmatchcase
+from functools import cache
 
 import redis
 from stores import Command, Entry, Store
@@ -27,8 +28,25 @@ LIBRARIES_LIMIT = 512 << 10
 DELETED_FILE = "deleted-from-redis.resp"
 
 
+def expression_of(part: re.Match[bytes]) -> bytes:
+    """The regular expression for one part of a pattern: a class, an escaped byte, or any other byte."""
+    negation, members, escaped = part.groups()
+    if members is None:
+        return {b"*": b".*", b"?": b"."}.get(part[0]) or re.escape(escaped or part[0])
+    spans = [sorted(b"".join(ends)) for ends in re.findall(rb"\\(.)|(.)-(.)|(.)", members, re.DOTALL)]
+    taken = bytes(byte for byte in range(256) if any(ends[0] <= byte <= ends[-1] for ends in spans) != bool(negation))
+    return b"[%s]" % re.escape(taken) if taken else b"(?!)"
+
+
+@cache
+def compiled(pattern: bytes) -> re.Pattern[bytes]:
+    """Reads a pattern as SCAN does. Python's own patterns have no backslash, and take [^a] to match a."""
+    parts = rb"\[(\^?)((?:\\.|[^]])*)]?|\\(.)|."
+    return re.compile(re.sub(parts, expression_of, pattern, flags=re.DOTALL), re.DOTALL)
+
+
 def matches(name: bytes, patterns: list[bytes]) -> bool:
-    return any(fnmatchcase(name, pattern) for pattern in patterns)
+    return any(compiled(pattern).fullmatch(name) for pattern in patterns)
 
 
 def batches(store: Store, left_out: list[bytes]) -> Iterator[list[bytes]]:
