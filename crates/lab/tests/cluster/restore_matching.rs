@@ -19,6 +19,11 @@ fn tool(cluster: &TestCluster, args: &[&str]) -> Result<String, String> {
     outcome(&mut cluster.tool(&cluster.names(), args))
 }
 
+fn restore_through(cluster: &TestCluster, at: &str, pattern: &str) -> String {
+    let mut restore = std::process::Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+    outcome(restore.current_dir(cluster.dir()).args(MATCH).args([pattern, "--at", at])).unwrap()
+}
+
 fn start_restore(cluster: &TestCluster, pattern: &str) -> Running {
     Running::of(cluster.tool(&cluster.names(), &[&MATCH[..], &[pattern]].concat()))
 }
@@ -94,13 +99,28 @@ fn a_copy_that_is_made_while_the_block_is_on_its_way_does_not_outlive_its_source
             }
             false
         });
-        let mut restore =
-            std::process::Command::new(onetrip_lab::process::binary("onetrip").unwrap());
-        restore.current_dir(cluster.dir()).args(MATCH).args(["*{bob}*", "--at", &at]);
-        let done = outcome(&mut restore).unwrap();
+        let done = restore_through(&cluster, &at, "*{bob}*");
         assert!(done.contains("deleted 1 that"), "{done}");
         assert_eq!(run(&cluster, &["GET {bob}:bag", "DBSIZE"]), [r#""stick""#, "1"]);
     }
+}
+
+#[test]
+fn a_block_whose_reply_was_lost_does_not_put_its_player_back_again() {
+    let cluster = TestCluster::on("single-node");
+    run(&cluster, &["SET {ada}:bag sword"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    run(&cluster, &["DEL {ada}:bag"]);
+    let player = Mutex::new((Some(cluster.client("local-1")), false));
+    let at = relay(cluster.node("local-1").resp, move |request| {
+        let (player, has_run) = &mut *player.lock().unwrap();
+        if let Some(mut player) = player.take_if(|_| *has_run) {
+            assert!(player.call(&["RENAME", "{ada}:bag", "{ada}:sold"]).unwrap().is_ok());
+        }
+        request.contains("EXEC") && !std::mem::replace(has_run, true)
+    });
+    restore_through(&cluster, &at, "{ada}*");
+    assert_eq!(run(&cluster, &["MGET {ada}:bag {ada}:sold"]), [r#"[(nil), "sword"]"#]);
 }
 
 #[test]
