@@ -11,7 +11,7 @@ suspected, and where the checks of the fixes fall short.
   that begin together would then be refused in part.
 - An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that
   counts as sleep, and so only ends deadlines and leases early.
-- A lost reply may make `--match` restore a tag twice. Of two at once, one fails after two minutes.
+- Of two runs of `--match` at once, one fails after two minutes.
   `status` does not show a closed tag. `backup --to FILE` replaces a file that takes that name
   meanwhile.
 - A block's messages are all matched against the patterns in one turn, which costly patterns could
@@ -19,12 +19,12 @@ suspected, and where the checks of the fixes fall short.
 - A node whose subscribers take over a minute for a megabyte of another's messages may have that line
   closed as stalled, and lose the rest. Two tries through the lab's proxies lost nothing.
 - With a timeout over 15 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
-- `compare.py` reads `[^a]` otherwise than Redis does. A write that a package gave up can land over
+- A write that a package gave up can land over
   the same client's next one.
 - A record of pops lacked five jobs, whose callers without `ONCE` had hung up while all nodes were
   killed again and again. Their nodes may have died before the put-back, but nobody traced that.
-- Salvage ignores the backlog of an unfinished recovery, fails at one damaged entry though another
-  folder has it, and does not check for a shard that the store has lost.
+- Salvage fails at one damaged entry, though another folder has it. It names the node, so that the
+  operator can leave that folder out.
 - Beside a closed tag, `backup --follow` tries again at once, and pauses the leaders each time.
   Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
 - The Rust client's `PUBLISH` may overtake its pipeline's writes, and a job's refusal for want of room
@@ -38,7 +38,6 @@ suspected, and where the checks of the fixes fall short.
 - In [one upgrade from 0.4.0](loosened-tests.md), 73 scripts were refused since they could not be read.
 - Seed 33900058 with `--harsh` fails `Progress` at 59448381. Beside a dead node and two cut links, a
   voter that reaches no majority is elected and resigns, so the shard serves only after 5.2 s.
-- Each unknown `ONCE token EVALSHA` in a batch's first send takes a round trip, so a hundred time out.
 - A leaving subscriber can miss counted messages from a node of 0.4.0.
 
 ## What 0.4.0 did, and this release does not
