@@ -347,3 +347,6 @@ One line each: what went wrong, what found it, and its regression test.
   clients. [W3147](bugs/W3147-packages-pop-leaves-its-line.md), `crates/lab/tests/clients/repeats.rs`
 - A node that started on a hung disk ignored SIGTERM. Found by an outside test of overlapping faults.
   [H3100](bugs/H3100-start-on-a-hung-disk-ignores-a-signal.md)
+- With leaders in several regions, reads and trades timed out on keys that were traded all the time.
+  Found by an outside test. [H300](bugs/H300-reads-across-shards-time-out-with-no-fault.md),
+  `reads_of_all_the_keys_keep_up_beside_trades_at_ten_gateways`

@@ -100,12 +100,12 @@ A write may wait up to a second for pins, and then for a lock. In the last row i
 A first version had a write look for pins each time that it was woken. It was then passed between
 pins and locks until it timed out, so it now looks only on arrival.
 
-## What is still open
+## What the second fix left open
 
 Pins keep no trade out, since its other shards would give up on it. So where the same keys are
 traded all the time, reads still lock, and take turns with the trades. That is no better than
 before, and in one load worse: 78 of 951 timed out where 37 had, with 10 gateways and 11 trades a
-second. `reads_keep_up_beside_steady_trades` is expected to fail.
+second. `reads_keep_up_beside_steady_trades` was expected to fail.
 
 Never locking is better at up to 4 trades a second, but starves four reads in five at 11. More
 rounds before the locks helped at the first rate and hurt at the second.
@@ -162,27 +162,40 @@ Twelve trades a second are about all that these keys can take: 4% fail even if n
 them back. Holding decisions back too left no read failing there, but three trades in four. Firm pins from
 2 s, with no exception for old reads in the writers' second, failed 8% of the trades at five a second.
 
-## A fourth attempt, which is not in the code
+## The fourth fix
 
-An outside test has 40 clients at ten nodes trade among eight keys, and ten read them all. Pins hold the
-trades up, and reads lock only after 6 s, which leaves no time for a turn. But one turn serves all that wait
-at a gateway, so we tried to have everybody take turns, and to keep those short:
+An outside test had 40 clients at ten nodes trade among eight keys, and ten read them all. Reads and trades
+fought: pins held the trades up, and reads locked only after 6 s, which left no time for a turn. But a turn
+serves all that wait at one gateway, so the time is bounded if everybody takes turns and turns are short.
+They took about a second. [Five rules](../../docs/protocol/transactions.md#turns) bring that to 0.45 s.
 
-- A crowd is decided in the lowest shard that has one of its contended keys, so that gateways agree.
-- While one of an early decision's locks is queued, no younger lock takes the deciding shard's keys.
-- The first step in a lock's queue waits half as long again.
-- Nothing runs beneath the lock of an attempt that is over a second old.
-- If four writers wait for a key, and one is that old, a read is told to lock at once.
+These are 40 s of simulated load, over two seeds before and four after.
 
-| 40 simulated seconds, two to four seeds | Reads that failed, without and with | Trades that failed | Median trade, s |
+| Load | Reads that failed, before and after | Trades that failed | Median trade, s |
 |---|---|---|---|
-| The outside test's load | 22%, 0 | 19%, 0 | 5.5, 4.3 |
+| The outside test's | 22%, 0 | 19%, 0 | 5.5, 4.3 |
 | Fifteen gateways, 12 trades a second | 2.4%, 0 | 60%, 0 | 6.5, 4.0 |
 | Fifteen gateways, 4 trades a second | 0, 0 | 0, 0 | 0.5, 1.4 |
+
+In the second row the slowest read took 9.5 s, and nearby thresholds failed about one request in a thousand.
+We left each rule out of drafts that failed 3% of that row's trades or fewer. Then 6% failed without
+the common deciding shard, 7% without the reservation, 8% without the longer wait, 32% with writes beneath
+old locks, and 53% if reads kept to their pins. Those figures are from one to four seeds.
+
+These did not help: keeping the place of a step that had timed out, longer waits for all steps, and having a
+read lock because a trade waits at its own gateway. Gathering from fewer jobs made no clear difference.
+
+The tests are `reads_of_all_the_keys_keep_up_beside_trades_at_ten_gateways`,
+`reads_keep_up_beside_steady_trades`, and the unit tests of the lock queue.
+
+The cost is in the last row: a burst can start the turns, and they go on until the trades pause. A plain write
+waits one commit more for an old attempt's lock. There is a new step, `GiveWay`, under version 0.5.
+
+## What is still open
 
 On real processes, at a load average of about 100 on 32 cores, the outside test passed only two runs of four. A
 turn took 0.5 to 1 s there, against 0.45 s in the simulator. We did not find out how much of that was the machine's.
 
-These did not help: keeping the place of a step that had timed out, longer waits for all steps, and having a
-read lock because a trade waits at its own gateway. With any such rules the wait grows with the number of
-gateways. To end that, they would have to hand their transactions to one of them.
+The wait grows with the number of gateways that want the keys, so
+`fifteen_gateways_keep_up_within_five_seconds` is expected to fail. Gateways would have to hand their
+transactions to one of them, which needs a new protocol for running each at most once.

@@ -12,6 +12,13 @@ const BEGIN_US: u64 = 15_000_000;
 const END_US: u64 = BEGIN_US + 40_000_000;
 const STEP_US: u64 = 5_000;
 
+fn among_distant_leaders(gateways: usize) -> Setup {
+    let mut setup = Setup { shards: SHARDS, ..Setup::calm(5) };
+    setup.gateways = Regions::all(5).iter().collect::<Vec<_>>().repeat(gateways / 5);
+    setup.replica.leader_regions = Regions::all(5);
+    setup
+}
+
 /// Each shard has one key, and each region leads some shards. A read asks for two or three keys.
 /// An answer cuts a step short, so the true rates are up to a quarter higher.
 fn assert_none_times_out(gateways: usize, reads_per_s: f64, writes_per_s: f64) {
@@ -28,9 +35,7 @@ fn assert_none_times_out_beside(
     excused_us: u64,
 ) {
     let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
-    let mut setup = Setup { shards: SHARDS, ..Setup::calm(5) };
-    setup.gateways = Regions::all(5).iter().collect::<Vec<_>>().repeat(gateways / 5);
-    setup.replica.leader_regions = Regions::all(5);
+    let setup = among_distant_leaders(gateways);
     let mut world = World::new(&setup, dice.fork(), &mut executor, false);
     let key_in = |shard| {
         let mut names = (0..).map(|number| format!("k{number}"));
@@ -103,9 +108,50 @@ fn reads_keep_up_beside_a_few_trades_a_second() {
     assert_none_times_out_beside(15, 40.0, 60.0, |_| 3.0, 0);
 }
 
-/// Known issue H300. So many trades have the keys all the time by themselves.
+/// So many trades have the keys all the time by themselves, so the reads must share their turns.
 #[test]
-#[should_panic(expected = "in time")]
 fn reads_keep_up_beside_steady_trades() {
     assert_none_times_out_beside(15, 40.0, 60.0, |_| 10.0, 0);
+}
+
+/// At each gateway, four clients trade among eight keys and one reads them all, without a pause.
+fn assert_turns_keep_up(setup: Setup) {
+    let (mut executor, mut dice) = (Executor::default(), Dice::new(0));
+    let mut world = World::new(&setup, dice.fork(), &mut executor, false);
+    let keys = Vec::from_iter((0..8).map(|number| format!("player-{number}")));
+    let gateways = setup.gateways.len();
+    world.run_until(BEGIN_US);
+    let mut idle = Vec::from_iter(0..5 * gateways);
+    while world.env.now_us < END_US {
+        for client in idle.drain(..) {
+            let from = dice.below(8);
+            let words = match client < gateways {
+                true => ["MGET"].into_iter().chain(keys.iter().map(String::as_str)).collect(),
+                false => vec!["MSET", &keys[from], "1", &keys[(from + 1 + dice.below(7)) % 8], "1"],
+            };
+            let command = Command::parse(&words, Moment::default()).unwrap();
+            world.submit(client % gateways, client as u64, command, client);
+        }
+        world.run_until(world.env.now_us + STEP_US);
+        world.env.coverage = Default::default();
+        for notice in std::mem::take(&mut world.env.notices) {
+            let Notice::Answered(client, result) = notice else { continue };
+            assert!(result.is_ok(), "client {client} got {result:?}");
+            idle.push(client);
+        }
+    }
+}
+
+#[test]
+fn reads_of_all_the_keys_keep_up_beside_trades_at_ten_gateways() {
+    assert_turns_keep_up(among_distant_leaders(10));
+}
+
+/// Known issue H300. One turn of each gateway takes longer than this timeout.
+#[test]
+#[should_panic(expected = "in time")]
+fn fifteen_gateways_keep_up_within_five_seconds() {
+    let mut setup = among_distant_leaders(15);
+    setup.client.give_up_after_us = 5_000_000;
+    assert_turns_keep_up(setup);
 }

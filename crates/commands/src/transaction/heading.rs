@@ -21,6 +21,7 @@ mod tag {
     pub const UNASSISTED: u8 = 10;
     pub const STAGE: u8 = 11;
     pub const VERIFY: u8 = 12;
+    pub const GIVE_WAY: u8 = 13;
 }
 
 /// The beginning of a lock or of a decision.
@@ -109,7 +110,8 @@ impl Step {
 
     /// Whether the command is a step that can have no effects.
     pub(crate) fn only_reads(command: &Command) -> bool {
-        matches!(body(command), Some([tag::SCAN_LEDGER | tag::READ..=tag::UNASSISTED, ..]))
+        use tag::{GIVE_WAY, READ, SCAN_LEDGER, UNASSISTED};
+        matches!(body(command), Some([SCAN_LEDGER | READ..=UNASSISTED | GIVE_WAY, ..]))
     }
 
     /// Whether the command is a lock, a decision or a release of an attempt that
@@ -191,6 +193,7 @@ mod tests {
             (Step::DecideEarly { id, after: vec![], requests: vec![] }, tag::DECIDE_EARLY),
             (Step::Read { requests: vec![], wanted, busiest: 0 }, tag::READ),
             (Step::Unassisted, tag::UNASSISTED),
+            (Step::GiveWay, tag::GIVE_WAY),
         ];
         for (step, tag) in steps {
             let command = step.on(vec![], 5);

@@ -210,6 +210,8 @@ pub enum Step {
     /// Says whether that lock is in the log. Its one key is the receipt's. It is no read, so that
     /// it is logged.
     Verify(Receipt),
+    /// Answers [`StepReply::GaveWay`]. It needs version 0.5.
+    GiveWay,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -234,7 +236,8 @@ pub enum StepReply {
     Unassisted,
     /// An early decision did not get its locks, or gave them up to end a deadlock. Or else a lock
     /// or a decision met a write that a new leader has yet to replay, or a lock met a flush, or
-    /// a locked value expired before the decision, or the ledger is full. Nothing was changed.
+    /// a locked value expired before the decision, or the ledger is full. Or a read without
+    /// locks found that its keys are taken in turns. Nothing was changed.
     GaveWay,
     Seen(Seen),
     /// As in a [`Commit`], but `missing` is what any of the remaining requests lacked.
@@ -406,6 +409,7 @@ pub(crate) fn execute<'a>(
             let first = hash(&run.date.now_ms.to_le_bytes()) as u8;
             Ok(StepReply::Unfinished(ledger::list(first, cells)))
         }
+        Step::GiveWay => Ok(StepReply::GaveWay),
         Step::DecideEarly { .. } | Step::Read { .. } | Step::Unassisted => {
             Ok(StepReply::Unassisted)
         }

@@ -7,9 +7,11 @@
 
 use std::collections::BTreeSet;
 
+use onetrip_commands::Key;
+
 use super::Coordinator;
 use super::queue::JobId;
-use super::schedule::BATCH_JOBS;
+use super::schedule::{BATCH_JOBS, CROWD_KEYS};
 use crate::ids::Now;
 
 /// A job that has waited this long has missed a turn.
@@ -31,6 +33,25 @@ impl<T> Coordinator<T> {
         let (crowd, is_ready) = self.crowd_of(now, id);
         let since_us = *self.queue[id].held_since_us.get_or_insert(now.mono_us);
         (is_ready || now.mono_us >= since_us + LONGEST_HOLD_US).then_some(crowd)
+    }
+
+    /// The contended key whose shard should decide for job `first` and its crowd, unless that job
+    /// has a better reason for a home. All clients choose the lowest shard, so that none locks the
+    /// keys on which another is about to decide.
+    pub(super) fn home_of_crowd(&self, first: JobId, crowd: &BTreeSet<JobId>) -> Option<Key> {
+        let job = &self.queue[first];
+        if crowd.is_empty()
+            || job.is_misfit
+            || job.command.keys.len() > CROWD_KEYS
+            || self.hot_keys.is_hot(self.hot_keys.hottest(&job.command.keys))
+        {
+            return None;
+        }
+        let keys = crowd.iter().chain([&first]).flat_map(|&id| &self.queue[id].command.keys);
+        // A shard that has yet to answer may be silent, and would then keep all of them waiting.
+        let answers = |key: &Key| !self.unanswered_since_us.contains_key(&key.shard(self.shards));
+        let shared = keys.filter(|key| self.hot_keys.is_often_contended(key) && answers(key));
+        shared.min_by_key(|key| key.shard(self.shards)).cloned()
     }
 
     fn is_old(&self, now: Now, id: JobId) -> bool {
@@ -73,7 +94,7 @@ impl<T> Coordinator<T> {
 
 #[cfg(test)]
 mod tests {
-    use onetrip_commands::{Command, Key, Moment};
+    use onetrip_commands::{Command, Moment};
 
     use super::*;
 

@@ -72,6 +72,11 @@ impl HotKeys {
         self.uses(key).contention > 0
     }
 
+    /// Whether the key is contended, and not just by being in one attempt with such keys.
+    pub fn is_often_contended(&self, key: &Key) -> bool {
+        self.is_contended(key) && self.uses(key).long_uses > 1 && !key.is_token()
+    }
+
     /// Whether attempts take turns at the key. A hot key is everybody's home, so nobody locks it or
     /// waits for it.
     pub fn is_fought_over(&self, key: &Key) -> bool {

@@ -27,7 +27,7 @@ use crate::version::Version;
 
 pub const BATCH_JOBS: usize = onetrip_commands::transaction::STEP_BATCH;
 pub const BATCH_BYTES: usize = 1 << 20;
-const CROWD_KEYS: usize = REQUEST_KEYS / 4;
+pub const CROWD_KEYS: usize = REQUEST_KEYS / 4;
 /// A job waits a good part of a second for a key that is fought over, and a second attempt would
 /// wait as long again. So a new job on such a key is left for the next tick unless it is this old,
 /// by which time whatever was pipelined with it can join the same attempt.
@@ -133,6 +133,12 @@ impl<T> Coordinator<T> {
             return;
         }
         let Some(crowd) = self.crowd_to_take(cx.now, id) else { return };
+        let common = self.home_of_crowd(id, &crowd).filter(|_| !is_home_certain);
+        let (hottest, batch) = common
+            .as_ref()
+            .map(|key| (key, Batch { home: key.shard(self.shards), ..batch }))
+            .filter(|&(_, batch)| self.may_join(cx, id, batch))
+            .unwrap_or((hottest, batch));
         let job = &self.queue[id];
         self.next_serial += 1;
         let born_ms = job.born.wall_ms.max(self.earliest_birth_ms);

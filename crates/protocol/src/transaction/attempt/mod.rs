@@ -121,7 +121,8 @@ impl Attempt {
             jobs: Vec::new(),
             stream: 0,
             wanted,
-            parts: BTreeMap::new(),
+            // The job that has the home's key may be left out of a crowd.
+            parts: BTreeMap::from([(home, Part::default())]),
             phase: Phase::Locking,
             doubts_home: !is_home_hot,
             began_us: now.mono_us,

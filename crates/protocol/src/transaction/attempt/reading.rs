@@ -232,8 +232,9 @@ impl<T> Coordinator<T> {
                 }
                 self.requeue(cx, rest);
             }
-            Ok(_) => {
+            Ok((reply, _)) => {
                 match jobs[..] {
+                    [job] if reply == StepReply::GaveWay => self.queue[job].failed_reads = TRIES,
                     [job] => {
                         let job = &mut self.queue[job];
                         let is_patient = cx.now.mono_us >= began_us + DISTANT_TRY_US

@@ -268,6 +268,11 @@ impl Parked {
         }
     }
 
+    /// Ends the waits for locks whose time is up, and the reservations of steps that have left.
+    pub fn tick_lock_queue(&mut self, now: Now) {
+        self.lock_queue.tick(now, |request| self.waiting.contains_key(&Blocker::Shards(request)));
+    }
+
     /// Whether any work waits for `blocker`.
     pub fn waits_for(&self, blocker: &Blocker) -> bool {
         self.waiting.contains_key(blocker)

@@ -52,11 +52,24 @@ struct Provisional {
 }
 
 impl Grants {
-    /// Notes that the step `lock` has locked all its keys in entry `index`.
-    pub fn add(&mut self, index: Index, id: AttemptId, lock: &Command, carried: Vec<Carried>) {
+    /// Notes that the step `lock` has locked all its keys in entry `index`. If it `is_firm`,
+    /// nothing runs beneath it.
+    pub fn add(
+        &mut self,
+        index: Index,
+        id: AttemptId,
+        lock: &Command,
+        carried: Vec<Carried>,
+        is_firm: bool,
+    ) {
         assert!(self.waiting.back().is_none_or(|last| last.index <= index), "they commit in order");
         for key in lock.keys.iter().filter(|key| key.user_name().is_some()) {
-            self.by_key.insert(key.clone(), Provisional { holder: id.clone(), written_at: None });
+            if is_firm {
+                self.by_key.remove(key);
+            } else {
+                self.by_key
+                    .insert(key.clone(), Provisional { holder: id.clone(), written_at: None });
+            }
         }
         self.waiting.push_back(Grant { id, index, lock: lock.clone(), carried });
     }

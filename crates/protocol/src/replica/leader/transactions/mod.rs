@@ -9,6 +9,7 @@
 //! - a lock holds up plain commands only from when its values have been passed on ([`grants`]);
 //! - among idle keys they do not even wait for the locks to commit ([`staging`]);
 //! - such steps queue for a lock here, instead of being sent back to try again ([`steps`]);
+//! - an attempt that has waited long is not overtaken ([`turns`]);
 //! - a request that only reads takes no lock at all ([`readings`]).
 //!
 //! None of this is saved, and any [`ShardMessage`] may be lost, repeated or late. When it comes to
@@ -24,8 +25,9 @@ mod staging;
 mod steps;
 #[cfg(test)]
 mod tests;
+mod turns;
 
-use onetrip_commands::transaction::{AttemptId, Step};
+use onetrip_commands::transaction::{AttemptId, Step, StepReply};
 use onetrip_commands::{Command, Key};
 
 use self::decisions::{Decisions, EarlyDecision};
@@ -41,6 +43,7 @@ use crate::ids::{Index, LeaderEpoch, Now};
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
 use crate::shard_message::{Serial, ShardBody, ShardMessage};
+use crate::version::Version;
 
 /// One leader's part in the transactions that are under way.
 pub struct Transactions {
@@ -77,7 +80,7 @@ impl Transactions {
         &mut self,
         core: &Core,
         cx: &mut Context,
-        shard: &Shard,
+        shard: &mut Shard,
         flusher: &Flusher,
         work: &mut Work,
     ) -> Prepared {
@@ -199,6 +202,18 @@ impl Transactions {
             }
             RemoteStep::Peek { from, round, is_last, pins, .. } => {
                 let peek = self.mailbox.next_serial();
+                // Pins would only make the turns longer, and the read can share its client's next.
+                if core.settings.version.has(Version::V0_5)
+                    && turns::is_crowd(shard.parked.lock_queue().waiting_for(&command.keys), cx.now)
+                {
+                    let reply = StepReply::GaveWay.encode();
+                    return self.mailbox.send(
+                        core,
+                        cx,
+                        from,
+                        ShardBody::Peeked { round, peek, reply },
+                    );
+                }
                 let after = shard.peek_waits_for(core, cx.now, &command.keys, is_last);
                 let peeked = ShardBody::Peeked { round, peek, reply };
                 self.mailbox.send_after(core, cx, after, from, peeked);
@@ -254,7 +269,7 @@ impl Transactions {
 
     /// Ends the waits that have lasted too long. Returns the work that answers the late reads.
     pub fn tick(&mut self, now: Now, parked: &mut Parked) -> Vec<Work> {
-        parked.lock_queue().tick(now);
+        parked.tick_lock_queue(now);
         self.decisions.tick(now, parked);
         self.readings.give_up_late(now)
     }

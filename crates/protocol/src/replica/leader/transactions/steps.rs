@@ -13,7 +13,7 @@ use onetrip_commands::transaction::{AttemptId, Change, Heading, Step, StepReply}
 
 use super::decisions::LOCK_TIMEOUTS;
 use super::staging::{self, MAX_STAGED_BYTES};
-use super::{Transactions, shard_count};
+use super::{Transactions, shard_count, turns};
 use crate::ids::Index;
 use crate::replica::leader::parked::{Address, Blocker, Parked, Rank, Write};
 use crate::replica::leader::shard::{Output, Shard};
@@ -153,7 +153,7 @@ impl Transactions {
             );
         }
         let rank = Rank { takes_locks: heading.takes_locks, age: id.age() };
-        let until_us = cx.now.mono_us + LOCK_TIMEOUTS * core.settings.election_timeout_us;
+        let wait_us = LOCK_TIMEOUTS * core.settings.election_timeout_us;
         let waits = heading.is_early
             && !(behind_older && self.decisions.is_wanted(id))
             && parked.has_room_to_spare(&core.settings, write.class)
@@ -162,7 +162,7 @@ impl Transactions {
                 write.request.id,
                 &write.command().keys,
                 cx.now,
-                until_us,
+                wait_us,
             );
         if waits && heading.takes_locks {
             let body = ShardBody::Lock { id: id.clone(), news: LockNews::Queued { behind_older } };
@@ -197,7 +197,11 @@ impl Transactions {
         parked.lock_queue().remove(&rank);
         let FollowUp { id, logged } = follow_up;
         match logged {
-            Logged::Lock(LockNews::Granted(carried)) => grants.add(index, id, step, carried),
+            Logged::Lock(LockNews::Granted(carried)) => {
+                // A write beneath the lock would make its turn longer by a commit.
+                let is_firm = turns::has_missed_a_turn(&id, cx.now);
+                grants.add(index, id, step, carried, is_firm)
+            }
             Logged::Lock(news) => {
                 let home = Address::home_of(&id, shard_count(cx).expect("it has been reviewed"));
                 if let LockNews::Offered(_, receipt) = &news {

@@ -33,8 +33,9 @@ use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
 use crate::shard_message::{LockNews, ShardBody};
 
-/// For how many election timeouts a step waits for a lock. With the commits on either side, that
-/// must be less than a lock resolver gives an attempt.
+/// For how many election timeouts a step waits for a lock, and one more if it is then first in
+/// line. With the commits on either side, that must be less than a lock resolver gives an
+/// attempt.
 pub const LOCK_TIMEOUTS: u64 = 2;
 /// A decision is kept for this long after its time is up, since one that has its values may still
 /// have long to wait: for a lock, the disk or the rate limiter.
@@ -110,7 +111,7 @@ impl Decisions {
         &mut self,
         core: &Core,
         cx: &Context,
-        shard: &Shard,
+        shard: &mut Shard,
         Write { request, class, .. }: &Write,
         EarlyDecision { id, after, requests, may_stage }: EarlyDecision,
     ) -> Result<Option<Command>, Blocker> {
@@ -138,6 +139,10 @@ impl Decisions {
         if awaits_commits || !parts.keys().eq(decision.granted.keys()) {
             let may_wait = shard.parked.has_room_to_spare(&core.settings, *class)
                 && cx.now.mono_us < decision.until_us;
+            // Otherwise the next in line locks our keys while we get the others.
+            if may_wait && !decision.queued.is_empty() {
+                shard.parked.lock_queue().reserve(&id, request.id, &keys, decision.until_us);
+            }
             return if may_wait { Err(Blocker::Shards(request.id)) } else { Ok(None) };
         }
         keys.extend_from_slice(&request.command.keys);
@@ -185,7 +190,8 @@ impl Decisions {
             }
             LockNews::Queued { .. } => {
                 if decision.queued.insert(from.shard) {
-                    let timeout_us = (LOCK_TIMEOUTS + 1) * core.settings.election_timeout_us;
+                    // One more for being first in line, and one for the commit.
+                    let timeout_us = (LOCK_TIMEOUTS + 2) * core.settings.election_timeout_us;
                     decision.until_us = cx.now.mono_us + timeout_us;
                 }
             }

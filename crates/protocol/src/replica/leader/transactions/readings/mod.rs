@@ -74,8 +74,10 @@ impl Readings {
         let shards = shard_count(cx)?;
         self.by_round.get(&round).filter(|reading| reading.awaits_peek_at(from))?;
         let mut reading = self.take(round).expect("it is under way");
-        let Some(StepReply::Seen(seen)) = StepReply::decode(reply) else {
-            return Some(reading.give_up());
+        let seen = match StepReply::decode(reply) {
+            Some(StepReply::Seen(seen)) => seen,
+            Some(StepReply::GaveWay) => return Some(reading.give_way()),
+            _ => return Some(reading.give_up()),
         };
         match reading.note_seen(round, shards, from, peek, seen) {
             Next::GiveUp => Some(reading.give_up()),

@@ -225,6 +225,11 @@ impl Reading {
         answer(self.read, self.class, Step::Unassisted)
     }
 
+    /// The work that tells the client to take locks at once.
+    pub fn give_way(self) -> Work {
+        answer(self.read, self.class, Step::GiveWay)
+    }
+
     /// The read as its client sent it.
     pub fn into_read(self) -> Work {
         Work::read(self.read, self.class)
