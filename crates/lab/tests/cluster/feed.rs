@@ -460,7 +460,13 @@ fn a_following_cursor_passes_a_batch_only_once_its_command_has_succeeded() {
     let set = |value| {
         assert!(cluster.insist(&nodes[0], &["ONCE", value, "SET", "gold", value]).is_ok());
     };
+    let first = fs::read_to_string(&dying.cursor).unwrap();
     set("used");
+    // A write is acknowledged before it is committed, so no page may have it yet.
+    eventually("the feed has the first", || {
+        let page = cluster.insist(&nodes[0], &["FEED", "READ", &first]);
+        page.to_string().contains("used").then_some(())
+    });
     eventually("the cursor has passed the first", || {
         let saved = fs::read_to_string(&dying.cursor).unwrap();
         let page = cluster.insist(&nodes[0], &["FEED", "READ", &saved]);
