@@ -5,8 +5,6 @@ suspected, and where the checks of the fixes fall short.
 
 ## Leads that nobody has shown
 
-- Seed 324 of `--assorted --lists --jobs` fails the assertion "the key is as its job left it" in a `COPY`.
-  It has one shard, and fails without the fourth fix of H300 too.
 - A read-only user's 64 deep pipelines can take all of a node's places for bulk loads. A writer's loads
   that begin together would then be refused in part.
 - An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that

@@ -143,3 +143,8 @@ fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
     let noticed = world.env.notices.first();
     assert!(matches!(noticed, Some(Notice::Broken(it)) if it.promise == Promise::OldFormsOnly));
 }
+
+#[test]
+fn a_job_ends_without_a_panic_though_its_header_has_left_the_cache() {
+    run_all(324..325, Options { assorted: true, lists: true, jobs: true, ..Options::default() });
+}

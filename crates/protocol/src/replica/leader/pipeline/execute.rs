@@ -203,12 +203,15 @@ impl Pipeline<'_, '_> {
                 false => executor.execute_briefly(command, version, now_ms, cells),
             };
             let expired_by_ms = self.shard.tail.told_expiry_ms(self.core);
+            let own_job = self.shard.job.as_ref().filter(|it| Some(it.writer) == writer);
+            if own_job.is_some() {
+                // A header that has left the cache would seem to have lost what the job staged.
+                self.cx.store.allow_disk_reads(true);
+            }
             let mut outcome =
-                self.cx.executor.with_last_expiry(expired_by_ms, |executor| {
-                    match self.shard.job.as_ref().filter(|it| Some(it.writer) == writer) {
-                        Some(running) => executor.finish_job(&running.job, run),
-                        None => run(executor),
-                    }
+                self.cx.executor.with_last_expiry(expired_by_ms, |executor| match own_job {
+                    Some(running) => executor.finish_job(&running.job, run),
+                    None => run(executor),
                 });
             if let Ok(Outcome::Done { effects, .. }) = &mut outcome {
                 beneath.restore_locks(effects);
