@@ -17,7 +17,9 @@ the repeat. Those with the first unanswered commands go first, so every repeat g
 
 ## The test
 
-`a_batch_of_calls_to_a_large_library_gets_through`.
+`a_batch_of_calls_to_a_large_library_gets_through`. A test of this fix found that the next round ran
+ahead of the groups that were left, which reversed their messages. The test of that is
+`no_later_round_runs_ahead_of_the_calls_that_are_left_to_a_repeat`.
 
 ## The cost
 

@@ -274,6 +274,8 @@ impl Session {
             }
             let own_bytes: usize = ops.iter().map(long_source_bytes).sum();
             if own_bytes > 0 && source_bytes >= ROUND_SOURCE_BYTES {
+                // At once, or the next round would run before this refusal has its turn.
+                self.batch.iter_mut().for_each(|batch| batch.has_failed = true);
                 for place in places {
                     let later = Reply::error(
                         "TRYAGAIN this batch has too many long scripts to run at once",

@@ -360,3 +360,14 @@ fn a_pop_keeps_its_place_in_line_until_its_repeat_comes() {
     };
     assert!((0..5).any(is_served));
 }
+
+#[test]
+fn no_later_round_runs_ahead_of_the_calls_that_are_left_to_a_repeat() {
+    let (_cluster, mut wire) = single_node();
+    load(&mut wire, "", 30_000);
+    let calls = (0..1200).map(|it| format!("FCALL pay 1 {it}"));
+    let all = wire.pipeline(&Vec::from_iter(["BATCH t 1200".into()].into_iter().chain(calls)));
+    let left = all.iter().position(|it| it.text.starts_with('-')).expect("some are left");
+    let left = all.iter().position(|it| it.text.contains("long scripts")).unwrap_or(left);
+    assert_eq!(all[left..].iter().filter(|it| it.text.starts_with(':')).count(), 0);
+}
