@@ -23,8 +23,7 @@ revoked password. That reply now needs the lease, as other data does.
 
 ## The test
 
-`a_node_that_may_have_missed_a_new_password_does_not_call_it_wrong`. The helper `log_in` beside it now
-asks again after that `TRYAGAIN`, and still ends only with `OK` or `WRONGPASS`.
+`a_node_that_may_have_missed_a_new_password_does_not_call_it_wrong`.
 
 ## The cost
 

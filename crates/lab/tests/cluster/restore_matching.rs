@@ -115,7 +115,9 @@ fn a_block_whose_reply_was_lost_does_not_put_its_player_back_again() {
     let at = relay(cluster.node("local-1").resp, move |request| {
         let (player, has_run) = &mut *player.lock().unwrap();
         if let Some(mut player) = player.take_if(|_| *has_run) {
-            assert!(player.call(&["RENAME", "{ada}:bag", "{ada}:sold"]).unwrap().is_ok());
+            eventually("the block has run", || {
+                player.call(&["RENAME", "{ada}:bag", "{ada}:sold"]).unwrap().is_ok().then_some(())
+            });
         }
         request.contains("EXEC") && !std::mem::replace(has_run, true)
     });

@@ -15,7 +15,6 @@ use crate::load::under_load;
 use crate::queues::wait_for_blocked;
 
 const ADMINS_PASSWORD: &str = "sesame";
-const CANNOT_TELL: &str = "TRYAGAIN the user name or password is wrong, or too new";
 
 fn start() -> TestCluster {
     TestCluster::with(|options| UpOptions {
@@ -38,12 +37,9 @@ fn admin(cluster: &TestCluster, node: &str, args: &str, input: &str) -> Output {
 
 /// A connection of the user `game`, unless the password is refused.
 fn log_in(cluster: &TestCluster, node: &str, password: &str) -> Option<Client> {
-    let (client, reply) = eventually("the node can judge the password", || {
-        let mut client = cluster.client(node);
-        client.call(&["RESET"]).unwrap();
-        let reply = client.call(&["AUTH", "game", password]).unwrap();
-        (!reply.is_error(CANNOT_TELL)).then_some((client, reply))
-    });
+    let mut client = cluster.client(node);
+    client.call(&["RESET"]).unwrap();
+    let reply = client.call(&["AUTH", "game", password]).unwrap();
     assert!(reply.is_ok() || reply.is_error("WRONGPASS"), "{reply}");
     reply.is_ok().then_some(client)
 }
