@@ -5,6 +5,11 @@ suspected, and where the checks of the fixes fall short.
 
 ## Leads that nobody has shown
 
+- Once, with no fault on a crowded machine, the last five requests of a pipeline across shards got
+  `TRYAGAIN`. A missed wake-up in `transaction/schedule.rs` would do that. It did not repeat.
+- An `LINSERT` that searches 84,100 elements and moves 15,900 is refused, though each is within its limit.
+- One upgrade from 0.4.0 on a crowded machine refused 73 requests with "the script could not be read".
+- Redis takes `_-]` in `[_-]` for a range, and `compare.py` does not.
 - A read-only user's 64 deep pipelines can take all of a node's places for bulk loads. A writer's loads
   that begin together would then be refused in part.
 - An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that

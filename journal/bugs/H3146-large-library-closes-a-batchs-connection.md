@@ -25,3 +25,7 @@ ahead of the groups that were left, which reversed their messages. The test of t
 
 Such a batch takes a repeat for each 16 MiB. Hundreds of distinct long scripts, or of reads by a long
 script on one tag, are not bounded.
+
+The repeat says `LOSTWATCH`, so a test of this fix saw a watched block behind 700 such calls always
+answer nil. Groups of one round can still pass each other. If the gateway waited, and then sent the
+rest of the round itself, that would mend both.

@@ -355,3 +355,21 @@ async fn a_message_waits_for_its_pipelines_earlier_calls() {
     let publish = async || store.call(&["PUBLISH", "news", "more"]).await.ok();
     assert_eq!(eventually("a message goes out", publish).await, Reply::Int(0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "a script's message came first"]
+async fn a_scripts_message_follows_an_earlier_one_of_its_pipeline() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let mut subscriber = Wire::open(&cluster.node(2).resp);
+    subscriber.expect(&[("SUBSCRIBE news", "*3")]);
+    let store = connect(&cluster, 2).await.pipeline();
+    for round in 0..20 {
+        // These take turns, so the message is held for several round trips.
+        (0..20).for_each(|it| drop(store.call(&["MSET", &it.to_string(), "1", "last", "1"])));
+        let first = store.call(&["PUBLISH", "news", "first"]);
+        let second = store.call(&["EVAL", "redis.call('PUBLISH', 'news', 'second')", "1", "b"]);
+        _ = (first.await, second.await);
+        let heard = [(); 2].map(|()| subscriber.read().unwrap().items.remove(2).text);
+        assert_ne!(heard[0], "$second", "a script's message came first in round {round}");
+    }
+}
