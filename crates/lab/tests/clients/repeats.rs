@@ -345,23 +345,6 @@ fn a_batch_of_calls_to_a_large_library_gets_through() {
 }
 
 #[test]
-fn a_pop_keeps_its_place_in_line_until_its_repeat_comes() {
-    let (cluster, mut worker) = single_node();
-    let mut producer = Wire::open(&cluster.node(0).resp);
-    // The place is kept for a second, which a crowded machine may overrun.
-    let is_served = |round| {
-        let pop = format!("BLPOP jobs{round} 0");
-        worker.pipeline(&[&format!("BATCH t{round} 1"), &pop]);
-        let mut younger = Wire::open(&cluster.node(0).resp);
-        younger.write(format!("{pop}\r\n").as_bytes()).unwrap();
-        producer.pipeline(&[format!("RPUSH jobs{round} job")]);
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        worker.pipeline(&[format!("BATCH t{round} 1 AGAIN 10100 0"), pop])[1].text == "*2"
-    };
-    assert!((0..5).any(is_served));
-}
-
-#[test]
 fn no_later_round_runs_ahead_of_the_calls_that_are_left_to_a_repeat() {
     let (_cluster, mut wire) = single_node();
     load(&mut wire, "", 30_000);

@@ -20,7 +20,6 @@ mod leaders;
 mod offers;
 mod queue;
 mod serving;
-mod stand_in;
 mod standbys;
 mod waiters;
 mod waiting;

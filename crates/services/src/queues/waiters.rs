@@ -1,6 +1,5 @@
 //! Takes a blocking pop from its first try to its answer, on its caller's node.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -8,17 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use onetrip_commands::blocking::BlockingPop;
 use onetrip_commands::restore::{Gate, RESTORING};
-use onetrip_commands::{Command, Key, Once, Reply, blocking, late, limits};
+use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
 use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
 use super::insisting::insist;
-use super::stand_in::StandIn;
 use crate::line::SUSPECT_AFTER;
 use crate::node::Node;
 
@@ -60,8 +57,6 @@ pub struct Waiters {
     pub(super) node: Arc<Node>,
     /// Where each shard's leader is thought to be.
     pub(super) leaders: Vec<watch::Sender<NodeId>>,
-    /// By their pops' tokens.
-    pub(super) stand_ins: Mutex<BTreeMap<Key, StandIn>>,
     last_serial: AtomicU64,
     count: AtomicUsize,
     persisting: Semaphore,
@@ -104,7 +99,6 @@ impl Waiters {
         Waiters {
             node,
             leaders,
-            stand_ins: Mutex::default(),
             last_serial,
             count,
             persisting: Semaphore::new(PERSISTING_POPS),
@@ -255,7 +249,7 @@ impl Call {
     }
 
     async fn try_and_wait(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
-        let (batch_age, stand_in) = (self.request.batch_age, self.take_stand_in());
+        let batch_age = self.request.batch_age;
         let time_to_repeat = sleep(batch_age.map_or(Duration::MAX, |_| LONGEST_WAIT_IN_BATCH));
         let waited_ms = match batch_age.unwrap_or_default().as_millis() as u64 {
             1.. if self.request.follows_a_pop => {
@@ -271,7 +265,6 @@ impl Call {
             Ok(reply) if reply == blocking::DEFERRED.encode() => true,
             answer => return Ok(answer),
         };
-        let time_to_repeat = self.until_relieved(stand_in, time_to_repeat);
         let look = is_deferred.then(|| self.finds_keys_empty(time_is_up.deadline()));
         let is_nil = async {
             match look {
