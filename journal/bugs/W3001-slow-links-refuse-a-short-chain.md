@@ -30,3 +30,10 @@ chains that 0.4.0 runs among near regions.
 ## The cost
 
 A long chain takes several sends, and locks its keys in each. A node keeps the progress of 32 requests.
+
+## What a test of the fix found
+
+A repeat still asked for the fields that its first send had read. If those had grown past the limit
+meanwhile, it was refused for good, though it no longer needed them. A resumed job now starts afresh
+once before it is refused. The test is
+`a_repeat_is_not_refused_for_fields_that_have_grown_and_that_it_no_longer_reads`.

@@ -96,3 +96,18 @@ fn repeats_finish_a_short_chain_in_the_time_that_leases_leave() {
     setup.client.give_up_after_us = 3_000_000;
     with_chain(setup, |world| assert_eq!(follow(world, "EVAL", "12", 5), Some(Reply::bulk("12"))));
 }
+
+#[test]
+fn a_repeat_is_not_refused_for_fields_that_have_grown_and_that_it_no_longer_reads() {
+    with_chain(setup(), |world| {
+        assert_eq!(follow(world, "EVAL", "400", 1), None);
+        for key in ["a", "b"] {
+            call(world, &["HSET", key, "0", "0"], None).unwrap();
+            for field in 1..=12 {
+                call(world, &["HSET", key, &field.to_string(), &"x".repeat(900_000)], None)
+                    .unwrap();
+            }
+        }
+        assert_eq!(follow(world, "EVAL", "400", 3), Some(Reply::bulk("0")));
+    });
+}

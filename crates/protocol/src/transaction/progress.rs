@@ -66,6 +66,7 @@ impl KeptProgress {
             (job.to_peek, job.short_peeks) =
                 (kept.to_peek.for_repeat(&job.command), kept.short_peeks);
             (job.tries_away_left, job.is_misfit) = (kept.tries_away_left, true);
+            job.is_resumed = true;
         }
     }
 

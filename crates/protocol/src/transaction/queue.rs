@@ -49,6 +49,8 @@ pub struct Job<T> {
     pub held_since_us: Option<u64>,
     pub wanted: Wanted,
     pub tries: Tries,
+    /// Some of what it wants was learned by an earlier send.
+    pub is_resumed: bool,
     /// How many more of them may be decided in the shard of a [stubborn key](Job::stubborn_key).
     pub tries_away_left: u8,
     /// If it only reads: what to peek at, and how often that has been too little. It may include
@@ -88,6 +90,15 @@ impl<T> Job<T> {
     pub fn stubborn_key(&self) -> Option<&Key> {
         let key = self.wanted.stubborn_key()?;
         (self.tries_away_left > 0 && self.command.keys.contains(key)).then_some(key)
+    }
+
+    /// Forgets what earlier sends wanted, since the data may have changed. Their tries still count.
+    /// False if there is nothing to forget.
+    pub fn start_afresh(&mut self) -> bool {
+        if self.is_resumed {
+            (self.wanted, self.tries_away_left) = (Wanted::guess(&self.command), TRIES_AWAY);
+        }
+        std::mem::take(&mut self.is_resumed)
     }
 }
 
@@ -179,6 +190,7 @@ impl<T> Queue<T> {
                 held_since_us: None,
                 wanted,
                 tries: Tries::default(),
+                is_resumed: false,
                 tries_away_left: TRIES_AWAY,
                 to_peek,
                 short_peeks: Tries::default(),

@@ -153,7 +153,7 @@ impl<T> Coordinator<T> {
             job.tries_away_left = if job.wanted.add(missing) { job.tries_away_left - 1 } else { 0 };
             return true;
         }
-        job.tries.widen(&mut job.wanted, missing)
+        job.tries.widen(&mut job.wanted, missing) || job.start_afresh()
     }
 
     /// Gives these jobs the keys that their scripts were seen to build. False if there are none.
@@ -177,7 +177,7 @@ impl<T> Coordinator<T> {
             if self.queue[job].stubborn_key().is_some() {
                 // It was only the size that kept the leaders from assisting.
                 (self.queue[job].tries_away_left, self.queue[job].unassisted) = (0, 0);
-            } else if !self.queue[job].wanted.narrow() {
+            } else if !self.queue[job].wanted.narrow() && !self.queue[job].start_afresh() {
                 return self.refuse(cx, job, &transaction::too_large());
             }
         }
