@@ -344,7 +344,7 @@ One line each: what went wrong, what found it, and its regression test.
   clients. [H3146](bugs/H3146-large-library-closes-a-batchs-connection.md),
   `crates/lab/tests/clients/repeats.rs`
 - A package's blocking pop was out of line for a moment every 10 s. Found by an outside test of the
-  clients. [W3147](bugs/W3147-packages-pop-leaves-its-line.md), `crates/lab/tests/clients/repeats.rs`
+  clients. [W3147](bugs/W3147-packages-pop-leaves-its-line.md), which is open.
 - A node that started on a hung disk ignored SIGTERM. Found by an outside test of overlapping faults.
   [H3100](bugs/H3100-start-on-a-hung-disk-ignores-a-signal.md)
 - With leaders in several regions, reads and trades timed out on keys that were traded all the time.
