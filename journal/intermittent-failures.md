@@ -380,3 +380,12 @@ test now repeats a command that gets `TRYAGAIN` or `UNKNOWN`, and requires the s
 
 `a_bad_sector_is_damage_but_a_disk_that_fails_everywhere_keeps_its_data` gave every table a bad sector.
 A slow run had two tables, which the node rightly took for a failing disk. It now spoils one.
+
+## Pins that were read from another checkout
+
+One soak failed six tests of pins in each round: `pins_messages`, `pins_entries`, `pins_commands`,
+`pins_replica_state`, `pins_services` and `pins_node_messages`. Its `target/` had been copied from an
+older checkout, whose path is compiled into `crates/pins`. Touch `crates/pins/src/lib.rs` after such a copy.
+
+`a_following_cursor_passes_a_batch_only_once_its_command_has_succeeded` once hung. By our reading it
+went on before the feed had its first write, so that both writes shared a batch. It now waits for that.

@@ -53,3 +53,11 @@ suspected, and where the checks of the fixes fall short.
 
 - O1432, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.
+
+## What a second reader found in the latest tests
+
+- `bad_commands_get_errors_and_change_nothing` and the test of rare paths are stricter again, but not
+  yet as strict as in 0.4.0.
+- The test of a waiting pop that is refused for room has a new workload, and can pass without its case.
+- `a_pipeline_does_not_look_missing_code_up_for_each_call` takes the best of five runs.
+- The simulator's test of long chains allows 30 sends, since W3001's fix finishes them by repeats.
