@@ -63,7 +63,7 @@ class Moving(unittest.TestCase):
         self.new.set("stray", 1)
         self.assertEqual(len(self.compare("--repair", "--leave-out", "cache:*")), 6)
         self.assertEqual((self.new.keys(), self.new.zscore("board", "ada")), ([b"board"], 0.123456789))
-        self.assertEqual(self.compare("--leave-out", "[!b]*"), [])
+        self.assertEqual(self.compare("--leave-out", "[^b]*"), [])
 
     def test_a_library_that_is_too_large_by_itself_does_not_fit(self):
         self.old.function_load(library("shop", 1) + "--" + "x" * 300_000)
