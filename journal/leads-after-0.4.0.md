@@ -5,6 +5,9 @@ suspected, and where the checks of the fixes fall short.
 
 ## Leads that nobody has shown
 
+- The promise check's seed 70330 excused a shard's wait of 12.5 s after all but one region had restarted,
+  since the machine was short of cores. Nobody traced it.
+- The test of H300 in `known-issues/` no longer shows its bug, so it needs a heavier load.
 - Once, with no fault on a crowded machine, the last five requests of a pipeline across shards got
   `TRYAGAIN`. A missed wake-up in `transaction/schedule.rs` would do that. It did not repeat.
 - An `LINSERT` that searches 84,100 elements and moves 15,900 is refused, though each is within its limit.

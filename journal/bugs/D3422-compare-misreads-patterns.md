@@ -8,3 +8,5 @@ Redis. `--delete '[^a]*'` deleted just the keys that it was meant to spare.
 **Fix.** It reads patterns as `SCAN` does.
 
 **Test.** `test_a_pattern_deletes_the_keys_that_redis_lists_for_it`.
+
+An older test wrote a pattern as `[!b]*`, and so failed with this fix. It now writes `[^b]*`.
