@@ -1,5 +1,5 @@
-// Package onetrip makes go-redis clients whose every write takes effect once, whichever nodes of
-// Onetrip fail meanwhile. Use onetrip.NewClient in place of redis.NewClient.
+// Package onetrip makes go-redis clients whose every write takes effect at most once, whichever
+// nodes of Onetrip fail meanwhile. Use onetrip.NewClient in place of redis.NewClient.
 package onetrip
 
 import (

@@ -1,5 +1,5 @@
 """redis-py for Onetrip. Use `onetrip.Redis` in place of `redis.Redis`, and every write takes effect
-once, whichever nodes fail meanwhile."""
+at most once, whichever nodes fail meanwhile."""
 
 import contextlib
 import os

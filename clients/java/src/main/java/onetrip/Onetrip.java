@@ -16,8 +16,8 @@ import redis.clients.jedis.providers.PooledConnectionProvider;
 import redis.clients.jedis.util.JedisURIHelper;
 
 /**
- * Makes Jedis clients whose every write takes effect once, whichever nodes of Onetrip fail
- * meanwhile. Use {@code Onetrip.create} in place of {@code RedisClient.create}.
+ * Makes Jedis clients whose every write takes effect at most once, whichever nodes of Onetrip
+ * fail meanwhile. Use {@code Onetrip.create} in place of {@code RedisClient.create}.
  */
 public final class Onetrip {
     /** A node answers by itself after 10 s, unless its machine has gone. */
