@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester's reading of the check for foreign files.
+A reading of the check for foreign files.
 
 ## The cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester's lead: `status --wait` counted a follower that had lost values.
+A review found that `status --wait` counted a follower that had lost values.
 
 ## The cause
 
