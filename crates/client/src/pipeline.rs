@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::connection::Message;
 use crate::request::{Fate, Request};
 use crate::router::Submission;
-use crate::stretch::Stretch;
+use crate::stretch::Order;
 use crate::{Client, Error};
 
 /// A program may give the largest number for "never", which could not be added to a time.
@@ -30,7 +30,8 @@ const LEAST_SEND_TIME: Duration = Duration::from_millis(500);
 ///
 /// Each method starts its command before it returns, without waiting for earlier ones. Commands
 /// that share a hash tag, and so all those on one key, take effect in the order of the calls,
-/// whichever is awaited first. A PUBLISH goes out once all earlier calls have been answered.
+/// whichever is awaited first. A PUBLISH goes out once all earlier calls have been answered, and
+/// a later script that may publish waits for it.
 #[derive(Clone)]
 pub struct Pipeline {
     client: Client,
@@ -38,7 +39,7 @@ pub struct Pipeline {
     tags: RandomState,
     /// Unless it is the cluster's.
     once_ttl: Option<Duration>,
-    stretch: Arc<Mutex<Arc<Stretch<Submission>>>>,
+    order: Arc<Mutex<Order>>,
 }
 
 impl Client {
@@ -48,7 +49,7 @@ impl Client {
             client: self.clone(),
             tags: RandomState::default(),
             once_ttl: None,
-            stretch: Arc::default(),
+            order: Arc::default(),
         }
     }
 }
@@ -90,12 +91,12 @@ impl Pipeline {
             Ok((mut submission, is_message)) => {
                 submission.request.caller = Some(caller);
                 let router = &self.client.0.submissions;
-                let mut stretch = self.stretch.lock().expect("nothing panics under this lock");
+                let mut order = self.order.lock().expect("nothing panics under this lock");
                 if is_message {
-                    stretch.end_with(submission, router.clone());
+                    order.send_message(submission, router);
                 } else {
-                    submission.request.stretch = Some(stretch.clone());
-                    _ = router.send(submission);
+                    let may_publish = || commands.iter().any(|words| may_publish(words));
+                    order.send_call(submission, may_publish, router);
                 }
             }
             Err(error) => _ = caller.send(Err(error)),
@@ -147,7 +148,7 @@ impl Pipeline {
             token: once.map(|once| (once.token, least.map(|it| it.0.clone()).unwrap_or_default())),
             is_bare_publish,
             caller: None,
-            stretch: None,
+            hold: None,
             give_up_at: now + patience,
             fate: Fate::Unapplied,
             why: "no node has answered in time",
@@ -190,6 +191,14 @@ fn parse<W: AsRef<[u8]>>(commands: &[&[W]]) -> Result<Vec<Op>, Error> {
         Reply::Error(why) => Error::Invalid(why),
         other => unreachable!("{other:?} is no error"),
     })
+}
+
+/// Waiting costs a round trip, so a script whose source is at hand is taken at its word.
+fn may_publish<W: AsRef<[u8]>>(command: &[W]) -> bool {
+    let Ok(op) = Op::parse(as_op(command)) else { return false };
+    let names_it = |word: &W| word.as_ref().windows(7).any(|part| is_option(part, "publish"));
+    op.publishes()
+        || op.is_script() && (op.script_source().is_none() || command.iter().any(names_it))
 }
 
 /// Only a node can look a function up. Its call has its keys where a script's has.

@@ -9,8 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::connection::Message;
-use crate::router::Submission;
-use crate::stretch::Stretch;
+use crate::stretch::Hold;
 use crate::{ClientSettings, Error};
 
 pub struct Request {
@@ -22,7 +21,7 @@ pub struct Request {
     /// `None` once it has been told.
     pub caller: Option<oneshot::Sender<Result<Reply, Error>>>,
     /// Held until then.
-    pub stretch: Option<Arc<Stretch<Submission>>>,
+    pub hold: Option<Hold>,
     pub give_up_at: Instant,
     pub fate: Fate,
     /// Why it has no answer yet.
@@ -57,7 +56,7 @@ impl Request {
         if let Some(caller) = self.caller.take() {
             _ = caller.send(result);
         }
-        self.stretch = None;
+        self.hold = None;
     }
 
     /// Tells the caller what is known. No send may be under way.

@@ -86,7 +86,11 @@ impl Router {
 
     /// Chains run on different connections, so a command that links several must wait until all
     /// but its own are over.
-    fn submit(&mut self, now: Now, Submission { tags, shard, request }: Submission) {
+    fn submit(&mut self, now: Now, Submission { tags, shard, mut request }: Submission) {
+        // Calls that were held behind each other would otherwise take a tick each to be given up.
+        if request.give_up_at <= now.at {
+            return request.fail();
+        }
         let mut earlier: Vec<_> =
             tags.iter().filter_map(|tag| self.newest.get(tag)).copied().collect();
         let is_new_tag = earlier.len() < tags.len();

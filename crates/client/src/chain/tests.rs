@@ -32,7 +32,7 @@ fn request(number: u8, is_write: bool, until: Instant) -> (Request, oneshot::Rec
         },
         is_bare_publish: false,
         caller: Some(caller),
-        stretch: None,
+        hold: None,
         give_up_at: until,
         fate: Fate::Unapplied,
         why: "",

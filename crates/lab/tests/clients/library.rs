@@ -357,18 +357,21 @@ async fn a_message_waits_for_its_pipelines_earlier_calls() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "a script's message came first"]
 async fn a_scripts_message_follows_an_earlier_one_of_its_pipeline() {
     let cluster = Cluster::start("three-regions", |options| options);
     let mut subscriber = Wire::open(&cluster.node(2).resp);
     subscriber.expect(&[("SUBSCRIBE news", "*3")]);
     let store = connect(&cluster, 2).await.pipeline();
+    let script = "redis.call('PUBLISH', 'news', 'second') redis.call('INCR', KEYS[1])";
+    let run = [["EVAL", script], ["EVALSHA", &onetrip_commands::sha1_hex(script.as_bytes())]];
     for round in 0..20 {
         // These take turns, so the message is held for several round trips.
         (0..20).for_each(|it| drop(store.call(&["MSET", &it.to_string(), "1", "last", "1"])));
         let first = store.call(&["PUBLISH", "news", "first"]);
-        let second = store.call(&["EVAL", "redis.call('PUBLISH', 'news', 'second')", "1", "b"]);
+        let second = store.call(&[run[round % 2][0], run[round % 2][1], "1", "b"]);
+        let behind_the_script = store.call(&["GET", "b"]);
         _ = (first.await, second.await);
+        assert_eq!(behind_the_script.await.unwrap(), Reply::bulk((round + 1).to_string()));
         let heard = [(); 2].map(|()| subscriber.read().unwrap().items.remove(2).text);
         assert_ne!(heard[0], "$second", "a script's message came first in round {round}");
     }
