@@ -108,8 +108,8 @@ class Moving(unittest.TestCase):
         self.assertEqual(self.old.get("item:sold"), b"sword")
 
     def test_a_pattern_deletes_the_keys_that_redis_lists_for_it(self):
-        names = {b"apple", b"pear", b"^up", b"!bang", b"a*", b"a]", b"a\\b", b"b\nc"}
-        for pattern in ("[^a]*", "[!a]*", r"a\*", r"?[\]x]", "[p-b]*"):
+        names = {b"apple", b"pear", b"^up", b"!bang", b"a*", b"a]", b"a\\b", b"b\nc", b"_x", b"-x"}
+        for pattern in ("[^a]*", "[!a]*", r"a\*", r"?[\]x]", "[p-b]*", "[_-]*", "[_-]a]*"):
             self.old.mset(dict.fromkeys(names, 1))
             listed = set(self.old.keys(pattern))
             self.compare("--back", "--repair", "--delete", pattern)

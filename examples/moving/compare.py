@@ -41,7 +41,7 @@ def expression_of(part: re.Match[bytes]) -> bytes:
 @cache
 def compiled(pattern: bytes) -> re.Pattern[bytes]:
     """Reads a pattern as SCAN does. Python's own patterns have no backslash, and take [^a] to match a."""
-    parts = rb"\[(\^?)((?:\\.|[^]])*)]?|\\(.)|."
+    parts = rb"\[(\^?)((?:\\.|[^]]-.|[^]])*)]?|\\(.)|."
     return re.compile(re.sub(parts, expression_of, pattern, flags=re.DOTALL), re.DOTALL)
 
 
