@@ -20,6 +20,9 @@ const SETTLED_BYTES: usize = limits::REQUEST_BYTES - 1024;
 /// For how long an effect's reply waits to be settled. That goes on after it has been given.
 const WAIT_FOR_REPORT: Duration = Duration::from_secs(2);
 const REPORT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// It is settled once any send has got to the end of its command's wait.
+const WAITED: &str = "waited";
+const ASK_ABOUT_A_WAIT_EVERY: Duration = Duration::from_secs(1);
 
 /// The tokens of one place in a batch. They have the batch's token as their tag.
 #[derive(Clone)]
@@ -64,6 +67,24 @@ impl Place {
         ));
         let first = self.settle(name, stand_in.clone()).await?;
         Ok(if first == stand_in { reply } else { first })
+    }
+
+    /// Calls `then` once this send or an earlier one has got to the end of `wait`. A client may
+    /// give each send less time than that takes.
+    pub async fn share_wait(self, wait: impl Future<Output = ()>, then: impl FnOnce()) {
+        let now = || Place { sent: Sent::own_work(), ..self.clone() };
+        let until_another_has = async {
+            sleep(ASK_ABOUT_A_WAIT_EVERY).await;
+            while now().is_settled(WAITED).await != Ok(true) {
+                sleep(ASK_ABOUT_A_WAIT_EVERY).await;
+            }
+        };
+        tokio::select! {
+            () = wait => {}
+            () = until_another_has => return then(),
+        }
+        then();
+        _ = now().settle(WAITED, Reply::OK).await;
     }
 
     /// Competes with the batch's other sends for running an effect.

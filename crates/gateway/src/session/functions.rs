@@ -161,8 +161,13 @@ impl Session {
             session.changes_libraries_until = session.replies.next_ticket();
             session.changed_libraries_at = Some(Uptime::now());
             let shared = session.shared.clone();
+            let place = session.batch.is_some().then(|| session.place(Sent::own_work()));
             tokio::spawn(async move {
-                outlast_earlier_calls(&shared).await;
+                let wait = outlast_earlier_calls(&shared);
+                if let Some(place) = place {
+                    return place.share_wait(wait, || signal.give()).await;
+                }
+                wait.await;
                 signal.give();
             });
             Ok(())

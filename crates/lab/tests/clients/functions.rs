@@ -219,6 +219,21 @@ fn a_change_outlasts_the_calls_of_a_nodes_last_run() {
     assert!(crash.elapsed().as_millis() >= 8_700, "a call may be within its deadline");
 }
 
+/// After the restart, a wait of its own would take a whole timeout, which no package allows a send.
+#[test]
+fn a_repeat_of_a_change_does_not_wait_again() {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 240_000));
+    let mut admin = Wire::open(&cluster.node(0).resp);
+    admin.expect(&[("BATCH t 1", "+OK"), ("FUNCTION FLUSH", "+OK")]);
+    admin.until(&["ONCEUSED", "t:1:waited", "t"], |reply| reply == ":1");
+    let nodes = vec![cluster.node(0).name];
+    cluster.fault(Fault::Kill { nodes: nodes.clone() }).unwrap();
+    cluster.fault(Fault::Start { nodes, env: Default::default() }).unwrap();
+    let mut admin = Wire::open(&cluster.node(0).resp);
+    admin.insist(&["SET", "is", "up"]);
+    admin.expect(&[("BATCH t 1 AGAIN 15000 0", "+OK"), ("FUNCTION FLUSH", "+OK")]);
+}
+
 #[test]
 fn a_call_that_is_held_up_for_longer_than_a_change_waits_is_refused() {
     let cluster = Cluster::start("three-regions", |it| {
@@ -296,14 +311,22 @@ fn a_malformed_call_or_script_fails_by_itself_in_a_block() {
     assert_eq!(Vec::from_iter(replies.iter().map(|it| &it.text[..4])), ["-ERR", "$ran", "-ERR"]);
 }
 
-/// A round trip for each call would make the write overdue on any machine.
+/// A round trip for each call would make the commands behind them overdue.
 #[test]
 fn a_pipeline_does_not_look_missing_code_up_for_each_call() {
-    let cluster = Cluster::start("three-regions", |options| options);
-    for call in [format!("EVALSHA {} 0", "0".repeat(40)), "FCALL missing 0".into()] {
-        let lines = [vec![call; 200], vec!["SET done 1".into()]].concat();
-        let gets_through =
-            |_| Wire::open(&cluster.node(2).resp).pipeline(&lines)[200].text == "+OK";
-        assert!((0..5).any(gets_through), "{}", lines[0]);
+    let cluster = Cluster::start("single-node", |options| options);
+    let count_reads = || -> u64 {
+        let page = crate::monitoring::get(&cluster, "/metrics");
+        let is_count = |it: &&str| it.starts_with("onetrip_request_seconds_count{kind=\"read\"");
+        let number = |line: &str| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap();
+        page.lines().filter(is_count).map(number).sum()
+    };
+    let by_hash = format!("EVALSHA {} 0", "0".repeat(40));
+    for (call, refusal) in [(&*by_hash, "-NOSCRIPT"), ("FCALL missing 0", "-ERR Function not")] {
+        let before = count_reads();
+        Wire::open(&cluster.node(0).resp).expect(&[(call, refusal); 200]);
+        // The node looks again whenever it has read more input.
+        let reads = count_reads() - before;
+        assert!((1..50).contains(&reads), "{reads} reads for {call}");
     }
 }
