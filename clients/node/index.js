@@ -142,6 +142,8 @@ class Redis extends PlainRedis {
       this.#watch.isLost = true;
       this.#lanes.waiting.push(unitOf([callOf(new Command("unwatch", [], {}, () => {}), this)]));
     }
+    // The node has not seen the command that was to end the WATCH.
+    if (batch.wasWatching && !this.#watch.isInForce && batch.sends === 0) this.stream?.destroy();
     batch.unanswered.forEach((call) => call.command.reject(batch.failure()));
     this.#release(batch.units);
   }

@@ -38,6 +38,10 @@ const own = {
     const script = "return redis.call('PUBLISH', KEYS[1], 'first')";
     await store.pipeline().eval(script, 1, key).publish(key, "second").exec();
   },
+  async block_behind_a_message(key) {
+    const [published] = await Promise.allSettled([store.publish(key, "first"), store.multi().incr(key).exec()]);
+    return published.reason;
+  },
   async overtaking_subscription(key) {
     return Promise.all([store.incr(key), store.subscribe(key), store.ping()]);
   },

@@ -261,6 +261,17 @@ def refused_message_goes_out_unless_an_earlier_send_may_have(do, stage):
         assert [heard() for _ in range(3)] == ["first", "second", "last"]
 
 
+@case("node", repeat_for_s=2)
+def watch_ends_with_a_block_that_is_given_up_behind_a_refused_message(do, stage):
+    do("watch", "@")
+    for _ in range(100):
+        stage.relay.at("PUBLISH", answer(b"+OK\r\n" + b"-TRYAGAIN busy\r\n" * 4))
+    assert "TRYAGAIN" in do("own", "block_behind_a_message @")
+    stage.relay.faults.clear()
+    stage.ask("INCR @")
+    assert do("block", "INCR @") == "[2]"
+
+
 @case()
 def write_in_doubt_is_unknown_if_the_login_is_refused(do, stage):
     stage.relay.at("INCR", then_turn_away(cut_at_reply(1), 600, b"-WRONGPASS no\r\n" * 8))

@@ -1,13 +1,42 @@
-# W3424: a pipeline's messages can be reordered or dropped
+# W3424: A pipeline's messages were reordered or dropped
 
-This bug is open. A test of the fixes of W3141 and W3142 found both cases.
+## How it showed
 
-**The Rust client.** In `SET`, `PUBLISH`, `EVAL`, the script's message came first in 18 of 20 runs.
-The fix of W3141 caused that, since it holds the `PUBLISH` and not the calls behind it. We kept that
-fix, because a message ahead of its write is worse. Calls that may publish should wait behind a held
-message, and other calls behind those. The test is
-`a_scripts_message_follows_an_earlier_one_of_its_pipeline`, which is expected to fail.
+A test of the fixes of W3141 and W3142 found two cases. With the Rust client, in `SET`, `PUBLISH`,
+`EVAL`, the script's message came first in 18 of 20 runs. With every package, at a cut-off node,
+`PUBLISH`, `MULTI`, `INCR`, `EXEC` lost its message and answered 0.
 
-**The packages.** At a cut-off node, `PUBLISH`, `MULTI`, `INCR`, `EXEC` loses its message. `OK` and
-`QUEUED` do not count as refusals, so the repeat says `AGAIN`. The message's own `TRYAGAIN` should
-decide that.
+## The cause
+
+The Rust client held the `PUBLISH`, but not the calls behind it.
+
+A package's repeat publishes a leading message only if all of the first send was refused. But the node
+answered `OK` and `QUEUED` to the block, as it would have answered a `PING`.
+
+## The fix
+
+In the Rust client, a call that may publish waits for the message ahead of it, and later calls wait
+until it has been sent. An `EVAL` that does not have the word `publish` is taken not to publish.
+
+A node that refuses a batch's leading message refuses all of the batch. We did not let the message's own
+reply decide in the packages, since the refused `EXEC` had ended its `WATCH`. A send that counted as the
+first would then have run the block unguarded. The `WATCH` now stays, so the ioredis package hangs up
+if it gives such a batch up, as the others do.
+
+## The tests
+
+`a_scripts_message_follows_an_earlier_one_of_its_pipeline`,
+`all_of_a_batch_is_refused_with_the_message_that_begins_it` and
+`watch_ends_with_a_block_that_is_given_up_behind_a_refused_message`.
+
+## The cost
+
+A Rust pipeline that alternates between messages and such scripts takes a round trip for each pair.
+
+## What remains
+
+The Rust client does not notice an `EVAL` that puts the word together, or reads it from a key.
+
+A leading message still answers 0 at the repeat if an earlier one of its batch went out, if it became
+overdue while it waited behind other replies, or if a node of 0.4.0 refused it ahead of a block. Any
+message may be lost in a fault.

@@ -45,6 +45,9 @@ pub(super) struct Batch {
     lost_watch: Option<u64>,
     /// A command has got TRYAGAIN or UNKNOWN, so the client will send the batch again.
     pub has_failed: bool,
+    /// It begins with a message, which has been refused. All the rest is then refused too, even
+    /// MULTI and PING, so that the client knows that its next send may count as the first.
+    pub is_void: bool,
     /// So many of the waiting replies are those of commands before this batch.
     earlier_replies: usize,
     /// The ticket of the BATCH's own reply.
@@ -238,6 +241,7 @@ impl Session {
         }
         // A repeat would not end the round here, so these groups must not run.
         batch.has_failed = true;
+        batch.is_void |= batch.place == 1 && batch.age.is_none() && batch.last_message.is_some();
         for _ in batch.groups.take_round().iter().flat_map(|group| &group.ops) {
             self.replies.push(not_begun(), self.version);
         }

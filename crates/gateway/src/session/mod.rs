@@ -100,6 +100,7 @@ impl Session {
         let handled = match request {
             Parsed::Nothing => return,
             Parsed::SkippedWatch => return self.watches.broken = true,
+            _ if self.batch.as_ref().is_some_and(|batch| batch.is_void) => Err(not_begun()),
             Parsed::Command(words) => {
                 let block_bytes = self.block.as_ref().map_or(0, Block::held_bytes);
                 self.command_bytes = words_memory_bytes(&words);

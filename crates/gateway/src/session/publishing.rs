@@ -127,6 +127,8 @@ impl Session {
 
     fn queue_without_turn(&mut self, publication: Box<Publication>) -> Handled {
         let sent = self.arrival_of_write()?;
+        // A batch must know of the refusal before it goes on.
+        self.shared.client.check_deadline(sent)?;
         self.queue_message(Purpose::Publish(publication, sent))
     }
 
