@@ -350,3 +350,11 @@ One line each: what went wrong, what found it, and its regression test.
 - With leaders in several regions, reads and trades timed out on keys that were traded all the time.
   Found by an outside test. [H300](bugs/H300-reads-across-shards-time-out-with-no-fault.md),
   `reads_of_all_the_keys_keep_up_beside_trades_at_ten_gateways`
+- A pipeline's messages were reordered by the Rust client, or dropped by a package. Found by a test of
+  earlier fixes. [W3424](bugs/W3424-pipelines-messages.md), `crates/lab/tests/clients/library.rs`
+- A package never got the reply to a slow change of functions. Found by reading the code.
+  [H3520](bugs/H3520-package-never-hears-of-its-function-load.md), `crates/lab/tests/clients/functions.rs`
+- `compare.py` misread a range that ends in a bracket. Found by a test of an earlier fix.
+  [D3521](bugs/D3521-compare-misreads-a-range-that-ends-in-a-bracket.md), `clients/tests/moving.py`
+- The packages' page misled about a write that was given up. Found by reading the code.
+  [O3522](bugs/O3522-page-misleads-about-a-write-that-was-given-up.md)

@@ -12,7 +12,6 @@ suspected, and where the checks of the fixes fall short.
   `TRYAGAIN`. A missed wake-up in `transaction/schedule.rs` would do that. It did not repeat.
 - An `LINSERT` that searches 84,100 elements and moves 15,900 is refused, though each is within its limit.
 - One upgrade from 0.4.0 on a crowded machine refused 73 requests with "the script could not be read".
-- Redis takes `_-]` in `[_-]` for a range, and `compare.py` does not.
 - A read-only user's 64 deep pipelines can take all of a node's places for bulk loads. A writer's loads
   that begin together would then be refused in part.
 - An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that
@@ -24,17 +23,13 @@ suspected, and where the checks of the fixes fall short.
   make last for seconds.
 - A node whose subscribers take over a minute for a megabyte of another's messages may have that line
   closed as stalled, and lose the rest. Two tries through the lab's proxies lost nothing.
-- With a timeout over 15 s, a `FUNCTION LOAD` before finalizing outlasts the packages' 15 s.
-- A write that a package gave up can land over
-  the same client's next one.
 - A record of pops lacked five jobs, whose callers without `ONCE` had hung up while all nodes were
   killed again and again. Their nodes may have died before the put-back, but nobody traced that.
 - Salvage fails at one damaged entry, though another folder has it. It names the node, so that the
   operator can leave that folder out.
 - Beside a closed tag, `backup --follow` tries again at once, and pauses the leaders each time.
   Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
-- The Rust client's `PUBLISH` may overtake its pipeline's writes, and a job's refusal for want of room
-  may reach that client as a final error.
+- A job's refusal for want of room may reach the Rust client as a final error.
 - A node with much memory and 152 MB free refused a restore of 1 MB.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
 - Not tried: `--lost` beside 0.4.0.
@@ -62,5 +57,4 @@ suspected, and where the checks of the fixes fall short.
 - `bad_commands_get_errors_and_change_nothing` and the test of rare paths are stricter again, but not
   yet as strict as in 0.4.0.
 - The test of a waiting pop that is refused for room has a new workload, and can pass without its case.
-- `a_pipeline_does_not_look_missing_code_up_for_each_call` takes the best of five runs.
 - The simulator's test of long chains allows 30 sends, since W3001's fix finishes them by repeats.

@@ -12,20 +12,26 @@ copy of the library, and all were submitted at once, which was over the budget f
 
 ## The fix
 
-A round's calls share one copy. Beyond 16 MiB of long scripts, its groups get TRYAGAIN and are left to
-the repeat. Those with the first unanswered commands go first, so every repeat gets further.
+A round's calls share one copy. Its requests are sent together until their long scripts come to 16 MiB,
+or to half of a shard's room. The others hold their places among the replies, and the gateway sends
+more when the first of them is next. It takes no further command meanwhile. In a repeat, the groups with
+the first unanswered commands go first, so every repeat gets further.
 
-## The test
+Our first fix refused the rest, and left it to a repeat. A test of that fix found that the repeat's
+`LOSTWATCH` aborted every watched block behind such calls, and that their messages were reordered.
 
-`a_batch_of_calls_to_a_large_library_gets_through`. A test of this fix found that the next round ran
-ahead of the groups that were left, which reversed their messages. The test of that is
-`no_later_round_runs_ahead_of_the_calls_that_are_left_to_a_repeat`.
+## The tests
+
+`a_batch_of_calls_to_a_large_library_gets_through`,
+`calls_to_a_large_library_need_no_repeat_and_keep_their_order` and
+`reads_by_a_large_library_on_one_tag_come_before_the_next_write`.
 
 ## The cost
 
-Such a batch takes a repeat for each 16 MiB. Hundreds of distinct long scripts, or of reads by a long
-script on one tag, are not bounded.
+Such a batch takes a round trip for each 16 MiB.
 
-The repeat says `LOSTWATCH`, so a test of this fix saw a watched block behind 700 such calls always
-answer nil. Groups of one round can still pass each other. If the gateway waited, and then sent the
-rest of the round itself, that would mend both.
+## What remains
+
+Distinct long scripts share nothing, and a round has all their sources before it sends any. If that is
+over the budget, the connection is still closed. The round cannot end early, since another node may not
+know the scripts' sizes. A program in `known-issues/` shows it.

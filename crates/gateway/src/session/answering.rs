@@ -52,6 +52,7 @@ impl Session {
         let end_bytes = output.len() + OUTPUT_BYTES_A_TURN;
         self.write_messages(cx, output, end_bytes);
         loop {
+            self.send_unsent();
             self.write_invalidations(may_get_data, output);
             let is_withheld = !may_get_data && self.replies.is_next_of_shard();
             if is_withheld && self.await_lease(cx) || self.await_subscribers(cx) {

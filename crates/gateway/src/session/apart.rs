@@ -80,14 +80,7 @@ impl Session {
             self.once_at(&members.token, format_args!("{}:{}", members.waiting[0].0, ops.len()));
         let request = self.group_of(&ops, &once);
         let arrived_after = std::mem::replace(&mut self.arrived_after, members.arrived_after);
-        match request {
-            Ok(request) => {
-                let (recipient, ticket) =
-                    self.replies.expect_at(index, Purpose::Group(members), &request.command);
-                self.send_request(request, recipient, ticket);
-            }
-            Err(error) => self.replies.put_at(index, Purpose::Group(members), error),
-        }
+        self.submit_at(index, request, Purpose::Group(members));
         self.arrived_after = arrived_after;
     }
 }

@@ -14,19 +14,17 @@ use onetrip_commands::{Command, Once, Op, Reply, is_option, limits, parse_intege
 use onetrip_driver::{Sent, Uptime};
 
 use super::block::{Watches, lost_watch};
-use super::groups::{Group, Groups, long_source_bytes};
+use super::groups::Groups;
 use super::missing_code::Refusals;
 use super::publishing::Permission;
 use super::state::{Handled, Session};
+use super::unsent::{Part, Unsent, Volley};
 use super::verbs::Role;
-use crate::members::Members;
 use crate::replies::{Purpose, invites_repeat};
 use crate::settling::Place;
 
 /// Leaves room in a group's token for its place.
 const TOKEN_BYTES: usize = limits::TOKEN_BYTES / 2;
-/// Each request has its own copy of its scripts. Beyond this much, a round leaves them to a repeat.
-const ROUND_SOURCE_BYTES: usize = 16 << 20;
 /// Stands for a reply that the client has from an earlier send.
 pub(super) const SKIPPED: Reply = Reply::Status(Bytes::from_static(b"SKIPPED"));
 
@@ -39,7 +37,7 @@ pub(super) struct Batch {
     /// How long after its first send this repeat was made.
     pub age: Option<Duration>,
     /// The client has the replies up to this place.
-    answered: usize,
+    pub answered: usize,
     /// This [round](Watches::round) of watches began on an earlier connection, or has ended with an
     /// earlier send.
     lost_watch: Option<u64>,
@@ -53,6 +51,8 @@ pub(super) struct Batch {
     /// The ticket of the BATCH's own reply.
     pub ticket: u64,
     pub groups: Groups,
+    /// The batch lasts until these have been sent.
+    pub unsent: Unsent,
     /// That of the verb that was handled last.
     pub role: Role,
     /// The place of the last PUBLISH, and whether this send may publish it.
@@ -253,7 +253,7 @@ impl Session {
         batch.place += 1;
         if batch.place > batch.count {
             self.send_round();
-            self.batch = None;
+            self.batch.take_if(|batch| batch.unsent.parts.is_empty());
         }
     }
 
@@ -263,67 +263,68 @@ impl Session {
         else {
             return;
         };
-        let (mut round, answered) = (batch.groups.take_round(), batch.answered);
+        let (held_bytes, answered) = (batch.groups.held_bytes(), batch.answered);
+        let round = batch.groups.take_round();
         let arrived_after = std::mem::replace(&mut self.arrived_after, batch.arrived_after);
         let first = round[0].places[0];
         let count = round.iter().map(|group| group.ops.len()).sum();
         let writes = round.iter().flat_map(|group| &group.ops).any(Op::writes);
-        let mut by_place = Vec::from_iter((0..count).map(|_| None));
-        // Every repeat must get further.
-        round.sort_by_key(|group| group.places.iter().copied().find(|&place| place > answered));
-        let mut source_bytes = 0;
-        for Group { ops, places } in round {
-            if places.iter().all(|&place| place <= answered) {
+        // Each with its first unanswered place, and the place of its reply.
+        let mut parts = Vec::new();
+        for group in round {
+            let Some(&needed) = group.places.iter().find(|&&place| place > answered) else {
                 continue;
-            }
-            let own_bytes: usize = ops.iter().map(long_source_bytes).sum();
-            if own_bytes > 0 && source_bytes >= ROUND_SOURCE_BYTES {
-                // At once, or the next round would run before this refusal has its turn.
-                self.batch.iter_mut().for_each(|batch| batch.has_failed = true);
-                for place in places {
-                    let later = Reply::error(
-                        "TRYAGAIN this batch has too many long scripts to run at once",
-                    );
-                    by_place[place - first] = Some((Err(later), Purpose::Answer));
+            };
+            let once = self.token_for(&group.ops, group.places[0]);
+            match once {
+                // Only a block's token is blind to whether the script of an EVALSHA is known.
+                Some(once) if group.ops.len() > 1 || group.ops[0].is_script() => {
+                    parts.push((needed, group.places[0], Part::Block(group, once)));
                 }
-                continue;
-            }
-            source_bytes += own_bytes.min(limits::REQUEST_BYTES);
-            let once = self.token_for(&ops, places[0]);
-            // Only a block's token is blind to whether the script of an EVALSHA is known.
-            if let Some(once) = once.as_ref().filter(|_| ops.len() > 1 || ops[0].is_script()) {
-                let (at, block) = (places[0] - first, self.group_of(&ops, once));
-                let members = Members {
-                    blocks: vec![ops.len()],
-                    answered,
-                    waiting: places.into_iter().zip(ops).collect(),
-                    token: once.token.clone(),
-                    arrived_after: self.arrived_after,
-                };
-                by_place[at] = Some((block, Purpose::Group(Box::new(members))));
-                continue;
-            }
-            let has_failed = (ops.len() > 1).then(Arc::default);
-            for (op, place) in ops.iter().zip(places).filter(|&(_, place)| place > answered) {
-                let single = self.single_of(op, once.as_ref());
-                let purpose = has_failed.clone().map_or(Purpose::Answer, Purpose::OrderedRead);
-                by_place[place - first] = Some((single, purpose));
+                once => {
+                    let has_failed = (group.ops.len() > 1).then(Arc::default);
+                    let ops = group.ops.into_iter().zip(group.places);
+                    for (op, place) in ops.filter(|&(_, place)| place > answered) {
+                        let purpose =
+                            has_failed.clone().map_or(Purpose::Answer, Purpose::OrderedRead);
+                        parts.push((place, place, Part::Single(op, once.clone(), purpose)));
+                    }
+                }
             }
         }
-        for request in by_place.iter().flatten().flat_map(|(request, _)| request) {
-            self.ask_for_earlier_reply(&request.command);
+        // Every repeat must get further.
+        parts.sort_by_key(|&(needed, ..)| needed);
+        let mut by_place = Vec::from_iter((0..count).map(|_| None));
+        let mut volley = Volley::default();
+        for (_, place, part) in parts {
+            let is_due = !volley.is_full;
+            volley.add(&part, &self.shared.client);
+            let request = (is_due || self.watches.has_late_mark).then(|| self.request_of(&part));
+            request.iter().flatten().for_each(|it| self.ask_for_earlier_reply(&it.command));
+            by_place[place - first] = Some((request.filter(|_| is_due), part));
         }
-        for request in by_place {
+        for entry in by_place {
+            let ticket = self.replies.next_ticket();
+            match entry {
+                Some((Some(request), part)) => {
+                    let purpose = part.into_purpose(answered, self.arrived_after);
+                    match request {
+                        Ok(request) => self.submit_request(request, purpose),
+                        Err(error) => self.replies.push_for(purpose, error, self.version),
+                    }
+                    continue;
+                }
+                Some((None, part)) => {
+                    let unsent = &mut self.batch.as_mut().expect("it has the round").unsent;
+                    unsent.held_bytes = unsent.held_bytes.max(held_bytes);
+                    unsent.parts.push_back((ticket, self.arrived_after, part));
+                }
+                None => {}
+            }
             // It may change what its own group has just read.
-            if let Some(caching) = self.caching.as_mut().filter(|_| writes && request.is_none()) {
-                caching.drop_all_before(self.replies.next_ticket());
-            }
-            match request {
-                Some((Ok(request), purpose)) => self.submit_request(request, purpose),
-                Some((Err(error), purpose)) => self.replies.push_for(purpose, error, self.version),
-                // A group's reply replaces this for its other commands.
-                None => self.replies.push(SKIPPED, self.version),
-            }
+            self.caching.iter_mut().filter(|_| writes).for_each(|it| it.drop_all_before(ticket));
+            // Its request's reply replaces this, unless the client has that already.
+            self.replies.push(SKIPPED, self.version);
         }
         self.arrived_after = arrived_after;
     }

@@ -32,6 +32,7 @@ mod scripting;
 mod stale_reads;
 mod state;
 mod transaction;
+mod unsent;
 mod verbs;
 mod watching;
 
@@ -154,11 +155,15 @@ impl Session {
             return self.start(Op::parse(words)?, None);
         };
         let about = verb.about();
-        self.count(CommandNumber(COMMANDS.len() + verb as usize));
         // A function joins a batch's groups, as the script that it becomes.
         if !matches!(verb, Verb::FCall | Verb::FCallRo) {
             self.send_round();
+            // A WATCH or a READONLY must come behind the round. A MULTI must never be given up.
+            if let Some(all_are_sent) = self.wait_for_unsent().filter(|_| verb != Verb::Multi) {
+                return self.after(all_are_sent, |session, _| session.admit(words));
+            }
         }
+        self.count(CommandNumber(COMMANDS.len() + verb as usize));
         if verb == Verb::Exec && words.len() > 1 {
             return self.refuse_exec(EXEC_WITH_ARGUMENTS);
         }

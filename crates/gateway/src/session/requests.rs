@@ -108,6 +108,22 @@ impl Session {
         self.send_request(request, recipient, ticket);
     }
 
+    /// Sends it in the place that the `index`th waiting reply has held.
+    pub(super) fn submit_at(
+        &mut self,
+        index: usize,
+        request: Result<Request, Reply>,
+        purpose: Purpose,
+    ) {
+        match request {
+            Ok(request) => {
+                let (recipient, ticket) = self.replies.expect_at(index, purpose, &request.command);
+                self.send_request(request, recipient, ticket);
+            }
+            Err(error) => self.replies.put_at(index, purpose, error),
+        }
+    }
+
     pub(super) fn send_request(
         &mut self,
         request: Request,

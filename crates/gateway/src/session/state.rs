@@ -175,7 +175,7 @@ impl Session {
     }
 
     pub fn wants_commands(&self) -> bool {
-        self.has_room() && !self.closing && self.suspended.is_none()
+        self.has_room() && !self.closing && self.suspended.is_none() && !self.has_unsent()
     }
 
     /// Has the following commands on data refused, or served again. See [`crate::shedding`].
@@ -210,7 +210,9 @@ impl Session {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.replies.held_bytes()
+        // A round's requests under way count its scripts already.
+        let unsent_bytes = self.batch.as_ref().map_or(0, |batch| batch.unsent.held_bytes);
+        self.replies.held_bytes().max(unsent_bytes)
             + self.watches.held_bytes()
             + self.block.as_ref().map_or(0, Block::held_bytes)
             + self.batch.as_ref().map_or(0, |batch| batch.groups.held_bytes())

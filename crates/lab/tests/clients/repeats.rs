@@ -326,6 +326,21 @@ fn a_message_does_not_go_out_after_its_deadline() {
     assert_eq!(heard(&mut subscriber, &mut wire), "");
 }
 
+/// Only then may a package send it as if for the first time, which publishes the message.
+#[test]
+fn all_of_a_batch_is_refused_with_the_message_that_begins_it() {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 3000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let batch = ["BATCH t 5", "PUBLISH news late", "MULTI", "INCR gold", "EXEC", "PING"];
+    wire.insist(&["WATCH", "gold"]);
+    for reply in &wire.pipeline(&[&["BLPOP jobs 3.2"], &batch[..]].concat())[2..] {
+        assert!(reply.text.starts_with("-TRYAGAIN"), "{reply:?}");
+    }
+    // That send would not say LOSTWATCH, so the watch must be in force still.
+    wire.insist(&["SET", "gold", "5"]);
+    wire.expect(&[("MULTI", "+OK"), ("INCR gold", "+QUEUED"), ("EXEC", "*-1")]);
+}
+
 #[test]
 fn a_batch_of_calls_to_a_large_library_gets_through() {
     let (_cluster, mut wire) = single_node();
@@ -344,13 +359,54 @@ fn a_batch_of_calls_to_a_large_library_gets_through() {
     assert_eq!(replies, [[":1"; 300], [":2"; 300]].concat());
 }
 
+/// Its library has a function that publishes its key, and one that reads it.
+fn with_a_large_library() -> (Cluster, Wire) {
+    let cluster = Cluster::start("single-node", |it| {
+        it.set("request_timeout_ms", 60_000).set("memory_mb", 1024)
+    });
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let library = format!(
+        "#!lua name=shop\nredis.register_function('tell', function(keys) \
+         redis.call('PUBLISH', 'news', keys[1] .. ' ') return redis.call('INCR', keys[1]) end)\n\
+         redis.register_function{{function_name = 'peek', flags = {{'no-writes'}}, \
+         callback = function(keys) return redis.call('EXISTS', keys[1]) end}} --{}",
+        ".".repeat(100_000)
+    );
+    assert_eq!(wire.call(&["FUNCTION", "LOAD", &library]).text, "$shop");
+    (cluster, wire)
+}
+
+/// Sends the calls and the `rest` as one batch, and returns the replies to the latter.
+fn send_behind(wire: &mut Wire, calls: &[String], rest: &[&str]) -> Vec<String> {
+    let mut lines = vec![format!("BATCH {} {}", rand::random::<u64>(), calls.len() + rest.len())];
+    lines.extend(calls.iter().cloned().chain(rest.iter().map(|&it| it.into())));
+    let mut replies = Vec::from_iter(wire.pipeline(&lines).into_iter().skip(1).map(|it| it.text));
+    let last = replies.split_off(calls.len());
+    assert_eq!(replies.iter().find(|it| !it.starts_with(':')), None);
+    last
+}
+
 #[test]
-fn no_later_round_runs_ahead_of_the_calls_that_are_left_to_a_repeat() {
-    let (_cluster, mut wire) = single_node();
-    load(&mut wire, "", 30_000);
-    let calls = (0..1200).map(|it| format!("FCALL pay 1 {it}"));
-    let all = wire.pipeline(&Vec::from_iter(["BATCH t 1200".into()].into_iter().chain(calls)));
-    let left = all.iter().position(|it| it.text.starts_with('-')).expect("some are left");
-    let left = all.iter().position(|it| it.text.contains("long scripts")).unwrap_or(left);
-    assert_eq!(all[left..].iter().filter(|it| it.text.starts_with(':')).count(), 0);
+fn calls_to_a_large_library_need_no_repeat_and_keep_their_order() {
+    let (cluster, mut wire) = with_a_large_library();
+    let mut subscriber = subscribe(&cluster);
+    // Two rounds, in which some groups have two calls.
+    let keys = Vec::from_iter((0..1200).map(|it| it % 600));
+    let calls = Vec::from_iter(keys.iter().map(|key| format!("FCALL tell 1 {key}")));
+    wire.expect(&[("WATCH gold", "+OK")]);
+    assert_eq!(send_behind(&mut wire, &calls, &["MULTI", "INCR gold", "EXEC"])[2], "*1");
+    let told = String::from_iter(keys.iter().map(|key| format!("{key} ")));
+    assert_eq!(heard(&mut subscriber, &mut wire), told);
+
+    // The last call would wipe off a mark that was made ahead of it.
+    assert_eq!(send_behind(&mut wire, &calls[..400], &["WATCH 399"]), ["+OK"]);
+    wire.expect(&[("MULTI", "+OK"), ("INCR gold", "+QUEUED"), ("EXEC", "*1")]);
+}
+
+#[test]
+fn reads_by_a_large_library_on_one_tag_come_before_the_next_write() {
+    let (_cluster, mut wire) = with_a_large_library();
+    let reads = vec!["FCALL_RO peek 1 gold"; 900];
+    let replies = wire.pipeline(&[&["BATCH t 900"], &reads[..], &["SET gold 1"]].concat());
+    assert_eq!(replies[1..901].iter().find(|it| it.text != ":0").map(|it| &it.text), None);
 }
