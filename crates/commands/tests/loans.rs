@@ -43,7 +43,7 @@ fn a_loan_outlasts_pushes_and_pops_but_no_deletion() {
         (&["RPUSH k b", "LMOVE k other LEFT LEFT"], "a"),
         (&["UNLINK k", "RPUSH k b"], "b"),
         (&["RPUSH k b", "RENAME k other"], "a"),
-        (&["RPUSH other b", "RENAME other k"], "b"),
+        (&["RPUSH k c", "RPUSH other b", "RENAME other k"], "b"),
         (&["HSET k f v", "HDEL k f"], ""),
     ] {
         let after = list_after(|shard| lines.iter().for_each(|line| _ = shard.run(line)));
@@ -56,6 +56,53 @@ fn a_loan_outlasts_pushes_and_pops_but_no_deletion() {
         });
         assert_eq!(after, list(expected));
     }
+}
+
+#[test]
+fn a_queue_that_is_moved_away_and_back_keeps_its_loan_but_one_that_is_replaced_does_not() {
+    let (listed, sorted) = (
+        ("RPUSH k a b", "BLPOP k 0", "RPUSH k c", "LRANGE k 0 -1"),
+        ("ZADD k 1 a 2 b", "BZPOPMIN k 0", "ZADD k 3 c", "ZRANGE k 0 -1"),
+    );
+    for ((filling, pop, push, read), back) in [
+        (listed, "RENAME away k"),
+        (listed, "COPY away k REPLACE"),
+        (listed, "SORT away ALPHA STORE k"),
+        (sorted, "RENAME away k"),
+        (sorted, "ZUNIONSTORE k 1 away"),
+        (sorted, "ZRANGESTORE k away 0 -1"),
+    ] {
+        for way in ["at once", "as a job", "across shards"] {
+            for (between, expected) in [("GETDEL k", "a b"), (push, "b")] {
+                let mut shard = put_back_after(&[filling], pop, |shard| {
+                    shard.executor.prefer_jobs(way == "as a job");
+                    shard.job_step = Some(100);
+                    ["RENAME k away", between].into_iter().for_each(|line| _ = shard.run(line));
+                    let words = Vec::from_iter(back.split(' '));
+                    let command = Command::parse(&words, shard.moment()).unwrap();
+                    let reply = match way {
+                        "across shards" => {
+                            shard.submit_across(&command, |key| *key == Key::user(b"k")).0
+                        }
+                        _ => shard.run(back),
+                    };
+                    assert!(!reply.is_error(), "{reply:?}");
+                });
+                assert_eq!(shard.run(read), list(expected), "{between}, {back} {way}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_queue_that_is_renamed_back_brings_its_deadline_with_it() {
+    let mut shard = put_back_after(&["RPUSH k a b", "PEXPIRE k 5000"], "BLPOP k 0", |shard| {
+        for line in ["RENAME k away", "PEXPIRE away 9000", "RENAME away k"] {
+            shard.run(line);
+        }
+        shard.now_ms += 6000;
+    });
+    assert_eq!([shard.run("LRANGE k 0 -1"), shard.run("PTTL k")], [list("a b"), Reply::Int(3000)]);
 }
 
 #[test]
@@ -271,7 +318,7 @@ fn a_request_that_has_looked_at_the_key_removes_no_lent_element() {
         (&["RPUSH other b", "RENAMENX other k"], "a b"),
         (&["RPUSH other b", "COPY other k"], "a b"),
         (&["SORT k ALPHA STORE k"], "a"),
-        (&["RPUSH other b", "COPY other k REPLACE"], "b"),
+        (&["RPUSH other b", "COPY other k REPLACE"], "a b"),
         (&["LLEN other", "DEL k k"], ""),
         (&["DEL k", "LLEN k", "DEL k"], ""),
     ] {

@@ -4,7 +4,8 @@
 //! the pop leaves a *loan* in the key's header, and they go back only while that loan is there. It
 //! outlasts pushes and pops, even that of the last element. It ends when the key is deleted,
 //! flushed, replaced or restored, or expires. RENAME removes no element, so its source keeps the
-//! loan.
+//! loan. A key that is absent cannot be replaced, and may be getting its own elements back. So only
+//! a deletion or a whole trim ends its loan.
 //!
 //! Dropping the elements counts their return as having come just before the removal. That cannot be
 //! if the same request has first looked at the key and missed them. So then the loan stays, and
@@ -42,7 +43,7 @@ pub enum Knowledge {
     Unnamed,
     /// The command that is running is the first to name it.
     Named,
-    /// What the request does or answers may depend on the key's elements.
+    /// What the request does or answers may depend on the key's elements, or on its absence.
     Seen,
 }
 

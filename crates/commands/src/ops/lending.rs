@@ -96,13 +96,22 @@ impl Scope<'_, '_> {
         }
         let indexes = spec.key_indexes(args).into_iter().flatten();
         let mut names = Vec::from_iter(indexes.map(|index| args[index]));
-        if matches!(spec.verb, Verb::Del | Verb::Unlink) {
+        let is_deletion = matches!(spec.verb, Verb::Del | Verb::Unlink);
+        if is_deletion {
             names.sort_unstable();
             names.dedup();
         }
         let needs_no_target = spec.verb == Verb::RenameNx
             || spec.verb == Verb::Copy && !args[2..].iter().any(|it| text::is(it, "REPLACE"));
-        names.into_iter().for_each(|name| self.note_key(name, needs_no_target));
+        let clears = is_deletion
+            || matches!(
+                spec.verb,
+                Verb::LTrim | Verb::ZRemRangeByRank | Verb::ZRemRangeByScore | Verb::ZRemRangeByLex
+            );
+        for name in names {
+            let is_absent = self.find(name).is_some_and(|index| !self.slots[index].exists());
+            self.note_key(name, needs_no_target || is_absent && !clears);
+        }
     }
 
     fn note_key(&mut self, name: &[u8], is_seen: bool) {
