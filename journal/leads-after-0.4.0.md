@@ -56,5 +56,4 @@ suspected, and where the checks of the fixes fall short.
 
 - `bad_commands_get_errors_and_change_nothing` and the test of rare paths are stricter again, but not
   yet as strict as in 0.4.0.
-- The test of a waiting pop that is refused for room has a new workload, and can pass without its case.
 - The simulator's test of long chains allows 30 sends, since W3001's fix finishes them by repeats.

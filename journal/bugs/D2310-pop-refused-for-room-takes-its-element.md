@@ -18,7 +18,8 @@ the pop stays in line, and learns from its token what it has taken.
 
 ## The test
 
-`a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element`.
+`a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element`. It fails unless a waiter got its
+element although its try was refused, so it cannot pass without its case.
 
 ## The cost
 

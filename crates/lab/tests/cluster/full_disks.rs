@@ -6,7 +6,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use onetrip_lab::process::spawn_tied;
-use onetrip_lab::{Fault, UpOptions};
+use onetrip_lab::resp::Value;
+use onetrip_lab::{Fault, Slowness, UpOptions};
 use rand::distr::{Alphanumeric, SampleString};
 use tempfile::TempDir;
 
@@ -303,26 +304,29 @@ fn a_waiting_pop_that_is_refused_for_want_of_room_loses_no_element() {
     }
     cluster.names().iter().for_each(|node| disks.leave_free(&cluster, node, 0.3));
     wait_for_full_shards(&cluster, node);
-    let waiters = Vec::from_iter(queues.map(|queue| {
+    // A refusal is answered only once it is committed, so the rival can come before that.
+    let slowness = Slowness { link: 150, ..Slowness::default() };
+    cluster.apply(Fault::Slow { nodes: vec!["us-west-1".into(), "eu-1".into()], slowness });
+    let refusals = || gauge(&cluster, node, r#"request_failures_total{error="tryagain"}"#);
+    let has_met_case = |queue: u64| {
         let [new, ready] = lists(queue);
-        let [mut waiter, mut mover, mut rival] = [(); 3].map(|()| cluster.client(node));
-        waiter.send(&["BLPOP", &ready, "2"]);
-        waiter.flush().unwrap();
-        std::thread::sleep(Duration::from_millis(300));
+        let mut waiter = block(&cluster, node, &ready, &format!("BLPOP {ready} 20"));
+        let ([mut mover, mut rival], before) = ([(); 2].map(|()| cluster.client(node)), refusals());
         mover.send(&["BLMOVE", &new, &ready, "LEFT", "LEFT", "0"]);
         mover.flush().unwrap();
-        std::thread::sleep(Duration::from_millis(20 * queue));
+        std::thread::sleep(Duration::from_millis(100 + 100 * (queue % 4)));
         let taken = rival.call(&["LPOP", &ready, "1"]).unwrap();
-        mover.receive().unwrap();
-        (queue, waiter, taken.items().is_some() || taken.is_error("UNKNOWN"))
-    }));
-    cluster.names().iter().for_each(|node| disks.give_room(&cluster, node));
-    for (queue, mut waiter, rival_may_have_it) in waiters {
-        let ([new, ready], reply) = (lists(queue), waiter.receive().unwrap());
-        if reply.is_error("TRYAGAIN") && !rival_may_have_it {
-            assert_eq!(cluster.insist(node, &["EXISTS", &new, &ready]).int(), Some(1));
-        }
-    }
+        let (moved, served) = (mover.receive().unwrap(), waiter.receive().unwrap());
+        let left = cluster.insist(node, &["EXISTS", &new, &ready]).int().unwrap();
+        let [rival_has, waiter_has] = [&taken, &served].map(|it| i64::from(it.items().is_some()));
+        let is_known = !taken.is_error("UNKNOWN") && !served.is_error("UNKNOWN");
+        let copies = left + rival_has + waiter_has;
+        assert!(copies == 1 || copies == 0 && !is_known, "{left} left, {taken}, {served}");
+        // Only the waiter's try can have been refused then.
+        waiter_has == 1 && taken == Value::Nil && moved.bytes().is_some() && refusals() > before
+    };
+    let cases = queues.filter(|&queue| has_met_case(queue)).take(3).count();
+    assert!(cases > 0, "the leader ran no try that it had refused");
 }
 
 #[test]
