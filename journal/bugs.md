@@ -345,6 +345,13 @@ One line each: what went wrong, what found it, and its regression test.
   `crates/lab/tests/clients/repeats.rs`
 - A package's blocking pop was out of line for a moment every 10 s. Found by an outside test of the
   clients. [W3147](bugs/W3147-packages-pop-leaves-its-line.md), which is open.
+- A queue that was renamed and renamed back lost the element of a pop whose caller had gone. Found by a
+  test of the fixes. [D3426](bugs/D3426-rename-and-back-loses-a-put-back.md),
+  `crates/commands/tests/loans.rs`
+- A pop at a node that was out of touch answered nil beside an element. Found by a test of the fixes.
+  [W3427](bugs/W3427-paused-node-answers-nil.md), `crates/lab/tests/cluster/lost_waiters.rs`
+- A node of 0.4.0 that is removed during a pause loses its put-backs. Found by a test of the fixes.
+  [D3500](bugs/D3500-removed-node-of-0.4.0-loses-its-put-backs.md), which is open.
 - A node that started on a hung disk ignored SIGTERM. Found by an outside test of overlapping faults.
   [H3100](bugs/H3100-start-on-a-hung-disk-ignores-a-signal.md)
 - With leaders in several regions, reads and trades timed out on keys that were traded all the time.

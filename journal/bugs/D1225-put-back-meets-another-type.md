@@ -21,6 +21,11 @@ it. So the write would have to wait until the waiter's node has said that its re
 a cut can put that off for ever, while a majority must go on writing. The caller was there when the
 element was taken, so this is Redis's own case of a caller that is lost with its reply on the way.
 
+We weighed three more ways, and tried none. Storing the element under another name keeps it where no
+worker looks. Repeating the put-back until the other value has gone would undo the `DEL` that removes
+it. And holding the write for as long as the loan lasts would stop it for ten minutes after every pop,
+since a pop that is answered never says so.
+
 ## The test
 
 `a_key_gets_no_other_type_while_its_element_is_on_its_way_back`, and

@@ -1,7 +1,34 @@
-# W3427: a pop at a node that is out of touch answers nil beside an element
+# W3427: a pop at a node that was out of touch answered nil beside an element
 
-This bug is open, and no fix was tried. A test of the fixes to blocking pops found it.
-`try_and_wait` times out with no sign that the pop was still in line. It should try once more unless
-each of its places is on a line that has answered lately. A batch's pop at a removed node got
-`UNKNOWN` before the fix of D2801, and now gets nil too. The test is
-`known-issues/slow/W3427-paused-node-answers-nil.py`.
+## How it showed
+
+A test of the fixes to blocking pops paused, cut off or removed a waiter's node. It pushed an element
+six seconds before the pop's time was up, and the pop got nil.
+
+## The cause
+
+A pop that had heard of no element answered nil, with no sign that it could have heard of one.
+
+## The fix
+
+Silence means nil only if the pop's first try is under a second old, or if each of its places is idle
+at a leader that has answered a ping of the last second. A place that was out of touch must also have
+been back for a second. Any other pop tries once more, and fails if it cannot.
+
+That try could take an element that a rollback had brought during the pause. So the pop first reads
+its shard's gate, and the try's deadline counts from the end of the wait.
+
+Trying again after every wait would make each nil a round trip late. It would gain only the last
+second before a fault is noticed: with cuts, we saw nil for elements that had come up to 0.72 s before
+the end.
+
+## The test
+
+`a_pop_whose_node_is_out_of_touch_as_its_time_ends_gets_no_nil_beside_an_element` and
+`a_pop_whose_time_ends_at_a_paused_node_takes_nothing_that_a_rollback_has_brought`.
+
+## The cost
+
+Such a pop is answered two round trips late, and may take an element out of turn. If its node stays
+out of touch, it gets `TRYAGAIN` up to `request_timeout_ms` late, even if its keys are empty. The last
+try of a pop on a busy key takes one more round trip.

@@ -21,6 +21,8 @@ use crate::message::{Answer, Message};
 const PING_EVERY: Duration = Duration::from_millis(250);
 /// A node that has answered no ping for this long is given no work that another could do.
 pub const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
+/// On a sound line, the last ping that was answered is younger than this.
+pub const LATELY: Duration = Duration::from_secs(1);
 const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(5);
 /// Senders that can wait do so while a line has this much unsent,
 const CONGESTED_BYTES: usize = 1 << 20;
@@ -37,6 +39,8 @@ pub struct Line {
     made: Uptime,
     /// When the last ping that was answered had been sent.
     confirmed_us: AtomicU64,
+    /// When an answer last ended a silence of [`LATELY`].
+    steady_since_us: AtomicU64,
     state: Mutex<State>,
     has_unsent: Notify,
     has_room: Notify,
@@ -57,8 +61,19 @@ impl Line {
     pub fn new(peer: NodeId) -> Arc<Line> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Uptime::now());
-        let (confirmed_us, state, has_unsent, has_room, closing) = Default::default();
-        Arc::new(Line { id, peer, made, confirmed_us, state, has_unsent, has_room, closing })
+        let (confirmed_us, steady_since_us) = Default::default();
+        let (state, has_unsent, has_room, closing) = Default::default();
+        Arc::new(Line {
+            id,
+            peer,
+            made,
+            confirmed_us,
+            steady_since_us,
+            state,
+            has_unsent,
+            has_room,
+            closing,
+        })
     }
 
     pub fn send(&self, message: &Message) {
@@ -111,6 +126,18 @@ impl Line {
     /// All that the peer sent before this time has been received.
     pub fn heard_until(&self) -> Uptime {
         self.instant(self.confirmed_us.load(Relaxed))
+    }
+
+    /// The peer has answered promptly from this time until [`Line::heard_until`].
+    pub fn steady_since(&self) -> Uptime {
+        self.instant(self.steady_since_us.load(Relaxed))
+    }
+
+    fn note_pong(&self, time_us: u64) {
+        if self.heard_until().elapsed() >= LATELY {
+            self.steady_since_us.store(self.now_us(), Relaxed);
+        }
+        self.confirmed_us.store(time_us, Relaxed);
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -185,7 +212,7 @@ impl Line {
             chunk = rest;
             match message {
                 Message::Ping(time_us) => self.send(&Message::Pong(time_us)),
-                Message::Pong(time_us) => self.confirmed_us.store(time_us, Relaxed),
+                Message::Pong(time_us) => self.note_pong(time_us),
                 Message::Answer(number, answer) => {
                     if let Some((answers, waker)) = self.state.lock().requests.get_mut(&number) {
                         answers.push_back(answer);

@@ -54,7 +54,12 @@ fn send(client: &mut Client, lines: &[&str]) {
 }
 
 #[track_caller]
-fn assert_served_or_kept(cluster: &TestCluster, waiter: &mut Client, key: &str, job: &str) {
+fn assert_served_or_kept(
+    cluster: &TestCluster,
+    waiter: &mut Client,
+    key: &str,
+    job: &str,
+) -> Value {
     let reply = waiter.receive().unwrap();
     if reply == Value::Nil || is_unsettled(&reply) {
         eventually(&format!("{key} has the job, since its waiter got {reply}"), || {
@@ -64,6 +69,7 @@ fn assert_served_or_kept(cluster: &TestCluster, waiter: &mut Client, key: &str, 
         assert_eq!(reply.to_string(), format!("[{key:?}, {job:?}]"));
         assert_eq!(jobs(cluster, key), "[]");
     }
+    reply
 }
 
 #[test]
@@ -110,6 +116,54 @@ fn a_paused_nodes_waiters_take_nothing_then_or_later() {
         ["{q}moved", "{q}kept", "{q}left"].map(|key| jobs(&cluster, key)),
         [r#"["moved"]"#, r#"["kept"]"#, r#"["second"]"#]
     );
+}
+
+#[test]
+fn a_pop_whose_node_is_out_of_touch_as_its_time_ends_gets_no_nil_beside_an_element() {
+    let (cluster, nodes) = (start(), || vec![FAR.into()]);
+    for (key, fault, mending) in [
+        ("paused", Fault::Pause { nodes: nodes() }, Fault::Resume { nodes: nodes() }),
+        ("cut", Fault::cut(["eu"], false), Fault::Heal),
+    ] {
+        let began = Instant::now();
+        let mut waiter = block(&cluster, FAR, key, &format!("BLPOP {key} 10"));
+        let blocked = Instant::now();
+        cluster.apply(fault);
+        push(&cluster, key, key);
+        let came_in_time = began.elapsed() < Duration::from_secs(8);
+        sleep(Duration::from_secs(10).saturating_sub(blocked.elapsed()));
+        cluster.apply(mending);
+        let reply = assert_served_or_kept(&cluster, &mut waiter, key, key);
+        assert!(reply != Value::Nil || !came_in_time, "{key}");
+    }
+}
+
+#[test]
+fn a_pop_whose_time_ends_at_a_paused_node_takes_nothing_that_a_rollback_has_brought() {
+    let cluster = start();
+    let tool = |args: &[&str]| outcome(&mut cluster.tool(&[LEADER], args)).unwrap();
+    push(&cluster, "q", "a");
+    tool(&["backup", "--to", "backup"]);
+    cluster.insist(LEADER, &["DEL", "q"]);
+    // Some of them end after the node is back, but before their turn.
+    let waiters = Vec::from_iter((0..40).map(|tenths| {
+        let mut waiter = cluster.client(FAR);
+        send(&mut waiter, &[&format!("BLPOP q {}", 25.0 + f64::from(tenths) / 10.0)]);
+        waiter
+    }));
+    let sent = Instant::now();
+    wait_for_blocked(&cluster, FAR, 40);
+    // They have their first look at the shard's gate.
+    sleep(Duration::from_secs(2));
+    cluster.apply(Fault::Pause { nodes: vec![FAR.into()] });
+    sleep(Duration::from_secs(6));
+    tool(&["restore", "--from", "backup", "--replace"]);
+    sleep(Duration::from_secs(25).saturating_sub(sent.elapsed()));
+    cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
+    for mut waiter in waiters {
+        assert_eq!(waiter.receive().unwrap().items(), None);
+    }
+    assert_eq!(jobs(&cluster, "q"), r#"["a"]"#);
 }
 
 #[test]

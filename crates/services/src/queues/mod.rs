@@ -9,12 +9,14 @@
 //! back.
 //!
 //! - [`waiters`] is the caller's side. It runs the pop once, has it [`waiting`] in line at its
-//!   keys' [`leaders`], and ends it. The connection takes part through its [`caller`].
+//!   keys' [`leaders`], and ends it. The connection takes part through its [`caller`]. It answers
+//!   nil without another try only if it has kept [`contact`].
 //! - [`serving`] runs beside each shard's leader. It watches the log for elements, offers them to
 //!   those whose turn it is in their [`queue`], and runs the pops of those that accept their
 //!   [`offers`]. The shard's other nodes keep [`standbys`] for them.
 
 mod caller;
+mod contact;
 mod insisting;
 mod leaders;
 mod offers;

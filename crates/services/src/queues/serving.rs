@@ -22,7 +22,7 @@ use super::insisting::insist;
 use super::offers::{LOG_LAG, Offer, Offers};
 use super::queue::Queue;
 use super::standbys::Standbys;
-use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply};
+use super::waiters::{PERSISTENCE, RETRY_AFTER, after_waiting, final_reply};
 use crate::line::Line;
 use crate::message::{Answer, Message, Standby, Wait};
 use crate::node::Node;
@@ -370,10 +370,7 @@ impl Queues {
     }
 
     fn attempt_of(&self, wait: &Wait) -> Command {
-        match self.node.client.version().has(Version::V0_5) {
-            true => blocking::in_turn(&wait.attempt),
-            false => Command::clone(&wait.attempt),
-        }
+        after_waiting(&self.node.client, &wait.attempt)
     }
 
     /// Lets the leader run the try ahead of a write that waits for it, unless it spans shards.

@@ -15,7 +15,9 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
+use super::contact::SharedContact;
 use super::insisting::insist;
+use super::waiting::Sighting;
 use crate::line::SUSPECT_AFTER;
 use crate::node::Node;
 
@@ -31,11 +33,20 @@ const PERSISTING_POPS: usize = 20_000;
 /// The packages look for these words.
 const STILL_WAITING: &str = "still waiting";
 const STOPPING: &str = "this node is shutting down; use another";
+const OUT_OF_TOUCH: &str = "this node was out of touch as the wait ended";
 const FORGOTTEN: &str = "this node was out of touch for so long that the pop's token may be gone";
 
 /// The reply of a command that has run. `None` if it may be worth repeating.
 pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
     Some(outcome.ok()?.reply).filter(|reply| *reply != Gate::refusal())
+}
+
+/// The try of a pop that has been in line.
+pub(super) fn after_waiting(client: &Client, attempt: &Command) -> Command {
+    match client.version().has(Version::V0_5) {
+        true => blocking::in_turn(attempt),
+        false => attempt.clone(),
+    }
 }
 
 /// Uses up the pop's token, unless a try has.
@@ -79,6 +90,9 @@ pub(super) struct Call {
     pub open_tries: usize,
     /// It has lost its place after accepting an offer, so that element may still be there.
     pub has_failed_try: bool,
+    /// One for each of its places.
+    pub contacts: Vec<SharedContact>,
+    pub seen: Sighting,
 }
 
 /// Why a wait has ended without a reply. A try may still be on its way then.
@@ -132,6 +146,8 @@ impl Waiters {
             unused_at: request.sent.time(),
             open_tries: 0,
             has_failed_try: false,
+            contacts: Vec::new(),
+            seen: Sighting { gate: None, at: request.sent.time() },
             request,
         };
         // It is held until the pop is counted, so that no stop can miss it.
@@ -259,7 +275,8 @@ impl Call {
         };
         self.since.0 = self.since.0.saturating_sub(waited_ms);
         let longest = self.request.pop.timeout.unwrap_or(Duration::MAX);
-        let time_is_up = sleep(longest.saturating_sub(Duration::from_millis(waited_ms)));
+        let left = longest.saturating_sub(Duration::from_millis(waited_ms));
+        let (tried, time_is_up) = (Uptime::now(), sleep(left));
         let is_deferred = match self.try_now(self.attempt.clone(), self.request.sent).await? {
             Ok(reply) if blocking::found_nothing(&reply) => false,
             Ok(reply) if reply == blocking::DEFERRED.encode() => true,
@@ -279,10 +296,13 @@ impl Call {
             served = self.wait_in_lines() => return served.map(Ok),
             why = caller.gives_up() => why,
             () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
-            is_nil = time_is_up => match is_nil && !self.has_failed_try {
-                true => return Err(Interruption::TimedOut),
-                false => return self.try_at_last().await,
-            },
+            is_nil = time_is_up => {
+                if is_nil && !self.may_have_missed_element(tried) {
+                    return Err(Interruption::TimedOut);
+                }
+                let looked_for = if is_deferred { 2 * SUSPECT_AFTER } else { Duration::ZERO };
+                return self.try_at_last(Uptime::now().min(tried + left + looked_for)).await;
+            }
             () = time_to_repeat => STILL_WAITING,
         };
         if why == STILL_WAITING && self.request.follows_a_pop {
@@ -318,18 +338,25 @@ impl Call {
         }
     }
 
-    /// A busy key may never be empty, since there is always an offer under way. So this takes an
-    /// element out of turn.
-    async fn try_at_last(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
-        let sent = Sent::after(Uptime::now());
+    /// For a pop whose keys may have had an element when its wait `ended`. A busy key may never be
+    /// empty, since there is always an offer under way. So this takes one out of turn.
+    async fn try_at_last(&mut self, ended: Uptime) -> Result<Result<Bytes, Error>, Interruption> {
+        // A node that reaches no shard fails here, where it is sure to have taken nothing more.
+        let left = self.client().request_timeout().saturating_sub(ended.elapsed());
+        timeout(left, self.look_at_gate()).await.or(Err(Interruption::Failed(OUT_OF_TOUCH)))??;
         if self.is_in_doubt() && self.unused_at.elapsed() >= self.life()
             || !self.caller.may_take().await
         {
-            return Err(Interruption::Failed("this node was out of touch as the wait ended"));
+            return Err(Interruption::Failed(OUT_OF_TOUCH));
         }
-        match self.try_now(blocking::in_turn(&self.attempt), sent).await? {
+        let attempt = after_waiting(self.client(), &self.attempt);
+        match self.try_now(attempt, Sent::after(ended)).await? {
             Ok(reply) if blocking::found_nothing(&reply) => Err(Interruption::TimedOut),
             Ok(reply) if reply == Gate::refusal() => Err(Interruption::Failed(RESTORING)),
+            // Its leader has heard that the upgrade is finalized, and this node has not.
+            Ok(reply) if reply == blocking::DEFERRED.encode() => {
+                Err(Interruption::Failed(OUT_OF_TOUCH))
+            }
             Ok(reply) => Ok(Ok(reply)),
             Err(Error::TryAgain(why) | Error::Unknown(why)) => Err(Interruption::Failed(why)),
         }

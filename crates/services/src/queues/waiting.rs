@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::caller::Caller;
+use super::contact::{Contact, SharedContact};
 use super::waiters::{Call, Interruption, RETRY_AFTER, Waiters, final_reply};
 use crate::line::SUSPECT_AFTER;
 use crate::message::{Answer, Message, Standby, Wait};
@@ -42,9 +43,9 @@ enum News {
 }
 
 /// The gate of one of the pop's shards, and a time at which no restore had changed it yet.
-struct Sighting {
-    gate: Option<GateState>,
-    at: Uptime,
+pub(super) struct Sighting {
+    pub gate: Option<GateState>,
+    pub at: Uptime,
 }
 
 impl Call {
@@ -63,7 +64,9 @@ impl Call {
                 caller: self.caller.clone(),
                 news: sender.clone(),
                 joined_at: joined_at.clone(),
+                contact: SharedContact::default(),
             };
+            self.contacts.push(place.contact.clone());
             places.spawn(async move { place.keep().await });
         }
         let _standbys = is_asked_first.then(|| self.stand_by(&joined_at));
@@ -94,19 +97,18 @@ impl Call {
     }
 
     async fn follow(&mut self, mut news: mpsc::Receiver<News>) -> Result<(), Interruption> {
-        let mut seen = Sighting { gate: None, at: self.request.sent.time() };
         let mut has_accepted = false;
         loop {
             let (longest, look_every) = (self.client().request_timeout(), self.look_every());
             let until_look = [
-                seen.gate.is_none().then(|| (longest / FIRST_LOOK_IN_A_TIMEOUT, seen.at)),
+                self.seen.gate.is_none().then(|| (longest / FIRST_LOOK_IN_A_TIMEOUT, self.seen.at)),
                 self.is_in_doubt().then_some((look_every, self.unused_at)),
             ];
             let [gate_in, token_in] = until_look.map(|due| {
                 due.map_or(Duration::MAX, |(after, last)| after.saturating_sub(last.elapsed()))
             });
             match timeout(gate_in.min(token_in), news.recv()).await.ok().flatten() {
-                None if gate_in < token_in => self.look_at_gate(&mut seen).await?,
+                None if gate_in < token_in => self.look_at_gate().await?,
                 None => self.look_at_token().await?,
                 Some(News::Lost) => {
                     self.has_failed_try |= has_accepted;
@@ -119,8 +121,8 @@ impl Call {
                 Some(News::Offer(source, joined, acceptance)) => {
                     self.yield_to_older(self.preferred_elsewhere(&source), SUSPECT_AFTER / 2).await;
                     // A restore keeps the gates shut for a timeout, and ends the waits in line.
-                    if joined >= seen.at + longest / 2 {
-                        self.look_at_gate(&mut seen).await?;
+                    if joined >= self.seen.at + longest / 2 {
+                        self.look_at_gate().await?;
                     }
                     // The try's stamp must lie within the life of any use of the token.
                     if !self.is_in_doubt() || self.unused_at.elapsed() >= 2 * look_every {
@@ -178,11 +180,12 @@ impl Call {
     }
 
     /// Fails if a restore may have begun since the first try.
-    async fn look_at_gate(&self, seen: &mut Sighting) -> Result<(), Interruption> {
+    pub(super) async fn look_at_gate(&mut self) -> Result<(), Interruption> {
         let shards = self.client().map().shards();
         let gate = Gate::new(self.attempt.keys[0].shard(shards), shards);
         let (asked, reply) = self.read(gate.state()).await;
         let gate = Inspection::from_reply(&reply).map(|inspection| inspection.state);
+        let seen = &self.seen;
         if gate.is_none_or(GateState::is_incomplete) || seen.gate.is_some() && seen.gate != gate {
             return Err(Interruption::Failed(RESTORING));
         }
@@ -190,7 +193,7 @@ impl Call {
         if is_late && gate != Some(GateState::Unused) {
             return Err(Interruption::Failed(MAY_HAVE_MISSED_RESTORE));
         }
-        *seen = Sighting { gate, at: asked };
+        self.seen = Sighting { gate, at: asked };
         Ok(())
     }
 
@@ -214,6 +217,7 @@ struct Place {
     caller: Caller,
     news: mpsc::Sender<News>,
     joined_at: JoinedAt,
+    contact: SharedContact,
 }
 
 impl Place {
@@ -246,6 +250,9 @@ impl Place {
         self.joined_at.lock().insert(self.wait.source.clone(), leader);
         let (shard, mut has_accepted) = (self.waiters.shard_of(&self.wait.source), false);
         loop {
+            if !has_accepted {
+                *self.contact.lock() = Some(Contact { shard, line: line.clone(), joined });
+            }
             let answer = tokio::select! {
                 biased;
                 answer = place.next() => answer.ok_or(None)?,
@@ -258,6 +265,7 @@ impl Place {
                     });
                 }
             };
+            *self.contact.lock() = None;
             has_accepted = matches!(answer, Answer::Offer);
             match answer {
                 Answer::Served(reply) => return Ok(reply),
