@@ -1,4 +1,4 @@
-# H1901: A script that followed a long chain across shards was told to try again for ever
+# H1901: A script that followed a long chain across shards was told to try again for ever (partly open)
 
 ## How it showed
 
@@ -13,9 +13,32 @@ nothing.
 ## The fix
 
 A repeat at the same node goes on from what the last send has learned, as
-[W3001](W3001-slow-links-refuse-a-short-chain.md) describes. The test is
-`repeats_follow_a_long_chain_to_its_end`. One send still cannot finish such a chain, so
-`a_long_chain_ends_at_its_first_send` is expected to fail, and the outside test's three sends are too few.
+[W3001](W3001-slow-links-refuse-a-short-chain.md) describes. That alone took about ten sends.
+
+The links of a chain are short, however large its hashes are. So after the ninth try that lacks a
+field, the gateway reads each hash's names, and then their values' lengths, and has up to 4,096 short
+fields travel in the next tries (`commands/src/transaction/survey.rs`). Those are plain reads, and the
+guess goes where a lock's guessed names always have, so no message changes. It is dropped before
+anything is refused as too large, and after four tries in vain. No error goes by time, so W3001 stays
+fixed. The outside test's script now ends after 3.3 s, at each of three sends.
+
+We first had a script pick the short fields at the leader. It ran into the limits on a script's work
+at 10,000 fields. A lock that picked them by itself would have given other results than 0.4.0's in a replay.
+
+## The tests
+
+`a_long_chain_ends_at_its_first_send` allows one send. `a_chain_of_short_links_may_have_a_long_one` and
+`a_guess_that_does_not_fit_gets_no_request_refused` try the guess's edges. The tests of repeats now have
+long links, which are not guessed.
+
+## The cost
+
+A request that has lacked fields nine times makes two more reads of each such hash, for up to 16 hashes.
+
+## What remains
+
+A chain through values of over 128 bytes, or through hashes with more short fields than are guessed,
+still needs its repeats. `a_chain_of_long_links_ends_at_its_first_send` is expected to fail.
 
 ## The first fix, which we undid
 

@@ -8,7 +8,9 @@ use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{Notice, Slowness, World};
 
 const FOLLOW: &str = "local at = '0' for step = 1, ARGV[1] do \
-                      at = redis.call('HGET', KEYS[step % 2 + 1], at) end return at";
+                      at = redis.call('HGET', KEYS[step % 2 + 1], at):match('%d+') end return at";
+/// Links that are this much longer than a name are not guessed, so each takes a try.
+const LONG_LINKS: usize = 128;
 const GATEWAY: usize = 2;
 
 fn setup() -> Setup {
@@ -34,10 +36,15 @@ fn call(world: &mut World, words: &[&str], token: Option<&str>) -> Option<Reply>
 }
 
 fn with_chain(setup: Setup, test: impl FnOnce(&mut World)) {
+    with_links(setup, LONG_LINKS, test);
+}
+
+fn with_links(setup: Setup, padding_bytes: usize, test: impl FnOnce(&mut World)) {
     let mut executor = Executor::default();
     let world = &mut World::new(&setup, Dice::new(0), &mut executor, false);
     world.run_until(5_000_000);
-    let links = String::from_iter((0..2_200).map(|at| format!(" {at} {}", at + 1)));
+    let padding = "x".repeat(padding_bytes);
+    let links = String::from_iter((0..2_200).map(|at| format!(" {at} {}{padding}", at + 1)));
     for key in ["a", "b"] {
         let ballast = (0..5).map(|number| format!(" ballast{number} {}", "x".repeat(900_000)));
         for fields in ballast.chain([links.clone()]) {
@@ -54,7 +61,42 @@ fn follow(world: &mut World, verb: &str, links: &str, sends: usize) -> Option<Re
 }
 
 #[test]
-fn repeats_follow_a_long_chain_to_its_end() {
+fn a_long_chain_ends_at_its_first_send() {
+    with_links(setup(), 0, |world| {
+        for verb in ["EVAL", "EVAL_RO"] {
+            for links in ["12", "400", "2200"] {
+                assert_eq!(follow(world, verb, links, 1), Some(Reply::bulk(links)));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_chain_of_short_links_may_have_a_long_one() {
+    with_links(setup(), 0, |world| {
+        for key in ["a", "b"] {
+            call(world, &["HSET", key, "300", &format!("301{}", "x".repeat(9_000))], None).unwrap();
+        }
+        assert_eq!(follow(world, "EVAL", "400", 1), Some(Reply::bulk("400")));
+    });
+}
+
+/// The chain needs nearly all that may travel, so the short fields have no room beside it.
+#[test]
+fn a_guess_that_does_not_fit_gets_no_request_refused() {
+    with_links(setup(), 0, |world| {
+        for (key, field) in ["a", "b"].into_iter().flat_map(|key| (0..8).map(move |it| (key, it))) {
+            let link = format!("{}{}", field + 1, "x".repeat(1_040_000));
+            call(world, &["HSET", key, &field.to_string(), &link], None).unwrap();
+        }
+        for verb in ["EVAL", "EVAL_RO"] {
+            assert_eq!(follow(world, verb, "30", 10), Some(Reply::bulk("30")));
+        }
+    });
+}
+
+#[test]
+fn repeats_follow_a_chain_of_long_links_to_its_end() {
     with_chain(setup(), |world| {
         for verb in ["EVAL", "EVAL_RO"] {
             assert_eq!(follow(world, verb, "12", 1), Some(Reply::bulk("12")));
@@ -66,7 +108,7 @@ fn repeats_follow_a_long_chain_to_its_end() {
 /// Known issue H1901.
 #[test]
 #[should_panic(expected = "timed out")]
-fn a_long_chain_ends_at_its_first_send() {
+fn a_chain_of_long_links_ends_at_its_first_send() {
     with_chain(setup(), |world| _ = follow(world, "EVAL", "400", 1).expect("it timed out"));
 }
 

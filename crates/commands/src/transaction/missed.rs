@@ -91,6 +91,11 @@ impl Missed {
         most.filter(|_| self.tries > STUBBORN_TRIES).map(|hash| &hash.key)
     }
 
+    /// The keys that have lacked names, once no further try will give them room to travel whole.
+    pub fn keys_without_room(&self) -> impl Iterator<Item = &Key> {
+        self.hashes.iter().filter(|_| self.tries > ROOMY_TRIES).map(|hash| &hash.key)
+    }
+
     /// Notes names that one try lacked. Call [`Missed::trim`] afterwards.
     pub fn note(&mut self, key: &Key, mut names: BTreeSet<Bytes>) {
         self.tries = self.tries.max(1);

@@ -240,7 +240,11 @@ impl Cleanup {
                 self.resolver(shard).due_us = Some(cx.now.mono_us + SCAN_EVERY_US)
             }
             (
-                Purpose::Forget | Purpose::Attempt(_) | Purpose::Refusal(_) | Purpose::Plain(_),
+                Purpose::Forget
+                | Purpose::Attempt(_)
+                | Purpose::Refusal(_)
+                | Purpose::Plain(_)
+                | Purpose::Survey(..),
                 _,
             ) => {}
         }

@@ -35,6 +35,7 @@ mod progress;
 mod queue;
 mod schedule;
 mod sessions;
+mod surveying;
 #[cfg(test)]
 mod tests;
 
@@ -103,6 +104,8 @@ enum Purpose {
     Plain(JobId),
     /// The question to the ONCE token of a job that cannot run.
     Refusal(JobId),
+    /// A plain read for a job's [`surveying`], with its number there.
+    Survey(JobId, u8),
     /// The question of what became of a suspect attempt.
     Resolve(Serial),
     /// The question of whether one lock of a staged decision was committed.
@@ -282,6 +285,9 @@ impl<T> Coordinator<T> {
         if let Purpose::Refusal(job) = ticket.purpose {
             self.finish(cx, job, result);
             return self.schedule(cx);
+        }
+        if let Purpose::Survey(job, number) = ticket.purpose {
+            return self.handle_survey(cx, (job, number), result);
         }
         let reply = result.and_then(|Completion { reply, path }| {
             let unreadable =

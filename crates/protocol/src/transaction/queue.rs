@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use foldhash::{HashMap, HashSet};
-use onetrip_commands::transaction::{Tries, Wanted};
+use onetrip_commands::transaction::{Survey, Tries, Wanted};
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
@@ -49,6 +49,7 @@ pub struct Job<T> {
     pub held_since_us: Option<u64>,
     pub wanted: Wanted,
     pub tries: Tries,
+    pub survey: Survey,
     /// Some of what it wants was learned by an earlier send.
     pub is_resumed: bool,
     /// How many more of them may be decided in the shard of a [stubborn key](Job::stubborn_key).
@@ -150,6 +151,11 @@ impl<T> Queue<T> {
         self.jobs.len()
     }
 
+    /// `None` if the job has ended.
+    pub fn get_mut(&mut self, id: JobId) -> Option<&mut Job<T>> {
+        self.jobs.get_mut(&id)
+    }
+
     /// The jobs and bytes that count against a new command of `stream`.
     pub fn against(&self, stream: u64) -> (usize, usize) {
         self.users.against(stream, (self.len(), self.bytes))
@@ -190,6 +196,7 @@ impl<T> Queue<T> {
                 held_since_us: None,
                 wanted,
                 tries: Tries::default(),
+                survey: Survey::default(),
                 is_resumed: false,
                 tries_away_left: TRIES_AWAY,
                 to_peek,

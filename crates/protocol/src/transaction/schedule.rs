@@ -146,7 +146,7 @@ impl<T> Coordinator<T> {
         let mut attempt = Attempt::new(
             attempt_id,
             batch.home,
-            job.wanted.clone(),
+            job.survey.with_guess(&job.wanted),
             is_home_certain || self.hot_keys.is_hot(hottest),
             cx.now,
         );

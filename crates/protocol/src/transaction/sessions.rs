@@ -149,6 +149,9 @@ impl<T> Sessions<T> {
             Token::Step(Ticket { purpose: Purpose::Refusal(_), .. }) => {
                 self.plain.submit_unrefused(now, stream, command, token, out);
             }
+            Token::Step(Ticket { purpose: Purpose::Survey(..), .. }) => {
+                self.plain.submit(now, stream, command, token, out);
+            }
             // A leader may be full of writes that wait for a lock, so nothing that leads to
             // unlocking is refused. The coordinator bounds these.
             Token::Step(_) => self.steps.submit_unrefused(now, stream, command, token, out),

@@ -200,7 +200,7 @@ impl<T> Coordinator<T> {
     }
 
     /// The steps of jobs that are all reads by users who may not write go in a readers' stream.
-    fn stream_for(&self, jobs: &[JobId]) -> u64 {
+    pub(super) fn stream_for(&self, jobs: &[JobId]) -> u64 {
         let mut jobs = jobs.iter().map(|&job| &self.queue[job]);
         let are_readers = jobs.all(|job| is_readers(job.stream) && job.command.read_only);
         if are_readers { FIRST_READERS_STREAM } else { 0 }
@@ -410,7 +410,7 @@ impl<T> Coordinator<T> {
         }
         match (rest, missing) {
             (_, Some(missing)) if self.learn_built_keys(rest, &missing) => self.requeue(cx, rest),
-            ([job, later @ ..], Some(missing)) if !self.widen(*job, &missing) => {
+            ([job, later @ ..], Some(missing)) if !self.widen(cx, *job, &missing) => {
                 self.refuse(cx, *job, &transaction::too_large());
                 self.requeue(cx, later);
             }

@@ -66,8 +66,8 @@ impl<T> Coordinator<T> {
         let is_elsewhere = |key: &&Key| key.shard(self.shards) != busiest;
         let near = job.command.keys.iter().find(is_elsewhere).unwrap_or(&job.command.keys[0]);
         let id = AttemptId::new(near.tag(), job.born.wall_ms, self.client, serial);
-        let mut attempt =
-            Attempt::new(id, near.shard(self.shards), job.to_peek.clone(), false, cx.now);
+        let wanted = job.survey.with_guess(&job.to_peek);
+        let mut attempt = Attempt::new(id, near.shard(self.shards), wanted, false, cx.now);
         let mut ahead = BTreeSet::new();
 
         let (mut candidates, mut keys, mut bytes) = (BTreeSet::from([first]), 0, 0);
@@ -220,11 +220,12 @@ impl<T> Coordinator<T> {
                 for (&job, reply) in ran.iter().zip(replies) {
                     self.finish(cx, job, Ok(Completion { reply, path }));
                 }
-                if let ([job, ..], Some(missing)) = (rest, missing) {
-                    let job = &mut self.queue[*job];
+                if let (&[id, ..], Some(missing)) = (rest, missing) {
+                    let job = &mut self.queue[id];
                     if !job.short_peeks.widen(&mut job.to_peek, &missing) {
                         job.must_lock = true;
                     }
+                    self.survey(cx, id, |job| &job.to_peek);
                     for &job in rest {
                         self.queue[job].to_peek.share_times(&missing);
                         self.queue[job].wanted.share_times(&missing);

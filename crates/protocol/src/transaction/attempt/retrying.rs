@@ -145,7 +145,7 @@ impl<T> Coordinator<T> {
 
     /// Adds what a job turned out to need to what its locks will carry. True if another try could
     /// get further.
-    pub(super) fn widen(&mut self, id: JobId, missing: &Wanted) -> bool {
+    pub(super) fn widen(&mut self, cx: &mut Context<T>, id: JobId, missing: &Wanted) -> bool {
         let job = &mut self.queue[id];
         job.is_misfit = true;
         // What it lacked away from its usual home is no reason to refuse it.
@@ -153,7 +153,11 @@ impl<T> Coordinator<T> {
             job.tries_away_left = if job.wanted.add(missing) { job.tries_away_left - 1 } else { 0 };
             return true;
         }
-        job.tries.widen(&mut job.wanted, missing) || job.start_afresh()
+        if !job.tries.widen(&mut job.wanted, missing) {
+            return job.survey.give_up() || job.start_afresh();
+        }
+        self.survey(cx, id, |job| &job.wanted);
+        true
     }
 
     /// Gives these jobs the keys that their scripts were seen to build. False if there are none.
@@ -177,7 +181,10 @@ impl<T> Coordinator<T> {
             if self.queue[job].stubborn_key().is_some() {
                 // It was only the size that kept the leaders from assisting.
                 (self.queue[job].tries_away_left, self.queue[job].unassisted) = (0, 0);
-            } else if !self.queue[job].wanted.narrow() && !self.queue[job].start_afresh() {
+            } else if !self.queue[job].survey.give_up()
+                && !self.queue[job].wanted.narrow()
+                && !self.queue[job].start_afresh()
+            {
                 return self.refuse(cx, job, &transaction::too_large());
             }
         }

@@ -103,10 +103,13 @@ fn a_script_that_keeps_wanting_another_field_is_given_up_and_leaves_no_lock() {
     let mut world = World::default();
     for hash in ["a", "b"] {
         world.fill(hash, 100, 50_000);
-        (0..100).for_each(|link| _ = world.run(&format!("HSET {hash} link{link} {}", link + 1)));
+        // Short links would be guessed.
+        for link in 0..100 {
+            world.run(&format!("HSET {hash} link{link} {:0200}", link + 1));
+        }
     }
     let follow = "for _, key in ipairs(KEYS) do local at = 0
-          while at do at = redis.call('HGET', key, 'link' .. at) end
+          while at do at = redis.call('HGET', key, 'link' .. tonumber(at)) end
         end";
     let (reply, _) = world.call(&["EVAL", follow, "2", "a", "b"]);
     assert!(matches!(&reply, Reply::Error(error) if error.contains("in time")), "{reply:?}");
