@@ -197,5 +197,6 @@ On real processes, at a load average of about 100 on 32 cores, the outside test 
 turn took 0.5 to 1 s there, against 0.45 s in the simulator. We did not find out how much of that was the machine's.
 
 The wait grows with the number of gateways that want the keys, so
-`fifteen_gateways_keep_up_within_five_seconds` is expected to fail. Gateways would have to hand their
+`fifteen_gateways_keep_up_within_five_seconds` is expected to fail. So is the program in `known-issues/`,
+which now has that load: 134 of its 149 reads failed in one run on a crowded machine. Gateways would have to hand their
 transactions to one of them, which needs a new protocol for running each at most once.

@@ -9,7 +9,8 @@ from _cluster import Cluster
 
 KEYS, SECONDS = [f"player-{each}" for each in range(8)], 40
 TRADE = "redis.call('DECR', KEYS[1]); return redis.call('INCR', KEYS[2])"
-with Cluster("busyreads", "five-regions", per_region=2, shards=10, leader_regions="us-east,us-west,eu,asia,sa") as c:
+SETTINGS = {"shards": 10, "request_timeout_ms": 5000, "leader_regions": "us-east,us-west,eu,asia,sa"}
+with Cluster("busyreads", "five-regions", per_region=3, **SETTINGS) as c:
     end, reads, trades = time.time() + SECONDS, [], []
 
     def repeat(name, command, replies):
