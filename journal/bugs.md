@@ -365,3 +365,11 @@ One line each: what went wrong, what found it, and its regression test.
   [D3521](bugs/D3521-compare-misreads-a-range-that-ends-in-a-bracket.md), `clients/tests/moving.py`
 - The packages' page misled about a write that was given up. Found by reading the code.
   [O3522](bugs/O3522-page-misleads-about-a-write-that-was-given-up.md)
+- A script across shards that followed a long chain of short fields timed out. Found by an outside test.
+  [H1901](bugs/H1901-chain-across-shards-never-succeeds.md), `a_long_chain_ends_at_its_first_send`
+- In an outage, each 2,048 reads of a pipeline waited for a timeout of their own. Found by a test of an
+  earlier fix. [H3425](bugs/H3425-held-reads-wait-a-second-timeout.md),
+  `reads_that_are_held_back_in_an_outage_do_not_each_wait_a_timeout_of_their_own`
+- Pipelines of reads that began together were refused on an idle cluster. Found by a test of an earlier
+  fix. [H3540](bugs/H3540-pipelines-of-reads-are-refused.md),
+  `pipelines_of_reads_that_begin_together_are_not_refused`

@@ -7,7 +7,6 @@ suspected, and where the checks of the fixes fall short.
 
 - The promise check's seed 70330 excused a shard's wait of 12.5 s after all but one region had restarted,
   since the machine was short of cores. Nobody traced it.
-- The test of H300 in `known-issues/` no longer shows its bug, so it needs a heavier load.
 - Once, with no fault on a crowded machine, the last five requests of a pipeline across shards got
   `TRYAGAIN`. A missed wake-up in `transaction/schedule.rs` would do that. It did not repeat.
 - An `LINSERT` that searches 84,100 elements and moves 15,900 is refused, though each is within its limit.
@@ -56,4 +55,3 @@ suspected, and where the checks of the fixes fall short.
 
 - `bad_commands_get_errors_and_change_nothing` and the test of rare paths are stricter again, but not
   yet as strict as in 0.4.0.
-- The simulator's test of long chains allows 30 sends, since W3001's fix finishes them by repeats.

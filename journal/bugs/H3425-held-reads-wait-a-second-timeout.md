@@ -1,10 +1,37 @@
-# H3425: reads that are held back as a bulk load wait a second timeout
+# H3425: commands that were held back as a bulk load waited a second timeout (partly open)
 
-This bug is open, and the latest fix of H2607 caused it. A test of that fix pipelined 2,600 GETs
-while a majority's disks hung, and 552 were answered after 20 s. A read's timeout begins when it is
-parsed. Once a load's command has timed out, its reads that arrived over a timeout ago should be
-refused. With no fault, 40 connections of 200 slow scripts each also got their last replies after 13
-and 17 s, which nobody has traced.
+## How it showed
 
-On an idle cluster, 20 connections that each pipelined 500 GETs of one key had 2 to 30% refused,
-against 43% before that fix. The shard's room fills although the loads are slowed down.
+A test of the latest fix of [H2607](H2607-bulk-loads-are-refused.md) pipelined 2,600 GETs while a
+majority's disks hung, and 552 were answered after 20 s. Of 8,000, each 2,048 took 10 s more.
+
+## The cause
+
+That fix holds a connection back from 2,048 commands in a shard, and a command is given up only a
+timeout after it was taken in.
+
+## The fix
+
+A command is refused as it is taken in if three things hold. It has been at the node for a quarter of
+the timeout, a command of its connection's pipeline has failed, and one has timed out in its shard
+within the last quarter of the timeout. So commands for healthy shards still run. All 2,600 GETs were
+then answered after 10 s.
+
+We did not count a read's timeout from its arrival. That would refuse a slow pipeline of reads on a
+healthy cluster, and the reads behind a blocking pop.
+
+## The test
+
+It is `reads_that_are_held_back_in_an_outage_do_not_each_wait_a_timeout_of_their_own`.
+
+## The cost
+
+If a fault ends just after such a timeout, held commands are refused that could have run.
+
+## What remains
+
+A command that is taken in late, but before any has timed out, still has a whole timeout from then.
+With no fault, 40 connections of 200 slow scripts each got their last replies after 12 to 17 s. By
+our reading those wait in the leader's queue of long scripts, which refuses them only in their turn.
+The session could give up at the deadline, but would then have to say `UNKNOWN` where the leader says
+`TRYAGAIN`. We did not try that. `known-issues/slow/H3425-held-writes-are-answered-late.py` is expected to fail.

@@ -6,6 +6,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use onetrip_commands::{Command, Key};
 use onetrip_protocol::dispatcher::{Submission, shard_of};
@@ -61,6 +62,18 @@ impl Intake {
     pub fn refuses(&self, stream: StreamId, key: &[u8], token: Option<&[u8]>) -> bool {
         let shard = Key::user(key).shard(self.shards.count());
         self.shards.admission.refuses(Some(shard), stream, token.unwrap_or(key))
+    }
+
+    /// Whether a command has lately run out of time in the shard to which this one would go.
+    pub fn has_timed_out_within(
+        &self,
+        span: Duration,
+        stream: StreamId,
+        command: &Command,
+    ) -> bool {
+        let shard = shard_of(command, stream.0, self.shards.count());
+        let since_us = self.shards.clock.read().mono_us.saturating_sub(span.as_micros() as u64);
+        self.shards.admission.timed_out_at_us(shard) > since_us
     }
 
     /// A transaction needs a place in its first shard too, or it would never give way to others.

@@ -282,6 +282,10 @@ impl Shards {
             let took_us = time.now.mono_us.saturating_sub(waiter.began_us);
             self.stats.record(waiter.read_only, took_us, &outcome);
             let done = outcome.as_ref().ok().map(|done| (done.path, took_us));
+            if done.is_none() && took_us >= self.live.request_timeout_us.load(Ordering::Relaxed) / 2
+            {
+                self.admission.note_timeout(waiter.shard, time.now);
+            }
             self.admission.end(waiter.shard, waiter.place, waiter.read_only, done);
             waiter.recipient.complete(waiter.ticket, outcome);
         }

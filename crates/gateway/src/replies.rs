@@ -147,6 +147,8 @@ pub struct Replies {
     expected_bytes: usize,
     /// A running mean of the replies' sizes.
     usual_bytes: usize,
+    /// Set whenever a command fails.
+    pub has_failure: bool,
     inbox: Arc<Inbox>,
 }
 
@@ -184,6 +186,7 @@ impl Replies {
             bytes: 0,
             expected_bytes: 0,
             usual_bytes: 0,
+            has_failure: false,
             inbox,
         }
     }
@@ -317,6 +320,7 @@ impl Replies {
         }
         for (ticket, outcome) in arrived.into_iter().filter(|it| it.0 >= self.first_awaited) {
             outcome.iter().for_each(|completion| prefetch(&completion.reply));
+            self.has_failure |= outcome.is_err();
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
             slot.arrived = ticket.is_multiple_of(TIMED_EVERY).then(Instant::now);
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());

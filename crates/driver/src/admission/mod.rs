@@ -106,6 +106,15 @@ impl Admission {
         }
     }
 
+    pub fn note_timeout(&self, shard: Option<ShardId>, now: Now) {
+        self.window(shard).lock().timed_out_at_us = now.mono_us;
+    }
+
+    /// Zero if no command ever has.
+    pub fn timed_out_at_us(&self, shard: Option<ShardId>) -> u64 {
+        self.window(shard).lock().timed_out_at_us
+    }
+
     pub fn note_new_leader(&self, shard: ShardId) {
         self.window(Some(shard)).lock().delays.note_new_leader();
     }

@@ -41,6 +41,8 @@ pub struct Window {
     pub is_calm: bool,
     /// The commands that have failed since the last period in which one completed.
     pub failures: u64,
+    /// When a command last failed after a long wait.
+    pub timed_out_at_us: u64,
     completed_at_us: u64,
     bulk_places: u64,
     state: State,
@@ -86,6 +88,7 @@ impl Window {
             slack_us,
             is_calm: true,
             failures: 0,
+            timed_out_at_us: 0,
             completed_at_us: 0,
             bulk_places: LEAST_BULK_PLACES,
             state,

@@ -26,6 +26,10 @@ const MOST_LOADS: usize = 64;
 const MOST_LOADS_WITH_TOKENS: usize = 16;
 /// Every load may have this many commands under way, unless they are large.
 const LEAST_DEPTH: usize = 16;
+/// A read with another command behind it on its tag is logged too, and both take room.
+const COPIES_OF_A_READ: usize = 2;
+/// In an outage, a command is refused if it has been held back for this part of the timeout.
+const HELD_PART: u32 = 4;
 /// A load that was slowed down is still one for this long, since a loader's input has gaps.
 const OUTLASTS_A_CROWD: Duration = Duration::from_secs(1);
 
@@ -71,10 +75,24 @@ impl Session {
     /// Call when a turn has ended for lack of input.
     pub fn note_break(&mut self) {
         self.bulk.unbroken_from = self.replies.next_ticket();
+        self.replies.has_failure &= !self.replies.is_empty();
         let was_slowed = self.bulk.slowed_at.is_some_and(|at| self.now < at + OUTLASTS_A_CROWD);
         if self.replies.is_empty() || !was_slowed && !self.holds_part(BULK_PART) {
             (self.bulk.load, self.bulk.depth) = (None, None);
         }
+    }
+
+    /// Whether it has been held back behind commands that have timed out in its shard.
+    ///
+    /// A command is given up a timeout after it is taken in, so each roomful of a deep pipeline
+    /// would wait for one of its own.
+    pub(super) fn has_waited_in_vain(&mut self, command: &Command) -> bool {
+        if !self.replies.has_failure {
+            return false;
+        }
+        let (since, stream) = (self.shared.client.request_timeout() / HELD_PART, self.stream());
+        self.arrived_after.is_none_or(|after| after + since < self.now)
+            && self.intake.has_timed_out_within(since, stream, command)
     }
 
     pub(super) fn note_token(&mut self, command: &Command) {
@@ -105,8 +123,10 @@ impl Session {
     }
 
     /// Call after each command, with the crowd in its shard.
-    pub(super) fn note_crowd(&mut self, crowd: Crowd) {
+    pub(super) fn note_crowd(&mut self, crowd: Crowd, is_read: bool) {
         let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
+        let copies = if is_read { COPIES_OF_A_READ } else { 1 };
+        let (max_pending, max_pending_bytes) = (max_pending / copies, max_pending_bytes / copies);
         let (places, bytes) = (crowd.bulk_places.min(max_pending / 2), max_pending_bytes / 2);
         let is_crowded = crowd.commands >= places || crowd.bytes >= bytes;
         self.look_for_bulk_load(is_crowded);

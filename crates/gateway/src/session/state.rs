@@ -286,9 +286,13 @@ impl Session {
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
         self.note_token(&command);
-        let sender = (self.stream(), self.pace());
+        if self.has_waited_in_vain(&command) {
+            self.shared.client.note_refused(1);
+            return recipient.complete(ticket, Err(Error::TryAgain("the shard did not answer")));
+        }
+        let (sender, is_read) = ((self.stream(), self.pace()), command.read_only);
         if let Some(crowd) = self.intake.submit(sender, command, sent, recipient, ticket) {
-            self.note_crowd(crowd);
+            self.note_crowd(crowd, is_read);
         }
     }
 

@@ -3,8 +3,9 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use onetrip_lab::Fault;
 use onetrip_lab::resp::encode;
 
 use crate::Cluster;
@@ -144,4 +145,54 @@ fn loads_of_large_values_through_a_small_log_are_not_refused() {
     });
     let loads = Loads { loaders: 6, burst: 400, value: &"x".repeat(10_000), ..ONE_LOAD };
     loads.assert_served_at(&cluster.node(2).resp);
+}
+
+/// The replies to one inline command that is sent so many times, without waiting for any.
+fn replies_to_repeats(address: &str, command: &str, count: usize) -> Vec<String> {
+    let tcp = TcpStream::connect(address).unwrap();
+    std::thread::scope(|scope| {
+        scope
+            .spawn(|| (&tcp).write_all(format!("{command}\r\n").repeat(count).as_bytes()).unwrap());
+        let replies = BufReader::new(&tcp).lines().take(count).map(Result::unwrap);
+        Vec::from_iter(replies)
+    })
+}
+
+#[test]
+fn pipelines_of_reads_that_begin_together_are_not_refused() {
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("shards", 8).set("memory_mb", 512).set("request_timeout_ms", 300_000)
+    });
+    let address = &cluster.node(1).resp;
+    Wire::open(address).insist(&["SET", "a", "1"]);
+    std::thread::scope(|scope| {
+        for _ in 0..20 {
+            scope.spawn(|| {
+                let replies = replies_to_repeats(address, "STRLEN a", 500);
+                assert_eq!(replies.iter().find(|reply| *reply != ":1"), None);
+                assert_eq!(replies.len(), 500);
+            });
+        }
+    });
+}
+
+/// The pipeline is eight times what a connection may have under way.
+#[test]
+fn reads_that_are_held_back_in_an_outage_do_not_each_wait_a_timeout_of_their_own() {
+    const TIMEOUT: Duration = Duration::from_secs(6);
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("shards", 1).set("request_timeout_ms", TIMEOUT.as_millis())
+    });
+    let (address, count) = (&cluster.node(0).resp, 8 * 2_048);
+    let mut writer = Wire::open(address);
+    writer.insist(&["SET", "a", "1"]);
+    cluster.fault(Fault::hang_disk([cluster.node(1).name, cluster.node(2).name])).unwrap();
+    writer.until(&["SET", "a", "2"], |reply| reply.starts_with("-UNKNOWN"));
+
+    let began = Instant::now();
+    let replies = replies_to_repeats(address, "STRLEN a", count);
+    assert_eq!(replies.iter().filter(|reply| reply.starts_with("-TRYAGAIN")).count(), count);
+    assert!(began.elapsed() < 3 * TIMEOUT, "it took {:?}", began.elapsed());
+    cluster.fault(Fault::Heal).unwrap();
+    writer.until(&["STRLEN", "a"], |reply| reply == ":1");
 }

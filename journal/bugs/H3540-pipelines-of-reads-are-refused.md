@@ -1,0 +1,37 @@
+# H3540: pipelines of reads that began together were refused (partly open)
+
+## How it showed
+
+In a test of the fix of [H2607](H2607-bulk-loads-are-refused.md), 20 connections each pipelined 500
+GETs of one key on an idle cluster, and up to 30% got `TRYAGAIN`. Pipelines of INCR got none.
+
+## The cause
+
+A read with another command behind it on its tag is logged too, and both copies take room in the
+session. The gateway counted one. So the half of the room that it gives to bulk loads was all of it.
+
+## The fix
+
+After a read, the gateway reckons with half of the room. These are single runs on three regions.
+
+| Pipelines of GET | Refused before, at three nodes | Now |
+|---|---|---|
+| 20 of 500 | 1,251 to 3,017 | 0 |
+| 20 of 3,000 | 20,801 to 26,784 | 0 |
+| 60 of 300 | 2,322 to 6,325 | 0 |
+
+## The test
+
+It is `pipelines_of_reads_that_begin_together_are_not_refused`.
+
+## The cost
+
+A deep pipeline of reads in one shard has half as many under way. With `memory_mb = 1024`, one of
+40,000 GETs took 1.7 to 2.1 s, where it had taken 1.0 to 1.8 s.
+
+## What remains
+
+On five regions, 60 pipelines of 300 still had 909 reads refused, at two nodes of three. Each
+connection takes a 256th of the room before it counts as a load, and for reads that is twice as much.
+Halving it would count pipelines of two dozen reads as loads, and exempt them from the limits of an
+overload, so we left it. `known-issues/slow/H3540-sixty-pipelines-of-reads-are-refused.py` is expected to fail.
