@@ -125,8 +125,6 @@ impl Session {
         self.after(fetch(sent), |session, fetched| {
             session.look_ups = earlier;
             session.has_look_up_failed = fetched.is_err();
-            // Whatever became of the read, the script has not been sent.
-            let unread = |_| Reply::error("TRYAGAIN the script could not be read from the cluster");
             then(session, fetched.map_err(unread)?)
         })
     }
@@ -158,6 +156,15 @@ impl Session {
         }
         self.run(op, once)
     }
+}
+
+/// Whatever became of the read, the script has not been sent.
+fn unread(failure: Reply) -> Reply {
+    let why = match &failure {
+        Reply::Error(text) => text.split_once(' ').map_or(&**text, |(_, why)| why),
+        _ => "the reply was not understood",
+    };
+    Reply::error(format!("TRYAGAIN the script could not be read from the cluster: {why}"))
 }
 
 async fn exist(client: Client, user: UserId, fetches: Vec<Command>) -> Result<Reply, Reply> {

@@ -77,9 +77,8 @@ pub(super) fn upgrade(harness: &mut Harness) -> Result<()> {
     let writes = report.regions.iter().flat_map(|it| &it.series).filter(|it| it.0.is_write());
     let failed: u64 = writes.map(|(_, latency)| latency.failed).sum();
     ensure!(failed == 0, "{failed} writes never got an answer: {:?}", report.errors);
-    for (error, count) in &report.errors {
-        ensure!(TURNED_AWAY.iter().any(|it| error.starts_with(it)), "{count} requests got {error}");
-    }
+    let is_allowed = |error: &String| TURNED_AWAY.iter().any(|it| error.starts_with(it));
+    ensure!(report.errors.keys().all(is_allowed), "sends got these errors: {:?}", report.errors);
     Ok(())
 }
 

@@ -75,3 +75,25 @@ fn a_block_keeps_its_watch_though_its_script_could_not_be_looked_up() {
     cluster.fault(Fault::Resume { nodes: others }).unwrap();
     assert_eq!(last_reply_but(&mut wire, &lines, &["-TRYAGAIN", "-UNKNOWN"]), "*-1");
 }
+
+#[test]
+fn a_script_that_could_not_be_looked_up_invites_a_repeat_and_says_why() {
+    let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 3000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let call = format!("ONCE t EVALSHA {} 1 gold", onetrip_commands::sha1_hex(b""));
+    let others = Vec::from([1, 2].map(|at| cluster.node(at).name));
+    // A node that has noticed the silence already refuses the call before it looks anything up.
+    let reply = (0..20).find_map(|_| {
+        assert_eq!(last_reply_but(&mut wire, &["EXISTS gold"], &["-TRYAGAIN"]), ":0");
+        cluster.fault(Fault::Pause { nodes: others.clone() }).unwrap();
+        let reply = wire.pipeline(&[call.as_str()]).remove(0).text;
+        cluster.fault(Fault::Resume { nodes: others.clone() }).unwrap();
+        assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
+        reply.contains("could not be read").then_some(reply)
+    });
+    let reply = reply.expect("no look-up was begun");
+    assert!(
+        reply.starts_with("-TRYAGAIN the script could not be read from the cluster: "),
+        "{reply}"
+    );
+}
