@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 /// What a request is told, after `TRYAGAIN`, if it would store more than can be spared.
 pub const NONE_TO_SPARE: &str = "this shard's disks are nearly full, and have no room for so large \
                                  a reply under a token; send it without one, or free some space";
+/// And one that needs a job. Even a trim's job writes all the members that stay once more.
+pub(crate) const NO_ROOM_FOR_A_JOB: &str = "this shard's disks are nearly full, and so large a \
+                                            change needs room; remove 1000 members at a time, or \
+                                            free some space";
 
 const SECOND_US: u64 = 1_000_000;
 /// What is spent is written up to three times: twice to the log, and once to the store.

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::process::Stdio;
 use std::time::Duration;
 
+use onetrip_client::Error;
 use onetrip_lab::process::spawn_tied;
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, Slowness, UpOptions};
@@ -136,14 +137,18 @@ fn a_full_shard_stores_no_script_no_copy_of_a_value_and_no_result_of_a_job() {
     assert_stores_nothing_new(RUNNING_OUT);
 }
 
-fn assert_stores_nothing_new(free_share: f64) {
-    let (disks, cluster) = with_small_disks("single-node", 1);
-    let node = &cluster.names()[0];
+fn fill_board(cluster: &TestCluster, node: &str) {
     for first in (0..20_000).step_by(1000) {
         let numbers = Vec::from_iter((first..first + 1000).map(|number| number.to_string()));
         let members = numbers.iter().flat_map(|number| [number.as_str(); 2]);
         cluster.insist(node, &Vec::from_iter(["ZADD", "board"].into_iter().chain(members)));
     }
+}
+
+fn assert_stores_nothing_new(free_share: f64) {
+    let (disks, cluster) = with_small_disks("single-node", 1);
+    let node = &cluster.names()[0];
+    fill_board(&cluster, node);
     cluster.insist(node, &["SET", "save", &random_text(10_000)]);
     disks.leave_free(&cluster, node, free_share);
     wait_for_full_shards(&cluster, node);
@@ -178,6 +183,29 @@ fn assert_stores_nothing_new(free_share: f64) {
     cluster.insist(node, &["ONCE", "2", "BZPOPMIN", "board", "0"]);
     assert_eq!(cluster.insist(node, &["ZCARD", "board"]).int(), Some(18_999));
     assert!(cluster.insist(node, &["FLUSHDB"]).is_ok());
+}
+
+#[test]
+fn the_rust_client_is_told_that_a_job_without_room_may_be_tried_again() {
+    let (disks, cluster) = with_small_disks("single-node", 1);
+    let node = &cluster.names()[0];
+    fill_board(&cluster, node);
+    disks.leave_free(&cluster, node, NEARLY_FULL);
+    wait_for_full_shards(&cluster, node);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let options = onetrip_client::Options::new([cluster.node(node).resp]);
+    let client = eventually("the node answers", || {
+        runtime.block_on(onetrip_client::Client::connect(options.clone())).ok()
+    });
+    let store = client.pipeline();
+    eventually("the trim is refused for room", || {
+        let trim = async { store.once("1", &["ZREMRANGEBYRANK", "board", "0", "8999"]).await };
+        match runtime.block_on(trim) {
+            Err(Error::TryAgain(why)) => why.contains("needs room").then_some(()),
+            Err(Error::Unknown(_)) => None,
+            outcome => panic!("{outcome:?}"),
+        }
+    });
 }
 
 #[test]

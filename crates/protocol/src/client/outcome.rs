@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deadline;
 use crate::sabotage::{Break, broken};
-use crate::spare::NONE_TO_SPARE;
+use crate::spare::{NO_ROOM_FOR_A_JOB, NONE_TO_SPARE};
 
 /// Why a leader has logged a refusal in place of a read's reply.
 pub(crate) const TOO_MANY_LONG_READS: &str = "too many long reads of one tag are pipelined";
@@ -27,9 +27,15 @@ impl Completion {
             self.reply.ends_with(why.as_bytes())
                 && Reply::decode(&self.reply) == Reply::error(format!("TRYAGAIN {why}"))
         };
-        match [deadline::REFUSAL, late::REFUSAL, TOO_MANY_LONG_READS, NONE_TO_SPARE]
-            .into_iter()
-            .find(|why| is_refusal(why))
+        match [
+            deadline::REFUSAL,
+            late::REFUSAL,
+            TOO_MANY_LONG_READS,
+            NONE_TO_SPARE,
+            NO_ROOM_FOR_A_JOB,
+        ]
+        .into_iter()
+        .find(|why| is_refusal(why))
         {
             Some(why) => Err(Failure::TryAgain(why)),
             None => Ok(self),

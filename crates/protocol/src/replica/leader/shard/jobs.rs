@@ -17,15 +17,13 @@ use crate::ids::{Index, RequestId};
 use crate::replica::leader::parked::Blocker;
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
+use crate::spare::NO_ROOM_FOR_A_JOB;
 
 /// The time from the start of one step to the start of the next.
 const STEP_GAP_US: u64 = 1_000;
 /// An unfinished job is dropped this long before its deadline. Its caller stops waiting at the
 /// deadline, and believes the refusal only once it is committed.
 const REFUSAL_US: u64 = 500_000;
-/// Even a trim needs room, since its job writes all the members that stay once more.
-const NO_ROOM: &str = "this shard's disks are nearly full, and so large a change needs room; \
-                       remove 1000 members at a time, or free some space";
 
 /// The one job that a shard has under way.
 pub struct RunningJob {
@@ -96,7 +94,7 @@ impl Shard {
             return self.drop_job();
         }
         if cx.surroundings.full_disks.is_some() && !running.job.is_done() {
-            self.parked.note_refusal(running.writer, NO_ROOM);
+            self.parked.note_refusal(running.writer, NO_ROOM_FOR_A_JOB);
             return self.drop_job();
         }
         running.step_at_us = now.mono_us + STEP_GAP_US;
