@@ -1,13 +1,15 @@
 //! Nobody sees half of a player that `restore --match` is putting back.
 
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
+use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::resp::Value;
 
 use crate::backup_folders::Running;
 use crate::harness::{TestCluster, eventually, outcome};
 use crate::relay::relay;
-use crate::restore_points::run;
+use crate::restore_points::{files, run};
 
 const MATCH: [&str; 4] = ["restore", "--from", "backup", "--match"];
 
@@ -202,6 +204,37 @@ fn a_share_of_the_feed_goes_on_from_its_cursor_beside_a_closed_tag() {
     let feed = Running::of(cluster.tool(&cluster.names(), &feed));
     eventually("the feed gives changes", || cluster.dir().join("seen").exists().then_some(()));
     feed.kill();
+}
+
+/// Each cut pauses the leaders' replies.
+#[test]
+fn a_follower_makes_ever_fewer_cuts_beside_a_closed_tag_and_goes_on_after_it() {
+    /// The request that ends a cut.
+    const DROP: &str = "\r\n\u{3}";
+    let cluster = TestCluster::on("three-regions");
+    let mail = format!("RPUSH {{ada}}:mail{}", many(5_000, |at| format!(" {at}")));
+    (0..4).for_each(|_| _ = run(&cluster, &[&mail]));
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    let (tell, cuts) = std::sync::mpsc::channel();
+    let at = relay(cluster.node("us-east-1").resp, move |request| {
+        _ = request.contains(DROP).then(|| tell.send(Instant::now()));
+        false
+    });
+    let mut follow = std::process::Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+    follow.current_dir(cluster.dir()).args(["backup", "--to", "game/", "--follow", "--at", &at]);
+    let follower = Running::of(follow);
+    let points = || files(&cluster, "points").len();
+    eventually("it follows", || (points() > 0).then_some(()));
+    leave_closed(&cluster, "{ada}*", "{ada}:mail");
+
+    cuts.try_iter().for_each(drop);
+    // The first may be from before the tag was closed.
+    let [_, first, .., fifth, sixth] = [(); 7].map(|()| cuts.recv_timeout(PATIENCE).unwrap());
+    assert!(sixth - fifth >= Duration::from_secs(7).min((fifth - first) / 2));
+    let before = points();
+    start_restore(&cluster, "{ada}*").finish().unwrap();
+    eventually("it adds a point", || (points() > before).then_some(()));
+    follower.kill();
 }
 
 /// The tool may repeat a block for five minutes, whatever `once_ttl_s` is.

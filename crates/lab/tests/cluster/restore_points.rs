@@ -47,7 +47,7 @@ impl Drop for Follower {
 }
 
 /// The points or the parts that follow the backup, in order.
-fn files(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
+pub fn files(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
     let list = |path: PathBuf| path.read_dir().into_iter().flatten().flatten().map(|it| it.path());
     let found = list(cluster.dir().join("game/changes")).flat_map(|base| list(base.join(kind)));
     let mut found = Vec::from_iter(found.filter(|path| !path.to_string_lossy().contains('#')));

@@ -42,6 +42,18 @@ pub fn take(
     Ok(backup.manifest)
 }
 
+#[derive(Debug)]
+pub struct HalfRestored;
+
+impl std::fmt::Display for HalfRestored {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(
+            "this cluster holds only a part of a backup that is being restored; if `onetrip \
+             restore` has broken off, run it again",
+        )
+    }
+}
+
 /// What a moment is marked for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
@@ -61,11 +73,7 @@ pub fn begin(target: &Target, purpose: Purpose) -> Result<Unfinished> {
             return Ok(Unfinished::new(plan, taken_ms));
         }
         release(target, plan.backup);
-        ensure!(
-            !plan.is_half_restored,
-            "this cluster holds only a part of a backup that is being restored; if `onetrip \
-             restore` has broken off, run it again"
-        );
+        ensure!(!plan.is_half_restored, HalfRestored);
         ensure!(may_go_on(), "the node answers too slowly to tell when the backup's moment is");
     }
 }

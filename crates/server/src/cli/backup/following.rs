@@ -13,7 +13,7 @@ use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::attempts::{Purpose, begin, release};
+use super::attempts::{HalfRestored, Purpose, begin, release};
 use crate::backup::Request;
 use crate::backup::changes::ChangesPage;
 use crate::backup::file::Summary;
@@ -55,18 +55,29 @@ pub fn follow(
     let reader = Reader { target, direct: Direct::new(target), may_go_on: &may_go_on };
     let (marked, cuts) = mpsc::channel();
     let is_ending = || is_to_stop() || has_failed.load(Relaxed);
+    let rest_until = |at: Instant| {
+        while Instant::now() < at && !is_ending() {
+            thread::sleep(Duration::from_millis(50));
+        }
+    };
     thread::scope(|scope| {
         scope.spawn(|| {
             let marked = marked;
             loop {
-                let (is_last, next_at) = (is_ending(), Instant::now() + CUT_EVERY);
-                let cut = keep_trying(may_go_on, || mark(target));
+                let (is_last, began) = (is_ending(), Instant::now());
+                let cut = keep_trying(may_go_on, || {
+                    mark(target).map_err(|error| {
+                        // A restore may take long, and each cut pauses the leaders all the same.
+                        if error.is::<HalfRestored>() {
+                            rest_until(Instant::now() + CUT_EVERY.min(began.elapsed() / 2));
+                        }
+                        as_passing(error)
+                    })
+                });
                 if marked.send(cut).is_err() || is_last {
                     return;
                 }
-                while Instant::now() < next_at && !is_ending() {
-                    thread::sleep(Duration::from_millis(50));
-                }
+                rest_until(began + CUT_EVERY);
             }
         });
         let stored = cuts.into_iter().try_for_each(|cut| {
@@ -87,7 +98,7 @@ pub fn follow(
 }
 
 fn mark(target: &Target) -> Result<Summary> {
-    let cut = begin(target, Purpose::RestorePoint).map_err(as_passing)?;
+    let cut = begin(target, Purpose::RestorePoint)?;
     release(target, cut.backup);
     Ok(cut.manifest.summary)
 }
