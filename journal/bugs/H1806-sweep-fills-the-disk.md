@@ -17,8 +17,8 @@ and reserves it. A small disk gets small blob files, so that one of them fits.
 
 ## The test
 
-No test in the repository fills a real disk, since that needs a mount. The outside script that
-showed the bug was rerun.
+`a_sweep_waits_for_room_and_reserves_it` and `within_the_reserve_a_sweep_leaves_values_in_blob_files`.
+Each fails without its rule. They fill no real disk, so the outside script was rerun too.
 
 ## The cost
 

@@ -17,8 +17,8 @@ claimed, and reserve it.
 
 ## The test
 
-No test in the repository fills a real disk, since that needs a mount. The outside script that
-showed the bug was rerun.
+`near_the_reserve_no_file_is_kept_open` and `a_compaction_reserves_the_size_of_its_files_until_it_ends`.
+Each fails without its rule. They fill no real disk, so the outside script was rerun too.
 
 ## The cost
 

@@ -8,6 +8,7 @@
 
 **Fix.** Both do.
 
-**Test.** None, since the image is not built by the tests.
+**Test.** `the_image_and_the_debian_package_bring_the_root_certificates`. It reads their recipes, since
+the tests build neither.
 
 **Cost.** None.

@@ -30,12 +30,7 @@ pub fn start(dir: PathBuf, space: Arc<Space>) -> BackgroundThread {
     BackgroundThread::start("delete-files", move |sleeper| {
         let mut scheduler = DeleteScheduler::default();
         loop {
-            // RocksDB counts a deleted file as free at once, and starts compactions in its room.
-            let ample_bytes = space.reserve_bytes() + space.reserve_bytes().min(HURRY_BYTES);
-            match space.free_bytes().is_some_and(|free| free < ample_bytes) {
-                true => scheduler = DeleteScheduler::default(),
-                false => _ = scheduler.look(&dir),
-            }
+            scheduler.look_or_let_go(&dir, &space);
             let next_look = Instant::now() + LOOK_EVERY;
             scheduler.truncate_until(next_look, sleeper)?;
             sleeper.sleep(next_look.saturating_duration_since(Instant::now()))?;
@@ -52,6 +47,15 @@ struct DeleteScheduler {
 }
 
 impl DeleteScheduler {
+    fn look_or_let_go(&mut self, dir: &Path, space: &Space) {
+        // RocksDB counts a deleted file as free at once, and starts compactions in its room.
+        let ample_bytes = space.reserve_bytes() + space.reserve_bytes().min(HURRY_BYTES);
+        match space.free_bytes().is_some_and(|free| free < ample_bytes) {
+            true => *self = DeleteScheduler::default(),
+            false => _ = self.look(dir),
+        }
+    }
+
     fn look(&mut self, dir: &Path) -> io::Result<()> {
         let mut gone = std::mem::take(&mut self.named);
         for entry in fs::read_dir(dir)?.flatten() {
@@ -115,5 +119,24 @@ mod tests {
         scheduler.look(dir.path()).unwrap();
         assert!(matches!(scheduler.deleted.make_contiguous(), [(_, 1)]));
         assert_eq!(scheduler.named.len(), 1);
+    }
+
+    #[test]
+    fn near_the_reserve_no_file_is_kept_open() {
+        let dir = tempfile::tempdir().unwrap();
+        let space = Space::new(dir.path(), &crate::DiskSettings::new(8 << 20));
+        ["kept.sst", "deleted.sst"]
+            .iter()
+            .for_each(|it| fs::write(dir.path().join(it), "1").unwrap());
+        let mut scheduler = DeleteScheduler::default();
+        let mut open_files = |free_bytes| {
+            space.pretend_free(free_bytes);
+            scheduler.look_or_let_go(dir.path(), &space);
+            (scheduler.named.len(), scheduler.deleted.len())
+        };
+        assert_eq!(open_files(1 << 40), (2, 0));
+        fs::remove_file(dir.path().join("deleted.sst")).unwrap();
+        assert_eq!(open_files(1 << 40), (1, 1));
+        assert_eq!(open_files(space.reserve_bytes() + 1), (0, 0));
     }
 }

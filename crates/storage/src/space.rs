@@ -310,6 +310,18 @@ impl Space {
     }
 }
 
+#[cfg(test)]
+impl Space {
+    /// Until the next look.
+    pub fn pretend_free(&self, bytes: u64) {
+        self.found[0].store(bytes, Relaxed);
+    }
+
+    pub fn working_bytes(&self) -> u64 {
+        self.working_bytes.load(Relaxed)
+    }
+}
+
 pub fn nearest_existing(dir: &Path) -> Option<File> {
     dir.ancestors().find_map(|dir| File::open(dir.join(".")).ok())
 }

@@ -10,6 +10,7 @@ use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::harness::{TestCluster, eventually, is_unsettled, outcome};
+use crate::relay::relay;
 
 const PLAYERS: usize = 48;
 const GOLD_EACH: i64 = 1_000;
@@ -347,6 +348,21 @@ fn a_backup_in_the_first_format_restores_with_its_tokens_and_scripts() {
     assert!(call("ONCE trade MSET {p0}:friend p1 {p1}:friend p0".into()).is_ok());
     assert_eq!(call("GET {p1}:friend".into()).bytes().unwrap(), b"nobody");
     assert_eq!(call("DBSIZE".into()).int(), Some(62));
+}
+
+#[test]
+fn a_backup_replaces_no_file_that_takes_its_name_meanwhile() {
+    let cluster = TestCluster::on("single-node");
+    let (to, partial) = (cluster.dir().join("backup"), cluster.dir().join("backup.partial"));
+    let name = to.clone();
+    let at = relay(cluster.node("local-1").resp, move |_| {
+        _ = partial.exists().then(|| fs::write(&name, "another").unwrap());
+        false
+    });
+    let mut backup = Command::new(onetrip_lab::process::binary("onetrip").unwrap());
+    let error = outcome(backup.args(["backup", "--at", &at, "--to"]).arg(&to)).unwrap_err();
+    assert!(error.contains("the backup is in"), "{error}");
+    assert_eq!(fs::read(to).unwrap(), b"another");
 }
 
 #[test]

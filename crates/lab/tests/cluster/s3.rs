@@ -241,3 +241,14 @@ fn a_slow_upload_is_not_given_up() {
 fn a_folder_that_the_console_made_counts_as_empty() {
     back_up_through_proxy("console", false);
 }
+
+/// Without them no HTTPS endpoint is trusted. The tests build neither, so this reads the recipes.
+#[test]
+fn the_image_and_the_debian_package_bring_the_root_certificates() {
+    let image = include_str!("../../../../Dockerfile").rsplit("\nFROM ").next().unwrap();
+    let package = include_str!("../../../../scripts/build-deb");
+    for (recipe, start) in [(image, "RUN apt-get"), (package, "Depends:")] {
+        let brings_them = |line: &str| line.starts_with(start) && line.contains(" ca-certificates");
+        assert!(recipe.lines().any(brings_them), "{recipe}");
+    }
+}

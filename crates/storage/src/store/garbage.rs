@@ -151,3 +151,54 @@ fn oldest_files(db: &Database, bytes: u64, most_bytes: u64) -> (f64, u64) {
     };
     (share.min(1.0), held_bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::alarm::Alarm;
+    use crate::space::Space;
+    use crate::store::Store;
+
+    /// Three quarters of its values are garbage. It has no threads, so only the test steers it.
+    fn wasteful_store(dir: &Path) -> Arc<Store> {
+        let settings = DiskSettings::new(8 << 20);
+        let alarm = Arc::new(Alarm::new(dir.into(), Arc::new(|error| panic!("{error}"))));
+        let store = Store::open(dir, false, &settings, alarm, Space::new(dir, &settings)).unwrap();
+        let (rocks, keys) = (&store.db.rocks, (0..1024u32).map(u32::to_be_bytes));
+        let value = || Vec::from_iter(rand::random_iter::<u8>().take(16 << 10));
+        keys.clone().for_each(|key| rocks.put(key, value()).unwrap());
+        rocks.flush().unwrap();
+        keys.filter(|key| key[3] % 4 > 0).for_each(|key| rocks.delete(key).unwrap());
+        rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
+        store
+    }
+
+    #[test]
+    fn a_sweep_waits_for_room_and_reserves_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let Store { db, collector, .. } = &*wasteful_store(dir.path());
+        let step = || {
+            collector.steer_sweep(db).unwrap();
+            (*collector.cutoff.lock() > 0.0, collector.room.lock().as_ref().unwrap().bytes > 0)
+        };
+        let all_room = db.space.reserve(db.space.total_bytes.unwrap());
+        assert_eq!(step(), (false, false));
+        drop(all_room);
+        assert_eq!(step(), (true, true));
+    }
+
+    #[test]
+    fn within_the_reserve_a_sweep_leaves_values_in_blob_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let Store { db, collector, .. } = &*wasteful_store(dir.path());
+        db.space.pretend_free(1 << 40);
+        collector.place_values(db, false).unwrap();
+        assert_eq!(*collector.blob_level.lock(), LEVELS - 1);
+        db.space.pretend_free(db.space.reserve_bytes());
+        collector.steer_sweep(db).unwrap();
+        assert_eq!(*collector.blob_level.lock(), 0);
+    }
+}

@@ -117,4 +117,29 @@ mod tests {
         let free_bytes = [Some(0), Some(0), Some(1 << 20), None];
         assert_eq!(free_bytes.map(uncompacted_files), [1, 2, 0, 0]);
     }
+
+    /// Notes what is reserved as each compaction begins.
+    struct Watcher(Arc<Space>, Arc<Mutex<Vec<u64>>>);
+
+    impl EventListener for Watcher {
+        fn on_compaction_begin(&self, _: &CompactionJobInfo) {
+            self.1.lock().push(self.0.working_bytes());
+        }
+    }
+
+    #[test]
+    fn a_compaction_reserves_the_size_of_its_files_until_it_ends() {
+        let (dir, mut options) = (tempfile::tempdir().unwrap(), Options::default());
+        options.create_if_missing(true);
+        let (space, reserved) =
+            (Space::new(dir.path(), &crate::DiskSettings::new(8 << 20)), Arc::default());
+        options.add_event_listener(Compactions::new(space.clone()));
+        options.add_event_listener(Watcher(space.clone(), Arc::clone(&reserved)));
+        let db = DB::open(&options, dir.path()).unwrap();
+        (0..2).for_each(|_| db.put("gold", "1").and_then(|()| db.flush()).unwrap());
+        let bytes: usize = db.live_files().unwrap().iter().map(|file| file.size).sum();
+        db.compact_range(Some("a"), Some("z"));
+        drop(db);
+        assert_eq!((reserved.lock()[0], space.working_bytes()), (bytes as u64, 0));
+    }
 }
