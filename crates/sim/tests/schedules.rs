@@ -20,7 +20,7 @@ fn run_all(seeds: std::ops::Range<u64>, options: Options) -> Coverage {
 
 #[test]
 fn schedules_keep_every_promise_and_reach_every_rare_path() {
-    let mut coverage = run_all(0..500, Options::default());
+    let coverage = run_all(0..500, Options::default());
     let needs_an_option = [
         Stat::AbortsExpired,
         Stat::DecisionsTooOld,
@@ -28,17 +28,8 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
         Stat::LocalReads,
         Stat::Freezes,
     ];
-    // One schedule in a thousand reaches these, so whether the first 500 do is chance.
-    let rarest = [Stat::StagedLost, Stat::TermsForRestarts];
-    for &stat in Stat::ALL.iter().filter(|it| !needs_an_option.contains(it) && !rarest.contains(it))
-    {
+    for &stat in Stat::ALL.iter().filter(|stat| !needs_an_option.contains(stat)) {
         assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
-    }
-    let mut firsts = (0..5_000).step_by(50);
-    while let Some(stat) = rarest.iter().find(|&&stat| coverage.total(stat) == 0) {
-        let first = firsts.next().unwrap_or_else(|| panic!("no schedule reached {stat:?}"));
-        let options = Options { forgetful: true, ..Options::default() };
-        coverage.add_schedule(&run_all(first..first + 50, options));
     }
 }
 

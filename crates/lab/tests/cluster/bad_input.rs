@@ -7,21 +7,27 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use onetrip_lab::{Fault, NodeState, process};
+use onetrip_lab::check::health::PATIENCE;
+use onetrip_lab::{Fault, NodeState, UpOptions, process};
 use rand::prelude::*;
 
-use crate::harness::{TestCluster, eventually, is_unsettled};
+use crate::harness::{TestCluster, eventually};
 use crate::starvation::{self, Starvation};
 
 /// On a thread with under a quarter of a core, a runaway script never reaches its limit. It is
-/// stopped for the heartbeats' sake, and begun again until its request times out.
+/// stopped for the heartbeats' sake, and begun again. That may make its error late, but no other.
 const ENDS_NO_LONG_SCRIPT: Starvation =
     Starvation { waits: Duration::from_secs(1), within: Duration::from_secs(10), times_its_run: 2 };
+const USUAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[test]
 fn bad_commands_get_errors_and_change_nothing() {
-    let cluster = TestCluster::on("single-node");
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("request_timeout_ms", PATIENCE.as_millis())
+    });
     let mut client = cluster.client(&cluster.names()[0]);
+    client.set_timeout(2 * PATIENCE).unwrap();
     let most = i64::MAX.to_string();
     assert!(client.call(&["ONCE", "first", "SET", "{a}gold", &most]).unwrap().is_ok());
 
@@ -46,15 +52,14 @@ fn bad_commands_get_errors_and_change_nothing() {
         (&["EVAL", "this is not Lua", "0"], "script"),
     ];
     for (number, (command, complaint)) in cases.into_iter().enumerate() {
-        let reply = eventually("a thread has the time to judge it", || {
-            let sent = Instant::now();
-            let (reply, scheduling) = starvation::watch(&cluster, || client.call(command).unwrap());
-            let is_runaway = command.contains(&&*looping) || command.contains(&&*greedy);
-            let is_excused = is_runaway
-                && is_unsettled(&reply)
-                && scheduling.shows(&ENDS_NO_LONG_SCRIPT, sent..Instant::now());
-            (!is_excused).then_some(reply)
-        });
+        let sent = Instant::now();
+        let (reply, scheduling) = starvation::watch(&cluster, || client.call(command).unwrap());
+        let is_runaway = command.contains(&&*looping) || command.contains(&&*greedy);
+        assert!(
+            sent.elapsed() < USUAL_TIMEOUT
+                || is_runaway && scheduling.shows(&ENDS_NO_LONG_SCRIPT, sent..Instant::now()),
+            "case {number} would have timed out"
+        );
         assert!(
             reply.is_error("") && reply.to_string().to_lowercase().contains(complaint),
             "case {number}: {reply}"

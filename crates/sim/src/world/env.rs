@@ -48,6 +48,8 @@ pub enum Cue {
     LeavingJoint,
     /// The entry that passes a term on is being saved: first by the leader, then by its transferee.
     Handoff,
+    /// A leader has staged a transaction's decision.
+    Staged,
     SnapshotStaged,
     BatchApplied,
 }

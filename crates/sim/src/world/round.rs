@@ -126,7 +126,11 @@ impl worker::Host<Ticket> for Round<'_, '_> {
         let Host::Node(node) = self.here else { unreachable!("only a node has replicas") };
         let message = ToClient::decode_short(&short, node).expect("an answer reads back");
         self.env.replays.note_answer(shard, client, &message);
+        let staged = self.env.coverage.total(Stat::Staged);
         self.env.coverage.count_answer(&message.body);
+        if self.env.coverage.total(Stat::Staged) > staged {
+            self.env.cue(Cue::Staged, node);
+        }
         let message = Message::Answer(shard, Some(client), message);
         self.env.send(self.here, Host::of_client(client), message);
     }
