@@ -373,3 +373,15 @@ One line each: what went wrong, what found it, and its regression test.
 - Pipelines of reads that began together were refused on an idle cluster. Found by a test of an earlier
   fix. [H3540](bugs/H3540-pipelines-of-reads-are-refused.md),
   `pipelines_of_reads_that_begin_together_are_not_refused`
+- The error for a script that could not be fetched hid its cause. Found by the experiment `upgrade`.
+  [O3560](bugs/O3560-unread-script-hides-its-cause.md), `crates/lab/tests/clients/failed_exec.rs`
+- The Rust client took a job's refusal for a final error. Found by reading.
+  [W3561](bugs/W3561-jobs-refusal-is-final-for-the-rust-client.md), `crates/lab/tests/cluster/full_disks.rs`
+- Beside a closed tag, `backup --follow` made one cut after another. Found by an outside test of backups.
+  [H3562](bugs/H3562-follower-cuts-without-a-pause.md), `crates/lab/tests/cluster/restore_matching.rs`
+- An `LINSERT` within both of its limits is refused. Found by an outside test of the limits.
+  [O3563](bugs/O3563-linsert-within-both-limits-is-refused.md), which is open.
+- A leaving subscriber misses messages from a node of 0.4.0. Found by a test of a fix.
+  [W3564](bugs/W3564-leaver-misses-messages-of-0-4-0.md), which is open.
+- The only voter that can win withdraws for one that cannot. Found by the simulator.
+  [H3565](bugs/H3565-only-fit-candidate-withdraws.md), which is open.

@@ -525,4 +525,4 @@ cordon in a paused node, and raises the timeout meanwhile.
 With the server of 0.4.0 and seed 1, the check fails twice. The three held commands all take effect,
 and a waiter that had left swallows its job. The four clients found nothing in that run of 30 s, so
 their judges have not been seen to fail. The bugs of 0.4.0 in those features need rarer commands or
-exact moments.
+exact moments. A later run of 60 s with seed 4053 failed in the same two ways, and in no other.

@@ -9,15 +9,12 @@ suspected, and where the checks of the fixes fall short.
   since the machine was short of cores. Nobody traced it.
 - Once, with no fault on a crowded machine, the last five requests of a pipeline across shards got
   `TRYAGAIN`. A missed wake-up in `transaction/schedule.rs` would do that. It did not repeat.
-- An `LINSERT` that searches 84,100 elements and moves 15,900 is refused, though each is within its limit.
-- One upgrade from 0.4.0 on a crowded machine refused 73 requests with "the script could not be read".
 - A read-only user's 64 deep pipelines can take all of a node's places for bulk loads. A writer's loads
   that begin together would then be refused in part.
 - An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that
   counts as sleep, and so only ends deadlines and leases early.
 - Of two runs of `--match` at once, one fails after two minutes.
-  `status` does not show a closed tag. `backup --to FILE` replaces a file that takes that name
-  meanwhile.
+  `status` does not show a closed tag.
 - A block's messages are all matched against the patterns in one turn, which costly patterns could
   make last for seconds.
 - A node whose subscribers take over a minute for a megabyte of another's messages may have that line
@@ -26,19 +23,9 @@ suspected, and where the checks of the fixes fall short.
   killed again and again. Their nodes may have died before the put-back, but nobody traced that.
 - Salvage fails at one damaged entry, though another folder has it. It names the node, so that the
   operator can leave that folder out.
-- Beside a closed tag, `backup --follow` tries again at once, and pauses the leaders each time.
-  Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
-- A job's refusal for want of room may reach the Rust client as a final error.
-- A node with much memory and 152 MB free refused a restore of 1 MB.
+- Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
 - Not tried: `--lost` beside 0.4.0.
-
-## Shown, and not yet in the known issues
-
-- In [one upgrade from 0.4.0](loosened-tests.md), 73 scripts were refused since they could not be read.
-- Seed 33900058 with `--harsh` fails `Progress` at 59448381. Beside a dead node and two cut links, a
-  voter that reaches no majority is elected and resigns, so the shard serves only after 5.2 s.
-- A leaving subscriber can miss counted messages from a node of 0.4.0.
 
 ## What 0.4.0 did, and this release does not
 
@@ -48,10 +35,4 @@ suspected, and where the checks of the fixes fall short.
 
 ## Tests that are missing
 
-- O1432, H1806 and H1807 have only their reproducers.
 - Most new tests with processes were repeated only some dozens of times.
-
-## What a second reader found in the latest tests
-
-- `bad_commands_get_errors_and_change_nothing` and the test of rare paths are stricter again, but not
-  yet as strict as in 0.4.0.

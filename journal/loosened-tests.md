@@ -27,12 +27,12 @@ K77, the bulk load, belongs to the work on overload.
 
 | Test | What it requires now |
 |---|---|
-| `bad_commands_get_errors_and_change_nothing` | Only its two runaway scripts may be repeated, and only if a thread was starved during that call. |
+| `bad_commands_get_errors_and_change_nothing` | Each command is sent once and must get its own error, as in 0.4.0. The node's timeout is 90 s, but only a runaway script on a thread that was starved during that call may take over the usual 10 s. |
 | `keys_on_which_two_witnesses_hold_rival_writes_are_named` | An unnamed key needs a leader in us-west at the stall, or a change of leader during it. The test then begins again, and passes only once the key is named. |
 | `a_full_shard_stores_no_script_no_copy_of_a_value_and_no_result_of_a_job` | It runs on nearly full disks again too. Only the copy under a token is allowed there, by design. |
 | `readers_who_fill_a_shards_queue_have_no_writer_refused` | `readers_who_fill_the_session_leave_a_writer_all_of_it` shows what it no longer did. It fails if readers count against writers. |
 | `a_command_that_was_held_for_the_date_gets_no_second_timeout` | It drives the dispatcher, which sets the deadline. It fails if that counts afresh. |
-| The test of rare paths | The further schedules count only for the two rarest paths. |
+| The test of rare paths | It is as in 0.4.0 again: the first 500 schedules must reach every path. Two new runs of faults, in `sim/src/faults/traps.rs`, bring the two rarest from one schedule in a thousand to about one in seventy. |
 | `a_new_form_that_is_sent_before_finalizing_is_noticed` | It goes by the names of the previous release again. |
 
 The first of these had once got `UNKNOWN` for its greedy script, and we reproduced that. A run that is
@@ -77,7 +77,8 @@ no wrong reply, but they outlasted its load. On a crowded machine, pass `--secon
 
 The fourth failed with no wrong reply, since 73 requests got "TRYAGAIN the script could not be read
 from the cluster". A restarted node must fetch each script again, and both releases give that error
-whatever made the fetch fail. We do not know the step or the release, and did not excuse it. The fifth
+whatever made the fetch fail. We do not know the step or the release, and did not excuse it
+([O3560](bugs/O3560-unread-script-hides-its-cause.md)). The fifth
 run was meant to find them, and passed instead, at a load average of 50 to 85. It had 1,086,800
 requests of load, and 47,818 of the check's clients, besides 141 batches and 453 calls of functions.
 
@@ -96,4 +97,13 @@ So a disk that stalls was not tried.
 | K70 | A pipelined increment got no number | It passed 200 times, ten at once. It now prints the reply. |
 | K70 | Waits for compactions | Four such tests passed 32 times each. |
 | K65 | A shard took 15 s to serve after all nodes had restarted | Seen again. Of 56 such restarts under load, eight took 12 to 32 s, all in one spell at a load average over 140. The others took 3 to 9 s. In the worst, nodes called themselves stalled though their data was in memory, so new leaders stepped down or handed off. |
-| K66 | Five simulated schedules | Of 15,000 new ones at 59448381, one failed on the placement of witnesses, as seed 3625 had. That was a new bug, [H3380](bugs/H3380-relayed-ballots-hide-a-cut-link.md), which cannot have caused the old failure. Of 12,000 more after its fix, one failed, which is [a lead](leads-after-0.4.0.md). We did not trace the five old seeds. |
+| K66 | Five simulated schedules | Of 15,000 new ones at 59448381, one failed on the placement of witnesses, as seed 3625 had. That was a new bug, [H3380](bugs/H3380-relayed-ballots-hide-a-cut-link.md), which cannot have caused the old failure. Of 12,000 more after its fix, one failed, which is [H3565](bugs/H3565-only-fit-candidate-withdraws.md). We did not trace the five old seeds. |
+
+## Leads that were no bugs
+
+- A node with `memory_mb = 32768` and 152 MiB free refuses a restore of 1 MB, and one with 1024 takes it.
+  The first has used about half of its `onetrip_disk_least_free_bytes`, and the rest is kept for its own
+  work. Both refuse ordinary writes too.
+- `backup --to FILE` looks at that name again just before it renames its file, and leaves another's file
+  alone. `a_backup_replaces_no_file_that_takes_its_name_meanwhile` now shows that. A file that appears
+  between those two system calls would still be replaced.

@@ -105,6 +105,13 @@ fn what_is_too_large_is_refused_with_the_size_that_fits_and_nothing_changed() {
     }
 }
 
+/// Known issue O3563.
+#[test]
+#[should_panic(expected = "over the limit")]
+fn an_insertion_may_search_and_move_as_much_as_each_limit_allows() {
+    assert_eq!(with_list(100_000).run("LINSERT q AFTER 84099 new"), Reply::Int(100_001));
+}
+
 #[test]
 fn removing_elements_all_over_a_list_moves_few_others() {
     let (mut shard, mut written) = (with_list(1_000), 0);

@@ -338,3 +338,26 @@ fn followers_sit_out_a_leader_s_hiccups_as_they_grow_but_not_without_end() {
 fn one_script_on_a_starved_thread_unseats_no_leader() {
     assert!(keeps_the_lead_with_rounds_of(&[800_000; 10]), "H261: there was an election");
 }
+
+/// Known issue H3565. The leader's last large writes reach one follower, which alone can follow it.
+#[test]
+#[should_panic(expected = "H3565")]
+fn writes_resume_in_time_when_a_busy_leader_is_left_with_one_follower() {
+    for (seed, cut) in (0..32).flat_map(|seed| [(seed, 3), (seed, 4)]) {
+        let (setup, mut executor, mut load) =
+            (Setup::calm(5), Executor::default(), Load::default());
+        let mut world = World::new(&setup, Dice::new(seed), &mut executor, false);
+        load.run(&mut world, 7_000_000);
+        let faults = [Lasting::Dead(1), Lasting::CutOneWay(0, 2), Lasting::CutLink(0, cut)];
+        faults.iter().for_each(|fault| fault.begin(&mut world));
+        for key in (0..8).map(|number| format!("save{number}")) {
+            let moment = Moment { now_ms: world.gateway_clock_ms(0), seed: 0 };
+            let command = Command::parse(&["SET", &key, &"v".repeat(1_000_000)], moment).unwrap();
+            world.submit(0, 2, command, 0);
+        }
+        let first = load.writes.len();
+        load.run(&mut world, RECOVERY_US);
+        let is_served = load.writes[first..].iter().any(|(.., done_us)| done_us.is_some());
+        assert!(is_served, "H3565: no write was answered with seed {seed} beside {faults:?}");
+    }
+}
