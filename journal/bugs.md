@@ -385,3 +385,5 @@ One line each: what went wrong, what found it, and its regression test.
   [W3564](bugs/W3564-leaver-misses-messages-of-0-4-0.md), which is open.
 - The only voter that can win withdraws for one that cannot. Found by the simulator.
   [H3565](bugs/H3565-only-fit-candidate-withdraws.md), which is open.
+- A write that is replayed behind a lock is late for that lock's holder. Found by the simulator.
+  [W3640](bugs/W3640-replay-behind-a-lock-is-late-for-its-holder.md), which is open.

@@ -108,6 +108,31 @@ fn old_disks_of_any_age_break_no_promise() {
     assert!(coverage.total(Stat::StoppedDisksPutBack) > 10);
 }
 
+/// A node gives its disk up, and an old copy of that same disk is then put back once more.
+#[test]
+fn a_copy_of_a_disk_that_was_given_up_is_not_taken_for_sound() {
+    let coverage = run_forgetful(41_153_993);
+    assert!(coverage.total(Stat::OldDisksFoundOut) >= 2);
+}
+
+/// Known issue W3640.
+#[test]
+#[should_panic(expected = "was overdue before")]
+fn a_write_that_is_replayed_behind_a_lock_is_in_time_for_the_locks_holder() {
+    run_forgetful(41_108_687);
+}
+
+/// A known issue. All that the woken leader's partner has to show is its wall clock.
+#[test]
+#[should_panic(expected = "was overdue before")]
+fn a_frozen_leader_whose_only_partner_has_restarted_runs_no_overdue_write() {
+    run_forgetful(41_019_317);
+}
+
+fn run_forgetful(seed: u64) -> Coverage {
+    run_all(seed..seed + 1, Options { forgetful: true, ..Options::default() })
+}
+
 #[test]
 fn local_reads_keep_every_promise() {
     let coverage = run_all(0..100, Options { local_reads: true, ..Options::default() });

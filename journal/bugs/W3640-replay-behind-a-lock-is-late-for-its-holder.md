@@ -1,0 +1,31 @@
+# W3640: a write that is replayed behind a lock is late for that lock's holder
+
+This bug is open.
+
+**Who found it.** The simulator, with seed 41108687 and `--forgetful`. It has not been shown on real
+processes.
+
+**How it shows.** An `MGET` locked a key in one shard at 1.2 s. A write to that key reached the
+witnesses just afterwards, and got `UNKNOWN` at 4.2 s. Both shards lost their leaders twice. At 4.7 s
+another client wrote a key of the deciding shard. The `MGET` was decided at 6.0 s, and saw that later
+write. The first write was replayed after the release, at 8.2 s. So in the only order that fits, it took
+effect after something that was sent past its deadline. The gateways of this schedule have different
+timeouts, and the `MGET` had the longer one.
+
+Nothing is lost, and the history is serializable. A command that is sent after the deadline waits for
+the lock and the replay, so it finds the write.
+
+**Cause.** A new leader [replays a write that meets a lock](../../docs/protocol/transactions.md#locks-and-recovery)
+only after the release. It cannot drop the write for being overdue, since the write may have run after
+an earlier release that was lost with the old leader, and have completed.
+
+**Why it is not fixed.** We weighed two ways, and built neither.
+
+- The release could carry the time of the decision. If that is past the write's deadline, the write
+  cannot have run after any release. But it may have run and completed before the lock was committed,
+  so this holds only if the decision used the lock's values. That takes a new field and a new rule of
+  replay, and a mistake in it would lose acknowledged writes.
+- The new leader could abort the transaction. It may have been decided already.
+
+**Test.** `a_write_that_is_replayed_behind_a_lock_is_in_time_for_the_locks_holder`, which is expected to
+fail.
