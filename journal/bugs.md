@@ -387,3 +387,5 @@ One line each: what went wrong, what found it, and its regression test.
   [H3565](bugs/H3565-only-fit-candidate-withdraws.md), which is open.
 - A write that is replayed behind a lock is late for that lock's holder. Found by the simulator.
   [W3640](bugs/W3640-replay-behind-a-lock-is-late-for-its-holder.md), which is open.
+- A batch's token that was used for other commands ended the node. Found by an outside test of the core.
+  [O3590](bugs/O3590-reused-batch-token-ends-the-node.md), `crates/lab/tests/clients/repeats.rs`

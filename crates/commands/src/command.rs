@@ -137,9 +137,16 @@ impl Command {
     }
 
     /// Keeps `reply` under a token on the tag of `key`, unless the token has one already. It
-    /// answers an array of the one that the token then has.
-    pub fn settle(key: &[u8], once: &Once, reply: Reply, moment: Moment) -> Result<Command, Reply> {
-        let block = Command::block(&[Op::constant(&[], reply)], &[], Some(once), moment)?;
+    /// answers an array of the one that the token then has, or an error if that was kept for other
+    /// `words`.
+    pub fn settle(
+        key: &[u8],
+        once: &Once,
+        words: &[Bytes],
+        reply: Reply,
+        moment: Moment,
+    ) -> Result<Command, Reply> {
+        let block = Command::block(&[Op::constant(words, reply)], &[], Some(once), moment)?;
         Ok(Command { keys: vec![token_key(Key::user(key).tag(), &once.token)?], ..block })
     }
 

@@ -167,7 +167,7 @@ fn a_loan_and_a_drawn_token_last_while_their_node_cannot_come_for_them() {
         let after = list_after(|shard| {
             let token = blocking::drawn_token(1, [0; 16]);
             let once = Once::with_life(token.clone(), 1000);
-            shard.submit(&Command::settle(b"k", &once, Reply::OK, shard.moment()).unwrap());
+            shard.submit(&Command::settle(b"k", &once, &[], Reply::OK, shard.moment()).unwrap());
             for &spared in lives {
                 shard.now_ms += limits::LOAN_MS + 1;
                 let (now_ms, cells) = (shard.now_ms, &shard.cells);

@@ -6,6 +6,7 @@
 //! reply under that number, where the other sends look for it. If that reply is TRYAGAIN, they
 //! compete for the next turn.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -30,6 +31,8 @@ pub struct Place {
     pub client: Client,
     pub batch: Bytes,
     pub number: usize,
+    /// Of its command. A token refuses an offer with other words than its first one had.
+    pub words: Arc<[Bytes]>,
     pub sent: Sent,
 }
 
@@ -53,6 +56,11 @@ pub fn in_doubt() -> Reply {
 }
 
 impl Place {
+    /// The tokens that all the commands of its batch share.
+    pub fn header(&self) -> Place {
+        Place { number: 0, words: Arc::default(), ..self.clone() }
+    }
+
     /// The first reply that any send has got to a read, given this send's.
     pub async fn first_reply(mut self, name: &str, reply: Reply) -> Result<Reply, Reply> {
         // A read such as KEYS may take longer than a timeout.
@@ -121,9 +129,9 @@ impl Place {
 
     pub async fn settle(&self, name: &str, value: Reply) -> Result<Reply, Reply> {
         let once = Once::with_life(self.token(name), self.client.longest_once_ttl_ms());
-        let command = Command::settle(&self.batch, &once, value, moment())?;
+        let command = Command::settle(&self.batch, &once, &self.words, value, moment())?;
         match reply_of(self.client.submit_sent_at(command, self.sent).await) {
-            Reply::Array(mut first) => Ok(first.remove(0)),
+            Reply::Array(mut first) if !first.is_empty() => Ok(first.remove(0)),
             error => Err(error),
         }
     }

@@ -97,13 +97,13 @@ impl Session {
                     handovers.push((output.len(), handover));
                     None
                 }
-                Purpose::Encoded => {
-                    let Reply::Bulk(part) = reply else {
-                        unreachable!("it was pushed as a bulk string")
-                    };
-                    output.extend_from_slice(&part);
-                    None
-                }
+                Purpose::Encoded => match reply {
+                    Reply::Bulk(part) => {
+                        output.extend_from_slice(&part);
+                        None
+                    }
+                    other => Some(other),
+                },
                 Purpose::Mark { key, round, last } => {
                     self.watches.handle_mark(key, round, last, reply)
                 }

@@ -55,6 +55,8 @@ pub(super) struct Batch {
     pub unsent: Unsent,
     /// That of the verb that was handled last.
     pub role: Role,
+    /// Of the command that is being handled, if it settles its reply or its turn.
+    pub words: Arc<[Bytes]>,
     /// The place of the last PUBLISH, and whether this send may publish it.
     pub last_message: Option<(usize, Permission)>,
     pub refusals: Refusals,
@@ -212,6 +214,7 @@ impl Session {
             client: self.client_of_user(),
             batch: batch.token.clone(),
             number: batch.place,
+            words: batch.words.clone(),
             sent,
         }
     }
@@ -251,6 +254,7 @@ impl Session {
     pub(super) fn advance_batch(&mut self) {
         let Some(batch) = &mut self.batch else { return };
         batch.place += 1;
+        batch.words = Arc::default();
         if batch.place > batch.count {
             self.send_round();
             self.batch.take_if(|batch| batch.unsent.parts.is_empty());

@@ -164,7 +164,7 @@ impl Watches {
         reply: Reply,
     ) -> Option<Reply> {
         match reply {
-            Reply::Array(mut late) => {
+            Reply::Array(mut late) if !late.is_empty() => {
                 self.has_late_mark |= round == self.round;
                 return self.handle_mark(key, round, last, late.remove(0));
             }

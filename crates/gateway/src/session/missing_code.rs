@@ -30,7 +30,7 @@ impl Refusals {
     /// Those from `first` up to the place `end`.
     async fn fetch(first: Place, end: usize) -> Result<Refusals, Reply> {
         let mut by_place = BTreeMap::new();
-        if !(Place { number: 0, ..first.clone() }).is_settled(REFUSAL).await? {
+        if !first.header().is_settled(REFUSAL).await? {
             return Ok(Refusals { known_before: usize::MAX, by_place });
         }
         let mut answers = JoinSet::from_iter((first.number..end).map(|number| {
@@ -84,7 +84,7 @@ impl Session {
         async move {
             let Some(place) = place else { return Ok(refusal) };
             let unkept = |_| Error::TryAgain("the command's refusal could not be stored");
-            let header = Place { number: 0, ..place.clone() };
+            let header = place.header();
             let both = tokio::try_join!(
                 header.first_reply(REFUSAL, Reply::OK),
                 place.first_reply(REFUSAL, refusal)

@@ -189,9 +189,12 @@ impl Session {
         }
         let is_queued = self.block.is_some() && about.in_block == InBlock::Queued;
         let queued_words = is_queued.then(|| words.clone());
+        let role = about.role(&words[1..]);
+        if matches!(role, Role::Read | Role::Effect) {
+            self.note_words(&words);
+        }
         words.remove(0);
         let args = words;
-        let role = about.role(&args);
         if self.block.is_none()
             && let Some(answer) = self.take_role(role)?
         {

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use super::batch::{SKIPPED, not_begun};
 use super::state::{Handled, Session};
 use crate::replies::{Purpose, invites_repeat};
-use crate::settling::{Claim, Place};
+use crate::settling::Claim;
 
 /// Under version 0.4, this is settled if the batch's first send takes turns.
 const TAKES_TURNS: &str = "takes turns";
@@ -92,7 +92,7 @@ impl Session {
         let must_say_so = !self.is_under_0_5() && !may_have_met_0_4;
         let claim = async move {
             // Release 0.4.0 publishes all of a first send's messages, and none of a repeat's.
-            let header = Place { number: 0, ..place.clone() };
+            let header = place.header();
             if must_say_so {
                 header.settle(TAKES_TURNS, Reply::OK).await?;
             } else if may_have_met_0_4 && !header.is_settled(TAKES_TURNS).await? {

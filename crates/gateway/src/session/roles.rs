@@ -16,6 +16,12 @@ use crate::settling::{Claim, Place, in_doubt};
 const REPLY: &str = "reply";
 
 impl Session {
+    /// Ties what the command settles to its words, in case its batch's token is used by mistake for
+    /// other commands.
+    pub(super) fn note_words(&mut self, words: &[Bytes]) {
+        self.batch.iter_mut().for_each(|batch| batch.words = words.into());
+    }
+
     /// Called before a verb runs. Returns the answer, if it is not to run.
     pub(super) fn take_role(&mut self, role: Role) -> Result<Option<Reply>, Reply> {
         if let Some(batch) = &mut self.batch {

@@ -239,6 +239,7 @@ impl Session {
             return self.pop_or_wait(op, once);
         }
         if let Some(publication) = op.publication().filter(|_| once.is_none()) {
+            self.note_words(&op.into_words());
             return self.publish_in_turn(publication?);
         }
         if self.batch.is_some() {

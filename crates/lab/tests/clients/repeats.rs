@@ -56,6 +56,26 @@ fn an_effect_whose_first_send_was_lost_is_run_by_the_repeat_alone() {
 }
 
 #[test]
+fn a_token_that_is_used_for_other_commands_gives_them_an_error() {
+    let (_cluster, mut wire) = single_node();
+    let reused = "-ERR this ONCE token was used with a different command";
+    wire.expect(&[("SET gold 1", "+OK")]);
+    for (token, first, reply, second) in [
+        ("a", "DBSIZE", ":1", "RANDOMKEY"),
+        ("b", "SCAN 0", "*2", "FEED NOW"),
+        ("c", "KEYS g*", "*1", "KEYS x*"),
+        ("d", "SLOWLOG RESET", "+OK", "FLUSHDB"),
+        ("e", "PUBLISH news 1", ":0", "PUBLISH news 2"),
+    ] {
+        let header = format!("BATCH {token} 3");
+        for (command, reply) in [(first, reply), (second, reused), (first, reply)] {
+            wire.expect(&[(&header, "+OK"), ("PING", ""), (command, reply), ("PING", "+PONG")]);
+        }
+    }
+    wire.expect(&[("GET gold", "$1")]);
+}
+
+#[test]
 fn a_read_that_is_too_large_to_keep_is_answered_only_once() {
     let (_cluster, mut wire) = single_node();
     let sets = Vec::from_iter((0..1100).map(|key| format!("SET {key:04000} 1")));
