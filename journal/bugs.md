@@ -389,3 +389,5 @@ One line each: what went wrong, what found it, and its regression test.
   [W3640](bugs/W3640-replay-behind-a-lock-is-late-for-its-holder.md), which is open.
 - A batch's token that was used for other commands ended the node. Found by an outside test of the core.
   [O3590](bugs/O3590-reused-batch-token-ends-the-node.md), `crates/lab/tests/clients/repeats.rs`
+- The tool's repeat of a change undid a later one. Found by an outside test of the operator's tools.
+  [S3610](bugs/S3610-tools-repeat-undoes-a-later-change.md), `crates/lab/tests/cluster/repeated_changes.rs`

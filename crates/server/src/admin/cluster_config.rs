@@ -12,6 +12,7 @@ use onetrip_protocol::node::{ClusterId, ClusterMap, Member};
 use onetrip_transport::{Access, User};
 use serde::{Deserialize, Serialize};
 
+use super::map::{Asked, update_as_asked};
 use super::seeding;
 use super::users::{self, UserChange};
 use crate::config::{ClusterConfig, Stated, Values};
@@ -24,9 +25,6 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(15);
 /// A change of the map reads and then writes it, and each can take two. With a shorter timeout, not
 /// even that setting could be changed again.
 const ROUND_TRIPS_IN_A_TIMEOUT: u64 = 4;
-
-/// The tool asks again when it gets this, for the map that it then sees.
-pub const MAP_HAS_CHANGED: &str = "others are changing the cluster at the same time; try again";
 
 /// What the operator's tool sends.
 #[derive(Serialize, Deserialize)]
@@ -230,19 +228,16 @@ fn differences_from_backup(own: &ClusterConfig, former: &ClusterConfig) -> Vec<S
 
 async fn update(
     server: &Server,
-    sent: Sent,
-    seen_version: u64,
+    asked: Asked,
     edit: impl Fn(&mut ClusterConfig) -> anyhow::Result<()>,
 ) -> anyhow::Result<(ClusterMap, ClusterConfig)> {
     let edit = &edit;
     let edited = |map: ClusterMap| async move {
         let mut config = seeding::agreed_config(server, &map).await?;
         edit(&mut config)?;
-        let next = map.with_config(config.encode());
-        ensure!(next.version == map.version || map.version <= seen_version, MAP_HAS_CHANGED);
-        Ok(next)
+        Ok(map.with_config(config.encode()))
     };
-    let map = super::map::update(server, sent, edited).await?;
+    let map = update_as_asked(server, asked, edited).await?;
     let config = ClusterConfig::agreed_in(&map)?;
     Ok((map, config))
 }

@@ -3,16 +3,16 @@
 use std::future::ready;
 
 use anyhow::{Context, ensure};
-use onetrip_driver::Sent;
 use onetrip_protocol::node::{ClusterMap, MapChange, MapError};
 
+use super::map::{Asked, update_as_asked};
 use crate::config::{ClusterConfig, check_name};
 use crate::node::Server;
 
 /// Returns the version of the map that has the change.
 pub async fn set_cordoned(
     server: &Server,
-    sent: Sent,
+    asked: Asked,
     names: &[&str],
     is_cordoned: bool,
 ) -> anyhow::Result<u64> {
@@ -32,7 +32,7 @@ pub async fn set_cordoned(
         }
         Ok(map.with_config(config.encode()))
     };
-    let version = super::map::update(server, sent, |map| ready(change(map))).await?.version;
+    let version = update_as_asked(server, asked, |map| ready(change(map))).await?.version;
     tracing::info!(?names, is_cordoned, version, "changed the cluster map");
     Ok(version)
 }
@@ -40,7 +40,7 @@ pub async fn set_cordoned(
 /// Returns the version of the map that has the change.
 pub async fn rename_region(
     server: &Server,
-    sent: Sent,
+    asked: Asked,
     old: &str,
     new: &str,
 ) -> anyhow::Result<u64> {
@@ -53,7 +53,7 @@ pub async fn rename_region(
         next.config = config.encode();
         Ok(next)
     };
-    let version = super::map::update(server, sent, |map| ready(change(map))).await?.version;
+    let version = update_as_asked(server, asked, |map| ready(change(map))).await?.version;
     tracing::info!(old, new, version, "renamed a region");
     Ok(version)
 }

@@ -3,7 +3,7 @@
 //! Keeping the map in the store makes two changes at once as safe as any two writes. Once a change
 //! has committed, heartbeats spread the new map.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::Sent;
 use onetrip_protocol::codec;
@@ -13,6 +13,33 @@ use crate::node::Server;
 
 const MAP_KEY: &str = "cluster map";
 const MOST_ATTEMPTS: usize = 32;
+
+/// The tool gets this if the map is newer than the one that it has seen.
+pub const MAP_HAS_CHANGED: &str = "others are changing the cluster at the same time; try again";
+
+/// When an operator's change was sent, and the newest map that it may change.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub sent: Sent,
+    pub seen_version: u64,
+}
+
+/// As [`update`], but a newer map than was seen must have the change already.
+pub async fn update_as_asked<Changed: Future<Output = anyhow::Result<ClusterMap>>>(
+    server: &Server,
+    Asked { sent, seen_version }: Asked,
+    change: impl Fn(ClusterMap) -> Changed,
+) -> anyhow::Result<ClusterMap> {
+    let checked = |map: ClusterMap| {
+        let (version, next) = (map.version, change(map));
+        async move {
+            let next = next.await?;
+            ensure!(next.version == version || version <= seen_version, MAP_HAS_CHANGED);
+            Ok(next)
+        }
+    };
+    update(server, sent, checked).await
+}
 
 /// Replaces the newest map by what `change` makes of it, and returns that once this node has it.
 /// If this fails halfway, any later call finishes it.

@@ -4,11 +4,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use onetrip_driver::Sent;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::{ClusterMap, MapChange, Member, MemberState};
 
 use super::ClusterStatus;
+use super::map::{Asked, update_as_asked};
 use crate::node::{Answer, Question, Server, ask_each};
 
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(3);
@@ -43,7 +43,7 @@ pub fn is_too_early(server: &Server, change: &MapChange) -> anyhow::Result<bool>
 }
 
 /// Returns the version that has the change. If this fails halfway, asking again finishes it.
-pub async fn change_map(server: &Server, sent: Sent, change: MapChange) -> anyhow::Result<u64> {
+pub async fn change_map(server: &Server, asked: Asked, change: MapChange) -> anyhow::Result<u64> {
     ensure!(
         !server.config.is_standalone,
         "this node's config lists no `nodes`, so if it lost its disk it would create a second \
@@ -68,7 +68,7 @@ pub async fn change_map(server: &Server, sent: Sent, change: MapChange) -> anyho
         }
         Ok(next)
     };
-    let version = super::map::update(server, sent, make).await?.version;
+    let version = update_as_asked(server, asked, make).await?.version;
     tracing::info!(?change, version, "changed the cluster map");
     Ok(version)
 }
@@ -76,7 +76,7 @@ pub async fn change_map(server: &Server, sent: Sent, change: MapChange) -> anyho
 /// Returns the version that has the change.
 pub async fn move_shard(
     server: &Server,
-    sent: Sent,
+    asked: Asked,
     shard: ShardId,
     to: &str,
 ) -> anyhow::Result<u64> {
@@ -89,7 +89,7 @@ pub async fn move_shard(
         );
         Ok(next)
     };
-    let version = super::map::update(server, sent, make).await?.version;
+    let version = update_as_asked(server, asked, make).await?.version;
     tracing::info!(shard, to, version, "moving a shard");
     Ok(version)
 }

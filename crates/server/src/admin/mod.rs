@@ -17,6 +17,7 @@
 //! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
 //! | `NODE CORDON name...`, `NODE UNCORDON name...` | The same. |
 //! | `SHARD MOVE shard name`, `REGION RENAME old new` | The same. |
+//! | `SEEN version NODE ...`, and so on | The same, but it changes no map newer than that. |
 //! | `UPGRADE FINALIZE` | Raises the active version, and then answers as `STATUS` does. |
 //! | `USER LIST`, `CONFIG GET` | The cluster's users or settings, as JSON. |
 //! | `USER CHANGE json`, `CONFIG CHANGE json` | Answers a [`ChangeRequest`] with remarks. |
@@ -37,7 +38,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-pub use cluster_config::{Change, ChangeRequest, MAP_HAS_CHANGED, change_for_node};
+pub use cluster_config::{Change, ChangeRequest, change_for_node};
+use map::Asked;
+pub use map::MAP_HAS_CHANGED;
 pub use membership::TOO_EARLY;
 use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
@@ -56,6 +59,8 @@ pub use users::{Listed as ListedUser, UserChange};
 use crate::config::{Versions, check_address, check_name};
 use crate::feed::Feed;
 use crate::node::{Answer, NodeMessage, Question, Server, Usage, ask_all, find_cursor};
+
+pub const UNKNOWN_SUBCOMMAND: &str = "unknown ONETRIP subcommand";
 
 /// Answers the commands that the gateway passes on: `ONETRIP` and `FEED`.
 #[derive(Clone)]
@@ -158,6 +163,13 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
     }
     let words: Vec<&str> =
         args.iter().map(|word| str::from_utf8(word)).collect::<Result<_, _>>()?;
+    let (seen_version, words) = match &words[..] {
+        ["SEEN", version, rest @ ..] => {
+            (version.parse().context("the version must be a number")?, rest)
+        }
+        all => (u64::MAX, all),
+    };
+    let asked = Asked { sent, seen_version };
     let (verb, rest) = words.split_first().unwrap_or((&"", &[]));
     match (&*verb.to_ascii_uppercase(), rest) {
         ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
@@ -208,14 +220,14 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
         }
         ("SHARD", ["MOVE", shard, to]) => {
             let shard = shard.parse().context("the shard must be a number")?;
-            Ok(Reply::Int(membership::move_shard(server, sent, shard, to).await? as i64))
+            Ok(Reply::Int(membership::move_shard(server, asked, shard, to).await? as i64))
         }
         ("REGION", ["RENAME", old, new]) => {
-            Ok(Reply::Int(maintenance::rename_region(server, sent, old, new).await? as i64))
+            Ok(Reply::Int(maintenance::rename_region(server, asked, old, new).await? as i64))
         }
         ("NODE", [action @ ("CORDON" | "UNCORDON"), names @ ..]) => {
             let version =
-                maintenance::set_cordoned(server, sent, names, *action == "CORDON").await?;
+                maintenance::set_cordoned(server, asked, names, *action == "CORDON").await?;
             Ok(Reply::Int(version as i64))
         }
         ("NODE", [action, rest @ ..]) => {
@@ -223,10 +235,10 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
             if membership::is_too_early(server, &change)? {
                 return Ok(Reply::error(format!("TRYAGAIN {TOO_EARLY}")));
             }
-            let version = membership::change_map(server, sent, change).await?;
+            let version = membership::change_map(server, asked, change).await?;
             Ok(Reply::Int(version as i64))
         }
-        _ => bail!("unknown ONETRIP subcommand, or wrong arguments; try STATUS, DIGESTS or NODE"),
+        _ => bail!("{UNKNOWN_SUBCOMMAND}, or wrong arguments; try STATUS, DIGESTS or NODE"),
     }
 }
 

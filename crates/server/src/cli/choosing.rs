@@ -103,7 +103,8 @@ fn sees_all(status: &ClusterStatus) -> bool {
 
 impl Target {
     /// Puts a request to the best node, and if that fails to others, once for each address. The
-    /// request must be safe to repeat. A [`Rejection`] is final.
+    /// request must be safe to repeat, or else go through [`Target::change`]. A [`Rejection`] is
+    /// final.
     pub fn ask<T>(&self, mut request: impl FnMut(&mut Connection) -> Result<T>) -> Result<T> {
         // A connection that has been idle may have been closed, which says nothing of its node.
         let mut tries_left = self.addresses().len() + usize::from(!self.choice().idle.is_empty());

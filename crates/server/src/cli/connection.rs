@@ -147,12 +147,6 @@ impl Connection {
         self.call(&[&["ONETRIP", "BOOTSTRAP"], options].concat(), POLL_WITHIN).map(drop)
     }
 
-    /// Returns the version of the map that has the change.
-    pub fn change_map(&mut self, args: &[&str]) -> anyhow::Result<u64> {
-        let version = self.call(&[&["ONETRIP", "NODE"], args].concat(), CHANGE_WITHIN)?;
-        Ok(str::from_utf8(&version)?.parse()?)
-    }
-
     pub fn backup<T: DeserializeOwned>(&mut self, request: &backup::Request) -> anyhow::Result<T> {
         self.backup_within(request, CHANGE_WITHIN)
     }

@@ -66,7 +66,7 @@ impl Nodes {
         }
         let request =
             Vec::from_iter(["NODE", verb].into_iter().chain(names.iter().map(|it| &**it)));
-        let version = target.ask(|node| node.administer(&request))?;
+        let version = target.change_map(&request)?;
         Ok((names, version))
     }
 }
@@ -94,8 +94,7 @@ pub fn uncordon(target: &Target, nodes: &Nodes) -> anyhow::Result<()> {
 
 pub fn shard(ShardArgs { change, target }: ShardArgs) -> anyhow::Result<()> {
     let ShardChange::Move { shard, to, no_wait } = change;
-    let version =
-        target.ask(|node| node.administer(&["SHARD", "MOVE", &shard.to_string(), &to]))?;
+    let version = target.change_map(&["SHARD", "MOVE", &shard.to_string(), &to])?;
     if no_wait {
         println!("shard {shard} is moving; `onetrip status` shows how far it has got");
         return Ok(());
@@ -113,12 +112,9 @@ pub fn shard(ShardArgs { change, target }: ShardArgs) -> anyhow::Result<()> {
 
 pub fn region(RegionArgs { change, target }: RegionArgs) -> anyhow::Result<()> {
     let RegionChange::Rename { old, new } = change;
-    let mut sends = 0;
-    target.ask(|node| {
-        sends += 1;
-        let outcome = node.administer::<u64>(&["REGION", "RENAME", &old, &new]).map(drop);
-        // An earlier send may have made the change.
-        if sends > 1 && outcome.as_ref().is_err_and(|error| error.is::<Rejection>()) {
+    target.change(|node, attempt| {
+        let outcome = attempt.change_map(node, &["REGION", "RENAME", &old, &new]).map(drop);
+        if attempt.is_repeat && outcome.as_ref().is_err_and(|error| error.is::<Rejection>()) {
             let regions = node.status()?.regions;
             let has = |name: &str| regions.iter().any(|region| region.name == name);
             if has(&new) && !has(&old) {

@@ -8,6 +8,7 @@
 mod printing;
 
 mod backup;
+mod changing;
 mod choosing;
 mod connection;
 mod direct;

@@ -63,7 +63,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let mut notice = Notice::default();
     let version = loop {
-        match target.ask(|node| node.change_map(request)) {
+        match target.change_map(&[&["NODE"], request].concat()) {
             Err(error) if error.to_string().ends_with(TOO_EARLY) => notice.show(&error),
             outcome => break outcome?,
         }
@@ -85,7 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(name) = going {
         watch(target, version, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
-        target.ask(|node| node.change_map(&["REMOVE", name]))?;
+        target.change_map(&["NODE", "REMOVE", name])?;
         println!(
             "{name} is no longer in the cluster; stop it for good, and then delete its data folder"
         );

@@ -159,20 +159,10 @@ pub(super) fn follow_backup(target: &Target, backup: &Summary) -> anyhow::Result
 }
 
 fn ask(target: &Target, verb: &str, change: &Change) -> anyhow::Result<Vec<String>> {
-    let (may_go_on, mut is_repeat) = (for_up_to(KEEP_TRYING), false);
-    loop {
-        let seen_version = target.status()?.map_version;
-        let send = |node: &mut Connection| {
-            let request =
-                serde_json::to_string(&ChangeRequest { change, seen_version, is_repeat })?;
-            let outcome = node.administer(&[verb, "CHANGE", &request]);
-            outcome.inspect_err(|error| is_repeat |= !error.is::<Rejection>())
-        };
-        match target.ask(send) {
-            Err(error) if error.to_string() == MAP_HAS_CHANGED && may_go_on() => {}
-            outcome => return outcome,
-        }
-    }
+    target.change(|node, Attempt { seen_version, is_repeat }| {
+        let request = serde_json::to_string(&ChangeRequest { change, seen_version, is_repeat })?;
+        node.administer(&[verb, "CHANGE", &request])
+    })
 }
 
 fn report(done: &str, notes: Vec<String>) {
