@@ -391,3 +391,5 @@ One line each: what went wrong, what found it, and its regression test.
   [O3590](bugs/O3590-reused-batch-token-ends-the-node.md), `crates/lab/tests/clients/repeats.rs`
 - The tool's repeat of a change undid a later one. Found by an outside test of the operator's tools.
   [S3610](bugs/S3610-tools-repeat-undoes-a-later-change.md), `crates/lab/tests/cluster/repeated_changes.rs`
+- A note of revoked passwords that could not be read was ignored. Found by an outside test of the operator's tools.
+  [S3611](bugs/S3611-unreadable-note-of-revocations-is-ignored.md), `crates/lab/tests/cluster/settings.rs`

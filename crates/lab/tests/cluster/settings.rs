@@ -208,6 +208,41 @@ fn an_old_disk_does_not_make_its_machine_forget_a_revocation() {
     assert_eq!(cluster.read("a-1/onetrip.toml.cluster"), note);
 }
 
+#[test]
+fn a_restore_heeds_a_note_in_utf_16_and_waits_for_one_that_is_damaged() {
+    let mut cluster = Deployment::start();
+    succeeds(cluster.tool("a-1", "backup --to backup"));
+    succeeds(cluster.tool("a-1", "user remove default"));
+    let file = "b-1/onetrip.toml.cluster";
+    let has_revocation = |note: &String| note.contains("pbkdf2");
+    let note = eventually("b-1 notes it", || Some(cluster.read(file)).filter(has_revocation));
+    for node in FIRST_NODES {
+        cluster.kill(node);
+        fs::remove_file(cluster.path(&format!("{node}/onetrip.toml.cluster"))).unwrap();
+        fs::remove_dir_all(cluster.path(&format!("{node}/data"))).unwrap();
+    }
+    let cut_short = &note[..note.len() - 3];
+    fs::write(cluster.path(file), cut_short).unwrap();
+    let check = succeeds(cluster.offline("serve --check --config b-1/onetrip.toml", b""));
+    FIRST_NODES.iter().for_each(|node| cluster.serve(node));
+    eventually("a-1 listens", || TcpStream::connect(cluster.address("a-1", 7001)).ok());
+    fails(cluster.create("a-1", "restore --from backup"), "b-1 cannot read the note");
+    assert!(check.contains(file), "{check}");
+    assert_eq!(cluster.read(file), cut_short);
+
+    let utf_16 =
+        Vec::from_iter(format!("\u{feff}{note}").encode_utf16().flat_map(u16::to_le_bytes));
+    for node in FIRST_NODES {
+        cluster.kill(node);
+        fs::write(cluster.path(&format!("{node}/onetrip.toml.cluster")), &utf_16).unwrap();
+        fs::remove_dir_all(cluster.path(&format!("{node}/data"))).unwrap();
+    }
+    FIRST_NODES.iter().for_each(|node| cluster.serve(node));
+    eventually("a-1 listens", || TcpStream::connect(cluster.address("a-1", 7001)).ok());
+    succeeds(cluster.create("a-1", "restore --from backup"));
+    fails(cluster.tool_as("default", "a-1", "status", b""), "WRONGPASS");
+}
+
 /// Either the backup or one machine knows of the revocations.
 fn assert_a_restore_revives_no_password(backup_knows: bool) {
     let mut cluster = Deployment::start();

@@ -162,10 +162,10 @@ async fn make(
     }
     // The nodes' notes know of revocations since the backup too.
     let seeds = match change {
-        Change::Restore { .. } => seeding::seeds(&server).await,
+        Change::Restore { .. } => seeding::all_seeds(&server).await?,
         _ => Default::default(),
     };
-    let outcome = update(&server, sent, seen_version, |config| {
+    let outcome = update(&server, Asked { sent, seen_version }, |config| {
         let before = config.users.clone();
         seeds.values().try_for_each(|seed| revoke_as_before(config, seed))?;
         change.apply(config, &server, is_repeat)?;

@@ -43,7 +43,7 @@ pub async fn config_so_far(server: &Server, map: &ClusterMap) -> (ClusterConfig,
     if let Some(config) = ClusterConfig::decode(&map.config) {
         return (config, Vec::new());
     }
-    let seeds = seeds(server).await;
+    let seeds = seeds_in(ask_all(server, Question::Seed).await);
     let staying = map.nodes.iter().filter(|node| node.state == MemberState::Active);
     let silent = staying.filter(|node| !seeds.contains_key(&node.id));
     let silent = silent.map(|node| node.name.clone()).collect();
@@ -51,11 +51,27 @@ pub async fn config_so_far(server: &Server, map: &ClusterMap) -> (ClusterConfig,
     (ClusterConfig::merged(&Vec::from_iter(seeds.into_iter().map(is_first))), silent)
 }
 
-/// What each node that answers would begin a cluster with.
-pub async fn seeds(server: &Server) -> BTreeMap<NodeId, ClusterConfig> {
+/// What each node that answers would begin a cluster with. Fails if one of them cannot tell.
+pub async fn all_seeds(server: &Server) -> anyhow::Result<BTreeMap<NodeId, ClusterConfig>> {
+    let answers = ask_all(server, Question::Seed).await;
+    let map = server.wait_for_client().await.map();
+    let unsure = map.present().filter(|node| matches!(answers.get(&node.id), Some(Answer::Done)));
+    let unsure = Vec::from_iter(unsure.map(|node| &*node.name));
+    ensure!(
+        unsure.is_empty(),
+        "{} cannot read the note of revoked passwords, whose name ends in `.cluster`; see the \
+         log there. Copy that file again, or delete it, restart the node, and run this again",
+        unsure.join(", ")
+    );
+    Ok(seeds_in(answers))
+}
+
+fn seeds_in(
+    answers: impl IntoIterator<Item = (NodeId, Answer)>,
+) -> BTreeMap<NodeId, ClusterConfig> {
     let seed = |(node, answer)| {
         let Answer::Seed(text) = answer else { return None };
         Some((node, ClusterConfig::decode(&text)?))
     };
-    ask_all(server, Question::Seed).await.into_iter().filter_map(seed).collect()
+    answers.into_iter().filter_map(seed).collect()
 }

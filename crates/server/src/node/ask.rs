@@ -56,9 +56,10 @@ impl Question {
                 Answer::Done
             }
             Question::ScanCursor(cursor) => Answer::ScanCursor(server.cursors.recall(cursor)),
-            Question::Seed => {
-                Answer::Seed(server.cluster_note.correct(server.config.seed()).encode())
-            }
+            Question::Seed => match server.cluster_note.correct(server.config.seed()) {
+                Some(seed) => Answer::Seed(seed.encode()),
+                None => Answer::Done,
+            },
             Question::UsesLibrariesOlderThan(age) => {
                 let reach = LibrariesCopies::reach(server.longest_request_timeout());
                 Answer::OlderLibraries {

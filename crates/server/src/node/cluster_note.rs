@@ -5,12 +5,12 @@
 //! less, so it may be backed up and copied along with the config.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use onetrip_protocol::node::{ClusterId, ClusterMap};
 use onetrip_storage::durable::replace_file;
-use onetrip_transport::PasswordHash;
+use onetrip_transport::{PasswordHash, read_text_file};
 use parking_lot::Mutex;
 
 use crate::config::{ClusterConfig, Config};
@@ -21,6 +21,9 @@ type Revoked = BTreeMap<ClusterId, (u64, Vec<PasswordHash>)>;
 pub struct ClusterNote {
     /// The note is written to the first of these that takes it.
     places: [PathBuf; 2],
+    /// Those that held a file that could not be read, each with what to tell the operator. Such a
+    /// file is never replaced, since it may be the last record of a revocation.
+    unreadable: BTreeMap<PathBuf, String>,
     /// There was one when the node started.
     pub was_found: bool,
     revoked: Mutex<Revoked>,
@@ -29,12 +32,31 @@ pub struct ClusterNote {
 impl ClusterNote {
     pub fn open(config: &Config) -> ClusterNote {
         let places = config.places_beside("cluster");
-        let read = |place| serde_json::from_slice::<Revoked>(&fs::read(place).ok()?).ok();
-        ClusterNote {
-            revoked: Mutex::new(places.iter().filter_map(read).flatten().collect()),
-            was_found: places.iter().any(|place| place.exists()),
-            places,
+        let (mut lists, mut unreadable) = (Vec::new(), BTreeMap::new());
+        for place in places.iter().filter(|place| place.is_file()) {
+            match read(place) {
+                Ok(revoked) => lists.extend(revoked),
+                Err(error) => {
+                    let problem = format!(
+                        "cannot read {}, which lists revoked passwords: {error}. No other \
+                         cluster's backup can be restored until you copy it again, or delete it, \
+                         and restart the node",
+                        place.display()
+                    );
+                    unreadable.insert(place.clone(), problem);
+                }
+            }
         }
+        // Of two lists for one cluster, the later replaces the earlier.
+        lists.sort_by_key(|(_, (version, _))| *version);
+        let mut revoked = Revoked::new();
+        revoked.extend(lists);
+        let was_found = places.iter().any(|place| place.exists());
+        ClusterNote { places, unreadable, was_found, revoked: Mutex::new(revoked) }
+    }
+
+    pub fn problems(&self) -> impl Iterator<Item = &String> {
+        self.unreadable.values()
     }
 
     /// Touches the disk only if there is news, which the map of an old disk is not.
@@ -49,7 +71,8 @@ impl ClusterNote {
         revoked.insert(map.cluster, (map.version, hashes));
         let text = serde_json::to_vec(&*revoked).expect("its keys are numbers");
         drop(revoked);
-        if !self.places.iter().any(|place| replace_file(place, &text).is_ok()) {
+        let mut places = self.places.iter().filter(|&place| !self.unreadable.contains_key(place));
+        if !places.any(|place| replace_file(place, &text).is_ok()) {
             tracing::warn!(
                 "cannot write {}; let the node write there, or once its data folder is lost it \
                  will not know that it had a cluster, nor which passwords that revoked",
@@ -59,10 +82,16 @@ impl ClusterNote {
     }
 
     /// What the config would begin a cluster with, but for the passwords that have been revoked.
-    pub fn correct(&self, mut seed: ClusterConfig) -> ClusterConfig {
+    /// `None` if those are not all known.
+    pub fn correct(&self, mut seed: ClusterConfig) -> Option<ClusterConfig> {
         let revoked = Vec::from_iter(self.revoked.lock().values().flat_map(|(_, it)| it.clone()));
         seed.users.retain(|user| !revoked.contains(&user.password_hash));
         seed.note_from_files(revoked);
-        seed
+        self.unreadable.is_empty().then_some(seed)
     }
+}
+
+fn read(place: &Path) -> anyhow::Result<Revoked> {
+    // The parser's own message may quote a hash.
+    serde_json::from_str(&read_text_file(place)?).ok().context("it is damaged")
 }

@@ -76,6 +76,7 @@ pub enum Question {
     /// How far the node has got with the digests of this id.
     Hashing(u64),
     /// The users and settings that the node's own config would begin a cluster with.
+    /// A node that cannot read its note of revoked passwords answers [`Answer::Done`].
     Seed,
     /// Whether the node goes by this version of the map, or a later one.
     HasMap(u64),

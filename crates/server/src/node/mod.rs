@@ -25,6 +25,7 @@ mod state;
 mod usage;
 
 pub use ask::{ask_all, ask_each, find_cursor, may_use_libraries_older_than, redis_addresses};
+pub use cluster_note::ClusterNote;
 pub use event::Event;
 pub use full_disks::FullDisks;
 pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};

@@ -80,9 +80,11 @@ impl Server {
         let directory = Arc::new(Directory::new(id));
 
         let (polls, recent) = Default::default();
+        let cluster_note = ClusterNote::open(&config);
+        cluster_note.problems().for_each(|problem| tracing::error!("{problem}"));
         Server {
             in_force: InForce::new(&config),
-            cluster_note: ClusterNote::open(&config),
+            cluster_note,
             version: disk.version().clone(),
             config,
             resources,

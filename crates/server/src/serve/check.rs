@@ -11,6 +11,7 @@ use onetrip_storage::StorageError;
 
 use super::folder::{DataFolder, Found};
 use crate::config::Config;
+use crate::node::ClusterNote;
 use crate::shards::check_note;
 
 /// Must be called within a runtime.
@@ -18,6 +19,7 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     config.security()?;
     let folder = check_folder(config)?;
     check_note(&config.note_places()).map_err(anyhow::Error::msg)?;
+    ClusterNote::open(config).problems().for_each(|problem| eprintln!("warning: {problem}"));
     let is_taken = |error: &anyhow::Error| {
         error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::AddrInUse)
     };
