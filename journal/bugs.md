@@ -393,3 +393,5 @@ One line each: what went wrong, what found it, and its regression test.
   [S3610](bugs/S3610-tools-repeat-undoes-a-later-change.md), `crates/lab/tests/cluster/repeated_changes.rs`
 - A note of revoked passwords that could not be read was ignored. Found by an outside test of the operator's tools.
   [S3611](bugs/S3611-unreadable-note-of-revocations-is-ignored.md), `crates/lab/tests/cluster/settings.rs`
+- Restoring a backup of 0.1.0 brought a revoked password back. Found by an outside test of the operator's tools.
+  [S3612](bugs/S3612-backup-without-settings-revives-a-password.md), `crates/lab/tests/released/main.rs`

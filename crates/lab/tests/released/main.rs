@@ -11,9 +11,9 @@ mod nodes;
 
 use std::fs;
 
-use onetrip_lab::UpOptions;
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::process::wait_for;
+use onetrip_lab::{Fault, UpOptions};
 
 use self::common::TestLab;
 use self::expected::{Exchange, Expected, Session, unpack};
@@ -165,6 +165,29 @@ fn a_backup_of_format_5_is_restored() {
 #[test]
 fn a_backup_of_format_4_is_restored() {
     assert_restores("0.1.0/backup");
+}
+
+#[test]
+fn a_backup_without_settings_brings_back_no_revoked_password() {
+    let (dir, _) = unpack("0.1.0/backup");
+    let lab = TestLab::start(&std::env::temp_dir(), |options| UpOptions {
+        topology: Some("single-node".into()),
+        password: Some("revoked".into()),
+        ..options
+    });
+    let node = lab.cluster().unwrap().nodes.remove(0);
+    // This is the note of an earlier cluster, which had revoked the config's password.
+    let config = fs::read_to_string(&node.config).unwrap();
+    let hash = config.split('"').find(|text| text.starts_with("pbkdf2")).unwrap();
+    lab.fault(Fault::kill([&node.name])).unwrap();
+    let note = format!(r#"{{"1": [2, ["{hash}"]]}}"#);
+    fs::write(node.config.with_added_extension("cluster"), note).unwrap();
+    lab.fault(Fault::start([&node.name])).unwrap();
+    assert!(lab.onetrip(&node.name, &["status", "--wait", "120"]).unwrap().status.success());
+
+    let file = dir.path().join("game.backup");
+    let output = lab.onetrip(&node.name, &["restore", "--from", file.to_str().unwrap()]).unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has been revoked"), "{output:?}");
 }
 
 /// Commit b542b10 came before releases had numbers.

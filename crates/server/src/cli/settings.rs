@@ -8,12 +8,13 @@ use onetrip_protocol::codec;
 use onetrip_transport::{Access, Dialer, User};
 use serde_json::Value;
 
+use super::changing::Attempt;
 use super::choosing::{KEEP_TRYING, for_up_to, keep_trying};
-use super::connection::{Connection, Rejection, Target};
+use super::connection::Target;
 use super::password::hash_of_input;
-use crate::admin::{Change, ChangeRequest, ListedUser, MAP_HAS_CHANGED, UserChange};
+use crate::admin::{Change, ChangeRequest, ListedUser, UserChange};
 use crate::backup::file::Summary;
-use crate::config::{ClusterSettings, Config};
+use crate::config::{ClusterConfig, ClusterSettings, Config};
 use crate::node::NodeCall;
 
 const ACCESS_NAMES: [(&str, Access); 3] =
@@ -148,12 +149,17 @@ pub fn config(ConfigArgs { action, target }: ConfigArgs) -> anyhow::Result<()> {
 /// Has a cluster that is being restored keep the promises of the one that was backed up.
 pub(super) fn follow_backup(target: &Target, backup: &Summary) -> anyhow::Result<()> {
     let text = &backup.config.0;
+    // A backup of 0.1.0 has no settings, but the nodes' notes may still know of revocations.
+    let former = if text.is_empty() {
+        let settings = ClusterSettings { once_ttl_s: 0, feed_retention_s: 0, ..Default::default() };
+        ClusterConfig { settings, ..Default::default() }
+    } else {
+        serde_json::from_str(text).ok().context("the backup's settings are damaged")?
+    };
+    let change = Change::Restore { cluster: backup.cluster, former };
+    let differences = keep_trying(for_up_to(KEEP_TRYING), || ask(target, "CONFIG", &change))?;
     if !text.is_empty() {
-        let former =
-            serde_json::from_str(text).ok().context("the backup's settings are damaged")?;
-        let change = Change::Restore { cluster: backup.cluster, former };
-        let notes = keep_trying(for_up_to(KEEP_TRYING), || ask(target, "CONFIG", &change))?;
-        notes.iter().for_each(|note| eprintln!("note: {note}"));
+        differences.iter().for_each(|note| eprintln!("note: {note}"));
     }
     Ok(())
 }
