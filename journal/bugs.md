@@ -395,3 +395,5 @@ One line each: what went wrong, what found it, and its regression test.
   [S3611](bugs/S3611-unreadable-note-of-revocations-is-ignored.md), `crates/lab/tests/cluster/settings.rs`
 - Restoring a backup of 0.1.0 brought a revoked password back. Found by an outside test of the operator's tools.
   [S3612](bugs/S3612-backup-without-settings-revives-a-password.md), `crates/lab/tests/released/main.rs`
+- A password that was too long for a login was accepted. Found by an outside test of the operator's tools.
+  [S3613](bugs/S3613-password-too-long-to-log-in.md), `crates/lab/tests/cluster/users.rs`

@@ -202,6 +202,18 @@ fn mistakes_are_refused_and_the_last_admin_stays() {
 }
 
 #[test]
+fn a_password_is_accepted_only_if_a_login_can_hold_it() {
+    let cluster = start();
+    let (name, longest) = ("n".repeat(63), "x".repeat(3584));
+    fails(admin(&cluster, "eu-1", "user password default", &"x".repeat(3585)), "3584 bytes");
+    succeeds(admin(&cluster, "eu-1", &format!("user add {name} --access admin"), &longest));
+    let mut client = cluster.client("eu-1");
+    client.call(&["RESET"]).unwrap();
+    let reply = client.call(&["HELLO", "2", "AUTH", &name, &longest, "SETNAME", &name]).unwrap();
+    assert!(!reply.is_error(""), "{reply}");
+}
+
+#[test]
 fn a_revocation_ends_a_batch_and_a_wait_for_changes() {
     let cluster = start();
     succeeds(admin(&cluster, "eu-1", "user add game --access read-write", "leaked"));

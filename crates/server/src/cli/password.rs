@@ -5,6 +5,9 @@ use std::io::{self, IsTerminal};
 use anyhow::{Context, ensure};
 use onetrip_transport::{PasswordHash, read_text};
 
+/// A request before a login may have 4 KiB. This leaves room for the rest of a `HELLO`.
+const MOST_PASSWORD_BYTES: usize = 3584;
+
 /// Prints the `password_hash` of a user.
 pub fn run() -> anyhow::Result<()> {
     println!("{}", String::from(hash_of_input()?));
@@ -25,6 +28,11 @@ pub fn hash_of_input() -> anyhow::Result<PasswordHash> {
     let password = first_line(&text);
     ensure!(!password.is_empty(), "give the password on standard input, as with `< FILE`");
     ensure!(PasswordHash::is_password(password.as_bytes()), "a password may not contain a NUL");
+    ensure!(
+        password.len() <= MOST_PASSWORD_BYTES,
+        "a password may have {MOST_PASSWORD_BYTES} bytes at most, and this has {}",
+        password.len()
+    );
     Ok(PasswordHash::of(password.as_bytes()))
 }
 
