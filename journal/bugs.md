@@ -397,3 +397,5 @@ One line each: what went wrong, what found it, and its regression test.
   [S3612](bugs/S3612-backup-without-settings-revives-a-password.md), `crates/lab/tests/released/main.rs`
 - A password that was too long for a login was accepted. Found by an outside test of the operator's tools.
   [S3613](bugs/S3613-password-too-long-to-log-in.md), `crates/lab/tests/cluster/users.rs`
+- A node took a certificate that no peer would accept. Found by an outside test of clients.
+  [S3614](bugs/S3614-certificate-that-no-peer-accepts.md), `crates/transport/src/security/authority.rs`

@@ -93,4 +93,26 @@ mod tests {
         );
         verified.unwrap();
     }
+
+    #[test]
+    fn a_node_takes_no_certificate_that_its_peers_would_refuse() {
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let write = |name: &str, pem: String| {
+            std::fs::write(folder.path().join(name), pem).unwrap();
+            folder.path().join(name)
+        };
+        let loads = |name: &str, usages: &[ExtendedKeyUsagePurpose]| {
+            let mut parameters = CertificateParams::new([name.into()]).unwrap();
+            parameters.extended_key_usages = usages.to_vec();
+            let (key, issuer) =
+                (new_key().unwrap(), Issuer::new(Authority::parameters(), &authority.0));
+            let ca = write("ca", authority.certificate().unwrap().pem);
+            let own = write("own", parameters.signed_by(&key, &issuer).unwrap().pem());
+            NodeTls::load(&ca, &own, &write("key", key.serialize_pem())).is_ok()
+        };
+        assert!(loads(NodeTls::NODE_NAME, &[ServerAuth, ClientAuth]));
+        assert!(!loads("localhost", &[ServerAuth, ClientAuth]));
+        assert!(!loads(NodeTls::NODE_NAME, &[ClientAuth]));
+    }
 }

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use tokio::net::TcpStream;
@@ -88,8 +90,12 @@ impl NodeTls {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build();
         let verifier = verifier.map_err(mismatch)?;
-        verifier
-            .verify_client_cert(&chain[0], &chain[1..], rustls::pki_types::UnixTime::now())
+        verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map_err(mismatch)?;
+        // A peer that dials this node checks the same certificate as a server's.
+        WebPkiServerVerifier::builder_with_provider(roots.clone(), provider())
+            .build()
+            .map_err(mismatch)?
+            .verify_server_cert(&chain[0], &chain[1..], &ClientTls::name(), &[], UnixTime::now())
             .map_err(mismatch)?;
         let peer_port = server_config().with_client_cert_verifier(verifier);
         let peer_port =
