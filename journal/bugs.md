@@ -399,3 +399,11 @@ One line each: what went wrong, what found it, and its regression test.
   [S3613](bugs/S3613-password-too-long-to-log-in.md), `crates/lab/tests/cluster/users.rs`
 - A node took a certificate that no peer would accept. Found by an outside test of clients.
   [S3614](bugs/S3614-certificate-that-no-peer-accepts.md), `crates/transport/src/security/authority.rs`
+- In a batch, `EXEC` and a last `WATCH` overtook a write to a watched key. Found by an outside test against Redis.
+  [W3600](bugs/W3600-exec-overtakes-a-write-to-its-watched-key.md), `crates/lab/tests/clients/batch.rs`
+- A stale read overtook a write from before `READONLY ms`. Found by an outside test of pipelines.
+  [W3601](bugs/W3601-stale-read-overtakes-a-write.md), `crates/lab/tests/clients/caching.rs`
+- A function ran after its library was not found. Found by an outside test of functions.
+  [W3602](bugs/W3602-function-runs-after-its-library-was-not-found.md), `crates/lab/tests/clients/functions.rs`
+- Before a change of functions is answered, old code runs after the new. Found by the same test.
+  [W3603](bugs/W3603-old-code-runs-after-the-new.md), which is open.

@@ -160,18 +160,21 @@ pub async fn outlast_earlier_calls(shared: &Shared) {
     }
 }
 
-/// Applies `edit` to the cluster's libraries. Its answer must wait for [`outlast_earlier_calls`].
+/// Applies `edit` to the cluster's libraries, and gives its result. That must wait for
+/// [`outlast_earlier_calls`] even if it is a refusal, which may tell of another change.
 pub async fn change(
     client: &Client,
     sent: Sent,
     edit: impl Fn(&mut Libraries) -> Result<(), Reply>,
-) -> Result<(), Reply> {
+) -> Result<Result<(), Reply>, Reply> {
     let began = Uptime::now();
     while began.elapsed() < client.request_timeout() / 2 {
         let fetched = reply_of(client.submit(Libraries::fetch()).await);
         let before = Libraries::from_reply(fetched.clone())?;
         let mut after = before.clone();
-        edit(&mut after)?;
+        if let refusal @ Err(_) = edit(&mut after) {
+            return Ok(refusal);
+        }
         let stored = match after == before {
             true => Reply::OK,
             false => reply_of(client.submit_sent_at(after.store(&fetched)?, sent).await),
@@ -179,7 +182,7 @@ pub async fn change(
         if stored.is_error() {
             return Err(stored);
         } else if stored == Reply::OK {
-            return Ok(());
+            return Ok(Ok(()));
         }
     }
     Err(Reply::error("TRYAGAIN too many others are changing the libraries"))

@@ -185,6 +185,8 @@ impl Session {
         }
         let batch = self.batch.as_mut()?;
         batch.groups.note_sent(ops);
+        // The block reads its watched keys, and its repeat must not find a later write there.
+        watches.keys.iter().for_each(|key| batch.groups.hold_back_tag_of(key));
         let place = batch.place;
         self.token_for(ops, place)
     }

@@ -153,9 +153,18 @@ impl Session {
     /// keep their deadlines. It waits even if nothing has changed, since it may be a repeat.
     fn change_libraries(
         &mut self,
-        change: impl Future<Output = Result<Reply, Reply>> + Send + 'static,
+        success: Reply,
+        change: impl Future<Output = Result<Result<(), Reply>, Reply>> + Send + 'static,
     ) -> Handled {
+        // A refusal is wrapped, since a bare error would be answered at once.
+        let change = async {
+            Ok(change.await?.map_or_else(|refusal| Reply::Array(vec![refusal]), |()| success))
+        };
         self.in_turn(change, |session, reply| {
+            let reply = match reply {
+                Reply::Array(mut refusal) => refusal.remove(0),
+                success => success,
+            };
             let purpose = Purpose::Withheld(Some(Box::new(reply)));
             let signal = session.replies.expect_signal(purpose, session.version);
             session.changes_libraries_until = session.replies.next_ticket();
@@ -192,14 +201,20 @@ impl Session {
             {
                 let ((name, listing), source) = (Library::inspect(source)?, source.clone());
                 let may_replace = !options.is_empty();
-                self.change_libraries(async move {
+                self.change_libraries(Reply::bulk(&name), async move {
                     let library = Library::new(
                         &source,
                         reply_of(client.submit_sent_at(listing, sent).await),
                     )?;
-                    change(&client, sent, |all| all.add(&name, library.clone(), may_replace))
-                        .await?;
-                    Ok(Reply::bulk(name))
+                    let add = |all: &mut Libraries| all.add(&name, library.clone(), may_replace);
+                    match change(&client, sent, add).await? {
+                        // Programs meet "already exists" at every start, and it need not wait. A
+                        // node whose copy lacks a function fetches another.
+                        Err(Reply::Error(text)) if text.starts_with("ERR Library ") => {
+                            Err(Reply::Error(text))
+                        }
+                        result => Ok(result),
+                    }
                 })
             }
             (b"DELETE", [name]) => {
@@ -210,9 +225,7 @@ impl Session {
                         .map(drop)
                         .ok_or_else(|| Reply::error("ERR Library not found"))
                 };
-                self.change_libraries(async move {
-                    change(&client, sent, delete).await.map(|()| Reply::OK)
-                })
+                self.change_libraries(Reply::OK, async move { change(&client, sent, delete).await })
             }
             (b"FLUSH", modes @ ([] | [_]))
                 if modes.iter().all(|it| is_option(it, "sync") || is_option(it, "async")) =>
@@ -222,9 +235,7 @@ impl Session {
                     all.0.clear();
                     Ok(())
                 };
-                self.change_libraries(async move {
-                    change(&client, sent, clear).await.map(|()| Reply::OK)
-                })
+                self.change_libraries(Reply::OK, async move { change(&client, sent, clear).await })
             }
             _ => Err(unknown_subcommand("FUNCTION", &args[0], "LOAD, DELETE, FLUSH and LIST")),
         }

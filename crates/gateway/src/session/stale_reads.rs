@@ -22,6 +22,8 @@ const MAX_AGE_MS: i64 = 86_400_000;
 pub(super) struct StaleMode {
     /// Zero once the connection has ended the mode. Its reads may still be under way then.
     max_age: Duration,
+    /// The commands before this ticket were sent before the mode, so their tags are not known.
+    first_known: u64,
     /// By the hash of a tag. Tags whose commands are all answered are removed now and then.
     tags: HashMap<u64, Tag>,
     prune_at_len: usize,
@@ -73,7 +75,9 @@ impl Session {
             return Ok(self.read_write());
         }
         self.shared.services.stale_reads.expect(max_age);
-        let new = || Box::new(StaleMode { max_age, tags: HashMap::new(), prune_at_len: 0 });
+        let first_known = if self.stream.is_some() { self.replies.next_ticket() } else { 0 };
+        let new =
+            || Box::new(StaleMode { max_age, first_known, tags: HashMap::new(), prune_at_len: 0 });
         self.stale_mode.get_or_insert_with(new).max_age = max_age;
         Ok(Reply::OK)
     }
@@ -94,9 +98,13 @@ impl Session {
         let (tags, first_unanswered) = (mode.tags_of(&command), self.replies.first_ticket());
         mode.prune(first_unanswered);
         let is_free = |tag| mode.tags.get(tag).is_none_or(|it| it.stream_end <= first_unanswered);
-        // An EXEC would not notice that what was read after its WATCH was older than that.
-        let may_be_stale =
-            !mode.max_age.is_zero() && self.watches.keys.is_empty() && !command.has_watches();
+        let may_be_stale = !mode.max_age.is_zero()
+            && mode.first_known <= first_unanswered
+            // An EXEC would not notice that what was read after its WATCH was older than that.
+            && self.watches.keys.is_empty()
+            && !command.has_watches()
+            // The read could miss a write whose invalidation has gone by.
+            && self.caching.is_none();
         let is_plain_read = command.read_only && transaction::can_run(&command) && !tags.is_empty();
         if may_be_stale && is_plain_read && tags.iter().all(is_free) {
             let unanswered = Arc::new(Mutex::new(Some((command.clone(), recipient, ticket))));

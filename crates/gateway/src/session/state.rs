@@ -54,7 +54,7 @@ pub struct Session {
     command_counts: ThreadCounts,
     /// Chosen by who has logged in at the first command on data. It then stays, since order is kept
     /// only within a stream.
-    stream: Option<StreamId>,
+    pub(super) stream: Option<StreamId>,
     pub(super) intake: Arc<Intake>,
     pub(super) replies: Replies,
     pub(super) bulk: Bulk,
@@ -272,8 +272,7 @@ impl Session {
         }
         match self.time_of_sending(command.read_only).map(|sent| sent.until(latest_deadline)) {
             Err(refusal) => recipient.complete(ticket, Err(refusal)),
-            // A stale read could miss a write whose invalidation has gone by.
-            Ok(sent) if self.stale_mode.is_some() && self.caching.is_none() => {
+            Ok(sent) if self.stale_mode.is_some() => {
                 self.send_in_stale_mode(command, sent, (recipient, ticket))
             }
             Ok(sent) => self.send_in_stream(command, sent, (recipient, ticket)),

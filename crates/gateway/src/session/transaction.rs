@@ -31,8 +31,10 @@ impl Session {
 
     pub(super) fn exec(&mut self, once: Option<Once>) -> Handled {
         let block = self.block.take().ok_or_else(|| Reply::error("ERR EXEC without MULTI"))?;
-        let is_behind_its_tags = (self.batch.as_ref())
-            .is_some_and(|batch| block.ops.iter().any(|op| batch.groups.is_under_way(op)));
+        let is_behind_its_tags = self.batch.as_ref().is_some_and(|batch| {
+            block.ops.iter().any(|op| batch.groups.is_under_way(op))
+                || self.watches.keys.iter().any(|key| batch.groups.is_key_under_way(key))
+        });
         let lacks_marks =
             self.watches.has_late_mark || self.watches.marked.len() < self.watches.keys.len();
         if (is_behind_its_tags || lacks_marks) && !self.is_answered() {
@@ -143,9 +145,8 @@ impl Session {
         if self.block.is_some() {
             return self.answer(Reply::error("ERR WATCH inside MULTI is not allowed"));
         }
-        // An earlier write that is left to the repeat would wipe the marks off.
+        // An earlier write would wipe the marks off, if it is run apart or left to the repeat.
         if let Some(batch) = &self.batch
-            && batch.goes_on()
             && (batch.has_failed || keys.iter().any(|key| batch.groups.is_key_under_way(key)))
         {
             let earlier = self.watches.awaited_from.replace(batch.token.clone());

@@ -1,7 +1,7 @@
 //! BATCH, on which the packages in `clients/` rely.
 
 use onetrip_commands::sha1_hex;
-use onetrip_lab::Fault;
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::Cluster;
 use crate::wire::Wire;
@@ -210,5 +210,68 @@ fn a_watch_does_not_begin_ahead_of_a_write_that_is_left_to_the_repeat() {
     {
         let replies = wire.pipeline(&[header, write, "WATCH n", "MULTI", "INCR n", "EXEC"]);
         assert!(replies[5].text.starts_with(reply), "{replies:?}");
+    }
+}
+
+/// These form a group that has two tags and builds a key, and so is run apart. The first zeroes
+/// `{ana}gold`.
+const RUN_APART: [&str; 2] = [
+    "MSET {ana}gold 0 {bob}gold 100",
+    "EVAL \"return redis.call('INCR', KEYS[1] .. ':count')\" 1 {bob}gifts",
+];
+const SALE: [&str; 3] = ["MULTI", "INCR sold", "EXEC"];
+
+#[test]
+fn a_block_does_not_overtake_a_write_to_its_watched_key() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = open(&cluster, 0);
+    wire.expect(&[("WATCH {ana}gold", "+OK")]);
+    let replies = wire.pipeline(&[&["BATCH t 5"], &RUN_APART[..], &SALE].concat());
+    assert_eq!([1, 2, 5].map(|at| &replies[at].text[..]), ["+OK", ":1", "*-1"]);
+}
+
+#[test]
+fn a_last_watch_does_not_overtake_a_write_to_its_key() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = open(&cluster, 0);
+    let replies = wire.pipeline(&[&["BATCH t 3"], &RUN_APART[..], &["WATCH {ana}gold"]].concat());
+    assert_eq!([1, 2, 3].map(|at| &replies[at].text[..]), ["+OK", ":1", "+OK"]);
+    assert_eq!(wire.pipeline(&SALE)[2].text, "*1");
+}
+
+#[test]
+fn a_write_to_a_watched_key_does_not_overtake_a_block_that_is_left_to_the_repeat() {
+    let cluster = Cluster::start("three-regions", |options| UpOptions {
+        nodes_per_region: Some(2),
+        ..options.set("request_timeout_ms", 4000)
+    });
+    let nodes = cluster.cluster().unwrap().nodes;
+    let address = &nodes.iter().find(|node| node.name == "us-east-1").unwrap().resp;
+    // That stops half of the shards.
+    let nodes = Vec::from_iter(["us-east-2", "us-west-2", "eu-2"].map(String::from));
+    cluster.fault(Fault::Pause { nodes }).unwrap();
+    let reads = Vec::from_iter((0..40).map(|key| format!("GET {key}")));
+    let pairs = (0..20).find_map(|_| {
+        let replies = Wire::open(address).pipeline(&reads);
+        let (served, stopped): (Vec<_>, Vec<_>) =
+            (0..reads.len()).partition(|&key| replies[key].text == "$-1");
+        Some(Vec::from_iter(served.into_iter().zip(stopped))).filter(|pairs| !pairs.is_empty())
+    });
+    let begin = |(served, stopped)| {
+        let mut wire = Wire::open(address);
+        // The batch keeps its mark in the shard of its token.
+        wire.write(format!("BATCH {served} 5\r\nWATCH {served}\r\n").as_bytes()).unwrap();
+        wire.write(format!("MULTI\r\nINCR {stopped}\r\nEXEC\r\n").as_bytes()).unwrap();
+        (wire, served)
+    };
+    let mut batches = Vec::from_iter(pairs.expect("no shard serves").into_iter().map(begin));
+    // So the writes have time left when the blocks have none.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    for (wire, served) in &mut batches {
+        wire.write(format!("SET {served} 1\r\n").as_bytes()).unwrap();
+    }
+    for (mut wire, _) in batches {
+        let [.., block, write] = [(); 6].map(|()| wire.read().unwrap().text);
+        assert!(!block.starts_with('-') || write.starts_with("-TRYAGAIN"), "{block}, then {write}");
     }
 }

@@ -210,3 +210,26 @@ fn prefixes_that_connections_share_count_once() {
     let mut both = [(); 2].map(|()| tracking(&cluster, &format!("BCAST{prefixes}")));
     both[0].expect(&[("CLIENT TRACKING ON BCAST PREFIX more", "-ERR the number of")]);
 }
+
+#[test]
+fn a_read_does_not_overtake_a_write_from_before_reads_could_be_stale() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
+    let mut probe = Wire::open(&cluster.node(2).resp);
+    probe.expect(&[("READONLY 60000", "+OK")]);
+    wait_for(PATIENCE, || {
+        probe.call(&["GET", "k"]);
+        let info = probe.call(&["INFO", "onetrip"]).text;
+        Ok((!info.contains("stale_reads_in_region:0")).then_some(()))
+    })
+    .unwrap()
+    .expect("the region answers no read");
+    let mut tracked = tracking(&cluster, "");
+    tracked.expect(&[("READONLY 60000", "+OK")]);
+    let plain = Wire::open(&cluster.node(2).resp);
+    let cases = [(plain, "READONLY 60000"), (tracked, "CLIENT TRACKING OFF")];
+    let overtaken = cases.into_iter().enumerate().filter_map(|(key, (mut wire, switch))| {
+        let replies = wire.pipeline(&[&format!("SET {key} 1"), switch, &format!("EXISTS {key}")]);
+        (replies[0].text == "+OK" && replies[2].text == ":0").then_some(switch)
+    });
+    assert_eq!(Vec::from_iter(overtaken), [""; 0]);
+}

@@ -330,3 +330,25 @@ fn a_pipeline_does_not_look_missing_code_up_for_each_call() {
         assert!((1..50).contains(&reads), "{reads} reads for {call}");
     }
 }
+
+#[test]
+fn no_function_runs_once_its_library_was_not_found() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let [mut first, mut second, mut game] = [(); 3].map(|()| Wire::open(&cluster.node(0).resp));
+    for header in [&[][..], &["BATCH t 1"]] {
+        load_version(&mut first, "old");
+        game.expect(&[("FCALL note 1 log", ":")]);
+        // Both race for the deletion, which leaves the node's copy of the libraries as it is.
+        first.write(b"FUNCTION DELETE notes\r\n").unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let replies = second.pipeline(&[header, &["FUNCTION DELETE notes"]].concat());
+        game.expect(&[("FCALL note 1 log", "-ERR Function not found")]);
+        let mut answers = [first.read().unwrap().text, replies[header.len()].text.clone()];
+        answers.sort();
+        assert_eq!(answers, ["+OK", "-ERR Library not found"]);
+    }
+    second.expect(&[("BATCH u 1", "+OK"), ("FUNCTION DELETE notes", "-ERR Library not found")]);
+    load_version(&mut first, "new");
+    let repeat = ("BATCH u 1 AGAIN 5 0", "+OK");
+    second.expect(&[repeat, ("FUNCTION DELETE notes", "-ERR Library not found")]);
+}

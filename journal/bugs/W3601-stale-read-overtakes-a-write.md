@@ -1,0 +1,26 @@
+# W3601: a stale read overtook the write ahead of it
+
+## How it showed
+
+An outside test pipelined `SET k 1`, `READONLY 1000` and `GET k`, and got the old value.
+
+## The cause
+
+A connection notes the tags of its commands only from its first `READONLY ms`, so earlier commands held
+no read back. It did not note them while `CLIENT TRACKING` was on either. So a read could also pass a
+write from before `CLIENT TRACKING OFF`, and a write could pass a read from before `CLIENT TRACKING ON`.
+
+## The fix
+
+No read is stale until the commands from before the mode have been answered. Under tracking, tags are
+noted as at any other time.
+
+## The test
+
+`a_read_does_not_overtake_a_write_from_before_reads_could_be_stale`. The write that passes a read was
+found by reading, and has no test of its own.
+
+## The cost
+
+Reads that are pipelined behind the first `READONLY ms` go to the leaders, if commands on data are
+unanswered ahead of it.
