@@ -38,7 +38,8 @@ impl Lease {
         }
     }
 
-    pub(crate) fn holds_at(&self, now: Uptime) -> bool {
+    /// Whether it has been renewed until after that time.
+    pub fn holds_at(&self, now: Uptime) -> bool {
         now - self.made < Duration::from_micros(self.end_us.load(Ordering::SeqCst))
     }
 

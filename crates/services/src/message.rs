@@ -17,7 +17,8 @@ pub enum Message {
 
     /// The sender has this many subscribers of the topic.
     Interest(Topic, u32),
-    /// Asks for a `Synced`, which shows that all earlier messages have been heard.
+    /// Asks for a `Synced`, which shows that all earlier messages have been heard. Number 0
+    /// asks whether the receiver has had a subscriber.
     Sync(u64),
     Synced(u64),
     Publish(Envelope),

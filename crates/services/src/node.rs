@@ -26,6 +26,9 @@ pub trait Host: Send + Sync + 'static {
     /// The nodes that are heard from, this one included.
     fn nodes_up(&self) -> Vec<NodeId>;
 
+    /// Whether a majority of regions has lately shown this node that its map is current.
+    fn has_lease(&self) -> bool;
+
     /// The leader of each shard that has a replica here, as far as that replica knows.
     fn leaders(&self) -> BTreeMap<ShardId, NodeId>;
 

@@ -37,7 +37,8 @@ pub struct Services {
 }
 
 impl Services {
-    /// Nothing is connected or sent until a connection uses a service.
+    /// It asks each peer whether that has subscribers. Nothing else is connected or sent until a
+    /// connection uses a service.
     pub fn start(endpoint: &Endpoint, client: Client, host: impl Host) -> Arc<Services> {
         let (dialer, mut new_lines) = mpsc::unbounded_channel();
         let (identity, host) = (endpoint.identity(), Box::new(host));
@@ -55,6 +56,7 @@ impl Services {
             node,
         });
         let pool = endpoint.pool();
+        pool.spawn(services.pubsub.clone().learn_interests());
         pool.spawn(services.pubsub.clone().keep_peers_informed());
         pool.spawn(services.pubsub.clone().keep_handing_out());
         pool.spawn(services.queues.clone().keep_serving());
@@ -115,7 +117,7 @@ impl Services {
     fn handle(&self, line: &Arc<Line>, message: Message) -> Option<BoxFuture<()>> {
         match message {
             Message::Interest(topic, count) => self.pubsub.handle_interest(line, topic, count),
-            Message::Sync(number) => line.send(&Message::Synced(number)),
+            Message::Sync(number) => self.pubsub.handle_sync(line, number),
             Message::Synced(number) => self.pubsub.handle_synced(line, number),
             Message::Publish(envelope) => return self.pubsub.handle_envelope(envelope),
             Message::Wait(number, wait) => self.queues.handle_wait(line, number, wait, false),

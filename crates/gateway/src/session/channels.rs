@@ -17,7 +17,11 @@ impl Session {
     ) -> impl Future<Output = Result<Reply, Reply>> + use<> {
         let (pubsub, account) = (self.shared.services.pubsub.clone(), self.account());
         let half_timeout = self.shared.client.request_timeout() / 2;
+        let peers = pubsub.wait_for_peers().filter(|_| self.has_lease);
         async move {
+            if let Some(peers) = peers {
+                peers.await;
+            }
             let subcommand = args[0].to_ascii_uppercase();
             let (kind, subcommand) = match subcommand.strip_prefix(b"SHARD") {
                 Some(rest) => (TopicKind::ShardChannel, rest),

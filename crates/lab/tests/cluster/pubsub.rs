@@ -216,6 +216,22 @@ fn a_node_that_refuses_a_subscription_hangs_up() {
 }
 
 #[test]
+fn a_restarted_node_counts_every_subscriber_from_its_first_message() {
+    let cluster = TestCluster::on("five-regions");
+    let names = cluster.names();
+    let (restarted, others) = names.split_first().unwrap();
+    let mut subscribers =
+        Vec::from_iter(others.iter().map(|node| subscriber(&cluster, node, "SUBSCRIBE news")));
+    for round in 0..3 {
+        cluster.apply(Fault::kill([restarted.as_str()]));
+        cluster.apply(Fault::start([restarted.as_str()]));
+        let text = round.to_string();
+        assert_eq!(cluster.insist(restarted, &["PUBLISH", "news", &text]), Value::Int(4));
+        subscribers.iter_mut().for_each(|it| assert_eq!(next_payload(it), text));
+    }
+}
+
+#[test]
 fn a_restarted_node_learns_more_subscriptions_than_a_line_holds() {
     let cluster = TestCluster::on("three-regions");
     let name = |number: usize| format!("{number:04000}");

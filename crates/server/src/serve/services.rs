@@ -50,6 +50,10 @@ impl Host for ServerHost {
         self.server.node_state().up.clone()
     }
 
+    fn has_lease(&self) -> bool {
+        self.server.in_force.lease.holds_at(onetrip_driver::Uptime::now())
+    }
+
     fn leaders(&self) -> BTreeMap<ShardId, NodeId> {
         let replicas = self.server.shards.statuses().into_iter();
         replicas.filter_map(|it| Some((it.shard, it.status.leader?.node()))).collect()

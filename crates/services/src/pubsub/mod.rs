@@ -10,6 +10,7 @@
 mod audiences;
 mod backlog;
 mod mailbox;
+mod starting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tokio::time::sleep;
 use self::audiences::{Audience, Audiences, Membership};
 use self::backlog::{Arrival, Backlog};
 pub use self::mailbox::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox};
+use self::starting::{NO_SUBSCRIBERS, Start};
 use crate::line::Line;
 use crate::message::{Envelope, Message};
 use crate::node::Node;
@@ -47,6 +49,7 @@ pub struct PubSub {
 struct State {
     audiences: Audiences,
     backlog: Backlog,
+    start: Start,
     /// The lines on which other nodes have told us their interests.
     listeners: BTreeMap<NodeId, Arc<Line>>,
     informed: BTreeMap<NodeId, Informed>,
@@ -124,7 +127,9 @@ impl PubSub {
         let number = state.last_sync;
         let syncs = if matches!(to, Membership::In) { &mut state.joins } else { &mut state.leaves };
         syncs.push_back(Sync { number, since: Instant::now(), then });
-        state.tell_all(&Message::Sync(number));
+        // A `Sync` says that all our interests have been told.
+        let told = state.informed.values().filter(|it| it.untold.is_empty());
+        told.for_each(|it| it.line.send(&Message::Sync(number)));
         self.inform_peers(state);
         self.confirm(state);
     }
@@ -155,9 +160,10 @@ impl PubSub {
         receivers
     }
 
-    /// What to wait for before the next message, if this node's subscribers are far behind.
+    /// What to wait for before the next message, if this node has yet to learn of the others'
+    /// subscribers, or its own are far behind.
     pub fn wait_for_subscribers(&self) -> Option<BoxFuture<()>> {
-        self.state.lock().backlog.wait_for_room()
+        self.wait_for_peers().or_else(|| self.state.lock().backlog.wait_for_room())
     }
 
     fn hand_out(&self, state: &mut State) {
@@ -253,7 +259,9 @@ impl PubSub {
 
     fn confirm(&self, state: &mut State) {
         let up = self.node.host.nodes_up();
-        let synced = up.iter().filter_map(|node| Some(state.informed.get(node)?.synced)).min();
+        let is_awaited = |node: &NodeId| up.contains(node) || state.start.may_be_up(*node);
+        let synced =
+            state.informed.iter().filter(|it| is_awaited(it.0)).map(|it| it.1.synced).min();
         let is_due = |sync: &Sync, behind_at: Option<Instant>| {
             let since = behind_at.map_or(sync.since, |at| at.max(sync.since));
             synced.is_none_or(|synced| sync.number <= synced) || since.elapsed() > LONGEST_SYNC
@@ -273,7 +281,9 @@ impl PubSub {
 
     pub(crate) fn handle_synced(&self, line: &Line, number: u64) {
         let state = &mut *self.state.lock();
-        if let Some(informed) = state.informed.get_mut(&line.peer)
+        if number == NO_SUBSCRIBERS {
+            state.start.heard.insert(line.peer);
+        } else if let Some(informed) = state.informed.get_mut(&line.peer)
             && informed.line.id == line.id
             && informed.untold.is_empty()
         {
@@ -323,11 +333,8 @@ impl PubSub {
 impl State {
     fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership) {
         let count = self.audiences.set_member(topic, mailbox, to, self.backlog.end());
-        self.tell_all(&Message::Interest(topic.clone(), count));
-    }
-
-    fn tell_all(&self, message: &Message) {
-        self.informed.values().for_each(|informed| informed.line.send(message));
+        let interest = Message::Interest(topic.clone(), count);
+        self.informed.values().for_each(|informed| informed.line.send(&interest));
     }
 
     fn forget(&mut self, node: NodeId) {
