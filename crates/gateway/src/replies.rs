@@ -51,7 +51,8 @@ pub enum Purpose {
     Withheld(Option<Box<Reply>>),
     /// It answers a batch's block. The items at these positions are to count a message's receivers.
     Counted(Vec<usize>),
-    /// It answers a command of a batch's group, which has published these messages.
+    /// These messages go out before it. It answers a command of a batch's group, or one that has
+    /// published more than a turn had time for.
     Member(Vec<Published>),
     /// It answers a blocking pop, which must hear whether it has been written.
     Popped(Handover),

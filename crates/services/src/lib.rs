@@ -20,7 +20,7 @@ mod stale;
 
 pub use message::{Topic, TopicKind};
 pub use node::{Checkpoint, Host, ReadJob};
-pub use pubsub::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox, PubSub};
+pub use pubsub::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox, PUBLISHING_TURN, PubSub};
 pub use queues::{Handover, PopEvent, PopRequest, PopToken, Waiters};
 pub use services::Services;
 pub use stale::StaleReads;

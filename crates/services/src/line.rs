@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_driver::Uptime;
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::PUBLISHING_TURN;
 use crate::message::{Answer, Message};
 
 const PING_EVERY: Duration = Duration::from_millis(250);
@@ -206,10 +207,16 @@ impl Line {
     }
 
     async fn receive(self: &Arc<Self>, mut chunk: &[u8], receiver: &Receiver) -> Result<(), Error> {
-        let mut pause = None;
+        let (mut pause, mut turn_began) = (None, None);
         while !chunk.is_empty() {
             let (message, rest) = codec::decode_prefix(chunk)?;
             chunk = rest;
+            if matches!(message, Message::Publish(_))
+                && turn_began.get_or_insert_with(Instant::now).elapsed() > PUBLISHING_TURN
+            {
+                tokio::task::yield_now().await;
+                turn_began = Some(Instant::now());
+            }
             match message {
                 Message::Ping(time_us) => self.send(&Message::Pong(time_us)),
                 Message::Pong(time_us) => self.note_pong(time_us),

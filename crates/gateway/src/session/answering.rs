@@ -47,6 +47,7 @@ impl Session {
         handovers: &mut Vec<(usize, Handover)>,
     ) {
         self.replies.collect(cx);
+        self.publisher.spent = Default::default();
         let may_get_data = self.is_detached || self.may_get_data();
         self.lapse.take_if(|_| may_get_data);
         let end_bytes = output.len() + OUTPUT_BYTES_A_TURN;
@@ -72,7 +73,7 @@ impl Session {
             if !matches!(purpose, Purpose::Group(_)) {
                 self.publish_all(std::mem::take(&mut published), &mut reply);
             }
-            let answer = match purpose {
+            let mut answer = match purpose {
                 Purpose::Answer | Purpose::Counted(_) => Some(reply),
                 Purpose::Group(members) => {
                     match self.handle_group(members, reply, published, version) {
@@ -146,6 +147,9 @@ impl Session {
                     Some(refusal.unwrap_or_else(|| self.publish(*publication)))
                 }
             };
+            if self.put_back_if_unpublished(&mut answer, version) {
+                continue;
+            }
             self.message_turns.iter_mut().for_each(|it| it.note_reply(ticket, answer.as_ref()));
             answer.iter().for_each(|answer| self.note_end_of_attempt(ticket, answer));
             if let Some(Reply::Error(error)) = &answer {

@@ -7,11 +7,13 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_commands::published::{Publication, Published};
 use onetrip_commands::{Reply, limits};
-use onetrip_services::{Delivery, Mailbox, PubSub, Topic, TopicKind};
+use onetrip_services::{Delivery, Mailbox, PUBLISHING_TURN, PubSub, Topic, TopicKind};
+use onetrip_transport::BoxFuture;
 
 use super::state::{Handled, Session};
 use super::verbs::Verb;
@@ -25,10 +27,21 @@ const TOPIC_OVERHEAD_BYTES: usize = 128;
 /// Each is tried on every message, in a time that grows with its length.
 pub(super) const PATTERN_BYTES: usize = 512;
 /// What all the cluster's patterns may weigh. Trying them on a message then takes about 1 ms of a
-/// thread that also carries writes.
+/// thread that also carries writes, and up to 64 ms if its channel is very long.
 const PATTERNS_WEIGHT: usize = 256 << 10;
 /// Read-only users add none beyond this.
 const READERS_PATTERNS_WEIGHT: usize = PATTERNS_WEIGHT / 4;
+
+/// Keeps a connection's messages from taking its thread for long.
+#[derive(Default)]
+pub(super) struct Publisher {
+    /// Set while the next reply waits to publish its messages.
+    wait: Option<BoxFuture<()>>,
+    /// What messages have taken of this turn.
+    pub spent: Duration,
+    /// The messages of the reply in hand that this turn has had no time for.
+    left: Vec<Published>,
+}
 
 /// A connection's subscriptions. They end with it.
 pub(super) struct Subscriber {
@@ -265,28 +278,62 @@ impl Session {
         self.after(async move { pubsub.wait_for_room().await }, |session, ()| then(session))
     }
 
-    /// Whether the next reply must wait, since it publishes and the subscribers here are far
-    /// behind.
+    /// Whether the next reply must wait, since it publishes, and the node is not ready for that or
+    /// the turn is used up.
     pub(super) fn await_subscribers(&mut self, cx: &mut Context) -> bool {
-        if self.turn_to_publish.is_none() && self.replies.does_next_publish() {
-            self.turn_to_publish = self.shared.services.pubsub.wait_for_subscribers();
+        let Publisher { wait, spent, .. } = &mut self.publisher;
+        if wait.is_none() && self.replies.does_next_publish() {
+            *wait = self.shared.services.pubsub.wait_for_subscribers();
+            if *spent > PUBLISHING_TURN {
+                // Unlike a wake-up, this lets the thread look at its sockets first.
+                wait.get_or_insert_with(|| Box::pin(tokio::task::yield_now()));
+                *spent = Duration::ZERO;
+            }
         }
         let is_exiting = || self.shared.is_out_of_time.load(Relaxed);
-        self.turn_to_publish.take_if(|turn| is_exiting() || turn.as_mut().poll(cx).is_ready());
-        self.turn_to_publish.is_some()
+        wait.take_if(|wait| is_exiting() || wait.as_mut().poll(cx).is_ready());
+        wait.is_some()
     }
 
-    pub(super) fn publish(&self, publication: Publication) -> Reply {
-        Reply::Int(self.shared.services.pubsub.publish(publication) as i64)
+    pub(super) fn publish(&mut self, publication: Publication) -> Reply {
+        let began = Instant::now();
+        let receivers = self.shared.services.pubsub.publish(publication);
+        self.publisher.spent += began.elapsed();
+        Reply::Int(receivers as i64)
     }
 
-    /// Sends on what a script or a block has published, whose `reply` this is.
-    pub(super) fn publish_all(&self, published: Vec<Published>, reply: &mut Reply) {
-        for Published { publication, counted_at, .. } in published {
+    /// Sends on what a script or a block has published, whose `reply` this is, until the turn is
+    /// used up. [`Session::put_back_if_unpublished`] must follow.
+    pub(super) fn publish_all(&mut self, published: Vec<Published>, reply: &mut Reply) {
+        let mut published = published.into_iter();
+        while self.publisher.spent <= PUBLISHING_TURN
+            && let Some(Published { publication, counted_at, .. }) = published.next()
+        {
             let receivers = self.publish(publication);
             if let (Some(position), Reply::Array(items)) = (counted_at, &mut *reply) {
                 items[position] = receivers;
             }
         }
+        self.publisher.left.extend(published);
+    }
+
+    /// If the reply that was just popped has messages left, its answer takes its place again with
+    /// them, so that nothing of this connection passes them. True if so.
+    pub(super) fn put_back_if_unpublished(
+        &mut self,
+        answer: &mut Option<Reply>,
+        version: Version,
+    ) -> bool {
+        if self.publisher.left.is_empty() {
+            return false;
+        }
+        let left = std::mem::take(&mut self.publisher.left);
+        let Some(answer) = answer.take() else {
+            left.into_iter().for_each(|it| _ = self.publish(it.publication));
+            return false;
+        };
+        self.replies.unpop(version);
+        self.replies.put_at(0, Purpose::Member(left), answer);
+        true
     }
 }

@@ -19,7 +19,7 @@ use super::blocking::Popping;
 use super::bulk::Bulk;
 use super::caching::Caching;
 use super::publishing::MessageTurns;
-use super::pubsub::Subscriber;
+use super::pubsub::{Publisher, Subscriber};
 use super::scripting::LookUps;
 use super::stale_reads::StaleMode;
 use super::watching::WatchLoop;
@@ -94,8 +94,7 @@ pub struct Session {
     pub(super) popping: Option<Box<Popping>>,
     /// Set while data is held back for want of the lease.
     pub(super) lapse: Option<Box<Lapse>>,
-    /// Set while the next reply waits to publish its messages.
-    pub(super) turn_to_publish: Option<BoxFuture<()>>,
+    pub(super) publisher: Publisher,
     /// Set from the first change of subscriptions.
     pub(super) subscriber: Option<Box<Subscriber>>,
     /// Set from the first `READONLY ms`.
@@ -146,7 +145,7 @@ impl Session {
             suspended: None,
             popping: None,
             lapse: None,
-            turn_to_publish: None,
+            publisher: Publisher::default(),
             subscriber: None,
             stale_mode: None,
             command_bytes: 0,

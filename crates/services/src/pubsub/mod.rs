@@ -36,6 +36,8 @@ use crate::{Topic, TopicKind};
 const TICK: Duration = Duration::from_millis(100);
 /// A subscription is confirmed after this long, even if a node that seems up has not heard of it.
 const LONGEST_SYNC: Duration = Duration::from_secs(3);
+/// A task that has spent this long on messages lets its thread do other work.
+pub const PUBLISHING_TURN: Duration = Duration::from_millis(5);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(2);
 
 /// A node's subscriptions and publications.
