@@ -253,6 +253,7 @@ impl Session {
             self.await_lease(cx);
         }
         let Some(subscriber) = &self.subscriber else { return };
+        self.closing |= subscriber.mailbox.is_cut_off();
         let is_due = |topic: &Topic| !are_held && !subscriber.awaits_confirmation(topic);
         while let Some(Delivery { topic, channel, payload, .. }) =
             subscriber.mailbox.pop(cx, is_due)

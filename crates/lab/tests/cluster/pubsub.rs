@@ -6,7 +6,7 @@ use std::time::Duration;
 use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, UpOptions};
 
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, outcome};
 use crate::transactions::say;
 
 fn subscriber(cluster: &TestCluster, node: &str, command: &str) -> Client {
@@ -127,6 +127,44 @@ fn all_connections_together_hold_only_so_many_costly_patterns() {
     subscriber(&cluster, node, &command(0));
     drop(holders);
     subscriber(&cluster, node, &command(16));
+}
+
+#[test]
+fn a_blocks_costly_messages_keep_their_order_and_leave_the_thread_to_others() {
+    let topology = Some("single-node".into());
+    let cluster = TestCluster::with(|it| UpOptions { topology, ..it }.set("io_threads", "1"));
+    let node = &cluster.names()[0];
+    let channel = "a".repeat(4096);
+    let pattern = |number: u32| format!("PSUBSCRIBE *{}b{number}", &channel[..250]);
+    let holders = Vec::from_iter((0..8).map(|it| subscriber(&cluster, node, &pattern(it))));
+    let mut listener = subscriber(&cluster, node, &format!("SUBSCRIBE {channel}"));
+    let mut sender = cluster.client(node);
+    sender.send(&["MULTI"]);
+    (0..900).for_each(|number| sender.send(&["PUBLISH", &channel, &number.to_string()]));
+    sender.send(&["EXEC"]);
+    sender.send(&["EVAL", "redis.call('PUBLISH', ARGV[1], 900)", "0", &channel]);
+    sender.flush().unwrap();
+
+    let mut heard = vec![next_payload(&mut listener)];
+    cluster.insist(node, &["PUBLISH", &channel, "bystander"]);
+    drop(holders);
+    heard.extend((0..901).map(|_| next_payload(&mut listener)));
+    let position = heard.iter().position(|it| it == "bystander").unwrap();
+    assert!(position < 900, "the bystander has waited for the whole block");
+    heard.remove(position);
+    assert_eq!(heard, Vec::from_iter((0..=900).map(|it| it.to_string())));
+    (0..=900).for_each(|_| _ = sender.receive().unwrap());
+    assert_eq!(sender.receive().unwrap(), Value::Array(vec![Value::Int(1); 900]));
+}
+
+#[test]
+fn a_node_that_is_removed_hangs_up_on_its_subscribers() {
+    let topology = Some("three-regions".into());
+    let cluster =
+        TestCluster::with(|options| UpOptions { topology, nodes_per_region: Some(2), ..options });
+    let mut listener = subscriber(&cluster, "eu-2", "SUBSCRIBE news");
+    outcome(&mut cluster.tool(&["eu-1"], &["node", "remove", "eu-2"])).unwrap();
+    assert_eq!(listener.receive().unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
 }
 
 #[test]

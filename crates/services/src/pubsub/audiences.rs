@@ -137,6 +137,11 @@ impl Audiences {
         })
     }
 
+    /// Each comes once for each of its topics.
+    pub fn mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
+        self.by_kind.iter().flat_map(HashMap::values).flat_map(|it| &it.here).map(|it| &*it.0)
+    }
+
     /// Who gets the message at that position. This node's own go to just those that they counted.
     pub fn receivers<'a>(
         &'a self,

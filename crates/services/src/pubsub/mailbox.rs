@@ -49,6 +49,7 @@ struct State {
     bytes: usize,
     /// What has come since the connection last took all that it could.
     untaken_bytes: usize,
+    is_cut_off: bool,
     waker: Option<Waker>,
 }
 
@@ -105,6 +106,19 @@ impl Mailbox {
             held_up.contains(&delivery.origin)
         });
         deliveries.append(&mut held);
+    }
+
+    pub(super) fn cut_off(&self) {
+        let mut state = self.state.lock();
+        state.is_cut_off = true;
+        if let Some(waker) = state.waker.take() {
+            self.thread.wake(waker);
+        }
+    }
+
+    /// Whether no other node will send it messages again, so that its connection must close.
+    pub fn is_cut_off(&self) -> bool {
+        self.state.lock().is_cut_off
     }
 
     /// The memory of the messages that wait.

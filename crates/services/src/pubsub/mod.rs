@@ -14,6 +14,7 @@ mod starting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -228,6 +229,9 @@ impl PubSub {
             if state.last_sync > 0 {
                 self.inform_peers(state);
                 self.confirm(state);
+            }
+            if self.node.is_removed.load(Relaxed) {
+                state.audiences.mailboxes().for_each(Mailbox::cut_off);
             }
         }
     }
