@@ -15,8 +15,6 @@ suspected, and where the checks of the fixes fall short.
   counts as sleep, and so only ends deadlines and leases early.
 - Of two runs of `--match` at once, one fails after two minutes.
   `status` does not show a closed tag.
-- A block's messages are all matched against the patterns in one turn, which costly patterns could
-  make last for seconds.
 - A node whose subscribers take over a minute for a megabyte of another's messages may have that line
   closed as stalled, and lose the rest. Two tries through the lab's proxies lost nothing.
 - A record of pops lacked five jobs, whose callers without `ONCE` had hung up while all nodes were

@@ -131,8 +131,7 @@ fn all_connections_together_hold_only_so_many_costly_patterns() {
 
 #[test]
 fn a_blocks_costly_messages_keep_their_order_and_leave_the_thread_to_others() {
-    let topology = Some("single-node".into());
-    let cluster = TestCluster::with(|it| UpOptions { topology, ..it }.set("io_threads", "1"));
+    let cluster = TestCluster::on("single-node");
     let node = &cluster.names()[0];
     let channel = "a".repeat(4096);
     let pattern = |number: u32| format!("PSUBSCRIBE *{}b{number}", &channel[..250]);

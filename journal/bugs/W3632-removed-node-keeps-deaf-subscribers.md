@@ -1,0 +1,18 @@
+# W3632: a removed node's subscribers stayed connected and heard nothing
+
+An outside test of clients suspected this from the code. We subscribed at a node and removed it. PUBLISH
+at another node then counted nobody, and 25 s later the subscriber had neither a message nor an error.
+
+## The cause
+
+Peers give a removed node no more data, but it runs until the operator stops it. It kept its
+subscribers' connections, and libraries subscribe elsewhere only when theirs ends.
+
+## The fix
+
+Once a peer has told the node that it is removed, the node closes every connection that has a
+subscription. Peers of 0.4.0 do not tell it, so at least one peer must have been upgraded.
+
+## The test
+
+`a_node_that_is_removed_hangs_up_on_its_subscribers`. The fix costs nothing.
