@@ -37,6 +37,10 @@ pub struct ScanPage {
 }
 
 impl Scan {
+    /// The type by which `restore --match` asks for every key that exists, and also for those
+    /// whose elements are all out on loan. Release 0.4.0 finds no key of this type.
+    pub const ANY_OR_LENT: &[u8] = b"\0lent";
+
     /// It has no keys: submit it to the shard that is to be walked.
     pub fn command(&self) -> Command {
         let program =
@@ -101,11 +105,13 @@ impl Scan {
     }
 
     fn consider(&self, name: &[u8], header: &Header, page: &mut ScanPage) {
-        let type_name = header.value.type_name();
-        if header.value != Value::Absent
-            && self.of_type.as_ref().is_none_or(|wanted| text::is(wanted, type_name))
-            && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
-        {
+        let exists = header.value != Value::Absent;
+        let is_wanted = match self.of_type.as_deref() {
+            None => exists,
+            Some(Scan::ANY_OR_LENT) => exists || header.loan.is_some(),
+            Some(wanted) => exists && text::is(wanted, header.value.type_name()),
+        };
+        if is_wanted && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name)) {
             page.keys.push(Bytes::copy_from_slice(name));
         }
     }

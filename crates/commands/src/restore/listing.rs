@@ -38,7 +38,8 @@ impl Listing {
         super::number_in_token(command, PREFIX).map(Listing)
     }
 
-    /// A key that a transaction holds counts, since that may be about to make it.
+    /// A key that a transaction holds counts, since that may be about to make it. So does one
+    /// with a loan, since an element may yet be put back.
     pub(crate) fn is_of_tag(
         self,
         key: &Key,
@@ -50,7 +51,7 @@ impl Listing {
         let (until, mut found) = ([&from[..], &[u8::MAX; 2]].concat(), Listing::default());
         let walk = Walk { from: &from, until: Some(&until), keys: Listing::MOST_KEYS, stopwatch };
         let rest = walk.run(cells, &mut |key, _, header| {
-            if header.value != Value::Absent || header.holder.is_some() {
+            if header.value != Value::Absent || header.holder.is_some() || header.loan.is_some() {
                 found = found.with(key.user_name()?);
             }
             Some(0)

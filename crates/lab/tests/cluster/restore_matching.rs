@@ -255,3 +255,53 @@ fn a_blocks_token_asks_to_outlive_its_repeats() {
         sent.lines().skip_while(|&word| word != "ONCE").skip_while(|&word| word != "PX").nth(2);
     assert!(life_ms.unwrap().parse::<u64>().unwrap() >= 600_000);
 }
+
+#[test]
+fn an_element_that_was_lent_before_a_restore_is_not_put_back_after_it() {
+    let cluster = TestCluster::on("single-node");
+    run(&cluster, &["SET {ada}:gold 0", "SET {bob}:sword 1", "RPUSH {bob}:mail note"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    run(&cluster, &["DEL {bob}:mail"]);
+    let empty = move |client: &mut onetrip_lab::resp::Client, key: &str| {
+        assert_eq!(client.call(&["RPUSH", key, "sword"]).unwrap().int(), Some(1));
+        assert!(client.call(&["BATCH", key, "1"]).unwrap().is_ok());
+        assert!(client.call(&["BLPOP", key, "0"]).unwrap().to_string().contains("sword"));
+    };
+    // The backup has the first key, the tag of the second, and nothing of the third. The last is
+    // emptied after the tool has listed its tag.
+    let keys = ["{bob}:mail", "{ada}:mail", "{eve}:mail", "{ada}:gifts"];
+    keys[..3].iter().for_each(|key| empty(&mut cluster.client("local-1"), key));
+    let player = Mutex::new(Some(cluster.client("local-1")));
+    let at = relay(cluster.node("local-1").resp, move |request| {
+        let is_block = request.contains("MULTI") && request.contains("{ada}");
+        if let Some(mut player) = player.lock().unwrap().take_if(|_| is_block) {
+            empty(&mut player, keys[3]);
+        }
+        false
+    });
+    restore_through(&cluster, &at, "*");
+    let left = keys.map(|key| {
+        cluster.insist("local-1", &["GIVEUP", key, "BLPOP", key, "0"]);
+        cluster.insist("local-1", &["LRANGE", key, "0", "-1"]).to_string()
+    });
+    assert_eq!(left, [r#"["note"]"#, "[]", "[]", "[]"]);
+}
+
+#[test]
+fn a_call_that_misuses_a_token_is_told_so_again_a_tokens_life_after_a_restore() {
+    let cluster = TestCluster::with(|options| onetrip_lab::UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("once_ttl_s", 10)
+    });
+    let library = "#!lua name=shop
+        redis.register_function('pay', function(keys) return redis.call('INCR', keys[1]) end)";
+    cluster.insist("local-1", &["FUNCTION", "LOAD", "REPLACE", library]);
+    cluster.insist("local-1", &["ONCE", "t", "PX", "600000", "INCR", "n"]);
+    tool(&cluster, &["backup", "--to", "backup"]).unwrap();
+    tool(&cluster, &["restore", "--from", "backup", "--replace"]).unwrap();
+    let mut client = cluster.client("local-1");
+    eventually("the misuse is told", || {
+        let reply = client.call(&["ONCE", "t", "FCALL", "pay", "1", "n"]).unwrap();
+        reply.is_error("ERR this ONCE token").then_some(())
+    });
+}

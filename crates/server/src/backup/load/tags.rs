@@ -47,14 +47,15 @@ pub async fn name(server: &Server, shard: ShardId, closed: ClosedTag) -> Result<
     Ok(keys.iter().map(|key| Key::user(key).tag().to_vec()).find(|tag| closed.is(tag)))
 }
 
-/// The keys of the tags whose cells begin with `prefix`.
+/// The keys of the tags whose cells begin with `prefix`, with those that have only a loan.
 async fn list_under(server: &Server, shard: ShardId, prefix: &[u8]) -> Result<Vec<Bytes>> {
     ensure!(server.version.has(Version::V0_5), NOT_FINALIZED);
     let gates = Gates::of(server)?;
     ensure!(shard < gates.shards, "there is no shard {shard}");
     let gate = gates.gate(shard);
     let is_under = |key: &Bytes| tag_cell(Key::user(key).tag()).starts_with(prefix);
-    let mut scan = Scan { from: prefix.to_vec().into(), limit: FIRST_PAGE_KEYS, ..Scan::default() };
+    let (from, of_type) = (prefix.to_vec().into(), Some(Scan::ANY_OR_LENT.into()));
+    let mut scan = Scan { from, limit: FIRST_PAGE_KEYS, pattern: None, of_type };
     let (mut keys, mut moved_at) = (Vec::new(), Instant::now());
     loop {
         let reply = gates.runner.run_all(vec![gate.scan(&scan)]).await?.remove(0);

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use onetrip_commands::changes::StoredKeys;
 use onetrip_commands::restore::{ClosedTag, GateState};
-use onetrip_commands::{Key, glob, key_of_cell};
+use onetrip_commands::{Key, Scan, glob, key_of_cell};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::version::Version;
@@ -125,7 +125,8 @@ impl<'a> Matches<'a> {
             (Putter { target, patterns: self.patterns, can_close }, self.keys());
         // No shard lists its keys while it has a closed tag.
         let mut finished = self.finish_closed_tags(putter)?;
-        self.list_keys(target).context("the keys cannot be listed, so none was changed")?;
+        self.list_keys(target, can_close)
+            .context("the keys cannot be listed, so none was changed")?;
         self.tags.retain(|tag, _| !finished.contains_key(tag));
         stop_on_signals();
         self.put_all(putter).context("only some of the keys are back; run the restore again")?;
@@ -162,12 +163,16 @@ impl<'a> Matches<'a> {
         Ok(finished)
     }
 
-    fn list_keys(&mut self, target: &Target) -> Result<()> {
+    /// A key that a pop has emptied must be deleted too, or the pop's element could be put back.
+    /// Only a cluster of version 0.5 `has_loans`.
+    fn list_keys(&mut self, target: &Target, has_loans: bool) -> Result<()> {
+        let of_type: &[&[u8]] = if has_loans { &[b"TYPE", Scan::ANY_OR_LENT] } else { &[] };
         for pattern in self.patterns.0 {
             let mut cursor = b"0".to_vec();
             loop {
-                let scan =
-                    [words(&[b"SCAN", &cursor, b"MATCH", pattern.as_bytes(), b"COUNT", b"10000"])];
+                let scan: &[&[u8]] =
+                    &[b"SCAN", &cursor, b"MATCH", pattern.as_bytes(), b"COUNT", b"10000"];
+                let scan = [words(&[scan, of_type].concat())];
                 let page = target.keep_asking(for_up_to(KEEP_TRYING), |node| node.run(&scan));
                 // The node that gave the cursor has restarted.
                 if page.as_ref().is_err_and(|why| why.to_string().starts_with("invalid cursor")) {
@@ -228,6 +233,6 @@ fn keys_are_listed_again_if_the_cursors_node_has_restarted() {
         b"*2\r\n$1\r\n0\r\n*1\r\n$3\r\nada\r\n".into(),
     ]);
     let mut matches = Matches { patterns: Patterns(&["*".into()]), tags: BTreeMap::new() };
-    matches.list_keys(&target).unwrap();
+    matches.list_keys(&target, true).unwrap();
     assert_eq!(matches.keys(), 1);
 }
