@@ -3,8 +3,11 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use onetrip_driver::Client;
+use onetrip_commands::Reply;
+use onetrip_commands::restore::{Gate, GateState, Inspection};
+use onetrip_driver::{Client, Sent};
 use onetrip_protocol::version::Version;
+use parking_lot::Mutex;
 
 use crate::lease::Lease;
 use crate::shared::Admin;
@@ -18,12 +21,14 @@ pub struct Finalizing {
     finalized_by_ms: OnceLock<u64>,
     /// When the gateway started, if release 0.3.0 may have served until then.
     after_0_3: Option<Instant>,
+    /// The first shard's gate as it was last seen, and when it was first seen so.
+    gate: Mutex<Option<(GateState, Instant)>>,
 }
 
 impl Finalizing {
     pub fn new(admin: Arc<dyn Admin>) -> Finalizing {
         let after_0_3 = admin.has_map_of_0_3().then(Instant::now);
-        Finalizing { admin, finalized_by_ms: OnceLock::new(), after_0_3 }
+        Finalizing { admin, finalized_by_ms: OnceLock::new(), after_0_3, gate: Mutex::new(None) }
     }
 
     /// Whether release 0.3.0 may have had a batch of this age.
@@ -39,6 +44,23 @@ impl Finalizing {
         let sent_ms = u128::from(client.date_ms()).saturating_sub(long_ago.as_millis());
         client.version().has(Version::V0_5)
             && self.finalized_by_ms().is_some_and(|by_ms| u128::from(by_ms) <= sent_ms)
+    }
+
+    /// Whether a token with this life may have come from a backup, and so from any release. A
+    /// restore moves every shard's gate, and starts its tokens' lives afresh.
+    pub async fn may_have_restored(&self, life: Duration, client: &Client) -> bool {
+        let ask = Gate::new(0, client.map().shards()).state();
+        let outcome = client.submit_sent_at(ask, Sent::own_work()).await;
+        match outcome.ok().and_then(|done| Inspection::from_reply(&Reply::decode(&done.reply))) {
+            Some(Inspection { state: GateState::Unused, .. }) => false,
+            Some(Inspection { state, .. }) if !state.is_shut() => {
+                let mut gate = self.gate.lock();
+                gate.take_if(|(seen, _)| *seen != state);
+                let (_, seen_at) = gate.get_or_insert((state, Instant::now()));
+                seen_at.elapsed() < life + client.request_timeout()
+            }
+            _ => true,
+        }
     }
 
     fn finalized_by_ms(&self) -> Option<u64> {

@@ -16,6 +16,9 @@ use parking_lot::Mutex;
 use super::state::Session;
 use crate::replies::{Purpose, invites_repeat};
 
+const MAY_BE_REUSED: &str =
+    "this ONCE token was used with another command, or with this call before its library changed";
+
 pub(super) struct Request {
     pub command: Command,
     /// Asks the token by the fingerprint that the other version gives, if that differs.
@@ -23,8 +26,8 @@ pub(super) struct Request {
     libraries_in_use: Vec<Arc<Duration>>,
     /// It is a batch's lone script, whose own error must not invite a repeat.
     marks_own_error: bool,
-    /// It is a lone FCALL whose token may be of version 0.4, and so cover another library's text.
-    doubts_reuse: bool,
+    /// For a lone FCALL, the life of its token. One of version 0.4 covers the library's text too.
+    call_token_life: Option<Duration>,
 }
 
 impl Session {
@@ -46,11 +49,15 @@ impl Session {
         };
         let libraries_in_use = Vec::from_iter(op.libraries_in_use());
         let marks_own_error = self.batch.is_some() && op.is_script();
-        let doubts_reuse = once.filter(|_| op.is_function_call()).is_some_and(|once| {
-            let age = Duration::from_millis(once.ttl_ms);
-            !self.shared.finalizing.was_over_before(age, &self.shared.client)
-        });
-        Ok(Request { command, second_try: None, libraries_in_use, marks_own_error, doubts_reuse })
+        let call_token_life =
+            once.filter(|_| op.is_function_call()).map(|once| Duration::from_millis(once.ttl_ms));
+        Ok(Request {
+            command,
+            second_try: None,
+            libraries_in_use,
+            marks_own_error,
+            call_token_life,
+        })
     }
 
     pub(super) fn block_of(
@@ -99,7 +106,7 @@ impl Session {
             second_try: differ.then(ask).flatten(),
             libraries_in_use: ops.iter().filter_map(Op::libraries_in_use).collect(),
             marks_own_error: false,
-            doubts_reuse: false,
+            call_token_life: None,
         })
     }
 
@@ -151,25 +158,38 @@ impl Session {
         // No leader holds a read to a deadline.
         let read_sent = (self.latest_deadline(&request).filter(|_| request.command.read_only))
             .map(|deadline| Sent::after(self.now).until(Some(deadline)));
-        let Request { command, second_try, libraries_in_use, marks_own_error, doubts_reuse } =
+        let Request { command, second_try, libraries_in_use, marks_own_error, call_token_life } =
             request;
-        if second_try.is_none() && libraries_in_use.is_empty() && !marks_own_error && !doubts_reuse
+        if second_try.is_none()
+            && libraries_in_use.is_empty()
+            && !marks_own_error
+            && call_token_life.is_none()
         {
             return (command, recipient);
         }
         let (client, thread) = (self.client_of_user(), self.replies.thread().clone());
+        let call = call_token_life.map(|life| {
+            let was_over = self.shared.finalizing.was_over_before(life, &self.shared.client);
+            (life, was_over, self.shared.clone())
+        });
         let finish = on_outcome(move |mut outcome| {
             if let Some(sent) = read_sent {
                 outcome = client.check_deadline(sent).and(outcome);
             }
             let is_reused = |reply: &Bytes| Reply::decode(reply) == Reply::error(token::REUSED);
+            if let Some((life, was_over, shared)) = call
+                && outcome.as_ref().is_ok_and(|done| is_reused(&done.reply))
+            {
+                thread.spawn(async move {
+                    if !was_over || shared.finalizing.may_have_restored(life, &shared.client).await
+                    {
+                        outcome = Err(Error::Unknown(MAY_BE_REUSED));
+                    }
+                    recipient.complete(ticket, outcome);
+                });
+                return;
+            }
             match (&mut outcome, second_try) {
-                (Ok(done), _) if doubts_reuse && is_reused(&done.reply) => {
-                    outcome = Err(Error::Unknown(
-                        "this ONCE token was used with another command, or with this call before \
-                         its library changed",
-                    ));
-                }
                 (Ok(done), Some(ask)) if is_reused(&done.reply) => {
                     thread.spawn(async move {
                         let outcome = client.submit_sent_at(ask, Sent::own_work()).await;

@@ -207,3 +207,23 @@ fn before_the_finalizing_a_repeat_loses_only_a_watch_whose_read_has_run() {
     }
     assert_eq!(session.call(&["MGET", "read", "unread"]), json!([null, "1"]));
 }
+
+#[test]
+fn a_new_cluster_doubts_the_token_of_a_call_that_a_backup_has_brought() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let library = "#!lua name=shop
+        redis.register_function('pay', function(keys) return redis.call('INCR', keys[1]) end)";
+    let call = ["ONCE", "t", "PX", "600000", "FCALL", "pay", "1", "n"];
+    let (mut session, backup) = (nodes.session(0), format!("{}/backup", nodes.dir().display()));
+    session.call(&["FUNCTION", "LOAD", "REPLACE", library]);
+    assert_eq!(session.call(&call), json!(1));
+    session.call(&["FUNCTION", "LOAD", "REPLACE", &format!("{library} -- changed")]);
+    assert_says(&nodes, &["backup", "--to", &backup], true, "backed up");
+
+    let (_lab, mut session) = crate::restored_from(backup.as_ref());
+    let reply = session.0.call(&call).unwrap();
+    assert!(reply.is_error("UNKNOWN this ONCE token"), "{reply}");
+    assert_eq!(session.call(&["GET", "n"]), "1");
+}

@@ -10,6 +10,7 @@ mod finalizing;
 mod nodes;
 
 use std::fs;
+use std::path::Path;
 
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::process::wait_for;
@@ -198,16 +199,21 @@ fn a_backup_of_format_3_is_restored() {
 
 fn assert_restores(archive: &str) {
     let (dir, expected) = unpack(archive);
+    let (_lab, mut session) = restored_from(&dir.path().join("game.backup"));
+    session.assert_holds(&expected);
+    session.assert_takes_writes();
+}
+
+/// A new cluster that has what the backup has.
+fn restored_from(file: &Path) -> (TestLab, Session) {
     let lab = TestLab::start(&std::env::temp_dir(), |options| UpOptions {
         topology: Some("single-node".into()),
         ..options.set("shards", 3)
     });
-    let (node, file) = (lab.cluster().unwrap().nodes.remove(0), dir.path().join("game.backup"));
+    let node = lab.cluster().unwrap().nodes.remove(0);
     let output = lab.onetrip(&node.name, &["restore", "--from", file.to_str().unwrap()]).unwrap();
     assert!(output.status.success(), "{output:?}");
-    let mut session = Session::open(&node.resp);
-    session.assert_holds(&expected);
-    session.assert_takes_writes();
+    (lab, Session::open(&node.resp))
 }
 
 fn assert_opens_whole(nodes: &Nodes, expected: &Expected) {
