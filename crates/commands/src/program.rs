@@ -81,7 +81,7 @@ pub struct Program<'a> {
     /// How long to keep the ONCE token, if there is one. It is the last of the command's keys.
     pub token_life_ms: Option<u64>,
     /// It has a script, and was not made by release 0.1.0. There a key that was not declared gave
-    /// an error, and a replay must give the same.
+    /// an error, as did a command on lists, and a replay must give the same.
     pub may_build_keys: bool,
     /// The same for a script that publishes, and releases up to 0.2.0.
     pub may_publish: bool,

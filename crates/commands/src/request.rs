@@ -13,7 +13,7 @@ use crate::op::check_script_size;
 use crate::ops::{Answer, Scope, large, lending, undeclared};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
-use crate::unsupported::{unknown_in_script, without_pubsub};
+use crate::unsupported::{unknown_in_script, unknown_to_its_release};
 use crate::{Reply, blocking, limits, panics, published, token};
 
 /// Its name is looked for among a hundred others, and a script may catch the error and call it
@@ -180,7 +180,7 @@ fn eval<'a>(
     // Each script of a block draws other numbers.
     let seed = scope.moment.seed ^ meter.steps() as u64;
     let mut call = |words: &[&[u8]]| {
-        let old_error = if program.may_publish { None } else { without_pubsub(words[0]) };
+        let old_error = unknown_to_its_release(program, words[0]);
         let Some(called) = Spec::named(words[0]).filter(|_| old_error.is_none()) else {
             meter.charge(UNKNOWN_COMMAND_STEPS)?;
             return Err(old_error.unwrap_or_else(|| unknown_in_script(words[0])));

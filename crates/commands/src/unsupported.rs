@@ -1,6 +1,7 @@
 //! Errors for the commands of Redis that cannot be run here. Each names the command, and says why.
 
 use crate::Reply;
+use crate::program::Program;
 
 /// What Onetrip lacks altogether, each with its commands.
 const FEATURES: &[(&str, &str)] = &[
@@ -19,6 +20,22 @@ const FEATURES: &[(&str, &str)] = &[
     ("a second database", "move swapdb"),
     ("Redis's serialized values", "dump migrate restore"),
 ];
+
+/// What release 0.1.0 lacked besides [`LACKED_BY_0_2`], each with the feature that its error named.
+const LACKED_BY_0_1: &[(Option<&str>, &str)] = &[
+    (
+        Some("lists"),
+        "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush \
+         lpushx lrange lrem lset ltrim rpop rpoplpush rpush rpushx",
+    ),
+    (Some("blocking commands"), "bzmpop bzpopmax bzpopmin"),
+    (None, "sort sort_ro"),
+];
+
+const LACKED_BY_0_2: &[(Option<&str>, &str)] = &[(
+    Some("pub/sub"),
+    "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
+)];
 
 /// The commands that a gateway answers itself, and which a script therefore cannot call.
 const GATEWAY_COMMANDS: &str = "asking auth client cluster command dbsize discard exec feed \
@@ -58,26 +75,28 @@ pub fn unknown_command(argv: &[impl AsRef<[u8]>]) -> Reply {
     Reply::error(format!("{start}, with args beginning with: {args}"))
 }
 
-/// What releases up to 0.2.0 answered a script that called a command of pub/sub, and so what its
-/// replay must. `None` for other commands.
-pub fn without_pubsub(name: &[u8]) -> Option<Reply> {
-    let names = "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe \
-        sunsubscribe unsubscribe";
-    let quoted = is_among(names, name).then(|| quote(name, QUOTED_BYTES))?;
-    Some(Reply::error(format!(
-        "ERR Unknown Redis command called from script: '{quoted}' (Onetrip does not support pub/sub)"
-    )))
+/// What the release that made `program` answered a script that called a command which came later,
+/// and so what its replay must. `None` for other commands.
+pub fn unknown_to_its_release(program: &Program, name: &[u8]) -> Option<Reply> {
+    let lacked = LACKED_BY_0_1.iter().filter(|_| !program.may_build_keys);
+    let mut lacked = lacked.chain(LACKED_BY_0_2.iter().filter(|_| !program.may_publish));
+    lacked.find(|(_, names)| is_among(names, name)).map(|&(feature, _)| unknown_call(name, feature))
 }
 
 /// As [`unknown_command`], for `redis.call`. Redis's own errors do not say which command they mean.
 pub fn unknown_in_script(name: &[u8]) -> Reply {
-    let quoted = quote(name, QUOTED_BYTES);
     if is_among(GATEWAY_COMMANDS, name) {
+        let quoted = quote(name, QUOTED_BYTES);
         return Reply::error(format!(
             "ERR This Redis command is not allowed from script: '{quoted}'"
         ));
     }
-    let why = missing_feature(name).map(|feature| format!(" (Onetrip does not support {feature})"));
+    unknown_call(name, missing_feature(name))
+}
+
+fn unknown_call(name: &[u8], missing_feature: Option<&str>) -> Reply {
+    let quoted = quote(name, QUOTED_BYTES);
+    let why = missing_feature.map(|feature| format!(" (Onetrip does not support {feature})"));
     Reply::error(format!(
         "ERR Unknown Redis command called from script: '{quoted}'{}",
         why.unwrap_or_default()

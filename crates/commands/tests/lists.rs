@@ -105,6 +105,34 @@ fn what_is_too_large_is_refused_with_the_size_that_fits_and_nothing_changed() {
     }
 }
 
+#[test]
+fn a_removal_fits_the_listed_limit_however_its_elements_are_spread() {
+    for every in 2..=16 {
+        let mut shard = Shard::default();
+        let element = |at: usize| format!(" {:030}", (at + 1) % every);
+        shard.run(&format!("RPUSH q{}", String::from_iter((0..14_000).map(element))));
+        let removed = shard.run(&format!("LREM q 0 {:030}", 0));
+        assert_eq!(removed, Reply::Int((14_000 / every) as i64));
+    }
+}
+
+#[test]
+fn a_script_of_0_1_0_is_replayed_without_the_commands_that_came_later() {
+    for (call, why) in [
+        ("'rpush',KEYS[1],1", "'rpush' (Onetrip does not support lists) "),
+        ("'bzpopmin',KEYS[1],1", "'bzpopmin' (Onetrip does not support blocking commands) "),
+        ("'sort',KEYS[1]", "'sort' script"),
+        ("'publish','news',1", "'publish' (Onetrip does not support pub/sub) "),
+    ] {
+        let (mut shard, line) = (Shard::default(), format!("EVAL redis.call({call}) 1 q"));
+        let mut command = Command::single(&ops(&[&line])[0], None, Moment::default()).unwrap();
+        // That release set no flags. They follow the kind, the time and the seed.
+        command.program = [&command.program[..3], &[0], &command.program[4..]].concat().into();
+        assert_error(shard.submit(&command), why);
+        assert!(shard.cells.is_empty());
+    }
+}
+
 /// Known issue O3563.
 #[test]
 #[should_panic(expected = "over the limit")]
