@@ -15,7 +15,7 @@ use crate::sabotage::{Break, broken};
 /// The time between steps, unless the last one left overdue entries behind, and if it did.
 const IDLE_GAP_US: u64 = 250_000;
 pub const BUSY_GAP_US: u64 = 2_000;
-/// A client with a slow clock can file an expiry behind the cursor, so it starts over this often.
+/// It starts over this often, in case it has missed an entry that was filed behind the cursor.
 const RESTART_US: u64 = 60_000_000;
 
 /// The walk over one index of deadlines.
@@ -68,13 +68,22 @@ impl Sweeper {
         may_run: bool,
         is_warmed: bool,
     ) {
-        let now = cx.now;
+        let (now, was_busy) = (cx.now, self.is_busy);
         (self.step_at_us, self.is_busy) = (now.mono_us + IDLE_GAP_US, false);
         if !may_run || shard.gate.is_incomplete() || !shard.has_room_for_empty_tags() {
             return;
         }
         if now.mono_us >= self.restart_at_us && !is_warmed {
             (self.cursor, self.restart_at_us) = (Cell::new(), now.mono_us + RESTART_US);
+        }
+        // A short life may be over by the time its write gets here. A walk that is behind catches
+        // up first, so that such writes cannot keep it from later deadlines.
+        if self.deadlines == Deadlines::Expiries
+            && !(was_busy || is_warmed)
+            && let Some(cell) = shard.tail.take_earliest_new_expiry()
+            && cell < self.cursor
+        {
+            self.cursor = cell;
         }
         let (deadlines, limit) = (self.deadlines, core.settings.bounds.swept_per_step);
         let now_ms = match deadlines {

@@ -31,7 +31,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use onetrip_commands::{
-    Command, Effects, Glance, Key, extend_to_usual_field, inline_header_cell, start_timers,
+    Cell, Command, Effects, Glance, Key, extend_to_usual_field, inline_header_cell, start_timers,
     tag_cell_of,
 };
 use smallvec::SmallVec;
@@ -191,6 +191,11 @@ impl Tail {
     pub fn in_memory(&self, cell: &[u8]) -> Option<Option<Bytes>> {
         let cached = self.cache.borrow_mut().get(cell).map(|it| it.map(Bytes::copy_from_slice));
         cached.or_else(|| self.cells.get(self.open.effects(), cell))
+    }
+
+    /// The first cell that has been written in the index of expiries since the last call.
+    pub fn take_earliest_new_expiry(&mut self) -> Option<Cell> {
+        self.cache.get_mut().gaps.earliest_new_expiry.take()
     }
 
     /// Starts to fetch the fields that lead to the tables.
