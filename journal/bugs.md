@@ -413,3 +413,13 @@ One line each: what went wrong, what found it, and its regression test.
   [H3631](bugs/H3631-costly-messages-stop-a-thread.md), `crates/lab/tests/cluster/pubsub.rs`
 - A removed node's subscribers stayed connected and heard nothing. Found by an outside test of clients.
   [W3632](bugs/W3632-removed-node-keeps-deaf-subscribers.md), `crates/lab/tests/cluster/pubsub.rs`
+- A pop's element came back after `restore --match`. Found by an outside test of the operator's tools.
+  [W3620](bugs/W3620-element-comes-back-after-restore-match.md)
+- After a restore, the repeat of a call was told that nothing was changed. Found by the same test.
+  [W3621](bugs/W3621-restored-call-is-told-nothing-changed.md)
+- A script that had failed on 0.1.0 was applied by its replay. Found by an outside test of salvages.
+  [W3622](bugs/W3622-script-of-0-1-0-is-replayed-with-lists.md)
+- A key with a very short life was swept up to a minute late. Found by an outside test of the feed.
+  [O3623](bugs/O3623-short-life-is-swept-late.md)
+- LREM and ZADD were refused within their listed limits. Found by an outside test of the limits.
+  [O3624](bugs/O3624-listed-limits-of-lrem-and-zadd.md)
