@@ -82,6 +82,16 @@ class Moving(unittest.TestCase):
         self.assertEqual(len(self.compare("--repair")), 4)
         self.assertEqual(self.compare("--back"), [])
 
+    def test_collections_with_long_names_are_copied(self):
+        for size in (4, 200, 2000, 4096):
+            members = [f"{number:{size}}" for number in range(1000)]
+            self.old.sadd(f"set{size:4093}", *members)
+            self.old.zadd(f"zset{size:4092}", dict.fromkeys(members, 0.5))
+            self.old.rpush(f"list{size:4092}", *members)
+        self.old.hset("h" * 4096, mapping=dict.fromkeys(range(1000), "x" * 2000))
+        self.assertEqual(len(self.compare("--repair")), 13)
+        self.assertEqual(self.compare(), [])
+
     def test_a_repair_gets_past_lost_connections_and_refusals(self):
         self.old.rpush("jobs", *range(2500))
         relay = self.stack.enter_context(contextlib.closing(Relay(self.node_port)))

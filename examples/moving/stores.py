@@ -103,7 +103,8 @@ class Entry:
 
     def blocks(self) -> list[list[Command]]:
         """The commands that make it anew, in blocks that are within Onetrip's limits."""
-        parts = groups(self.items, lambda item: sum(map(len, item)), WRITTEN_BYTES_AT_ONCE)
+        # Onetrip writes the key's name with each item.
+        parts = groups(self.items, lambda item: len(self.key) + sum(map(len, item)), WRITTEN_BYTES_AT_ONCE)
         blocks: list[list[Command]] = [
             [(ADD[self.kind], self.key, *(word for item in part for word in item))] for part in parts
         ] or [[]]
