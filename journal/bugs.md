@@ -423,3 +423,11 @@ One line each: what went wrong, what found it, and its regression test.
   [O3623](bugs/O3623-short-life-is-swept-late.md)
 - LREM and ZADD were refused within their listed limits. Found by an outside test of the limits.
   [O3624](bugs/O3624-listed-limits-of-lrem-and-zadd.md)
+- A write that a package had given up landed later, over a newer one. Found by an outside test of the clients.
+  [D3580](bugs/D3580-write-that-was-given-up-lands-late.md), `clients/tests/cases.py`
+- The packages never left a node that was cut off or removed. Found by an outside test of the clients.
+  [H3581](bugs/H3581-packages-stay-with-a-node-that-is-cut-off.md), `clients/tests/cases.py`
+- `compare.py` could not copy a set with a long name. Found by an outside test of the clients.
+  [O3582](bugs/O3582-compare-cannot-copy-sets-with-long-names.md), `clients/tests/moving.py`
+- The advice on client-side caches was untrue for redis-py. Found by an outside test of the clients.
+  [O3583](bugs/O3583-advice-on-caches-was-untrue.md)

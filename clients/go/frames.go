@@ -133,3 +133,9 @@ func isOutage(err error) bool {
 func (f frame) Error() string {
 	return string(bytes.TrimSpace(f[1:]))
 }
+
+// isOutOfTouch says that its node is cut off or removed. Such a node keeps its connections, and so
+// does a load balancer, which sends only new ones elsewhere.
+func (f frame) isOutOfTouch() bool {
+	return bytes.HasPrefix(f, []byte("-TRYAGAIN this node has not heard from a majority"))
+}

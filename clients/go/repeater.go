@@ -1,7 +1,6 @@
 package onetrip
 
 import (
-	"bufio"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -143,11 +142,14 @@ func (r *repeater) exchange(b *batch) error {
 		return err
 	}
 	if !isBare {
-		r.socket.unanswered.Store(&b.token)
+		if b.commands[0].isPop() {
+			r.socket.unanswered.Store(&b.token)
+		}
 		if err := r.receiveSuccess(); err != nil {
 			return err
 		}
 	}
+	var reasonToLeave error
 	for place := range b.commands {
 		reply, err := r.socket.receive(r.deadline)
 		if err != nil {
@@ -156,9 +158,12 @@ func (r *repeater) exchange(b *batch) error {
 		if isBare && isOutage(reply) {
 			return reply
 		}
+		if reply.isOutOfTouch() {
+			reasonToLeave = reply
+		}
 		b.noteReply(place, reply)
 	}
-	return nil
+	return reasonToLeave
 }
 
 func (r *repeater) isConnected() bool {
@@ -183,7 +188,7 @@ func (r *repeater) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.socket = &socket{Conn: dialed, reader: bufio.NewReader(dialed)}
+	r.socket = newSocket(dialed)
 	r.detach = context.AfterFunc(r.life, r.socket.quit)
 	err = r.socket.send(slices.Concat(greeting...), r.deadline)
 	for place := 0; place < len(greeting) && err == nil; place++ {

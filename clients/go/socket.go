@@ -19,8 +19,31 @@ type socket struct {
 	// Is done when the first byte after an idle time has come, or never will.
 	idle      sync.WaitGroup
 	wasClosed atomic.Bool
-	// The token of a whole batch that is unanswered. Behind half of one, a QUIT could join a value.
+	// The token of a whole pop that is unanswered. Behind half of one, a QUIT could join a value.
 	unanswered atomic.Pointer[string]
+}
+
+// newSocket returns one whose Close is a reset. After a plain close the kernel goes on sending, so
+// a write that was given up could land minutes later.
+func newSocket(dialed net.Conn) *socket {
+	s := &socket{Conn: dialed, reader: bufio.NewReader(dialed)}
+	s.setLinger(0)
+	return s
+}
+
+// setLinger reaches the TCP connection under TLS too.
+func (s *socket) setLinger(seconds int) {
+	for inner := s.Conn; ; {
+		switch it := inner.(type) {
+		case interface{ SetLinger(int) error }:
+			it.SetLinger(seconds)
+			return
+		case interface{ NetConn() net.Conn }:
+			inner = it.NetConn()
+		default:
+			return
+		}
+	}
 }
 
 // watchWhileIdle notices if the node closes the connection before it is next used. A send to a
@@ -62,6 +85,8 @@ func (s *socket) quit() {
 	if token := s.unanswered.Swap(nil); token != nil {
 		s.SetWriteDeadline(time.Now().Add(timeToQuit))
 		s.Write(command("QUIT", *token))
+		// At a reset, a load balancer may drop what it has not passed on.
+		s.setLinger(-1)
 	}
 	s.Close()
 }

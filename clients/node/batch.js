@@ -136,4 +136,12 @@ function isFinal(error) {
   return error instanceof ReplyError && !/^(TRYAGAIN|UNKNOWN) /.test(error.message);
 }
 
-module.exports = { Batch, ENDS_BLOCK, Watch, isFinal };
+/**
+ * Such a node keeps its connections, and so does a load balancer, which sends only new ones elsewhere.
+ * @param {Outcome} outcome
+ */
+function isOutOfTouch(outcome) {
+  return outcome.status === "rejected" && /^TRYAGAIN this node has not heard from a majority/.test(outcome.reason.message);
+}
+
+module.exports = { Batch, ENDS_BLOCK, Watch, isFinal, isOutOfTouch };

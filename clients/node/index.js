@@ -3,9 +3,10 @@
 "use strict";
 
 const { Command, Redis: PlainRedis, ReplyError } = require("ioredis");
-const { Batch, ENDS_BLOCK, Watch, isFinal } = require("./batch");
+const { Batch, ENDS_BLOCK, Watch, isFinal, isOutOfTouch } = require("./batch");
 const { giveUp } = require("./giving-up");
 const { Lanes, callOf, isPop, unitOf } = require("./lanes");
+const { resetAtClose } = require("./resetting");
 const { Subscriptions } = require("./subscriptions");
 
 /** @typedef {import("./lanes").Call} Call */
@@ -26,6 +27,8 @@ class Redis extends PlainRedis {
   #watch = new Watch();
   #subscriptions = new Subscriptions();
   #lastReply = 0;
+  /** @type {unknown} The last one that a batch was sent on. */
+  #resettingStream;
 
   /** @param {any[]} args */
   constructor(...args) {
@@ -179,14 +182,16 @@ class Redis extends PlainRedis {
     const isSubscriber = this.condition?.protocol === 2 && !this.#subscriptions.isEmpty();
     // No batch may have a subscriber's commands, and they are safe to repeat without one.
     const isBare = isSubscriber || calls[0].name.endsWith("subscribe");
-    this.stream.cork();
+    const { stream } = this;
+    if (stream !== this.#resettingStream) resetAtClose((this.#resettingStream = stream), () => this.#needsReset());
+    stream.cork();
     const acceptance = isBare ? undefined : this.#write(new Command("batch", header));
     const replies = calls.map(({ name, command, bytes }) => {
       if (isBare && !Command.checkFlag("VALID_IN_SUBSCRIBER_MODE", name)) return Promise.reject(notForSubscribers());
       const copy = isBare ? new Command(name, command.args) : new Command("batched");
       return this.#write(Object.assign(copy, { toWritable: () => bytes }));
     });
-    this.stream.uncork();
+    stream.uncork();
     const [accepted, ...outcomes] = await Promise.allSettled([acceptance, ...replies]);
     // Without BATCH, all are sent again if one must be, and so none is final yet.
     const refusal = isBare ? outcomes.find((it) => it.status === "rejected" && !isFinal(it.reason)) : accepted;
@@ -194,6 +199,14 @@ class Redis extends PlainRedis {
     else outcomes.forEach((outcome, place) => this.#settle(batch, calls[place], outcome));
     this.#lastReply = Math.max(this.#lastReply, batch.lastReply);
     this.#release(batch.takeAnswered());
+    // This only ends the writing, so the other batches under way still get their replies.
+    const mayLeave = stream === this.stream && this.#isWritable() && this.options.retryStrategy;
+    if (mayLeave && outcomes.some(isOutOfTouch)) this.disconnect(true);
+  }
+
+  /** Not behind the QUIT of a pop, since a load balancer may drop what it has not passed on. */
+  #needsReset() {
+    return [...this.#batches].some((batch) => !(batch.isHopeless && isPop(batch.calls[0].name)));
   }
 
   /**

@@ -3,6 +3,7 @@
 A case with no fault also runs through the plain library on redis-server, and must print the same.
 """
 
+import contextlib
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -17,6 +18,7 @@ from relay import (
     delay_until_hang_up,
     forward,
     mute,
+    read_frame,
     then_turn_away,
 )
 from servers import until
@@ -65,6 +67,21 @@ def long_pipeline_to_a_silent_node_ends(do, stage):
     stage.relay.turn_away(600)
     replies = do("pipeline", *["SET @ " + "x" * 100_000] * 100).split("\t")
     assert len(replies) == 100 and all(reply.startswith(UNKNOWN) for reply in replies)
+
+
+def assert_that_write_is_taken_back(do, stage, limit_ms):
+    """The relay has no room for the write, so most of it stays with the client's kernel."""
+    stage.relay.freeze()
+    assert do("call", "SET @ " + "x" * 500_000, limit_ms=limit_ms).startswith("-")
+    [link] = stage.relay.stuck
+    with contextlib.suppress(ConnectionResetError):
+        read_frame(link.requests)
+        raise AssertionError("the write was delivered after its call had ended")
+
+
+@case(repeat_for_s=2)
+def write_to_a_silent_node_is_not_delivered_late(do, stage):
+    assert_that_write_is_taken_back(do, stage, limit_ms=0)
 
 
 @case()
@@ -243,6 +260,18 @@ def write_waits_for_a_node_that_is_starting_or_full(do, stage):
 
 
 @case()
+def node_that_is_out_of_touch_is_left(do, stage):
+    stage.relay.lose_touch()
+    assert do("call", "INCR @") == "1"
+    do("watch", "@")
+    stage.relay.lose_touch()
+    assert (do("read", "@"), do("block", "INCR @")) == ("1", "aborted")
+    with stage.listening("@") as heard:
+        stage.relay.lose_touch()
+        assert (do("call", "PUBLISH @ hello"), heard()) == ("1", "hello")
+
+
+@case()
 def write_is_repeated_after_unknown_and_tryagain(do, stage):
     for refusal in [b"UNKNOWN no quorum", b"TRYAGAIN busy"]:
         stage.relay.at("INCR", answer(b"+OK\r\n-%s\r\n" % refusal))
@@ -318,6 +347,11 @@ def call_that_is_given_up_leaves_no_reply_behind(do, stage):
     stage.relay.at("EARLIER", delay_until_hang_up)
     assert do("call", "ECHO earlier", limit_ms=2000).startswith("-")
     assert do("call", "ECHO later") == "later"
+
+
+@case()
+def write_that_is_cancelled_is_not_delivered_late(do, stage):
+    assert_that_write_is_taken_back(do, stage, limit_ms=2000)
 
 
 @case()

@@ -6,6 +6,7 @@ import threading
 import time
 
 STARTING = b"-TRYAGAIN this node is starting: it looks for its cluster\r\n"
+OUT_OF_TOUCH = b"-TRYAGAIN this node has not heard from a majority of regions lately\r\n"
 FULL = b"-ERR max number of clients reached\r\n"
 
 
@@ -33,7 +34,7 @@ class Link:
 
     def __init__(self, relay, near):
         self.relay, self.near, self.far = relay, near, socket.create_connection(("127.0.0.1", relay.node_port))
-        self.is_frozen = self.is_mute = False
+        self.is_frozen = self.is_mute = self.is_out_of_touch = False
         self.replies_left = None
         self.requests = near.makefile("rb")
         for side in (self.near, self.far):
@@ -43,10 +44,14 @@ class Link:
         with contextlib.suppress(OSError):
             while request := read_frame(self.requests):
                 if self.is_frozen:
+                    self.relay.stuck.append(self)
                     return
                 words = request.split(b"\r\n")[2::2]
                 if words[0].upper() == b"BATCH":
                     request += b"".join(read_frame(self.requests) for _ in range(int(words[2])))
+                    if self.is_out_of_touch:
+                        self.near.sendall(b"+OK\r\n" + OUT_OF_TOUCH * int(words[2]))
+                        continue
                 self.relay.fault_for(request)(self, request)
         self.close()
 
@@ -119,6 +124,8 @@ class Relay:
         self.node_port, self.links, self.faults = node_port, [], []
         self.closed_until, self.refusal, self.last_words = 0, b"", None
         self.largest_bytes = 0
+        # The frozen links in which a request has begun.
+        self.stuck = []
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
         self.port = self.listener.getsockname()[1]
@@ -157,6 +164,11 @@ class Relay:
         """The connections that there are take nothing more, and say nothing."""
         for link in self.links:
             link.is_frozen = True
+
+    def lose_touch(self):
+        """The connections that there are lead to a node that is cut off from the others."""
+        for link in self.links:
+            link.is_out_of_touch = True
 
     def cut_all(self):
         for link in list(self.links):

@@ -10,7 +10,7 @@ import redis
 from redis.retry import Retry
 
 from ._batches import Batch, Call, next_reply
-from ._common import Repeating, protect
+from ._common import Repeating, protect, reset_at_close
 from ._errors import UnknownOutcome
 
 __all__ = ["Redis", "UnknownOutcome", "from_url"]
@@ -99,6 +99,7 @@ class _Repeating(Repeating):
         try:
             self._is_greeting = True
             self.connect_check_health(check_health=False, retry_socket_connect=False)
+            reset_at_close(self._sock, True)
             self._conversation.note_connected()
         except BaseException:
             self._hang_up()
@@ -117,6 +118,7 @@ class _Repeating(Repeating):
         batch.note_header(self._receive())
         for place in range(len(batch.commands)):
             batch.note_reply(place, self._receive())
+        batch.end_send()
 
     def _receive(self) -> Any:
         try:
@@ -137,6 +139,8 @@ class _Repeating(Repeating):
             with contextlib.suppress(OSError):
                 socket.setblocking(False)
                 socket.send(last_words)
+                # At a reset, a load balancer may drop what it has not passed on.
+                reset_at_close(socket, False)
 
     def _hang_up(self) -> None:
         self._last_words = b""

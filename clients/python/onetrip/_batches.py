@@ -10,7 +10,7 @@ from typing import Any
 from redis.exceptions import ConnectionError, RedisError, ResponseError
 
 from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, prefixed, split
-from ._errors import UnknownOutcome, invites_repeat, is_outage, text_of
+from ._errors import UnknownOutcome, invites_repeat, is_out_of_touch, is_outage, text_of
 
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0
@@ -59,6 +59,7 @@ class Batch:
         self.began_date_s, self.age_s = time.time(), 0.0
         self.sends = 0
         self.refusals = 0
+        self.reason_to_leave: Exception | None = None
         # The age at which a blocking pop was last known to be waiting.
         self.waited_ms = 0
         self.pause_s = 0.0
@@ -83,13 +84,13 @@ class Batch:
             words += ["WAITED", self.waited_ms]
         if self.conversation.is_watching and (self.sends or self.conversation.has_lost_watch):
             words.append("LOSTWATCH")
-        self.sends, self.refusals = self.sends + 1, 0
+        self.sends, self.refusals, self.reason_to_leave = self.sends + 1, 0, None
         data = b"".join([pack(*words), *(command.packed for command in self.commands)])
         return [data[at : at + _WRITE_BYTES] for at in range(0, len(data), _WRITE_BYTES)]
 
     def last_words(self) -> bytes:
-        """Tells the node that no repeat will come, so that it puts back what a pop has taken."""
-        return pack("QUIT", self.token)
+        """Tells the node that no repeat of a pop will come, so that it puts back what that has taken."""
+        return pack("QUIT", self.token) if self.commands[0].name in BLOCKING_POPS else b""
 
     def note_header(self, reply: Any) -> None:
         """Raises the reply if no more of this send's replies count."""
@@ -99,6 +100,8 @@ class Batch:
     def note_reply(self, place: int, reply: Any) -> None:
         if invites_repeat(reply):
             self.problem = reply
+            if is_out_of_touch(reply):
+                self.reason_to_leave = reply
             self.refusals += text_of(reply).startswith("TRYAGAIN ")
             if self.sends == 1 and self.refusals == len(self.commands) and self.commands[0].name.endswith(b"PUBLISH"):
                 # Nothing has run, and only a first send publishes a leading message.
@@ -110,6 +113,11 @@ class Batch:
             if self.commands[place].name in (b"AUTH", b"HELLO"):
                 reply = getattr(reply, "as_plain", reply)
             self.replies[place], self.last_reply_s = reply, time.monotonic()
+
+    def end_send(self) -> None:
+        """Raises a reply after which the next send needs a new connection."""
+        if self.reason_to_leave:
+            raise self.reason_to_leave
 
     def note_failed_try(self, error: Exception) -> None:
         self.problem = error

@@ -2,6 +2,8 @@
 
 import contextlib
 import functools
+import socket
+import struct
 import threading
 from typing import Any
 
@@ -28,7 +30,7 @@ class Repeating(Base):  # type: ignore[misc]
             options["credential_provider"] = FallibleCredentials(provider)
         self._is_greeting = self._is_subscriber = False
         self._call: Call | None = None
-        # Empty unless a whole batch is unanswered. Behind half of one, it could become part of a value.
+        # Empty unless a whole pop is unanswered. Behind half of one, it could become part of a value.
         self._last_words = b""
         super().__init__(*args, **options)
         self._conversation = Conversation(self._host_error(), repeat_for_s)
@@ -102,6 +104,12 @@ class Repeating(Base):  # type: ignore[misc]
         self._conversation.open_block.clear()
 
 
+def reset_at_close(sock: Any, resets: bool) -> None:
+    """After a plain close the kernel goes on sending, so a write that was given up could land minutes later."""
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", resets, 0))
+
+
 @functools.cache
 def _mixed(mixin: type, plain: type) -> type:
     return type(plain.__name__, (mixin, plain), {})
@@ -110,7 +118,7 @@ def _mixed(mixin: type, plain: type) -> type:
 def protect(pool: Any, mixin: type, repeat_for_s: float | None) -> None:
     """Has the pool make repeating connections, unless it already does."""
     if getattr(pool, "cache", None) is not None:
-        raise ValueError("onetrip has no client-side cache; give `cache` to a plain client that only reads")
+        raise ValueError("redis-py's client-side cache does not work with Onetrip; leave it out")
     options = pool.connection_kwargs
     limit_s = float(options.get("repeat_for_s", REPEAT_FOR_S if repeat_for_s is None else repeat_for_s))
     if repeat_for_s not in (None, limit_s):

@@ -56,6 +56,11 @@ def invites_repeat(reply: Any) -> bool:
     return text_of(reply).startswith(("TRYAGAIN ", "UNKNOWN "))
 
 
+def is_out_of_touch(reply: Any) -> bool:
+    """Such a node keeps its connections, and so does a load balancer, which sends only new ones elsewhere."""
+    return text_of(reply).startswith("TRYAGAIN this node has not heard from a majority")
+
+
 def is_outage(error: Exception) -> bool:
     """Whether a connection or a BATCH that failed in this way may succeed later."""
     if text := text_of(error):

@@ -7,7 +7,7 @@ import redis.asyncio
 from redis.asyncio.retry import Retry
 
 from ._batches import Batch, Call, next_reply
-from ._common import Repeating, protect
+from ._common import Repeating, protect, reset_at_close
 from ._errors import UnknownOutcome
 
 __all__ = ["Redis", "UnknownOutcome", "from_url"]
@@ -86,6 +86,8 @@ class _Repeating(Repeating):
         if not call.batch.is_answered():
             self._quit()
             await self._hang_up()
+            # The event loop closes the socket in its next turn, which the caller may put off.
+            await asyncio.sleep(0)
         self._last_words = b""
         call.finish()
 
@@ -101,6 +103,7 @@ class _Repeating(Repeating):
         try:
             self._is_greeting = True
             await self.connect_check_health(check_health=False, retry_socket_connect=False)
+            reset_at_close(self._writer.get_extra_info("socket"), True)
             self._conversation.note_connected()
         except BaseException:
             await self._hang_up()
@@ -121,6 +124,7 @@ class _Repeating(Repeating):
         batch.note_header(await self._receive())
         for place in range(len(batch.commands)):
             batch.note_reply(place, await self._receive())
+        batch.end_send()
 
     async def _receive(self) -> Any:
         try:
@@ -138,6 +142,8 @@ class _Repeating(Repeating):
         last_words, self._last_words = self._last_words, b""
         if last_words and self._has_socket and not self._writer.is_closing():
             self._writer.write(last_words)
+            # At a reset, a load balancer may drop what it has not passed on.
+            reset_at_close(self._writer.get_extra_info("socket"), False)
 
     async def _hang_up(self) -> None:
         self._last_words = b""

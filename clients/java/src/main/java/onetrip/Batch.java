@@ -30,6 +30,8 @@ final class Batch {
     /** How many more replies must be TRYAGAIN to show that no send has run anything. */
     private int unrefused;
     boolean wasSent;
+    /** Such a node keeps its connections, and so does a load balancer, which sends only new ones elsewhere. */
+    boolean isNodeOutOfTouch;
     RuntimeException problem;
 
     Batch(Conversation conversation, List<CommandArguments> commands) {
@@ -37,6 +39,10 @@ final class Batch {
         this.commands = commands;
         replies = new Object[commands.size()];
         Arrays.fill(replies, UNANSWERED);
+    }
+
+    boolean isPop() {
+        return Conversation.BLOCKING_POPS.contains(Conversation.nameOf(commands.get(0)));
     }
 
     boolean isAnswered() {
@@ -62,12 +68,14 @@ final class Batch {
         if (conversation.isWatching && (wasSent || conversation.hasLostWatch)) words.add("LOSTWATCH");
         unrefused = wasSent ? Integer.MAX_VALUE : commands.size();
         wasSent = true;
+        isNodeOutOfTouch = false;
         return words;
     }
 
     void noteReply(int place, Object reply) {
         if (invitesRepeat(reply)) {
             problem = (JedisDataException) reply;
+            isNodeOutOfTouch |= begins(reply, "TRYAGAIN this node has not heard from a majority");
             boolean isUntouched = begins(reply, "TRYAGAIN ") && --unrefused == 0;
             // Only a first send publishes a leading message.
             if (isUntouched && Conversation.nameOf(commands.get(0)).endsWith("PUBLISH")) wasSent = false;

@@ -35,7 +35,7 @@ final class Link {
     private final long silenceMs;
     private volatile Socket socket;
     private volatile long usedNs = System.nanoTime();
-    /** The token of a whole batch that is unanswered. Behind half of one, a QUIT could join a value. */
+    /** The token of a whole pop that is unanswered. Behind half of one, a QUIT could join a value. */
     private final AtomicReference<String> unanswered = new AtomicReference<>();
 
     Link(HostAndPort node, JedisClientConfig config) {
@@ -79,7 +79,7 @@ final class Link {
                 usedNs = System.nanoTime();
             }
             flush();
-            unanswered.set(batch.token);
+            if (batch.isPop()) unanswered.set(batch.token);
         } finally {
             watch.cancel(false);
         }
@@ -118,6 +118,7 @@ final class Link {
         }
     }
 
+    /** Jedis makes this a reset. After a plain close, a write that was given up could land minutes later. */
     void close() {
         IOUtils.closeQuietly(socket);
     }

@@ -145,10 +145,9 @@ final class RepeatingConnection extends Connection {
      * late for a reply that is on its way.
      */
     private void giveUp(Batch batch) {
-        var pop = batch.commands.get(0);
-        if (!batch.wasSent || !Conversation.BLOCKING_POPS.contains(Conversation.nameOf(pop))) return;
+        if (!batch.wasSent || !batch.isPop()) return;
         var command = new CommandArguments(() -> "GIVEUP".getBytes(UTF_8)).add(batch.token);
-        for (var word : pop) command.add(word.getRaw().clone());
+        for (var word : batch.commands.get(0)) command.add(word.getRaw().clone());
         var thread = new Thread(() -> {
             var twin = new RepeatingConnection(node, config, protocol, GIVE_UP_FOR);
             twin.repeat(new Batch(twin.conversation, List.of(command)));
@@ -159,7 +158,7 @@ final class RepeatingConnection extends Connection {
         if (ROOM_TO_GIVE_UP.tryAcquire()) thread.start();
     }
 
-    /** Returns whether it has read a reply to every command. */
+    /** Returns whether the link may be used again. */
     private boolean exchange(Batch batch) {
         try {
             if (link == null) {
@@ -173,7 +172,7 @@ final class RepeatingConnection extends Connection {
             for (int place = 0; place < batch.commands.size(); place++) {
                 batch.noteReply(place, link.receive());
             }
-            return true;
+            return !batch.isNodeOutOfTouch;
         } catch (RuntimeException error) {
             batch.noteFailedTry(error);
             return false;
