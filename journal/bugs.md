@@ -431,3 +431,5 @@ One line each: what went wrong, what found it, and its regression test.
   [O3582](bugs/O3582-compare-cannot-copy-sets-with-long-names.md), `clients/tests/moving.py`
 - The advice on client-side caches was untrue for redis-py. Found by an outside test of the clients.
   [O3583](bugs/O3583-advice-on-caches-was-untrue.md)
+- A call that got `NOSCRIPT` in its repeat ran later from the first send. Found by an outside test of the core.
+  [D3591](bugs/D3591-late-first-send-runs-after-noscript.md), `crates/lab/tests/clients/repeats.rs`

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, limits};
-use onetrip_driver::{Client, Sent};
+use onetrip_commands::{Command, Op, limits};
+use onetrip_driver::{Client, Sent, Uptime};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
@@ -37,6 +37,11 @@ impl Sha {
         let mut digits: [u8; 40] = text.try_into().ok()?;
         digits.make_ascii_lowercase();
         Some(Sha(digits))
+    }
+
+    /// That of an EVALSHA, unless it is malformed.
+    pub fn called_by(op: &Op) -> Option<Sha> {
+        Sha::parse(op.script_sha()?)
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -75,6 +80,15 @@ struct Script {
     /// Until then we know that the original is there, with time to spare. `None` until it is known
     /// to have been stored at all.
     fresh_until_ms: Option<u64>,
+    /// When it first became known to have been stored.
+    stored_by: Option<Uptime>,
+}
+
+impl Script {
+    fn note_fresh_until(&mut self, fresh_until_ms: Option<u64>) {
+        self.fresh_until_ms = self.fresh_until_ms.max(fresh_until_ms);
+        self.stored_by = self.stored_by.or_else(|| fresh_until_ms.map(|_| Uptime::now()));
+    }
 }
 
 impl Scripts {
@@ -82,6 +96,11 @@ impl Scripts {
     pub(crate) fn get(&self, sha: Sha) -> Option<(Bytes, bool)> {
         let cache = self.cache.read();
         cache.scripts.get(&sha).map(|it| (it.source.clone(), it.fresh_until_ms.is_some()))
+    }
+
+    /// A time by which it had been stored.
+    pub(crate) fn stored_by(&self, sha: Sha) -> Option<Uptime> {
+        self.cache.read().scripts.get(&sha)?.stored_by
     }
 
     pub(crate) fn is_fresh(&self, sha: Sha, now_ms: u64) -> bool {
@@ -97,9 +116,9 @@ impl Scripts {
         }
         let script = cache.scripts.entry(sha).or_insert_with(|| {
             cache.bytes += source.len() + ENTRY_OVERHEAD_BYTES;
-            Script { source: Bytes::copy_from_slice(source), fresh_until_ms }
+            Script { source: Bytes::copy_from_slice(source), fresh_until_ms, stored_by: None }
         });
-        script.fresh_until_ms = script.fresh_until_ms.max(fresh_until_ms);
+        script.note_fresh_until(fresh_until_ms);
     }
 
     /// Notes the end of a SCRIPT LOAD.
@@ -107,7 +126,7 @@ impl Scripts {
         if !has_succeeded {
             return self.remove_unless_kept(sha);
         }
-        self.cache.write().scripts.entry(sha).and_modify(|it| it.fresh_until_ms = Some(u64::MAX));
+        self.cache.write().scripts.entry(sha).and_modify(|it| it.note_fresh_until(Some(u64::MAX)));
     }
 
     /// Stores an EVAL's script in the cluster, and tries until it has. The result changes with each

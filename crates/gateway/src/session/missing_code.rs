@@ -3,35 +3,58 @@
 //! That error spends no token, so that the application can supply the code and send the command
 //! again. But a repeat of the batch must not run it, behind commands that were sent after it. So
 //! the batch [settles](crate::settling) the error under a token of its own.
+//!
+//! Two sends may be under way at once, and only one may find a script. So they first settle whether
+//! the script is known to the batch. If it is, no send refuses a call of it. If not, each call
+//! settles at its own place whether it runs or is refused. A send leaves all that out if the script
+//! was stored before the batch's first send, since no send can then have missed it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use onetrip_commands::{Op, Reply};
 use onetrip_driver::{Error, Sent};
 use tokio::task::JoinSet;
 
 use super::state::{Handled, Session};
+use crate::scripts::Sha;
 use crate::settling::{Place, in_doubt};
 
 /// It is settled at the command's place, and at place 0, so that a repeat usually asks only once.
 const REFUSAL: &str = "refusal";
 /// A repeat asks about so many places side by side, since a round trip for each would time it out.
 const ASKED_AT_ONCE: usize = 512;
+/// A send forgets what it has learned of scripts beyond so many, and settles it again.
+const REMEMBERED_SCRIPTS: usize = 256;
+/// What a send that has the script offers, for the script and in place of a refusal.
+const RUNS: Reply = Reply::Int(1);
 
-/// What a repeat has learned of its earlier sends' refusals.
+/// What a send has learned of its batch's refusals.
 #[derive(Default)]
 pub(super) struct Refusals {
     /// There are no others before this place.
     known_before: usize,
     by_place: BTreeMap<usize, Reply>,
+    /// Whether a send may refuse calls of these scripts.
+    by_script: HashMap<Sha, bool>,
+}
+
+fn name_of(sha: Sha) -> String {
+    format!("script {}", String::from_utf8_lossy(sha.as_bytes()))
 }
 
 impl Refusals {
+    fn note_script(&mut self, sha: Sha, may_be_refused: bool) {
+        if self.by_script.len() >= REMEMBERED_SCRIPTS {
+            self.by_script.clear();
+        }
+        self.by_script.insert(sha, may_be_refused);
+    }
+
     /// Those from `first` up to the place `end`.
     async fn fetch(first: Place, end: usize) -> Result<Refusals, Reply> {
         let mut by_place = BTreeMap::new();
         if !first.header().is_settled(REFUSAL).await? {
-            return Ok(Refusals { known_before: usize::MAX, by_place });
+            return Ok(Refusals { known_before: usize::MAX, ..Refusals::default() });
         }
         let mut answers = JoinSet::from_iter((first.number..end).map(|number| {
             let place = Place { number, ..first.clone() };
@@ -45,7 +68,8 @@ impl Refusals {
         while let Some(answer) = answers.join_next().await {
             by_place.extend(answer.expect("a panic ends the process")?);
         }
-        Ok(Refusals { known_before: end, by_place })
+        by_place.retain(|_, settled| *settled != RUNS);
+        Ok(Refusals { known_before: end, by_place, ..Refusals::default() })
     }
 }
 
@@ -73,23 +97,67 @@ impl Session {
         })
     }
 
+    /// Goes on with an EVALSHA under ONCE whose script is at hand, once no other send of its batch
+    /// can refuse it.
+    pub(super) fn exclude_refusal(
+        &mut self,
+        sha: Sha,
+        then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
+    ) -> Handled {
+        let Some(batch) = &self.batch else { return then(self) };
+        let may_be_refused = batch.refusals.by_script.get(&sha).copied();
+        let is_older_than_batch = (self.shared.scripts.stored_by(sha).zip(self.arrived_after))
+            .is_some_and(|(stored, arrived)| {
+                stored < arrived && arrived - stored > batch.age.unwrap_or_default()
+            });
+        if is_older_than_batch || may_be_refused == Some(false) {
+            return then(self);
+        }
+        let sent = self.time_of_sending(false)?;
+        self.shared.client.check_deadline(sent)?;
+        let place = self.place(sent);
+        let settle = async move {
+            if may_be_refused.is_none() && place.header().settle(&name_of(sha), RUNS).await? == RUNS
+            {
+                return Ok(None);
+            }
+            place.settle(REFUSAL, RUNS).await.map(Some)
+        };
+        self.after(settle, move |session, settled| {
+            let settled = settled.map_err(|_| Error::TryAgain("the batch could not be asked"))?;
+            session.batch.iter_mut().for_each(|it| it.refusals.note_script(sha, settled.is_some()));
+            settled.filter(|it| *it != RUNS).map_or_else(|| then(session), Err)
+        })
+    }
+
     /// Gives the answer to `op`, once its batch, if it has one, has kept that.
     pub(super) fn keep_refusal(
         &mut self,
         op: &Op,
         refusal: Reply,
     ) -> impl Future<Output = Result<Reply, Error>> + use<> {
-        self.batch.iter_mut().for_each(|batch| batch.groups.note_sent(std::slice::from_ref(op)));
+        let sha = Sha::called_by(op);
+        if let Some(batch) = &mut self.batch {
+            batch.groups.note_sent(std::slice::from_ref(op));
+            sha.inspect(|&sha| batch.refusals.note_script(sha, true));
+        }
         let place = self.batch.is_some().then(|| self.place(Sent::own_work()));
         async move {
             let Some(place) = place else { return Ok(refusal) };
             let unkept = |_| Error::TryAgain("the command's refusal could not be stored");
             let header = place.header();
+            let taken = Error::Unknown("another send of this batch has found the script");
+            if let Some(sha) = sha
+                && header.settle(&name_of(sha), Reply::Nil).await.map_err(unkept)? == RUNS
+            {
+                return Err(taken);
+            }
             let both = tokio::try_join!(
                 header.first_reply(REFUSAL, Reply::OK),
                 place.first_reply(REFUSAL, refusal)
             );
-            both.map(|(_, refusal)| refusal).map_err(unkept)
+            let (_, settled) = both.map_err(unkept)?;
+            if settled == RUNS { Err(taken) } else { Ok(settled) }
         }
     }
 }

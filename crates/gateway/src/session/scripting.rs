@@ -76,7 +76,7 @@ impl Session {
     }
 
     pub(super) fn find_script(&mut self, op: Op, once: Option<Once>) -> Handled {
-        let Some(sha) = op.script_sha().and_then(|sha| Sha::parse(sha)) else {
+        let Some(sha) = Sha::called_by(&op) else {
             return self.run_script(op, once, None);
         };
         match self.shared.scripts.get(sha) {
@@ -129,7 +129,16 @@ impl Session {
         })
     }
 
-    fn run_script(&mut self, mut op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
+    fn run_script(&mut self, op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
+        match (&once, &source, Sha::called_by(&op)) {
+            (Some(_), Some(_), Some(sha)) => {
+                self.exclude_refusal(sha, |session| session.send_script(op, once, source))
+            }
+            _ => self.send_script(op, once, source),
+        }
+    }
+
+    fn send_script(&mut self, mut op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
         let is_grouped = self.batch.is_some() && once.is_none();
         match (source, &mut self.block) {
             (Some(source), Some(block)) => block.note_missing(Missing::Source(source)),

@@ -311,6 +311,33 @@ fn a_script_that_was_unknown_under_its_own_token_runs_only_in_a_new_batch() {
     wire.expect(&[("BATCH new 1 AGAIN 5 0", "+OK"), (&call, ":7")]);
 }
 
+/// Each first send is handled after its repeat, as if it had lain in a paused node.
+#[test]
+fn a_late_first_send_keeps_to_the_noscript_of_its_repeat() {
+    let (_cluster, mut wire) = single_node();
+    let script = "return redis.call('INCR', KEYS[1])";
+    let call = |token| format!("ONCE {token} EVALSHA {} 1 gold", sha1_hex(script.as_bytes()));
+    let (first, second, load) = (call("a"), call("b"), format!("SCRIPT LOAD \"{script}\""));
+    wire.expect(&[
+        ("BATCH t 3 AGAIN 5 0", "+OK"),
+        (&first, "-NOSCRIPT"),
+        (&load, "$"),
+        (&second, ":1"),
+        ("BATCH t 3", "+OK"),
+        (&first, "-NOSCRIPT"),
+        (&load, "$"),
+        (&second, ":1"),
+        ("GET gold", "$1"),
+    ]);
+    wire.expect(&[
+        ("BATCH t 3 AGAIN 9 0", "+OK"),
+        (&first, "-NOSCRIPT"),
+        (&load, "$"),
+        (&second, ":1"),
+    ]);
+    wire.expect(&[("BATCH new 1", "+OK"), (&first, ":2")]);
+}
+
 #[test]
 fn unknown_scripts_do_not_use_up_their_repeats_deadline() {
     let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 30_000));
