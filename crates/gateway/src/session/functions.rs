@@ -76,11 +76,12 @@ impl Session {
             self.replies.expect(Purpose::Answer, self.version, &request.command);
         let (repeat, recipient) = self.attend_to(request, recipient, ticket);
         let (shared, client) = (self.shared.clone(), self.client_of_user());
+        let first_send_is_overdue = self.outlast_first_send();
         let answer = async move {
             let is_used = |done: &Completion| Reply::decode(&done.reply) != Reply::Int(0);
             let mut found = client.submit(question.clone()).await?;
             if !is_used(&found) {
-                outlast_earlier_calls(&shared).await;
+                tokio::join!(outlast_earlier_calls(&shared), first_send_is_overdue);
                 found = client.submit(question).await?;
             }
             if is_used(&found) {

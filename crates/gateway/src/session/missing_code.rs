@@ -10,10 +10,12 @@
 //! was stored before the batch's first send, since no send can then have missed it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use onetrip_commands::{Op, Reply};
 use onetrip_driver::{Error, Sent};
 use tokio::task::JoinSet;
+use tokio::time::{Sleep, sleep};
 
 use super::state::{Handled, Session};
 use crate::scripts::Sha;
@@ -25,6 +27,8 @@ const REFUSAL: &str = "refusal";
 const ASKED_AT_ONCE: usize = 512;
 /// A send forgets what it has learned of scripts beyond so many, and settles it again.
 const REMEMBERED_SCRIPTS: usize = 256;
+/// For so much longer than its repeat may a first send have been on its way to a node.
+const LONGER_WAY: Duration = Duration::from_secs(1);
 /// What a send that has the script offers, for the script and in place of a refusal.
 const RUNS: Reply = Reply::Int(1);
 
@@ -128,6 +132,14 @@ impl Session {
             session.batch.iter_mut().for_each(|it| it.refusals.note_script(sha, settled.is_some()));
             settled.filter(|it| *it != RUNS).map_or_else(|| then(session), Err)
         })
+    }
+
+    /// Ends once the first send of a repeated batch is past its deadline. That send may lie in a
+    /// paused node, and find a function that has been loaded since.
+    pub(super) fn outlast_first_send(&self) -> Sleep {
+        let age = self.batch.as_ref().and_then(|batch| batch.age);
+        let timeout = self.shared.admin.longest_request_timeout();
+        sleep(age.map_or(Duration::ZERO, |age| (timeout + LONGER_WAY).saturating_sub(age)))
     }
 
     /// Gives the answer to `op`, once its batch, if it has one, has kept that.

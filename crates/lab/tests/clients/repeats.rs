@@ -339,6 +339,36 @@ fn a_late_first_send_keeps_to_the_noscript_of_its_repeat() {
 }
 
 #[test]
+fn a_paused_node_does_not_run_a_call_whose_repeat_has_found_no_function() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
+    let [mut repeat, mut first, mut loader] =
+        [0, 1, 0].map(|at| Wire::open(&cluster.node(at).resp));
+    first.insist(&["SET", "gold", "0"]);
+    // By then the shards are led from the region that is not paused.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    first.insist(&["PING"]);
+    let (nodes, call) = (vec![cluster.node(1).name], "ONCE order FCALL pay 1 gold");
+    // The first send has the longer way, which leaves it more time after the repeat's answer.
+    let repeated = std::time::Instant::now();
+    repeat.write(format!("BATCH t 1 AGAIN 1 0\r\n{call}\r\n").as_bytes()).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(600));
+    cluster.fault(Fault::Pause { nodes: nodes.clone() }).unwrap();
+    first.write(format!("BATCH t 1\r\n{call}\r\n").as_bytes()).unwrap();
+    let is_within_a_second = repeated.elapsed().as_secs() == 0;
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let library = "#!lua name=shop\\nredis.register_function('pay', \
+                   function(keys) return redis.call('INCR', keys[1]) end)";
+    loader.write(format!("FUNCTION LOAD \"{library}\"\r\n").as_bytes()).unwrap();
+    let [_, answer] = [(); 2].map(|()| repeat.read().unwrap().text);
+    cluster.fault(Fault::Resume { nodes }).unwrap();
+    let [_, late] = [(); 2].map(|()| first.read().map(|it| it.text));
+    println!("{answer}, and then {late:?}");
+    if is_within_a_second && answer.starts_with("-ERR") {
+        assert_eq!(repeat.insist(&["GET", "gold"]), "$0");
+    }
+}
+
+#[test]
 fn unknown_scripts_do_not_use_up_their_repeats_deadline() {
     let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 30_000));
     let mut wire = Wire::open(&cluster.node(2).resp);
