@@ -180,6 +180,7 @@ repository.
 [docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
 - [forty-machines-at-0.4.0](forty-machines-at-0.4.0.md): the peak, failures and full disks.
+- [cost-of-0.5.0](cost-of-0.5.0.md): what the fixes to 0.4.0 cost, measured and added up.
 - [cost-of-0.3.0](cost-of-0.3.0.md): two comparisons of 0.1.0 with 0.3.0, on one machine.
 - [cost-of-0.2.0](cost-of-0.2.0.md): two comparisons of 0.1.0 with 0.2.0, on one machine.
 - [data-path](data-path.md): forwarding, tokens and pacing together, on up to forty machines.
