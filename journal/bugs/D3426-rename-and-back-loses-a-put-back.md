@@ -22,6 +22,9 @@ or `COPY` brings along replaces the one that the key had lost, as that of `EXPIR
 absent key to end. The one for `RENAME` now fills the key first, and the one for `COPY` expects the
 element back.
 
+A test of this fix found that the element still expired if the queue came back without a deadline.
+`RENAME` and `COPY` now bring that along too. After a `STORE` command, it keeps the deadline that it had.
+
 ## The cost
 
 A loan does not say why its key is absent, which would take a new stored form. So the last element of

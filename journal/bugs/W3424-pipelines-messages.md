@@ -29,6 +29,10 @@ if it gives such a batch up, as the others do.
 `all_of_a_batch_is_refused_with_the_message_that_begins_it` and
 `watch_ends_with_a_block_that_is_given_up_behind_a_refused_message`.
 
+A test of this fix found that a `WATCH` which was refused in that way left the next block unguarded. It
+now counts as one that is left to the repeat, and the test is
+`a_watch_that_is_refused_with_its_batchs_message_lets_no_block_run`.
+
 ## The cost
 
 A Rust pipeline that alternates between messages and such scripts takes a round trip for each pair.

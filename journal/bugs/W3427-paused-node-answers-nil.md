@@ -27,6 +27,11 @@ the end.
 `a_pop_whose_node_is_out_of_touch_as_its_time_ends_gets_no_nil_beside_an_element` and
 `a_pop_whose_time_ends_at_a_paused_node_takes_nothing_that_a_rollback_has_brought`.
 
+A test of this fix found that, before finalizing, the last try answered `WRONGTYPE` for a key that had
+become a string. A leader of 0.4.0 cannot pass over such a key, and turning that reply into `TRYAGAIN`
+failed, since the pop's token had kept it. So this fix is in force only after finalizing. The test
+is `a_paused_nodes_waiter_gets_no_final_error_for_a_key_that_has_become_a_string`.
+
 ## The cost
 
 Such a pop is answered two round trips late, and may take an element out of turn. If its node stays

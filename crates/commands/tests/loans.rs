@@ -96,13 +96,18 @@ fn a_queue_that_is_moved_away_and_back_keeps_its_loan_but_one_that_is_replaced_d
 
 #[test]
 fn a_queue_that_is_renamed_back_brings_its_deadline_with_it() {
-    let mut shard = put_back_after(&["RPUSH k a b", "PEXPIRE k 5000"], "BLPOP k 0", |shard| {
-        for line in ["RENAME k away", "PEXPIRE away 9000", "RENAME away k"] {
-            shard.run(line);
-        }
-        shard.now_ms += 6000;
-    });
-    assert_eq!([shard.run("LRANGE k 0 -1"), shard.run("PTTL k")], [list("a b"), Reply::Int(3000)]);
+    for (change, left_ms) in [("PEXPIRE away 9000", 3000), ("PERSIST away", -1)] {
+        let mut shard = put_back_after(&["RPUSH k a b", "PEXPIRE k 5000"], "BLPOP k 0", |shard| {
+            for line in ["RENAME k away", change, "RENAME away k"] {
+                shard.run(line);
+            }
+            shard.now_ms += 6000;
+        });
+        assert_eq!(
+            [shard.run("LRANGE k 0 -1"), shard.run("PTTL k")],
+            [list("a b"), Reply::Int(left_ms)]
+        );
+    }
 }
 
 #[test]

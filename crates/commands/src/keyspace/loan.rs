@@ -75,7 +75,7 @@ impl Header {
             .for_each(|loan| loan.lost_deadline_ms = at_ms.or(loan.lost_deadline_ms));
     }
 
-    /// Called when a command gives the key a deadline, which replaces a lost one.
+    /// Called when a command sets or copies the key's deadline, which replaces a lost one.
     pub fn note_new_deadline(&mut self, now_ms: u64) {
         if let Some(loan) = &mut self.loan {
             let passed_ms = loan.lost_deadline_ms.take().filter(|&at_ms| at_ms <= now_ms);

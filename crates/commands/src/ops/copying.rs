@@ -104,9 +104,7 @@ fn replace(scope: &mut Scope, from: &[u8], to: &[u8]) -> Result<(), Reply> {
     let target = scope.slot(to)?;
     target.set_expiry(expire_at_ms, meter)?;
     target.header.span_ms = span_ms;
-    if expire_at_ms.is_some() {
-        target.header.note_new_deadline(now_ms);
-    }
+    target.header.note_new_deadline(now_ms);
     Ok(())
 }
 

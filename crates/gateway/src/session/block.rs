@@ -121,6 +121,11 @@ pub fn as_late(mark: Reply) -> Reply {
 }
 
 impl Watches {
+    /// No block may run until the batch with that token is sent again, or its WATCH begins.
+    pub fn await_from(&mut self, token: &Bytes) {
+        self.broken |= self.awaited_from.replace(token.clone()).is_some_and(|it| it != token);
+    }
+
     pub fn held_bytes(&self) -> usize {
         let kept_bytes = self.last_exec.as_ref().map_or(0, |exec| exec.held_bytes);
         self.key_bytes + self.keys.len() * WATCH_OVERHEAD_BYTES + kept_bytes

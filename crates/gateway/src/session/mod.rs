@@ -101,7 +101,14 @@ impl Session {
         let handled = match request {
             Parsed::Nothing => return,
             Parsed::SkippedWatch => return self.watches.broken = true,
-            _ if self.batch.as_ref().is_some_and(|batch| batch.is_void) => Err(not_begun()),
+            _ if let Some(batch) = self.batch.as_ref().filter(|batch| batch.is_void) => {
+                if let Parsed::Command(words) = &request
+                    && matches!(Verb::named(&words[0]), Some(Verb::Watch))
+                {
+                    self.watches.await_from(&batch.token);
+                }
+                Err(not_begun())
+            }
             Parsed::Command(words) => {
                 let block_bytes = self.block.as_ref().map_or(0, Block::held_bytes);
                 self.command_bytes = words_memory_bytes(&words);

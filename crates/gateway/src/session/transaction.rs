@@ -149,8 +149,7 @@ impl Session {
         if let Some(batch) = &self.batch
             && (batch.has_failed || keys.iter().any(|key| batch.groups.is_key_under_way(key)))
         {
-            let earlier = self.watches.awaited_from.replace(batch.token.clone());
-            self.watches.broken |= earlier.is_some_and(|it| it != batch.token);
+            self.watches.await_from(&batch.token);
             return self.after_earlier(async {}, |session, ()| {
                 session.watches.awaited_from = None;
                 session.watch(keys)

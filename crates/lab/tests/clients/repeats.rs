@@ -419,6 +419,18 @@ fn all_of_a_batch_is_refused_with_the_message_that_begins_it() {
 }
 
 #[test]
+fn a_watch_that_is_refused_with_its_batchs_message_lets_no_block_run() {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 3000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    wire.insist(&["SET", "gold", "5"]);
+    let replies =
+        wire.pipeline(&["BLPOP jobs 3.2", "BATCH t 2", "PUBLISH news late", "WATCH gold"]);
+    assert!(replies[3].text.starts_with("-TRYAGAIN"), "{replies:?}");
+    let replies = wire.pipeline(&["MULTI", "INCR gold", "EXEC"]);
+    assert!(replies[2].text.starts_with("-TRYAGAIN a WATCH failed"), "{replies:?}");
+}
+
+#[test]
 fn a_batch_of_calls_to_a_large_library_gets_through() {
     let (_cluster, mut wire) = single_node();
     load(&mut wire, "", 250_000);

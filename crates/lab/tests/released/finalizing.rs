@@ -1,6 +1,7 @@
 //! A cluster that a release created keeps its version until the operator raises it.
 
-use std::fs;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use serde_json::json;
 
@@ -226,4 +227,27 @@ fn a_new_cluster_doubts_the_token_of_a_call_that_a_backup_has_brought() {
     let reply = session.0.call(&call).unwrap();
     assert!(reply.is_error("UNKNOWN this ONCE token"), "{reply}");
     assert_eq!(session.call(&["GET", "n"]), "1");
+}
+
+/// Redis keeps such a waiter blocked until its time is over.
+#[test]
+fn a_paused_nodes_waiter_gets_no_final_error_for_a_key_that_has_become_a_string() {
+    let (dir, expected) = unpack("0.4.0/stopped");
+    let mut nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let (mut waiter, mut neighbour) = (nodes.session(2), nodes.session(2));
+    waiter.0.send(&["BLPOP", "jobs", "4"]);
+    waiter.0.flush().unwrap();
+    let time_is_over = Instant::now() + Duration::from_millis(4300);
+    // Some round trips pass, so that its first try is over.
+    for _ in 0..10 {
+        assert_eq!(neighbour.call(&["EXISTS", "jobs"]), 0);
+        thread::sleep(Duration::from_millis(100));
+    }
+    nodes.signal(2, libc::SIGSTOP);
+    assert_eq!(nodes.session(0).call(&["SET", "jobs", "none"]), "OK");
+    thread::sleep(time_is_over.saturating_duration_since(Instant::now()));
+    nodes.signal(2, libc::SIGCONT);
+    let reply = waiter.0.receive().unwrap();
+    assert!(!reply.is_error("WRONGTYPE"), "{reply:?}");
 }

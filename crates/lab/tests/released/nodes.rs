@@ -91,6 +91,10 @@ impl Nodes {
         self.kill_from(self.servers.len() - 1);
     }
 
+    pub fn signal(&mut self, node: usize, signal: libc::c_int) {
+        onetrip_lab::process::signal(&mut self.servers[node], signal);
+    }
+
     fn kill_from(&mut self, first: usize) {
         for mut server in self.servers.drain(first..) {
             _ = server.kill();
