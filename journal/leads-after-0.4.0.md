@@ -23,6 +23,14 @@ suspected, and where the checks of the fixes fall short.
   operator can leave that folder out.
 - Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
+- An earlier repeat of `ONCE FCALL` that lies in a paused node may run after a later one was told that the
+  function is missing ([D3591](bugs/D3591-late-first-send-runs-after-noscript.md)).
+- Commands across shards share one mark of a timeout, so a pipeline's held commands may be refused although
+  their own shards are healthy.
+- A read across shards that is being decided as its time ends gets `UNKNOWN`, where `TRYAGAIN` would do.
+- Lowering `request_timeout_ms` may answer `UNKNOWN` before a pending write's deadline.
+- A failed `BITFIELD OVERFLOW FAIL` on a missing key aborts a watch, which it does not in Redis.
+- The tool shows an active version of 0.3 as 0.4, and one that runs for long may keep an old authority.
 - Not tried: `--lost` beside 0.4.0.
 
 ## What 0.4.0 did, and this release does not

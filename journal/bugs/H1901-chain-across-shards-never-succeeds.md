@@ -34,6 +34,9 @@ long links, which are not guessed.
 ## The cost
 
 A request that has lacked fields nine times makes two more reads of each such hash, for up to 16 hashes.
+A test of this fix found that a guess which misses makes a chain up to 40% slower. With 16 hashes of
+16,000 short fields and four clients, requests timed out in two runs of six on a crowded machine, and in
+none without the fix. We kept it, since a chain of 400 links always timed out before.
 
 ## What remains
 
