@@ -433,3 +433,17 @@ One line each: what went wrong, what found it, and its regression test.
   [O3583](bugs/O3583-advice-on-caches-was-untrue.md)
 - A call that got `NOSCRIPT` in its repeat ran later from the first send. Found by an outside test of the core.
   [D3591](bugs/D3591-late-first-send-runs-after-noscript.md), `crates/lab/tests/clients/repeats.rs`
+- A plain Redis library repeats a write without a token. Found by trying such libraries.
+  [D3900](bugs/D3900-library-repeats-a-write.md), which is open.
+- A pop's element is lost with a reply that nobody reads. Listed by a review of the documents.
+  [D3901](bugs/D3901-pops-reply-is-lost.md), which is open.
+- A package's pipeline of blocks takes a round trip for each. Listed by a review of the documents.
+  [H3905](bugs/H3905-batch-of-blocks-takes-a-round-trip-for-each.md), which is open.
+- A node can exceed its budget of memory. Listed by a review of the documents.
+  [O3907](bugs/O3907-node-exceeds-its-budget-of-memory.md), which is open.
+- A node with no room to catch up stalls its shards. Left by the fixes for full disks.
+  [H3903](bugs/H3903-node-has-no-room-to-catch-up.md), which is open.
+- One client can slow others down. Found by reviews of isolation between users.
+  [H3904](bugs/H3904-one-client-slows-others-down.md), which is open.
+- Several smaller faults are left. Listed by a review of the documents.
+  [O3906](bugs/O3906-smaller-faults.md), which is open.

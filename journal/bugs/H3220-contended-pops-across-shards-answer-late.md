@@ -21,4 +21,4 @@ more pops take an element out of turn, so we dropped it.
 
 ## The test
 
-There is none, since tests assert no speed.
+`known-issues/slow/H3220-contended-pops-across-shards-answer-late.py` is expected to fail.

@@ -44,3 +44,5 @@ The Rust client does not notice an `EVAL` that puts the word together, or reads 
 A leading message still answers 0 at the repeat if an earlier one of its batch went out, if it became
 overdue while it waited behind other replies, or if a node of 0.4.0 refused it ahead of a block. Any
 message may be lost in a fault.
+
+`known-issues/slow/W3424-leading-message-is-dropped.py` shows the first of these three cases.

@@ -37,3 +37,8 @@ is `a_paused_nodes_waiter_gets_no_final_error_for_a_key_that_has_become_a_string
 Such a pop is answered two round trips late, and may take an element out of turn. If its node stays
 out of touch, it gets `TRYAGAIN` up to `request_timeout_ms` late, even if its keys are empty. The last
 try of a pop on a busy key takes one more round trip.
+
+## What remains
+
+A pop still answers nil beside an element that came in the second before its node noticed a fault.
+`known-issues/slow/W3427-pop-times-out-beside-a-late-element.py` shows that.

@@ -17,5 +17,10 @@ ever moved that, the answer is `UNKNOWN` until the gateway has seen the same sta
 **Cost.** The error takes one more read. In a cluster that has ever been restored, each gateway answers
 its first such misuse with `UNKNOWN`, and others for a token's life after it.
 
-**Not covered.** The other doubts about a batch that 0.4.0 may have handled still go by the finalizing
+## What remains
+
+The other doubts about a batch that 0.4.0 may have handled still go by the finalizing
 alone. They matter only if a client repeats one batch from before the backup until after the restore.
+
+`known-issues/slow/W3621-batch-of-0-4-0-is-repeated-after-a-restore.py` shows a `FLUSHDB` that
+runs again. The other commands are affected by our reading only.

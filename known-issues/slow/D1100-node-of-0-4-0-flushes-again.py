@@ -1,12 +1,7 @@
-"""A node of 0.4.0 runs the repeat of a batch's FLUSHDB again. ONETRIP_RELEASES must have its programs in 0.4.0/."""
-
-import os
+"""A node of 0.4.0 runs the repeat of a batch's FLUSHDB again."""
 
 import lab
-
-OLD = os.path.join(os.environ.get("ONETRIP_RELEASES", ""), "0.4.0")
-if not os.path.isdir(OLD):
-    lab.not_set_up("ONETRIP_RELEASES does not have the programs of 0.4.0")
+from _releases import OLD
 
 with lab.Lab("old-flush", "single-node", programs=lab.BIN if lab.CONTROL else OLD) as cluster:
     cluster.ask(0, "SET", "earlier", 1)

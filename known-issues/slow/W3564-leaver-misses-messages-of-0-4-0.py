@@ -1,15 +1,10 @@
-"""A subscriber that leaves misses messages for which a node of 0.4.0 has counted it. ONETRIP_RELEASES must have that
-release's programs in 0.4.0/."""
+"""A subscriber that leaves misses messages for which a node of 0.4.0 has counted it."""
 
-import os
 import threading
 import time
 
 import lab
-
-OLD = os.path.join(os.environ.get("ONETRIP_RELEASES", ""), "0.4.0", "onetrip")
-if not os.path.isfile(OLD):
-    lab.not_set_up("ONETRIP_RELEASES does not have the programs of 0.4.0")
+from _releases import BEGIN_ON_OLD, upgrade
 
 
 def count_until_confirmed(conn, got):
@@ -36,12 +31,8 @@ def missed_in_a_round(cluster, channel):
     return counted - len(got), counted
 
 
-with lab.Lab("old-leaver", per_region=2, flags=["--server", OLD]) as cluster:
-    for node in [name for name in cluster.names if lab.CONTROL or name != "us-east-1"]:
-        cluster.fault("term", node)
-        cluster.fault("install", "--server", f"{lab.BIN}/onetrip", node)
-        cluster.fault("start", node)
-        cluster.ask(node, "SET", "gold", 1)
+with lab.Lab("old-leaver", per_region=2, flags=BEGIN_ON_OLD) as cluster:
+    upgrade(cluster, *(name for name in cluster.names if lab.CONTROL or name != "us-east-1"))
     time.sleep(3)
     rounds = [missed_in_a_round(cluster, f"news{number}") for number in range(5)]
 

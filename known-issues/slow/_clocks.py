@@ -46,6 +46,10 @@ class Clocks:
     def step(self, name, seconds):
         self._change(name, [WALL], by=seconds)
 
+    def skip(self, name: str, seconds: float) -> None:
+        """Moves all of its clocks on, as if that much time had passed."""
+        self._change(name, [MONOTONIC, WALL, BOOT, RAW], by=seconds)
+
     def slew(self, name, rate):
         """From now on its clocks gain `rate` seconds a second, as under a time daemon."""
         self._change(name, [MONOTONIC, WALL, BOOT], rate=rate)

@@ -22,6 +22,11 @@ class Cluster(lab.Lab):
         reply = self.ask(which, *words)
         return lab.not_set_up(f"{words} got {reply!r}") if isinstance(reply, lab.Err) else reply
 
+    def operate(self, *words: object, **options: object) -> None:
+        """Runs `onetrip WORDS`, which must succeed."""
+        if (run := self.tool(*words, **options)).returncode:
+            lab.not_set_up(f"onetrip {words} failed: {run.stdout}{run.stderr}")
+
     def first_write(self, names, seconds, key="probe"):
         """After how many seconds one of these nodes acknowledged a write, or None."""
         began = time.time()
