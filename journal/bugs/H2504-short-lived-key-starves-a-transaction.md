@@ -21,3 +21,8 @@ travel. That does not help a command with such keys in two shards, or with a hot
 ## The cost
 
 Such a command still takes some seconds.
+
+## What remains
+
+We tried five loads on real processes, with 4 to 16 keys in eight shards and lives of 40 to 100 ms. In
+each, all three scripts across those keys succeeded. None of the loads had a hot key with no time to live.

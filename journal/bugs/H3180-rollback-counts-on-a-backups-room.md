@@ -27,6 +27,8 @@ finalized, only the node at `--at` is asked.
 
 `a_rollback_does_not_count_on_the_room_that_an_unfinished_backup_keeps`.
 
+`known-issues/slow/H3180-backup-begins-just-as-a-rollback-does.py` shows what remains.
+
 ## The cost
 
 On disks that are over half full, the operator must first finish the other backup, or wait up to 15

@@ -37,4 +37,4 @@ with Cluster("unfinalized", flags=BEGIN_ON_OLD, shards=8) as cluster:
         cluster.operate("upgrade", "--finalize")
         time.sleep(6)
     halves = next(filter(None, (halves_after_a_flush(cluster, flush) for flush in range(FLUSHES))), 0)
-lab.verdict(halves, f"a flush left just one key of {halves} acknowledged MSETs")
+lab.verdict(halves, f"acknowledged MSETs of which a flush left just one key: {halves}")
