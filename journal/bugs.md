@@ -447,3 +447,7 @@ One line each: what went wrong, what found it, and its regression test.
   [H3904](bugs/H3904-one-client-slows-others-down.md), which is open.
 - Several smaller faults are left. Listed by a review of the documents.
   [O3906](bugs/O3906-smaller-faults.md), which is open.
+- The tool's repeat of `trust-disks` vouched for a later start. Found by a test of a fix.
+  [D3641](bugs/D3641-repeat-of-trust-disks-vouches-for-a-later-start.md), `the_word_on_disks_is_not_repeated`
+- A restore passes over a silent node that has the only note of a revocation. Found by a test of a fix.
+  [S3642](bugs/S3642-restore-passes-over-a-silent-nodes-note.md), which is open.

@@ -200,8 +200,14 @@ class Redis extends PlainRedis {
     this.#lastReply = Math.max(this.#lastReply, batch.lastReply);
     this.#release(batch.takeAnswered());
     // This only ends the writing, so the other batches under way still get their replies.
-    const mayLeave = stream === this.stream && this.#isWritable() && this.options.retryStrategy;
-    if (mayLeave && outcomes.some(isOutOfTouch)) this.disconnect(true);
+    const mayLeave = stream === this.stream && this.#isWritable();
+    if (mayLeave && outcomes.some(isOutOfTouch) && this.#wouldReconnect()) this.disconnect(true);
+  }
+
+  /** A strategy that gives no number ends the client for good. */
+  #wouldReconnect() {
+    const { retryStrategy } = this.options;
+    return typeof retryStrategy === "function" && typeof retryStrategy(1) === "number";
   }
 
   /** Not behind the QUIT of a pop, since a load balancer may drop what it has not passed on. */

@@ -48,6 +48,14 @@ const own = {
   several_subscriptions(key) {
     return Promise.all([store.subscribe(key), store.subscribe(`${key}other`), store.unsubscribe(key)]);
   },
+  async call_without_reconnecting(key) {
+    const client = new Redis({ ...options, retryStrategy: () => null });
+    try {
+      return await client.incr(key);
+    } finally {
+      client.disconnect();
+    }
+  },
   subscriber_from_options(key) {
     return new Redis(store.options).on("message", (_, message) => heard.emit("message", message)).subscribe(key);
   },

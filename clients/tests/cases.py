@@ -271,6 +271,13 @@ def node_that_is_out_of_touch_is_left(do, stage):
         assert (do("call", "PUBLISH @ hello"), heard()) == ("1", "hello")
 
 
+@case("node")
+def client_that_would_not_reconnect_stays_with_its_node(do, stage):
+    do("call", "PING")
+    stage.relay.at("INCR", answer(b"+OK\r\n-TRYAGAIN this node has not heard from a majority\r\n"))
+    assert do("own", "call_without_reconnecting @") == "1"
+
+
 @case()
 def write_is_repeated_after_unknown_and_tryagain(do, stage):
     for refusal in [b"UNKNOWN no quorum", b"TRYAGAIN busy"]:

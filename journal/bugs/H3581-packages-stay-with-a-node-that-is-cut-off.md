@@ -15,3 +15,12 @@ way get their replies. It stays if it has no `retryStrategy`, since it would the
 
 **Cost.** A client that has no other node to go to reconnects every few seconds while the cut lasts. The
 packages now depend on the beginning of that error's text, which 0.4.0 has too.
+
+## Two more cases
+
+A test of this fix found that ioredis ended for good if its `retryStrategy` was a function that gives no
+number. Such a client now stays with its node, and the test is
+`client_that_would_not_reconnect_stays_with_its_node`.
+
+It also found that Jedis under TLS left a silent node after 30 s, and not 15 s, since closing waited for
+input. That wait is now 1 ms. The table of cases has no TLS, so only that test's own program has shown it.

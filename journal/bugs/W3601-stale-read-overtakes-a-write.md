@@ -24,3 +24,9 @@ found by reading, and has no test of its own.
 
 Reads that are pipelined behind the first `READONLY ms` go to the leaders, if commands on data are
 unanswered ahead of it.
+
+## In a batch
+
+A test of this fix found that a batch's read could still be stale, if it had waited behind another
+command until the write on its tag was answered. No read is stale now once its batch has waited. The same
+test has that case.

@@ -26,4 +26,5 @@ another.
 ## The cost
 
 Those two errors take as long as a change, which is 2 s, or 9 s beside a node that has just restarted.
-The commands behind them wait for 2 s.
+The commands behind them wait for 2 s, or for 9 s before finalizing. A test of this fix found that a
+pipeline with three such errors between writes then times out.

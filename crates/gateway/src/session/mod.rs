@@ -80,6 +80,7 @@ impl Session {
                 suspended.behind_earlier = false;
                 if let Some(batch) = &mut self.batch {
                     batch.groups.note_all_answered();
+                    batch.has_waited = true;
                     if batch.has_failed {
                         self.suspended = None;
                         return self.finish(Err(not_begun()));

@@ -100,6 +100,8 @@ impl Session {
         let is_free = |tag| mode.tags.get(tag).is_none_or(|it| it.stream_end <= first_unanswered);
         let may_be_stale = !mode.max_age.is_zero()
             && mode.first_known <= first_unanswered
+            // It may have been pipelined with a write on its tag, which has been answered since.
+            && !self.batch.as_ref().is_some_and(|batch| batch.has_waited)
             // An EXEC would not notice that what was read after its WATCH was older than that.
             && self.watches.keys.is_empty()
             && !command.has_watches()

@@ -232,4 +232,6 @@ fn a_read_does_not_overtake_a_write_from_before_reads_could_be_stale() {
         (replies[0].text == "+OK" && replies[2].text == ":0").then_some(switch)
     });
     assert_eq!(Vec::from_iter(overtaken), [""; 0]);
+    let replies = probe.pipeline(&["BATCH t 3", "SET batched 1", "PING", "EXISTS batched"]);
+    assert!(replies[1].text != "+OK" || replies[3].text != ":0");
 }

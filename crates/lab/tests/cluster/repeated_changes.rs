@@ -1,8 +1,8 @@
 //! The operator's tool repeats a change at the next node if its reply is lost.
 
 use std::process::{Command, Output};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use onetrip_lab::UpOptions;
 use onetrip_lab::process::binary;
@@ -60,4 +60,19 @@ fn the_repeat_of_a_change_undoes_no_later_one() {
         fails(run(first, &format!("{lossy},{lossy}")), "may have been made");
         assert_eq!(version(), before + 2, "{first}");
     }
+}
+
+/// A repeat would also vouch for the starts that came after the operator's word.
+#[test]
+fn the_word_on_disks_is_not_repeated() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        password: Some("sesame".into()),
+        ..options
+    });
+    let has_been_sent = AtomicBool::new(false);
+    let lossy = relay(cluster.node("local-1").resp, move |request| {
+        request.contains("TRUST-DISKS") && !has_been_sent.swap(true, SeqCst)
+    });
+    fails(run("trust-disks", &format!("{lossy},{lossy}")), "run this again");
 }

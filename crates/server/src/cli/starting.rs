@@ -125,12 +125,18 @@ pub fn trust_disks(args: TrustArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Gives the names of the nodes that were waiting.
+/// Gives the names of the nodes that were waiting. It is sent only once, since a repeat would also
+/// vouch for the starts that came after the operator's word.
 fn send_trust(args: &TrustArgs) -> anyhow::Result<Vec<String>> {
     args.target.ask(|node| {
         let date_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().to_string();
         let lost = args.lost.iter().flat_map(|name| ["LOST", name]);
         let names = lost.chain(args.names.iter().map(String::as_str));
-        node.poll(&Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names)))
+        let request = Vec::from_iter(["TRUST-DISKS", "DATE", &date_ms].into_iter().chain(names));
+        node.poll(&request).map_err(|error| match error.is::<Rejection>() {
+            true => error,
+            false => Rejection(format!("{error:#}; if no disk is a copy even now, run this again"))
+                .into(),
+        })
     })
 }

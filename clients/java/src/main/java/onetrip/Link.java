@@ -120,6 +120,12 @@ final class Link {
 
     /** Jedis makes this a reset. After a plain close, a write that was given up could land minutes later. */
     void close() {
+        try {
+            // Under TLS 1.3, closing waits for input for as long as a read would.
+            if (socket != null) socket.setSoTimeout(1);
+        } catch (IOException closed) {
+            // Then nothing waits.
+        }
         IOUtils.closeQuietly(socket);
     }
 }
