@@ -31,6 +31,9 @@ suspected, and where the checks of the fixes fall short.
 - Lowering `request_timeout_ms` may answer `UNKNOWN` before a pending write's deadline.
 - A failed `BITFIELD OVERFLOW FAIL` on a missing key aborts a watch, which it does not in Redis.
 - The tool shows an active version of 0.3 as 0.4, and one that runs for long may keep an old authority.
+- A package's repeated flush or change of functions gets `UNKNOWN` for about 30 s after finalizing too.
+- One run of pipelines with missing scripts beside nodes of 0.4.0 had 53 wrong replies. They went away with
+  the scripts loaded, which fits that release's D2604, but nobody traced them.
 - Not tried: `--lost` beside 0.4.0.
 
 ## What 0.4.0 did, and this release does not

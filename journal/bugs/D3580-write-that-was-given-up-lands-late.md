@@ -19,3 +19,7 @@ in `clients/tests/cases.py`. TLS was tried by hand, with each client.
 **Cost.** Load balancers see resets from Python and Go, as they did from Jedis. A reset cannot call back
 what a proxy has taken already. It is not sent by a Node program that ends with a write under way, nor
 on a connection from a Go `Dialer` that has neither `SetLinger` nor `NetConn`.
+
+A test of this fix found that a cancelled `BLMOVE` can still arrive 25 s late under packet loss, if its
+program ends, since no `GIVEUP` follows then. That is a case of
+[D8](D8-late-first-send-outlives-its-token.md). The element moves once, and is not lost.

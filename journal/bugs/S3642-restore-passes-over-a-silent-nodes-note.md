@@ -14,3 +14,5 @@ answer.
 **Why it is not fixed.** Waiting for every node would bar a restore beside a dead one, and with `--replace`
 the old data is gone by then. The notes would have to be gathered before anything is deleted, with a way
 for the operator to go on without a node. We did not build that.
+
+**Test.** `known-issues/slow/S3642-restore-passes-over-a-silent-node.py`, which is expected to fail.

@@ -16,3 +16,12 @@ subscription. Peers of 0.4.0 do not tell it, so at least one peer must have been
 ## The test
 
 `a_node_that_is_removed_hangs_up_on_its_subscribers`. The fix costs nothing.
+
+## Its publishers
+
+A test of this fix found that the node also accepted `PUBLISH` for the 5 s of its lease, and sent those
+messages to nobody. It now refuses them once it knows that it is removed, so that the packages turn to
+another node. The test is `a_node_that_is_removed_refuses_messages_while_its_lease_lasts`. A node
+without subscribers of its own never learnt of its removal, so it now dials a peer whose subscribers'
+line has closed. Only the finder's program checks that part. Messages can still be lost in the moment
+before it is told, and so can those of scripts and blocks.

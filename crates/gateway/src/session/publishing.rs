@@ -10,9 +10,10 @@ use std::ops::Range;
 
 use onetrip_commands::Reply;
 use onetrip_commands::published::Publication;
-use onetrip_driver::Sent;
+use onetrip_driver::{Error, Sent};
 use tokio::sync::oneshot;
 
+use super::admission::OUT_OF_TOUCH;
 use super::batch::{SKIPPED, not_begun};
 use super::state::{Handled, Session};
 use crate::replies::{Purpose, invites_repeat};
@@ -129,6 +130,9 @@ impl Session {
         let sent = self.arrival_of_write()?;
         // A batch must know of the refusal before it goes on.
         self.shared.client.check_deadline(sent)?;
+        if self.shared.services.pubsub.is_cut_off() {
+            return Err(Error::TryAgain(OUT_OF_TOUCH).into());
+        }
         self.queue_message(Purpose::Publish(publication, sent))
     }
 

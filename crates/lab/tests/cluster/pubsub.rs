@@ -167,6 +167,23 @@ fn a_node_that_is_removed_hangs_up_on_its_subscribers() {
 }
 
 #[test]
+fn a_node_that_is_removed_refuses_messages_while_its_lease_lasts() {
+    let topology = Some("three-regions".into());
+    let cluster =
+        TestCluster::with(|options| UpOptions { topology, nodes_per_region: Some(2), ..options });
+    let mut listener = subscriber(&cluster, "eu-2", "SUBSCRIBE news");
+    let mut sender = cluster.client("eu-2");
+    let mut removal = cluster.tool(&["eu-1"], &["node", "remove", "eu-2"]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| outcome(&mut removal).unwrap());
+        // It hangs up as soon as it knows.
+        listener.receive().unwrap_err();
+        let reply = sender.call(&["PUBLISH", "news", "late"]).unwrap();
+        assert!(reply.is_error("TRYAGAIN"), "{reply:?}");
+    });
+}
+
+#[test]
 fn a_subscriber_needs_no_other_node_of_its_region() {
     let topology = Some("three-regions".into());
     let cluster =

@@ -191,6 +191,11 @@ impl PubSub {
             || state.informed.values().any(|it| it.synced > 0 && it.line.is_congested())
     }
 
+    /// Whether this node has been removed, so that no message passes between it and the others.
+    pub fn is_cut_off(&self) -> bool {
+        self.node.is_removed.load(Relaxed)
+    }
+
     /// A line that makes no progress closes, so this ends.
     pub async fn wait_for_room(&self) {
         while self.is_congested() {
@@ -230,7 +235,7 @@ impl PubSub {
                 self.inform_peers(state);
                 self.confirm(state);
             }
-            if self.node.is_removed.load(Relaxed) {
+            if self.is_cut_off() {
                 state.audiences.mailboxes().for_each(Mailbox::cut_off);
             }
         }
@@ -315,6 +320,8 @@ impl PubSub {
         let mut state = self.state.lock();
         if state.listeners.get(&line.peer).is_some_and(|current| current.id == line.id) {
             state.forget(line.peer);
+            // If that is because this node has been removed, it learns so only by dialing.
+            self.node.line_to(line.peer);
         }
     }
 
