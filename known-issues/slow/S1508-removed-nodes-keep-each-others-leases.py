@@ -30,6 +30,8 @@ with Cluster("leases", per_region=2, password="the-admins-password", shards=2, l
     cluster.operate("user", "remove", "former")
     cluster.fault("kill", *(name for name in cluster.alive() if name not in REMOVED[lab.CONTROL :]))
     cluster.fault("resume", *REMOVED[lab.CONTROL :])
-    time.sleep(10)
-    replies = [reply for reader in readers for reply in reader.pipeline([("GET", key) for key in keys])]
-lab.verdict(b"private" in replies, f"the removed user's reads got {set(replies)}")
+    replies, give_up_at = set(), time.monotonic() + 40
+    while b"private" not in replies and time.monotonic() < give_up_at:
+        time.sleep(1)
+        replies.update(reply for reader in readers for reply in reader.pipeline([("GET", key) for key in keys]))
+lab.verdict(b"private" in replies, f"the removed user's reads got {replies}")
