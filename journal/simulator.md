@@ -294,3 +294,12 @@ At 6d1631d we ran 200,000 schedules with `--forgetful` and as many with `--local
 | 41108687 | A write was replayed behind a lock, after its deadline. | [W3640](bugs/W3640-replay-behind-a-lock-is-late-for-its-holder.md), which is open. |
 | 41135548 | After a cut of 5 s, with monotonic clocks up to a fifth out, a leader's date was 0.4 s ahead. A key expired 0.2 s early. | This is outside the assumption that those clocks run at the right speed, [as above](#monotonic-clocks-that-are-a-fifth-slow). We left the oracle as strict as it is. |
 | 41153993 | A node gave up an old disk, and a copy of the same disk was put back again. The node rightly gave that up too, but the simulator had forgotten how far the disk had got, and called it sound. | The simulator now takes that from the peers. |
+
+At 65479cc, we ran 20,000 more with each option, from seed 42000000, and three failed.
+All three fail at 6d1631d too, and none lost a write.
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 42003117 | After a cut of 8 s, with monotonic clocks up to a fifth out, a key expired under 0.2 s early. | We take it for the same case as 41135548, and did not look at the leader's date. |
+| 42008261 | A disk had gone back to before its first write. The simulator then gave it a later copy, with replicas and yet an LSN of 0, and the node created them again. | No real disk is like that. The simulator no longer makes one. |
+| 42010763 | With `--local-reads`, a log's tail of 1,500 bytes and one entry in flight, a client still had 138 requests under way a minute after the faults. | The shard was working them off at about ten a second. It is slow and not stuck, and we changed nothing. |

@@ -30,3 +30,7 @@ unanswered ahead of it.
 A test of this fix found that a batch's read could still be stale, if it had waited behind another
 command until the write on its tag was answered. No read is stale now once its batch has waited. The same
 test has that case.
+
+That costs even a read-only user: `GET a`, `GET b` and `MGET a b c` in one batch took 165 ms, where they had
+taken 1 ms. Behind a blocking pop, 5 of 1,696 random pipelines of redis-py still missed their own write.
+We infer that the package begins a new batch there. That case is open.

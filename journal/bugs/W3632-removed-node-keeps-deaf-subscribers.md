@@ -25,3 +25,6 @@ another node. The test is `a_node_that_is_removed_refuses_messages_while_its_lea
 without subscribers of its own never learnt of its removal, so it now dials a peer whose subscribers'
 line has closed. Only the finder's program checks that part. Messages can still be lost in the moment
 before it is told, and so can those of scripts and blocks.
+
+A later test lost 2 messages where 47 had been lost. But a node that knew of no subscriber dials nobody, and
+still dropped 37 for one that came a second after the removal. These cases are open.

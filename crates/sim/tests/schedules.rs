@@ -115,6 +115,11 @@ fn a_copy_of_a_disk_that_was_given_up_is_not_taken_for_sound() {
     assert!(coverage.total(Stat::OldDisksFoundOut) >= 2);
 }
 
+#[test]
+fn a_disk_that_has_gone_back_to_its_start_gets_no_copy_from_its_future() {
+    assert!(run_forgetful(42_008_261).total(Stat::DisksRolledBack) > 0);
+}
+
 /// Known issue W3640.
 #[test]
 #[should_panic(expected = "was overdue before")]

@@ -7,7 +7,7 @@
 use onetrip_protocol::ids::NodeId;
 
 use super::{Fault, Faults, Plan};
-use crate::world::{Cue, Kind, World};
+use crate::world::{Cue, Disk, Kind, World};
 
 const CUES: &[Cue] = &[
     Cue::FastWrite,
@@ -49,7 +49,11 @@ impl Faults {
         }
         let machine = &world.machines[usize::from(node)];
         let copies = machine.copies.iter().flatten();
-        let copies: Vec<_> = copies.filter(|copy| copy.is_copy_of(&machine.disk)).collect();
+        // A disk that has gone back to before its first write has copies from its future.
+        let is_usable = |copy: &&Disk| {
+            copy.is_copy_of(&machine.disk) && (machine.disk.lsn > 0 || copy.lsn == 0)
+        };
+        let copies: Vec<_> = copies.filter(is_usable).collect();
         if copies.is_empty() || !self.disks.claim(world, node) {
             return;
         }
