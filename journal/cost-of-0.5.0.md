@@ -5,8 +5,8 @@ and none was tuned afterwards.
 
 ## A player's write
 
-It still takes one round trip, and as many writes take the fast path as before. It costs about a
-quarter more processor time, and about a sixth more bytes between regions.
+It still takes one round trip, and as many writes take the fast path as before. It costs a
+third more processor time, and a sixth more bytes between regions.
 
     source scripts/install.sh && need_build_tools && cargo build --release --locked
     scripts/bench-in-ram 100000 24
@@ -14,6 +14,20 @@ quarter more processor time, and about a sixth more bytes between regions.
 All five regions, the delay proxies and the generator shared one virtual machine with 32 AMD EPYC
 cores. It ran nothing else, but its host had other tenants. Each commit ran three times, in turn, with
 0.4.0 first, and no run was left out. Latencies are those of the worst region, over the floor.
+
+| | 0.4.0 (ccb5c98) | 0.5.0 (65479cc) |
+|---|---|---|
+| Servers' processor time for a write, in µs | 113.0, 95.5, 93.8 | 126.8, 127.9, 127.0 |
+| p50, in ms | 6.9, 6.7, 6.8 | 7.4, 6.8, 6.8 |
+| p99, in ms | 24.4, 12.3, 13.0 | 19.1, 12.2, 11.8 |
+| Bytes between regions for a write | 2,529; 2,530; 2,532 | 2,934; 2,938; 2,949 |
+| Packets for a write | 3.01, 3.03, 3.03 | 3.40, 3.41, 3.39 |
+| Writes on the fast path, in % | 98.8, 98.9, 98.9 | 99.0, 99.0, 99.0 |
+| Requests refused, and wrong answers | none | none |
+| Seconds that the cores waited for their host | 29, 1, 0 | 2, 1, 2 |
+
+The medians of processor time are 33% apart, and those of bytes 16%. Later commits change only documents
+and the simulator. An earlier comparison, on another such machine, lacked the last few dozen fixes:
 
 | | 0.4.0 (ccb5c98) | 6d1631d |
 |---|---|---|
@@ -26,8 +40,8 @@ cores. It ran nothing else, but its host had other tenants. Each commit ran thre
 | Requests refused, and wrong answers | none | none |
 | Seconds that the cores waited for their host | 54, 19, 1 | 39, 1, 4 |
 
-The medians of processor time are 26% apart, and those of bytes 18%. In the first run of 0.4.0 the
-proxies were late, which explains its p99.
+There the medians are 26% and 18% apart. In both comparisons, the proxies were late in the first run of
+0.4.0.
 
 We did not measure the fixes one by one. These touch every write:
 
@@ -55,6 +69,9 @@ neither the peak rate nor many machines.
 | A contended read across shards | In one run the median rose from 1.8 to 4.8 s | H300 |
 | A bulk load | In one noisy run it took 9.7 s, where it had taken 2.6 s | H2607 |
 | A deep pipeline of reads | 40,000 `GET`s take 1.7 to 2.1 s, where they took 1.0 to 1.8 s | H3540 |
+| A package's `ONCE EVALSHA` | One more round trip just after its node has learnt the script. 300 calls behind a `NOSCRIPT` and an `EVAL` took 32 s, where they took 0.3 s | D3591 |
+| A refused change of functions | 2 s, and 9 s before finalizing | W3602 |
+| A package's stale read behind a command that waits | A round trip to the leader | W3601 |
 | `restore --match` | Two more round trips for each tag | D1408, W2862 |
 
 ## Operators

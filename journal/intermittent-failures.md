@@ -389,3 +389,19 @@ older checkout, whose path is compiled into `crates/pins`. Touch `crates/pins/sr
 
 `a_following_cursor_passes_a_batch_only_once_its_command_has_succeeded` once hung. By our reading it
 went on before the feed had its first write, so that both writes shared a batch. It now waits for that.
+
+## A soak beside a cold build
+
+Before 0.5.0 we soaked all tests in two copies at 8d8bdf9, beside a clean build, a simulator and two promise
+checks. The load average was 460 to 1,170 on 32 cores, and ten cluster tests failed, six of them in both
+copies.
+
+| Tests | How they failed |
+|---|---|
+| Four of `disks`, `a_backup_taken_while_leaders_hand_off_is_whole_or_leaves_no_file`, `a_large_union_outlives_its_leader_and_reaches_a_copy_that_the_feed_makes` | A wait ran out. In most, some shards were not serving. |
+| `a_backup_taken_during_trades_restores_with_gold_and_items_conserved` | The backup found a shard with no leader. |
+| `witnesses_remember_across_a_restart_of_every_node`, `a_backup_taken_during_transfers_across_shards_has_every_member_and_point` | A write got a reply that was no number. The tests do not print it, and we infer a timeout. |
+| `a_new_node_is_filled_by_its_neighbour` | About 7 MB came from other regions. We infer that the neighbour counted as silent. |
+
+We changed no test. The same programs then passed two copies of all 320 cluster tests, at a load average of
+up to 270. So we put the failures down to the load, but did not trace them one by one.
