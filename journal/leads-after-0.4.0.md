@@ -44,4 +44,4 @@ suspected, and where the checks of the fixes fall short.
 
 ## Tests that are missing
 
-- Most new tests with processes were repeated only some dozens of times.
+- Many of the earlier new tests with processes were repeated only some dozens of times.

@@ -558,3 +558,23 @@ We also tried to break d6431e9 by reasoning, and could not. A logged read that p
 follows the key's newest incomplete write. If a later write overtakes it at the leader, the read is
 in conflict and waits for that write's commit. Otherwise a replay runs the two in the order of their
 numbers. A logged read that has met a conflict hides it from nobody.
+
+## Before 0.5.0
+
+An outside test ran these on 65479cc. No wait was excused, and nothing was passed as known.
+
+| Check | Seed | Result |
+|---|---|---|
+| Five regions | 920175 | Passed, with 849,119 requests and 119 faults |
+| Three regions | 920173 | One finding among 903,413 requests, with 112 faults |
+| Seven regions | 920177 | Passed, with 864,390 requests and 119 faults |
+| Operations | 920181 | Passed |
+| The record's checker | 920182 | Passed |
+| The upgrade from 0.4.0, and back | | No wrong reply among 1,694,366 |
+
+The finding was an `EXECABORT` for a block with four values of 1 MiB, which is over the limit of 4 MiB. Both
+releases answer so. The checker means to allow that, but adds up the short names of its large values, and
+not their sizes.
+
+Of 173 reproducers, 161 passed, and four showed known issues: H2003, W2000, D9 and O280. Seven need 0.3.0,
+and pass when ported to 0.4.0. One could not make its flush slow enough.
