@@ -177,7 +177,7 @@ pub fn releases() -> Vec<(String, PathBuf)> {
 
 /// The folder of the release that this one can run beside.
 pub fn previous_release() -> PathBuf {
-    current().with_file_name("released").join("0.4.0")
+    current().with_file_name("released").join("0.5.0")
 }
 
 /// The names and paths in a folder, sorted.

@@ -17,23 +17,23 @@ use serde::{Deserialize, Serialize};
 /// The releases that share their forms and their commands' results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Version {
-    /// That of release 0.4.0. A cluster of an earlier release has it too once this program runs,
+    /// That of release 0.5.0. A cluster of an earlier release has it too once this program runs,
     /// since those releases can neither run beside this one nor take a folder back from it.
     #[default]
-    #[serde(rename = "0.4", alias = "0.3")]
-    V0_4,
-    /// That of release 0.5.0.
-    #[serde(rename = "0.5")]
+    #[serde(rename = "0.5", alias = "0.4", alias = "0.3")]
     V0_5,
+    /// That of release 0.6.0.
+    #[serde(rename = "0.6")]
+    V0_6,
 }
 
 impl Version {
     /// The oldest that this program can write.
-    pub const OLDEST: Version = Version::V0_4;
+    pub const OLDEST: Version = Version::V0_5;
     /// This program's own, with which a new cluster begins.
-    pub const NEWEST: Version = Version::V0_5;
+    pub const NEWEST: Version = Version::V0_6;
 
-    /// Whether the program of a release, such as "0.4.1", is at least this new.
+    /// Whether the program of a release, such as "0.5.1", is at least this new.
     pub fn is_known_to(self, release: &str) -> bool {
         let numbers = |text: &str| Vec::from_iter(text.split('.').map_while(|it| it.parse().ok()));
         let (theirs, ours): (Vec<u32>, _) = (numbers(release), numbers(&self.to_string()));
@@ -82,9 +82,9 @@ mod tests {
 
     #[test]
     fn releases_are_compared_by_their_numbers() {
-        for release in [env!("CARGO_PKG_VERSION"), "0.4.0", "0.4.1-rc1", "0.10.0", "1.0.0"] {
-            assert!(Version::V0_4.is_known_to(release), "{release}");
+        for release in [env!("CARGO_PKG_VERSION"), "0.5.0", "0.5.1-rc1", "0.10.0", "1.0.0"] {
+            assert!(Version::V0_5.is_known_to(release), "{release}");
         }
-        assert!(!Version::V0_4.is_known_to("0.3.12") && !Version::V0_4.is_known_to(""));
+        assert!(!Version::V0_5.is_known_to("0.4.12") && !Version::V0_5.is_known_to(""));
     }
 }

@@ -47,7 +47,7 @@ fn pins_backup() {
     for (label, summary) in pins.samples() {
         let mut writer = file::Writer::new(Vec::new(), &summary).unwrap();
         writer.add(&chunk.bytes).unwrap();
-        pins.bytes("file", &label, writer.finish().unwrap());
+        pins.bytes("file", &format!("{label}-0.5"), writer.finish().unwrap());
     }
     pins.reads("file", |bytes| {
         let (mut reader, summary) = file::Reader::new(bytes).unwrap();
@@ -57,17 +57,19 @@ fn pins_backup() {
             && reader.next_record().unwrap().is_none()
     });
     for (label, manifest) in pins.samples::<folder::Manifest>() {
-        pins.bytes("manifest", &label, folder::encode(&manifest, manifest.summary.format()));
+        let bytes = folder::encode(&manifest, manifest.summary.format());
+        pins.bytes("manifest", &format!("{label}-0.5"), bytes);
     }
     pins.reads("manifest", |bytes| folder::decode::<folder::Manifest>(bytes).is_ok());
     for (label, unfinished) in pins.samples::<folder::Unfinished>() {
         pins.bytes(
             "unfinished",
-            &label,
+            &format!("{label}-0.5"),
             folder::encode(&unfinished, unfinished.manifest.summary.format()),
         );
     }
     pins.reads("unfinished", |bytes| folder::decode::<folder::Unfinished>(bytes).is_ok());
+    pins.keep_released("bytes ");
     pins.constant("part-name", folder::Part::of(b"frames", 1).name(2, 3));
     pins.check();
 }
@@ -82,9 +84,9 @@ fn pins_cluster_config() {
     );
     let mut config = Config::parse(&file).unwrap().seed();
     config.set(ClusterSettings { once_ttl_s: 1, ..config.settings.clone() }, 0);
-    pins.bytes("ClusterConfig", "of-0.4", config.encode().0);
+    pins.bytes("ClusterConfig", "of-0.5", config.encode().0);
     let finalized = ClusterConfig { versions: Versions::NEWEST, ..config.clone() };
-    pins.bytes("ClusterConfig", "of-0.5", finalized.encode().0);
+    pins.bytes("ClusterConfig", "of-0.6", finalized.encode().0);
     pins.keep_released("bytes ClusterConfig ");
     pins.reads("ClusterConfig", |text| {
         let read = serde_json::from_slice::<ClusterConfig>(text);
@@ -109,7 +111,8 @@ fn pins_restore_points() {
     pins.stored::<backup::changes::EntryChanges>("EntryChanges");
     pins.stored::<backup::points::Frames>("Frames");
     for (label, point) in pins.samples::<backup::points::Point>() {
-        pins.bytes("point", &label, folder::encode(&point, point.summary.format()));
+        // The number in its first line is the backup's format, which has pins of its own.
+        pins.bytes("point", &label, folder::encode(&point, 6));
     }
     pins.reads("point", |bytes| folder::decode::<backup::points::Point>(bytes).is_ok());
     pins.check();

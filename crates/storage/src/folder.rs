@@ -19,8 +19,8 @@ const DAMAGED_FILE: &str = "DAMAGED";
 
 const fn format_of(version: Version) -> u32 {
     match version {
-        Version::V0_4 => 13,
         Version::V0_5 => 14,
+        Version::V0_6 => 15,
     }
 }
 

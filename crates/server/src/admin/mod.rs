@@ -90,7 +90,7 @@ impl onetrip_gateway::Admin for AdminCommands {
 
     fn finalized_by_ms(&self) -> Option<u64> {
         let config = self.server.cluster_config();
-        (config.versions == Versions::NEWEST).then_some(config.finalized_by_ms.unwrap_or(0))
+        Some(config.finalized_by_ms.unwrap_or(0))
     }
 
     fn longest_request_timeout(&self) -> std::time::Duration {

@@ -30,12 +30,18 @@ use crate::feed::{Cursor, Place};
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
 /// read as it is. Format 2 had no place in the feed, format 3 no history ids, and format 4 no
-/// lists, users or settings. Format 6 added [folders](super::folder), and format 7 the cells of
-/// version 0.5.
-pub const VERSION: u32 = 7;
-const VERSION_OF_0_4: u32 = 6;
+/// lists, users or settings. Format 6 added [folders](super::folder), and formats 7 and 8 the
+/// cells of versions 0.5 and 0.6.
+pub const VERSION: u32 = format_of(Version::NEWEST);
 const AGAIN: u32 = u32::MAX;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
+
+const fn format_of(version: Version) -> u32 {
+    match version {
+        Version::V0_5 => 7,
+        Version::V0_6 => 8,
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -52,9 +58,9 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// The format to write. Until an upgrade is finalized, a backup is a way back to 0.4.0.
+    /// The format to write. Until an upgrade is finalized, a backup is a way back.
     pub fn format(&self) -> u32 {
-        if self.version() >= Version::V0_5 { VERSION } else { VERSION_OF_0_4 }
+        format_of(self.version())
     }
 
     /// The cluster's active version.

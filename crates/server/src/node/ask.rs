@@ -144,13 +144,8 @@ pub async fn find_cursor(server: &Server, cursor: u64) -> Option<Bytes> {
 /// a node cannot have read the libraries lately.
 pub async fn may_use_libraries_older_than(server: &Server, age: Duration) -> bool {
     let map = server.node_state().map.clone();
-    let question = Question::UsesLibrariesOlderThan(age);
-    let Some(map) =
-        map.filter(|it| server.version.has(question.since()) || it.present().count() == 1)
-    else {
-        return true;
-    };
-    let answers = ask_all(server, question).await;
+    let Some(map) = map else { return true };
+    let answers = ask_all(server, Question::UsesLibrariesOlderThan(age)).await;
     let is_cleared = |node| {
         match answers.get(&node) {
         Some(answer) => matches!(answer, Answer::OlderLibraries { are_in_use: false, .. }),
@@ -165,9 +160,8 @@ pub async fn may_use_libraries_older_than(server: &Server, age: Duration) -> boo
 /// The answers that came in time.
 pub async fn ask_each(
     server: &Server,
-    mut questions: Vec<(NodeId, Question)>,
+    questions: Vec<(NodeId, Question)>,
 ) -> BTreeMap<NodeId, Answer> {
-    questions.retain(|(node, question)| *node == server.id || server.version.has(question.since()));
     let asked = questions.len();
     let (id, (sender, mut receiver)) = (rand::random(), mpsc::channel(asked + 1));
     let _registration = server.polls.register(id, sender);

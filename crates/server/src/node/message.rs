@@ -8,7 +8,6 @@ use onetrip_gateway::{RedisAddress, WatchClaim};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use onetrip_protocol::node::{BootId, ConfigText, Heartbeat, LostData};
 use onetrip_protocol::spare::Spare;
-use onetrip_protocol::version::Version;
 use onetrip_storage::Capacity;
 use serde::{Deserialize, Serialize};
 
@@ -106,19 +105,6 @@ pub enum Question {
     },
     /// Has a node that is about to be removed end its blocking pops, and take none for a timeout.
     EndPops,
-}
-
-impl Question {
-    /// The first version whose nodes can read it.
-    pub fn since(&self) -> Version {
-        match self {
-            Question::TrustDiskOf { .. } => Version::V0_5,
-            Question::Backup(BackupQuestion::LogMarkerForCursor { .. }) => Version::V0_5,
-            Question::UsesLibrariesOlderThan(_) | Question::KeepScript(_) => Version::V0_5,
-            Question::Capacity { .. } | Question::EndPops => Version::V0_5,
-            _ => Version::V0_4,
-        }
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -37,8 +37,8 @@ const MOST_COPIES_ASIDE: usize = 8;
 
 const fn node_file_version(version: Version) -> u8 {
     match version {
-        Version::V0_4 => 6,
         Version::V0_5 => 7,
+        Version::V0_6 => 8,
     }
 }
 

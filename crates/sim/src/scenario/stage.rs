@@ -54,7 +54,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("more_nodes_beside_n0", _) => {
                 setup.bootstrap_nodes.extend(vec![0; words.number(value) as usize])
             }
-            ("version", "0.4") => setup.finalized_us = u64::MAX,
+            ("version", "0.5") => setup.finalized_us = u64::MAX,
             ("exits_hang_up", "yes") => {}
             ("gateways_in_nodes", "yes") => setup.gateways_in_nodes = true,
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
