@@ -51,3 +51,8 @@ A repeat that reaches a node of 0.4.0 runs again. That node sends the very reque
 a new FLUSHDB, so no other node can tell them apart, and both sends may meet only old nodes. Refusing
 all batched flushes during an upgrade would cover only first sends at new nodes. The test is in
 `known-issues/slow/`, and needs the programs of 0.4.0.
+
+## Closed in 0.6.0
+
+What remained needed a node of 0.4.0, or a cluster that still had its version. Neither can run beside
+0.6.0, so the entry and its program are gone.

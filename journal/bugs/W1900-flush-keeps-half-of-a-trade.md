@@ -30,3 +30,8 @@ between the gateway and the leaders, and about 3 s if that gateway dies. Among 4
 a second in five regions, a flush takes 1.0 to 1.3 s where it took 0.8 to 1.1 s. If a node that
 leads shards crashes just then, it takes 5 to 7 s where it took 3 to 4.2 s, since lock resolvers
 abort its first attempt.
+
+## Closed in 0.6.0
+
+What remained needed a node of 0.4.0, or a cluster that still had its version. Neither can run beside
+0.6.0, so the entry and its program are gone.

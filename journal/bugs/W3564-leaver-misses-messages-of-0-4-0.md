@@ -15,3 +15,8 @@ it has heard of the `UNSUBSCRIBE` goes straight, and can overtake the message.
 message between nodes, for a bug that 0.4.0 has everywhere and that ends with its last node.
 
 **Test.** `known-issues/slow/W3564-leaver-misses-messages-of-0-4-0.py`, which is expected to fail.
+
+## Closed in 0.6.0
+
+What remained needed a node of 0.4.0, or a cluster that still had its version. Neither can run beside
+0.6.0, so the entry and its program are gone.

@@ -1,12 +1,12 @@
-"""For the tests that need release 0.4.0. ONETRIP_RELEASES must have its programs in 0.4.0/."""
+"""For the tests that need release 0.5.0. ONETRIP_RELEASES must have its programs in 0.5.0/."""
 
 import os
 
 import lab
 
-OLD = os.path.join(os.environ.get("ONETRIP_RELEASES", ""), "0.4.0")
+OLD = os.path.join(os.environ.get("ONETRIP_RELEASES", ""), "0.5.0")
 if not os.path.isdir(OLD):
-    lab.not_set_up("ONETRIP_RELEASES does not have the programs of 0.4.0")
+    lab.not_set_up("ONETRIP_RELEASES does not have the programs of 0.5.0")
 BEGIN_ON_OLD = ["--server", f"{OLD}/onetrip"]
 
 

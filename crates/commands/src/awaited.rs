@@ -32,7 +32,6 @@ pub struct Awaited {
 
 #[derive(Default)]
 struct State {
-    is_heeded: bool,
     waiters: HashMap<Source, BTreeSet<WaiterId>>,
     tries: BTreeMap<TryId, Try>,
     last_turn: u64,
@@ -60,11 +59,6 @@ pub enum Overtaken {
 }
 
 impl Awaited {
-    /// No waiter counts before this is called. It needs version 0.5.
-    pub fn heed(&self) {
-        self.lock().is_heeded = true;
-    }
-
     pub fn join(&self, source: &Source, id: WaiterId) {
         let waiters = &mut self.lock().waiters;
         waiters.entry(source.clone()).or_default().insert(id);
@@ -169,7 +163,7 @@ impl Awaited {
 
     pub(crate) fn waiters(&self, source: &Source) -> usize {
         let state = self.lock();
-        state.waiters.get(source).filter(|_| state.is_heeded).map_or(0, BTreeSet::len)
+        state.waiters.get(source).map_or(0, BTreeSet::len)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

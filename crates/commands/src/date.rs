@@ -38,8 +38,6 @@ pub fn expiry_date_ms(now_ms: u64, expired_by_ms: u64) -> u64 {
 /// The date of one run of a command.
 pub struct Date<'a> {
     pub now_ms: u64,
-    /// No time to live counts from before this.
-    pub earliest_span_ms: u64,
     /// The latest date by which the shard has expired a key, unless other shards are not to be
     /// told of such dates.
     pub expired_by_ms: Option<u64>,
@@ -90,15 +88,7 @@ fn cell_of(key: &Key) -> Option<[u8; 3]> {
 impl<'a> Date<'a> {
     pub fn new(now_ms: u64, cells: Option<&'a dyn Cells>) -> Date<'a> {
         let (expired_by_ms, ended_by_ms, has_mattered, told_ms) = Default::default();
-        Date {
-            now_ms,
-            earliest_span_ms: 0,
-            expired_by_ms,
-            ended_by_ms,
-            cells,
-            has_mattered,
-            told_ms,
-        }
+        Date { now_ms, expired_by_ms, ended_by_ms, cells, has_mattered, told_ms }
     }
 
     pub fn dating(&self) -> Dating {
@@ -140,7 +130,6 @@ impl<'a> Date<'a> {
     /// yet to learn the date. It takes effect only now, so to count from later is never wrong.
     /// Counting from the limit, and not from now, keeps a pipeline's deadlines in their order.
     pub fn start_of_span_ms(&self, sent_ms: u64) -> u64 {
-        let sent_ms = sent_ms.max(self.earliest_span_ms);
         let is_old = sent_ms.saturating_add(MAX_BEHIND_MS) < self.now_ms;
         if is_old { self.go_by() - MAX_BEHIND_MS } else { sent_ms }
     }

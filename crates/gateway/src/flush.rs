@@ -9,7 +9,6 @@ use onetrip_commands::flush::Flush;
 use onetrip_commands::transaction::ShardLock;
 use onetrip_commands::{Reply, is_option};
 use onetrip_driver::Sent;
-use onetrip_protocol::version::Version;
 
 use crate::replies::reply_of;
 use crate::shared::Shared;
@@ -32,9 +31,7 @@ pub fn is_sync(args: &[Bytes]) -> Result<bool, Reply> {
 pub async fn flush(shared: Arc<Shared>, sent: Sent) -> Result<Reply, Reply> {
     let shards = shared.client.map().shards();
     check_all_serve(&shared, shards).await?;
-    if !shared.client.version().has(Version::V0_5) {
-        flush_one_by_one(&shared, shards, sent).await?;
-    } else if let error @ Reply::Error(_) =
+    if let error @ Reply::Error(_) =
         reply_of(shared.client.submit_sent_at(ShardLock::flush_all(shards, *SENDER), sent).await)
     {
         return Err(error);
@@ -42,31 +39,7 @@ pub async fn flush(shared: Arc<Shared>, sent: Sent) -> Result<Reply, Reply> {
     Ok(Reply::OK)
 }
 
-/// Leaders of 0.4.0 cannot lock a shard, so each is flushed at an instant of its own.
-async fn flush_one_by_one(shared: &Shared, shards: u16, sent: Sent) -> Result<(), Reply> {
-    let asked: Vec<_> = (0..shards)
-        .map(|shard| shared.client.submit_sent_at(Flush::command(shard, shards), sent))
-        .collect();
-    let mut failures = Vec::new();
-    for answer in asked {
-        if let Reply::Error(why) = reply_of(answer.await) {
-            failures.push(why);
-        }
-    }
-    if let Some(why) = failures.first() {
-        // TRYAGAIN promises that nothing was applied, which must hold for every shard.
-        let is_untouched = failures.len() == usize::from(shards)
-            && failures.iter().all(|why| why.starts_with("TRYAGAIN"));
-        let count = failures.len();
-        return Err(Reply::error(match is_untouched {
-            true => why.clone(),
-            false => format!("UNKNOWN {count} of {shards} shards may not have been flushed: {why}"),
-        }));
-    }
-    Ok(())
-}
-
-/// A flush that cannot have every shard should neither flush the others nor keep them locked.
+/// A flush that cannot have every shard should not keep the others locked.
 async fn check_all_serve(shared: &Shared, shards: u16) -> Result<(), Reply> {
     let ask = |shard| shared.client.submit_to_shard(shard, Flush::progress_command());
     for answer in (0..shards).map(ask).collect::<Vec<_>>() {

@@ -19,8 +19,8 @@ use tokio::time::{sleep, timeout};
 use crate::budget::{Account, Budget};
 use crate::connection::Connection;
 use crate::directory::Directory;
+use crate::earlier_releases::EarlierReleases;
 use crate::error_counts::ErrorCounts;
-use crate::finalizing::Finalizing;
 use crate::lease::Lease;
 use crate::limiters::Limiters;
 use crate::shared::{Admin, Limits, Shared};
@@ -55,7 +55,7 @@ impl Gateway {
     ) -> Gateway {
         Gateway(Arc::new(Shared {
             client: services.client.clone(),
-            finalizing: Finalizing::new(admin.clone()),
+            earlier_releases: EarlierReleases::new(admin.clone()),
             libraries: admin.libraries(),
             scripts: admin.scripts(),
             services,

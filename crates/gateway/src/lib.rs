@@ -17,7 +17,7 @@
 //! - `roster` and `command_counts`: who is connected, and what they send.
 //! - `tracking`, `libraries` and `watch_turns`: clients' caches, functions, and fair WATCH loops.
 //! - `flush`: FLUSHDB.
-//! - `settling` and `finalizing`: how the gateway's own commands run once in a repeated batch.
+//! - `settling` and `earlier_releases`: how its own commands run once in a repeated batch.
 //! - `arrival`: how long a command may have waited in its socket.
 //! - `starting`: what the port answers before the node has a cluster.
 
@@ -29,9 +29,9 @@ mod command_counts;
 mod connection;
 mod cursors;
 mod directory;
+mod earlier_releases;
 mod error_counts;
 mod fair_semaphore;
-mod finalizing;
 mod flush;
 mod gateway;
 mod input;

@@ -41,10 +41,6 @@ pub enum Purpose {
         round: u64,
         last: bool,
     },
-    /// It says whether an earlier send has used the token of a command behind a WATCH of `round`.
-    TokenBehindWatch {
-        round: u64,
-    },
     /// It answers the SCRIPT LOAD of this script.
     Loaded(Sha),
     /// A [`Signal`] says that this answer may be given, or else only that later ones may.

@@ -16,8 +16,8 @@ use crate::budget::{Account, Budget};
 use crate::command_counts::CommandCounts;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
+use crate::earlier_releases::EarlierReleases;
 use crate::error_counts::ErrorCounts;
-use crate::finalizing::Finalizing;
 use crate::key_count::KeyCounter;
 use crate::lease::Lease;
 use crate::libraries::LibrariesCopies;
@@ -61,11 +61,11 @@ pub trait Admin: Send + Sync + 'static {
     /// come encoded already, in parts, and alike for both versions of the protocol.
     fn feed(&self, user: UserId, args: Vec<Bytes>) -> BoxFuture<Result<Vec<Bytes>, Reply>>;
 
-    /// Whether the cluster map is one with which release 0.3.0 could still run.
-    fn has_map_of_0_3(&self) -> bool;
+    /// Whether the cluster map is one with which a release before 0.5.0 could still run.
+    fn has_map_of_earlier_release(&self) -> bool;
 
-    /// A cluster time by which version 0.5 was active, if it is. Zero if it always was.
-    fn finalized_by_ms(&self) -> Option<u64>;
+    /// Once it is not, a cluster time by which no such release served. Zero if none ever did.
+    fn earlier_releases_ended_by_ms(&self) -> u64;
 
     /// The timeout, or a longer one by which requests from before its change may still go.
     fn longest_request_timeout(&self) -> Duration;
@@ -132,7 +132,7 @@ pub(crate) struct Shared {
     pub directory: Arc<Directory>,
     pub scripts: Arc<Scripts>,
     pub libraries: Arc<LibrariesCopies>,
-    pub finalizing: Finalizing,
+    pub earlier_releases: EarlierReleases,
     pub roster: Roster,
     pub command_counts: CommandCounts,
     pub key_count: Arc<KeyCounter>,

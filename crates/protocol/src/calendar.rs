@@ -84,15 +84,6 @@ pub struct Freeze {
     pub lost_ms: u64,
 }
 
-impl Freeze {
-    /// The right date for one that the machine may have gone by after it woke. It cannot tell which
-    /// of those it went by just before it froze.
-    pub fn corrected_ms(self, date_ms: u64) -> Option<u64> {
-        let range = self.before_ms..=self.noticed_ms.saturating_add(TOLERANCE_MS as u64);
-        range.contains(&date_ms).then(|| date_ms.saturating_add(self.lost_ms))
-    }
-}
-
 /// Whether a command is or may be too old for a witness.
 ///
 /// A replay counts times to live from the request's date, since it may have completed by that. So a

@@ -2,8 +2,8 @@
 //!
 //! Each node judges only itself and its own links, and says so in its heartbeats. Everyone who
 //! hears it then holds the same opinion of it, so two leaders never each think the other better
-//! placed. This decides where leaders and witnesses go, and what `/readyz` says. Only a
-//! [`Freeze`] bears on any answer.
+//! placed. This decides where leaders and witnesses go, and what `/readyz` says. It bears on no
+//! answer.
 
 use std::collections::BTreeMap;
 
@@ -75,7 +75,7 @@ pub struct NodeHealth {
     pub is_slow_only_to_sync: bool,
     /// The peers with which it should exchange heartbeats and does not, in one direction or both.
     pub unreachable: Vec<NodeId>,
-    /// The last time that it has found its clocks to have stood still.
+    /// Always `None`. It keeps its place in the heartbeat, which 0.5.0 must read.
     pub freeze: Option<Freeze>,
     /// The operator wants it to lead nothing. Each host takes this from the cluster map.
     #[serde(skip)]

@@ -87,7 +87,7 @@ pub enum ShardBody {
 pub enum LockNews {
     /// Another attempt has the lock, and this one is waiting for it.
     Queued {
-        /// Whether it waits for an attempt that is older than itself. Only 0.4.0 goes by that.
+        /// Whether it waits for an attempt that is older than itself. No receiver goes by that.
         behind_older: bool,
     },
     /// The lock is committed.

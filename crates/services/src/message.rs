@@ -23,7 +23,7 @@ pub enum Message {
     Synced(u64),
     Publish(Envelope),
 
-    /// Answered by `Served` or `Elsewhere`, unless it is withdrawn.
+    /// No longer sent.
     Wait(u64, Wait),
     Withdraw(u64),
 
@@ -42,16 +42,17 @@ pub enum Message {
     /// Answers the request of this number.
     Answer(u64, Answer),
 
-    /// As `Wait`, but the pop is run only for an `Offer` that has been accepted. Since 0.5.
+    /// Answered by `Served` or `Elsewhere`, unless it is withdrawn. The pop is run only for an
+    /// `Offer` that has been accepted.
     Join(u64, Wait),
     Accept(u64),
     /// Asks for a `Clear` once these keys of one shard have served the waiters that have an offer
     /// now, and that began before this [time](Wait::since). It may get an `Elsewhere`.
     Yield(u64, Vec<Source>, (u64, u64)),
-    /// It lasts until it is withdrawn, or answered by `Elsewhere`. Since 0.5.
+    /// It lasts until it is withdrawn, or answered by `Elsewhere`.
     StandBy(u64, Standby),
 
-    /// The receiver has been removed from the cluster, so only its `Relay`s are heeded. Since 0.5.
+    /// The receiver has been removed from the cluster, so only its `Relay`s are heeded.
     Removed,
     /// Has a write run for a removed node. Answered by `Served`, or by `Elsewhere` if it fails.
     Relay(u64, Command),

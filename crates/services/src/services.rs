@@ -120,8 +120,8 @@ impl Services {
             Message::Sync(number) => self.pubsub.handle_sync(line, number),
             Message::Synced(number) => self.pubsub.handle_synced(line, number),
             Message::Publish(envelope) => return self.pubsub.handle_envelope(envelope),
-            Message::Wait(number, wait) => self.queues.handle_wait(line, number, wait, false),
-            Message::Join(number, wait) => self.queues.handle_wait(line, number, wait, true),
+            Message::Wait(..) => {}
+            Message::Join(number, wait) => self.queues.handle_wait(line, number, wait),
             Message::Accept(number) => self.queues.handle_accept(line, number),
             Message::Yield(number, sources, since) => {
                 self.queues.handle_yield(line, number, sources, since)

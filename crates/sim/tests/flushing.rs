@@ -18,7 +18,7 @@ const FLUSH_TICKET: usize = 1;
 
 #[derive(Clone, Copy)]
 enum Flushes {
-    /// As under version 0.4.
+    /// As releases before 0.5.0 did, whose records may be replayed.
     ShardByShard,
     /// The gateways send them in turn.
     OfAll { count: usize },

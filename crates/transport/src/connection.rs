@@ -211,7 +211,7 @@ impl Connection {
     fn put_timestamp_first(&mut self) {
         if !self.output.bytes.is_empty()
             && let Some((_, receipts)) = &self.stream.peer
-            && let Some(stamp) = receipts.timekeeper().and_then(|it| it.show())
+            && let Some(stamp) = receipts.timekeeper().map(|it| it.show())
             && self.stamped.replace(stamp) != Some(stamp)
         {
             self.output.bytes.splice(..0, receipts::frame_of_timestamp(stamp));

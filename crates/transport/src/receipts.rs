@@ -23,8 +23,8 @@ const TIMESTAMP: u8 = 11;
 
 /// The clock of a node, as its links use it.
 pub trait Timekeeper: Send + Sync {
-    /// What is to go ahead of the messages that are sent now, if anything.
-    fn show(&self) -> Option<Timestamp>;
+    /// What is to go ahead of the messages that are sent now.
+    fn show(&self) -> Timestamp;
     /// Takes a peer's timestamp. No message behind it is delivered until this returns.
     fn hear(&self, from: NodeId, stamp: Timestamp);
 }

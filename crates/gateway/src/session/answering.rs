@@ -108,11 +108,6 @@ impl Session {
                 Purpose::Mark { key, round, last } => {
                     self.watches.handle_mark(key, round, last, reply)
                 }
-                Purpose::TokenBehindWatch { round } => {
-                    self.watches.has_earlier_reply |=
-                        round == self.watches.round && reply != Reply::Int(0);
-                    None
-                }
                 Purpose::Member(published) => {
                     self.publish_all(published, &mut reply);
                     Some(reply)

@@ -20,9 +20,7 @@ use crate::resp::Version;
 impl Session {
     pub(super) fn group_of(&self, ops: &[Op], once: &Once) -> Result<Request, Reply> {
         let mut request = self.block_of(ops, &[], Some(once))?;
-        if self.is_under_0_5() {
-            request.command.allow_division();
-        }
+        request.command.allow_division();
         Ok(request)
     }
 

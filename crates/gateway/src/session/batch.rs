@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Once, Op, Reply, is_option, limits, parse_integer};
+use onetrip_commands::{Once, Op, Reply, is_option, limits, parse_integer};
 use onetrip_driver::{Sent, Uptime};
 
 use super::block::{Watches, lost_watch};
@@ -167,7 +167,6 @@ impl Session {
         if once.is_some() {
             batch.groups.note_sent(std::slice::from_ref(&op));
             let request = self.single_of(&op, once.as_ref())?;
-            self.ask_for_earlier_reply(&request.command);
             self.submit_request(request, Purpose::Answer);
             return Ok(());
         }
@@ -180,9 +179,7 @@ impl Session {
 
     /// Makes the application's own MULTI block a group by itself, and gives its token.
     pub(super) fn enter_block(&mut self, ops: &[Op], watches: &mut Watches) -> Option<Once> {
-        if self.batch.as_ref().is_some_and(|batch| batch.lost_watch == Some(watches.round))
-            || watches.has_late_mark && watches.has_earlier_reply
-        {
+        if self.batch.as_ref().is_some_and(|batch| batch.lost_watch == Some(watches.round)) {
             watches.marked = vec![lost_watch(ops)];
         }
         let batch = self.batch.as_mut()?;
@@ -198,17 +195,10 @@ impl Session {
         self.batch.as_ref().is_some_and(|batch| batch.unanswered_place().is_none())
     }
 
-    /// Whether this is a repeat, of which an earlier send may have been handled as release 0.4.0
-    /// handles it.
-    pub(super) fn may_have_met_0_4(&self) -> bool {
+    /// Whether this is a repeat, of which a release before 0.5.0 may have had an earlier send.
+    pub(super) fn may_have_met_earlier_release(&self) -> bool {
         let age = self.batch.as_ref().and_then(|batch| batch.age);
-        age.is_some_and(|age| !self.shared.finalizing.was_over_before(age, &self.shared.client))
-    }
-
-    /// The same for release 0.3.0.
-    pub(super) fn may_have_met_0_3(&self) -> bool {
-        let age = self.batch.as_ref().and_then(|batch| batch.age);
-        age.is_some_and(|age| self.shared.finalizing.may_have_met_0_3(age, &self.shared.client))
+        age.is_some_and(|age| self.shared.earlier_releases.may_have_had(age, &self.shared.client))
     }
 
     /// The tokens of the command that is being handled, which is none on data.
@@ -307,9 +297,7 @@ impl Session {
         for (_, place, part) in parts {
             let is_due = !volley.is_full;
             volley.add(&part, &self.shared.client);
-            let request = (is_due || self.watches.has_late_mark).then(|| self.request_of(&part));
-            request.iter().flatten().for_each(|it| self.ask_for_earlier_reply(&it.command));
-            by_place[place - first] = Some((request.filter(|_| is_due), part));
+            by_place[place - first] = Some((is_due.then(|| self.request_of(&part)), part));
         }
         for entry in by_place {
             let ticket = self.replies.next_ticket();
@@ -335,15 +323,6 @@ impl Session {
             self.replies.push(SKIPPED, self.version);
         }
         self.arrived_after = arrived_after;
-    }
-
-    /// Call before sending a command. A late mark still guards one that has not run yet.
-    fn ask_for_earlier_reply(&mut self, command: &Command) {
-        if self.watches.has_late_mark
-            && let Some(question) = command.is_own_token_used()
-        {
-            self.submit(question, Purpose::TokenBehindWatch { round: self.watches.round });
-        }
     }
 
     /// Reads need a token only if more of the batch follows, since their repeat could then see its

@@ -85,11 +85,6 @@ pub struct Watches {
     pub marked: Vec<Watch>,
     /// A key could not be marked, so no EXEC can tell whether it has changed.
     pub broken: bool,
-    /// A mark was first taken by a repeat of its batch, whose earlier sends may have met release
-    /// 0.4.0. That keeps no marks, so its replies to the commands behind the WATCH may be older.
-    pub has_late_mark: bool,
-    /// A command behind a WATCH has, or may have, the reply of an earlier send.
-    pub has_earlier_reply: bool,
     /// The token of a batch that has a WATCH which has not begun, and may be left to its repeat.
     pub awaited_from: Option<Bytes>,
     /// Counts the times that all keys were unwatched, since marks may still be on their way then.
@@ -113,11 +108,6 @@ struct WatchedExec {
 pub fn lost_watch(ops: &[Op]) -> Watch {
     let key = ops.iter().flat_map(Op::keys).next().cloned().unwrap_or_default();
     Watch { key, mark: Bytes::new() }
-}
-
-/// The form in which [such a mark](Watches::has_late_mark) is settled.
-pub fn as_late(mark: Reply) -> Reply {
-    Reply::Array(vec![mark])
 }
 
 impl Watches {
@@ -169,10 +159,8 @@ impl Watches {
         reply: Reply,
     ) -> Option<Reply> {
         match reply {
-            Reply::Array(mut late) if !late.is_empty() => {
-                self.has_late_mark |= round == self.round;
-                return self.handle_mark(key, round, last, late.remove(0));
-            }
+            // Release 0.5.0 has kept the mark in this form, since it may have been taken too late.
+            Reply::Array(_) => return self.handle_mark(key, round, last, Reply::bulk("")),
             Reply::Bulk(mark) if round == self.round => {
                 self.marked.push(Watch { key, mark: Bytes::copy_from_slice(&mark) });
             }

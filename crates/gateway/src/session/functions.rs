@@ -31,7 +31,7 @@ impl Session {
             return Err(wrong_arity("fcall"));
         }
         match check_key_count(&args) {
-            Err(error) if self.fails_at_exec() => return self.queue(Op::constant(&args, error)),
+            Err(error) if self.block.is_some() => return self.queue(Op::constant(&args, error)),
             checked => checked?,
         }
         let call = Call { args, is_read_only };
@@ -40,8 +40,8 @@ impl Session {
             self.block.as_mut().expect("it is in a block").note_missing(Missing::Library(call));
             return self.start(stand_in, None);
         }
-        // That release had no FCALL, and so gave the commands behind it other tokens.
-        if self.may_have_met_0_3() {
+        // Release 0.3.0 had no FCALL, and so gave the commands behind it other tokens.
+        if self.may_have_met_earlier_release() {
             return Err(in_doubt());
         }
         match once {
@@ -126,8 +126,7 @@ impl Session {
         current: Option<LibrariesCopy>,
         then: impl FnOnce(&mut Session, LibrariesCopy) -> Handled + Send + 'static,
     ) -> Handled {
-        // Under version 0.4 that answer always comes after this call's deadline.
-        if self.is_under_0_5() && self.replies.first_ticket() < self.changes_libraries_until {
+        if self.replies.first_ticket() < self.changes_libraries_until {
             return self.after_earlier(async {}, |session, ()| session.fetch_libraries(then));
         }
         match current {

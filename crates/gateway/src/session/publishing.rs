@@ -19,9 +19,6 @@ use super::state::{Handled, Session};
 use crate::replies::{Purpose, invites_repeat};
 use crate::settling::Claim;
 
-/// Under version 0.4, this is settled if the batch's first send takes turns.
-const TAKES_TURNS: &str = "takes turns";
-
 /// Whether this send of a batch may publish a message.
 #[derive(Clone, Copy)]
 pub(super) enum Permission {
@@ -89,18 +86,10 @@ impl Session {
         let batch = self.batch.as_ref().filter(|batch| !batch.has_failed).ok_or_else(not_begun)?;
         let earlier = batch.ticket..self.replies.next_ticket();
         let sent = self.time_of_sending(false)?;
-        let (place, may_have_met_0_4) = (self.place(sent), self.may_have_met_0_4());
-        let must_say_so = !self.is_under_0_5() && !may_have_met_0_4;
-        let claim = async move {
-            // Release 0.4.0 publishes all of a first send's messages, and none of a repeat's.
-            let header = place.header();
-            if must_say_so {
-                header.settle(TAKES_TURNS, Reply::OK).await?;
-            } else if may_have_met_0_4 && !header.is_settled(TAKES_TURNS).await? {
-                return Ok(Claim::Lost(None));
-            }
-            place.claim().await
-        };
+        // An earlier release has published all of a first send's messages, and taken no turn.
+        let (place, may_have_run) = (self.place(sent), self.may_have_met_earlier_release());
+        let claim =
+            async move { if may_have_run { Ok(Claim::Lost(None)) } else { place.claim().await } };
         let (tell, all_have_succeeded) = oneshot::channel();
         match self.replies.is_empty() {
             true => _ = tell.send(()),

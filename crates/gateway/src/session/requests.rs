@@ -10,7 +10,6 @@ use bytes::Bytes;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Once, Op, Reply, Watch, token};
 use onetrip_driver::{Error, Outcome, Recipient, Sent, Uptime, moment};
-use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 
 use super::state::Session;
@@ -21,7 +20,7 @@ const MAY_BE_REUSED: &str =
 
 pub(super) struct Request {
     pub command: Command,
-    /// Asks the token by the fingerprint that the other version gives, if that differs.
+    /// Asks the token by the fingerprint that release 0.4.0 gave it, if that differs.
     second_try: Option<Command>,
     libraries_in_use: Vec<Arc<Duration>>,
     /// It is a batch's lone script, whose own error must not invite a repeat.
@@ -31,18 +30,10 @@ pub(super) struct Request {
 }
 
 impl Session {
-    pub(super) fn is_under_0_5(&self) -> bool {
-        self.shared.client.version().has(Version::V0_5)
-    }
-
     pub(super) fn single_of(&self, op: &Op, once: Option<&Once>) -> Result<Request, Reply> {
-        let is_under_0_5 = self.is_under_0_5();
-        let single = |op: &Op| {
-            let command = Command::single(op, once, moment())?;
-            Ok(if is_under_0_5 { command.under_0_5() } else { command })
-        };
+        let single = |op: &Op| Command::single(op, once, moment()).map(Command::under_0_5);
         let command = match single(op) {
-            Err(error) if op.is_function_call() && is_under_0_5 => {
+            Err(error) if op.is_function_call() => {
                 single(&op.by_hash())?.refused_with(&error).ok_or(error)?
             }
             command => command?,
@@ -66,9 +57,8 @@ impl Session {
         watches: &[Watch],
         once: Option<&Once>,
     ) -> Result<Request, Reply> {
-        self.with_both_fingerprints(ops, |ops, is_under_0_5| {
-            let command = Command::block(ops, watches, once, moment())?;
-            Ok(if is_under_0_5 { command.under_0_5() } else { command })
+        self.with_both_fingerprints(ops, |ops| {
+            Command::block(ops, watches, once, moment()).map(Command::under_0_5)
         })
         .or_else(|error| self.refusal_of(ops, once, error))
     }
@@ -83,27 +73,25 @@ impl Session {
         if once.is_none() {
             return Err(error);
         }
-        self.with_both_fingerprints(&Vec::from_iter(ops.iter().map(Op::by_hash)), |ops, _| {
+        self.with_both_fingerprints(&Vec::from_iter(ops.iter().map(Op::by_hash)), |ops| {
             Command::block(ops, &[], once, moment())?.refused_with(&error).ok_or(error.clone())
         })
     }
 
-    /// Release 0.4.0 takes the fingerprint of a `#!lua` script only after rewriting it, so that an
-    /// EVALSHA has another once its script is known. Its gateways understand no other.
+    /// Release 0.4.0 took the fingerprint of a `#!lua` script only after rewriting it, and its
+    /// folders and backups have such tokens.
     fn with_both_fingerprints(
         &self,
         ops: &[Op],
-        command_of: impl Fn(&[Op], bool) -> Result<Command, Reply>,
+        command_of: impl Fn(&[Op]) -> Result<Command, Reply>,
     ) -> Result<Request, Reply> {
-        let (is_under_0_5, differ) = (self.is_under_0_5(), ops.iter().any(Op::is_rewritten));
-        let under = |is_0_5: bool| match differ && !is_0_5 {
-            true => command_of(&Vec::from_iter(ops.iter().map(Op::as_rewritten)), false),
-            false => command_of(ops, is_0_5),
+        let ask = || {
+            let rewritten = Vec::from_iter(ops.iter().map(Op::as_rewritten));
+            command_of(&rewritten).ok()?.refused_with(&Reply::error(token::REUSED))
         };
-        let ask = || under(!is_under_0_5).ok()?.refused_with(&Reply::error(token::REUSED));
         Ok(Request {
-            command: under(is_under_0_5)?,
-            second_try: differ.then(ask).flatten(),
+            command: command_of(ops)?,
+            second_try: ops.iter().any(Op::is_rewritten).then(ask).flatten(),
             libraries_in_use: ops.iter().filter_map(Op::libraries_in_use).collect(),
             marks_own_error: false,
             call_token_life: None,
@@ -169,19 +157,21 @@ impl Session {
         }
         let (client, thread) = (self.client_of_user(), self.replies.thread().clone());
         let call = call_token_life.map(|life| {
-            let was_over = self.shared.finalizing.was_over_before(life, &self.shared.client);
-            (life, was_over, self.shared.clone())
+            let may_be_earlier =
+                self.shared.earlier_releases.may_have_had(life, &self.shared.client);
+            (life, may_be_earlier, self.shared.clone())
         });
         let finish = on_outcome(move |mut outcome| {
             if let Some(sent) = read_sent {
                 outcome = client.check_deadline(sent).and(outcome);
             }
             let is_reused = |reply: &Bytes| Reply::decode(reply) == Reply::error(token::REUSED);
-            if let Some((life, was_over, shared)) = call
+            if let Some((life, may_be_earlier, shared)) = call
                 && outcome.as_ref().is_ok_and(|done| is_reused(&done.reply))
             {
                 thread.spawn(async move {
-                    if !was_over || shared.finalizing.may_have_restored(life, &shared.client).await
+                    if may_be_earlier
+                        || shared.earlier_releases.may_have_restored(life, &shared.client).await
                     {
                         outcome = Err(Error::Unknown(MAY_BE_REUSED));
                     }

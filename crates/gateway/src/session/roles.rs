@@ -156,11 +156,11 @@ impl Session {
     /// Competes for running the verb that is being handled.
     fn claim(&mut self) -> Result<impl Future<Output = Result<Claim, Reply>> + use<>, Reply> {
         let sent = self.arrival_of_write()?;
-        let (place, may_have_met_0_4) = (self.place(sent), self.may_have_met_0_4());
+        let (place, may_have_run) = (self.place(sent), self.may_have_met_earlier_release());
         Ok(async move {
             Ok(match place.claim().await? {
-                // Release 0.4.0 runs an effect without a turn.
-                Claim::Won(turn) if may_have_met_0_4 => {
+                // An earlier release has run effects without a turn.
+                Claim::Won(turn) if may_have_run => {
                     turn.spend();
                     Claim::Lost(None)
                 }

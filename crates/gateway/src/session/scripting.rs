@@ -32,12 +32,6 @@ impl Session {
         self.look_ups = LookUps::default();
     }
 
-    /// Whether a malformed script or call is to be queued, as in Redis. Release 0.4.0 would tell
-    /// the repeat of such a block that it was discarded.
-    pub(super) fn fails_at_exec(&self) -> bool {
-        self.block.is_some() && self.is_under_0_5()
-    }
-
     pub(super) fn script(&mut self, args: Vec<Bytes>) -> Handled {
         match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
             (b"LOAD", [source]) => {
@@ -157,10 +151,10 @@ impl Session {
             (None, _) => {}
         }
         match op.apply_script_flags() {
-            // Under version 0.4 this error ends the round, but only if the script is known. So
+            // In earlier releases this error ended the round, but only if the script was known. So
             // nobody can tell which groups an earlier send has formed.
-            Err(_) if is_grouped && self.may_have_met_0_4() => return Err(in_doubt()),
-            Err(Reply::Error(error)) if is_grouped && self.is_under_0_5() => op.fail_script(&error),
+            Err(_) if is_grouped && self.may_have_met_earlier_release() => return Err(in_doubt()),
+            Err(Reply::Error(error)) if is_grouped => op.fail_script(&error),
             applied => applied?,
         }
         self.run(op, once)

@@ -227,14 +227,13 @@ impl Session {
 
     pub(super) fn run(&mut self, mut op: Op, once: Option<Once>) -> Handled {
         match op.apply_script_flags() {
-            Err(Reply::Error(error)) if self.fails_at_exec() => op.fail_script(&error),
+            Err(Reply::Error(error)) if self.block.is_some() => op.fail_script(&error),
             applied => applied?,
         }
         if self.block.is_some() {
             return self.queue(op);
         }
         if op.blocks() {
-            self.watches.has_earlier_reply |= !self.watches.keys.is_empty();
             return self.pop_or_wait(op, once);
         }
         if let Some(publication) = op.publication().filter(|_| once.is_none()) {

@@ -6,7 +6,7 @@ use onetrip_driver::moment;
 use onetrip_transport::Access;
 
 use super::batch::{SKIPPED, not_begun};
-use super::block::{Block, Missing, Watches, as_late};
+use super::block::{Block, Missing, Watches};
 use super::state::{Handled, Session, too_large};
 use super::verbs::Role;
 use crate::libraries::LibrariesCopy;
@@ -35,8 +35,7 @@ impl Session {
             block.ops.iter().any(|op| batch.groups.is_under_way(op))
                 || self.watches.keys.iter().any(|key| batch.groups.is_key_under_way(key))
         });
-        let lacks_marks =
-            self.watches.has_late_mark || self.watches.marked.len() < self.watches.keys.len();
+        let lacks_marks = self.watches.marked.len() < self.watches.keys.len();
         if (is_behind_its_tags || lacks_marks) && !self.is_answered() {
             return self.after_earlier(async {}, move |session, ()| session.run_block(block, once));
         }
@@ -91,7 +90,7 @@ impl Session {
     ) -> Handled {
         let supplied = self.supply(&mut ops, missing, copy);
         // A leader has no receivers counted under a token, but only a ONCE needs equal replies.
-        let counts = self.batch.is_some() && once.is_none() && self.is_under_0_5();
+        let counts = self.batch.is_some() && once.is_none();
         let counted = Vec::from_iter((0..ops.len()).filter(|&at| counts && ops[at].publishes()));
         let purpose = if counted.is_empty() { Purpose::Answer } else { Purpose::Counted(counted) };
         // The verbs inside a block take no role, but a cache must know of the ONCE.
@@ -162,13 +161,11 @@ impl Session {
         let (round, count) = (self.watches.round, marks.len());
         // The commands behind it may get an earlier send's replies, so it needs that send's marks.
         let keeps_marks = self.batch.as_ref().is_some_and(|batch| batch.goes_on());
-        let offer: fn(Reply) -> Reply = match (self.is_answered(), self.may_have_met_0_4()) {
-            // No key has an empty mark.
-            (true, _) => |_| Reply::bulk(""),
-            (false, true) => as_late,
-            (false, false) => std::convert::identity,
-        };
-        self.watches.has_earlier_reply |= self.is_answered();
+        // An earlier release has kept none, though the replies behind the WATCH may be its own.
+        let is_lost = self.is_answered() || self.may_have_met_earlier_release();
+        // No key has an empty mark.
+        let offer: fn(Reply) -> Reply =
+            if is_lost { |_| Reply::bulk("") } else { std::convert::identity };
         for (position, (key, command)) in marks.into_iter().enumerate() {
             self.batch.iter_mut().for_each(|batch| batch.groups.hold_back_for_watch_of(&key));
             let name = keeps_marks.then(|| sha1_hex(&key));

@@ -9,7 +9,7 @@ use rand::prelude::*;
 
 use super::clients::{Clients, World};
 use super::history::{Clock, History};
-use super::judge::{self, Coverage, Promise};
+use super::judge::{self, Coverage};
 use super::{ROUND, VIOLATIONS_SHOWN, features, health};
 use crate::local::Lab;
 use crate::process::wait_for;
@@ -51,8 +51,6 @@ fn play_rounds(lab: &Lab, timeout: Duration, ended: &Receiver<()>) -> Result<Cov
             let groups = clients.join().expect("a client panicked");
             Ok((groups, features.join().expect("a client panicked")))
         })?;
-        // The nodes of 0.4.0 answer a connection's own write before they invalidate it.
-        violations.retain(|it| it.promise != Promise::OwnWrites);
         let history = History { groups, features, ..History::default() };
         coverage.add(&history);
         violations.extend(judge::judge(&history));

@@ -9,8 +9,8 @@ use crate::expected::unpack;
 use crate::nodes::Nodes;
 
 /// The data format and the node file's version.
-const OF_0_4: (u32, u8) = (13, 6);
 const OF_0_5: (u32, u8) = (14, 7);
+const OF_0_6: (u32, u8) = (15, 8);
 
 fn formats(nodes: &Nodes, name: &str) -> (u32, u8) {
     let folder = nodes.dir().join(name);
@@ -32,12 +32,12 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     let (names, last) = (&expected.members, expected.members.last().unwrap());
     let mut nodes = Nodes::start(dir, names);
     nodes.wait_until_whole();
-    assert_says(&nodes, &["upgrade"], true, "active version: 0.4");
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.5");
     assert_says(&nodes, &["status"], true, "`onetrip upgrade --finalize`");
 
     nodes.kill_last();
     assert_says(&nodes, &["upgrade", "--finalize"], false, &format!("{last} does not answer"));
-    names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_4, "{name}"));
+    names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_5, "{name}"));
 
     nodes.kill_and_start();
     nodes.wait_until_whole();
@@ -45,16 +45,16 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     let draft = nodes.dir().join(last).join("FORMAT.new");
     fs::create_dir(&draft).unwrap();
     assert_says(&nodes, &["upgrade", "--finalize"], false, "can no longer go back");
-    assert_eq!(formats(&nodes, last), OF_0_4);
+    assert_eq!(formats(&nodes, last), OF_0_5);
     nodes.kill_last();
     fs::remove_dir(draft).unwrap();
 
     nodes.kill_and_start();
     nodes.wait_until_whole();
-    assert_says(&nodes, &["upgrade"], true, "active version: 0.4\nfinalizing was interrupted");
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.5\nfinalizing was interrupted");
     for _ in 0..2 {
-        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
-        names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_5, "{name}"));
+        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+        names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_6, "{name}"));
     }
 
     // The version outlives a crash of all nodes, and an empty one learns it.
@@ -62,8 +62,8 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     fs::remove_dir_all(nodes.dir().join(&names[1])).unwrap();
     nodes.kill_and_start();
     nodes.wait_until_whole();
-    assert_eq!(formats(&nodes, &names[1]), OF_0_5);
-    assert_says(&nodes, &["upgrade"], true, "active version: 0.5");
+    assert_eq!(formats(&nodes, &names[1]), OF_0_6);
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.6");
     nodes.session(1).assert_holds(&expected);
     nodes.session(0).assert_takes_writes();
     nodes.assert_replicas_are_alike();
@@ -92,7 +92,7 @@ fn a_repeat_gets_its_first_reply_across_the_finalizing() {
         let reply = session.0.call(&["FLUSHDB"]).unwrap();
         assert!(reply.is_error("UNKNOWN") || reply.is_error("TRYAGAIN"), "{reply}");
         assert_eq!(session.call(&["GET", "n"]), "2");
-        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
+        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
     }
 }
 
@@ -141,9 +141,9 @@ fn a_backup_is_a_way_back_until_finalizing_and_is_then_refused_by_older_clusters
         assert!(manifest.starts_with(&format!("onetrip backup folder {format} ")));
         folder
     };
-    back_up("before", 6);
-    assert_says(&finalized, &["upgrade", "--finalize"], true, "active version: 0.5");
-    let restore = ["restore", "--replace", "--from", &back_up("after", 7)];
+    back_up("before", 7);
+    assert_says(&finalized, &["upgrade", "--finalize"], true, "active version: 0.6");
+    let restore = ["restore", "--replace", "--from", &back_up("after", 8)];
     assert_says(&older, &restore, false, "no key was changed");
 }
 
@@ -174,21 +174,20 @@ fn a_node_that_starts_after_the_finalizing_doubts_what_was_sent_before_it() {
     let call = ["ONCE", "t", "FCALL", "pay", "1", "n"];
     nodes.session(0).call(&["FUNCTION", "LOAD", "REPLACE", library]);
     assert_eq!(nodes.session(0).call(&call), json!(1));
-    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.5");
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
     nodes.kill_and_start();
     nodes.wait_until_whole();
     let mut session = nodes.session(0);
     session.call(&["FUNCTION", "FLUSH"]);
     assert_eq!(session.call(&["BATCH", "t", "1", "AGAIN", "290000", "0"]), "OK");
-    for repeat in [&["FLUSHDB"][..], &call] {
-        let reply = session.0.call(repeat).unwrap();
-        assert!(reply.is_error("UNKNOWN") || reply.is_error("TRYAGAIN"), "{repeat:?}: {reply}");
-    }
+    let reply = session.0.call(&["FLUSHDB"]).unwrap();
+    assert!(reply.is_error("UNKNOWN") || reply.is_error("TRYAGAIN"), "{reply}");
+    assert_eq!(session.call(&call), json!(1));
     assert_eq!(session.call(&["GET", "n"]), "1");
 }
 
 #[test]
-fn before_the_finalizing_a_repeat_loses_only_a_watch_whose_read_has_run() {
+fn a_repeat_loses_a_watch_that_an_earlier_release_may_have_taken() {
     let (dir, expected) = unpack("0.2.0/stopped");
     let nodes = Nodes::start(dir, &expected.members);
     nodes.wait_until_whole();
@@ -203,10 +202,9 @@ fn before_the_finalizing_a_repeat_loses_only_a_watch_whose_read_has_run() {
     };
     // Release 0.4.0 leaves the read's token, and no mark.
     send("BATCH read 6,PING,GET read,PING,PING,PING,PING");
-    for key in ["read", "unread"] {
-        send(&format!("BATCH {key} 6 AGAIN 50 0,WATCH {key},GET {key},MULTI,INCR {key},EXEC,PING"));
-    }
-    assert_eq!(session.call(&["MGET", "read", "unread"]), json!([null, "1"]));
+    send("BATCH read 6 AGAIN 290000 0,WATCH read,GET read,MULTI,INCR read,EXEC,PING");
+    send("BATCH new 6,WATCH new,GET new,MULTI,INCR new,EXEC,PING");
+    assert_eq!(session.call(&["MGET", "read", "new"]), json!([null, "1"]));
 }
 
 #[test]
@@ -224,7 +222,9 @@ fn a_new_cluster_doubts_the_token_of_a_call_that_a_backup_has_brought() {
     assert_says(&nodes, &["backup", "--to", &backup], true, "backed up");
 
     let (_lab, mut session) = crate::restored_from(backup.as_ref());
-    let reply = session.0.call(&call).unwrap();
+    assert_eq!(session.call(&call), json!(1));
+    // The same call of release 0.4.0 would have left another fingerprint, as this one has.
+    let reply = session.0.call(&[&call[..], &["other"]].concat()).unwrap();
     assert!(reply.is_error("UNKNOWN this ONCE token"), "{reply}");
     assert_eq!(session.call(&["GET", "n"]), "1");
 }

@@ -233,7 +233,7 @@ fn assert_opens_whole(nodes: &Nodes, expected: &Expected) {
 
     for node in &expected.members {
         let format = fs::read_to_string(nodes.dir().join(node).join("FORMAT")).unwrap();
-        let is_old = ["format 10", "format 11", "format 12"].iter().any(|old| format.contains(old));
+        let is_old = (10..=13).any(|old| format.contains(&format!("format {old}")));
         assert!(!is_old, "an old release would go on using the folder of {node}");
     }
 }

@@ -17,7 +17,6 @@ use super::pending::Id;
 use super::{Outbox, ShardClient};
 use crate::ids::{NodeId, Region, majority};
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 /// How far a request has got with the replica of its own machine.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +40,7 @@ impl<T> ShardClient<T> {
         if pending.hold != Hold::Unneeded {
             return (pending.hold == Hold::Held).then_some(own);
         }
-        let has_timestamps = view.voters.len() > 1 && self.settings.version.has(Version::V0_5);
+        let has_timestamps = view.voters.len() > 1;
         let is_at_risk = match view.leader.node() == own {
             true => pending.goes_by_the_time() && !broken(Break::OwnLeaderRunsAtOnce),
             false => pending.may_give_span() && !broken(Break::OwnWitnessRecordsAtOnce),

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::map::{ClusterMap, MemberState};
 use crate::calendar::{
-    Calendar, Freeze, OffsetMs, SHORTEST_FREEZE_MS, Span, TOLERANCE_MS, is_near, offset_ms,
+    Calendar, OffsetMs, SHORTEST_FREEZE_MS, Span, TOLERANCE_MS, is_near, offset_ms,
 };
 use crate::ids::{NodeId, Now, Region, Regions, majority};
 use crate::remote_clock::less_drift_us;
@@ -64,16 +64,12 @@ pub(super) struct Dates {
     pub expected: Vec<NodeId>,
     /// The offset of the clock of an operator who has told this node to do without the silent ones.
     pub operator_ms: Option<OffsetMs>,
-    /// The last one that it has noticed, and has learnt the date after.
-    pub freeze: Option<Freeze>,
-    /// One that it has yet to learn the date after, with the offset of the date that it had.
-    waking: Option<(Freeze, OffsetMs)>,
+    /// It was frozen, and has yet to learn the date.
+    is_waking: bool,
     /// The date that it had before it slept, counted on through that sleep, until it has another.
     after_sleep_ms: Option<OffsetMs>,
     /// Since when only under half of the nodes' clocks have confirmed its date, and that date then.
     unconfirmed_from: Option<(u64, OffsetMs)>,
-    /// When it sent the last heartbeat that was answered promptly.
-    answered_us: u64,
     /// The own wall clock's offset. None until the host has shown it.
     own_ms: Option<OffsetMs>,
     /// When the host last did so.
@@ -95,11 +91,9 @@ impl Dates {
             calendar: Calendar::UNSET,
             expected: Vec::new(),
             operator_ms: None,
-            freeze: None,
-            waking: None,
+            is_waking: false,
             after_sleep_ms: None,
             unconfirmed_from: None,
-            answered_us: 0,
             own_ms: None,
             read_at_us: 0,
             stepped_at_us: 0,
@@ -142,7 +136,6 @@ impl Dates {
                 date: dated.date_ms.and_then(span),
             };
             self.heard.insert(from, heard);
-            self.answered_us = self.answered_us.max(sent_us);
         }
     }
 
@@ -163,12 +156,7 @@ impl Dates {
         }
         let earlier = std::mem::replace(&mut self.calendar, Calendar::UNSET);
         if earlier != Calendar::UNSET {
-            let old_ms = earlier.date_ms - lately_ms;
-            let [before_ms, noticed_ms] = [self.answered_us, clocks.mono_us]
-                .map(|us| (us / 1000).saturating_add_signed(old_ms));
-            let was_frozen = is_near(offset_ms(clocks.wall_ms, clocks.mono_us), earlier.own_ms);
-            self.waking =
-                was_frozen.then_some((Freeze { before_ms, noticed_ms, lost_ms: 0 }, old_ms));
+            self.is_waking = is_near(offset_ms(clocks.wall_ms, clocks.mono_us), earlier.own_ms);
             self.after_sleep_ms = Some(earlier.date_ms);
         }
         (self.stepped_at_us, self.has_counted_on) = (clocks.mono_us, false);
@@ -213,9 +201,7 @@ impl Dates {
             // Until it runs it needs no date, and the right clocks may merely be starting later.
             let waits = is_running && !knows_date;
             self.unknown_since_us = waits.then(|| self.unknown_since_us.unwrap_or(clocks.mono_us));
-            if let Some((freeze, old_ms)) = self.waking.take_if(|_| knows_date) {
-                let lost_ms = self.calendar.date_ms.saturating_sub(old_ms).max(0) as u64;
-                self.freeze = Some(Freeze { lost_ms, ..freeze });
+            if knows_date && std::mem::take(&mut self.is_waking) {
                 return true;
             }
         }

@@ -14,7 +14,6 @@ use crate::codec;
 use crate::health::Condition;
 use crate::ids::ReplicaId;
 use crate::message::{Ballot, LostVote, PeerBody, PeerMessage, Recipient, RecordPage};
-use crate::version::Version;
 
 /// Whether an election by everybody or its recovery needs `body`.
 fn may_be_relayed(body: &PeerBody) -> bool {
@@ -41,7 +40,6 @@ impl Core {
         };
         if may_be_relayed(&message.body)
             && (!self.is_sure() || !self.mute_peers.is_empty())
-            && self.settings.version.has(Version::V0_5)
             && !health.reaches(self.id.node(), to.node())
             && let Some(&via) = self.committed.members.voters.iter().find(is_between)
         {
@@ -55,7 +53,6 @@ impl Core {
     pub(super) fn answers_from_memory(&self, cx: &Context) -> bool {
         !self.mute_peers.is_empty()
             && cx.surroundings.health.condition(self.id.node()) == Condition::Stalled
-            && self.settings.version.has(Version::V0_5)
     }
 
     /// If our disk hangs, tells `to` what it may know of a `reply` that waits for the disk.

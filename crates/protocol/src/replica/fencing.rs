@@ -11,7 +11,6 @@ use crate::health::Condition;
 use crate::ids::{Index, NodeId, Now, ReplicaId};
 use crate::node::LostData;
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 /// By then a node that has really ended is known to be unreachable.
 const HANG_UP_STANDS_US: u64 = 5_000_000;
@@ -117,8 +116,7 @@ impl Core {
     /// A fence, an election and a readmission each keep a stopped voter from
     /// [resuming](super::resuming). So none of them is begun by a majority that is about to end.
     pub(super) fn is_stopping(&self, cx: &Context, id: ReplicaId) -> bool {
-        self.settings.version.has(Version::V0_5)
-            && cx.surroundings.health.condition(id.node()) == Condition::Leaving
+        cx.surroundings.health.condition(id.node()) == Condition::Leaving
     }
 
     pub(super) fn has_given_up(&self, id: ReplicaId) -> bool {

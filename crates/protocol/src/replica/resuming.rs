@@ -24,7 +24,6 @@ use crate::ids::{Index, NodeId, Now, ReplicaId, Term, majority};
 use crate::message::PeerBody;
 use crate::node::BootId;
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 /// What a clean stop notes of a sure voter.
 #[derive(Clone, Debug, PartialEq)]
@@ -114,11 +113,7 @@ impl Replica {
 
     pub(super) fn tick_resuming(&mut self, cx: &mut Context) {
         let (core, resuming) = (&self.core, &mut self.resuming);
-        if !resuming.is_disk_as_left
-            || core.is_sure()
-            || cx.now.mono_us < resuming.ask_at_us
-            || !core.settings.version.has(Version::V0_5)
-        {
+        if !resuming.is_disk_as_left || core.is_sure() || cx.now.mono_us < resuming.ask_at_us {
             return;
         }
         resuming.ask_at_us = cx.now.mono_us + core.settings.election_timeout_us;

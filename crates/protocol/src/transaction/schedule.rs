@@ -23,7 +23,6 @@ use crate::ids::{Now, ShardId};
 use crate::lease::{LEAST_REQUEST_TIMEOUT_US, LONGEST_UNSEEN_US};
 use crate::line::Line;
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 pub const BATCH_JOBS: usize = onetrip_commands::transaction::STEP_BATCH;
 pub const BATCH_BYTES: usize = 1 << 20;
@@ -366,8 +365,7 @@ impl<T> Coordinator<T> {
         let can_lock_meanwhile =
             |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
         let is_flush = |id: JobId| ShardLock::is_flush_all(&self.queue[id].command);
-        (can_run(&job.command)
-            || is_watch(&job.command) && self.settings.version.has(Version::V0_5))
+        (can_run(&job.command) || is_watch(&job.command))
             && is_flush(id) == is_flush(batch.first)
             && !self.is_too_late(cx, id)
             && !self.stands_aside(id)

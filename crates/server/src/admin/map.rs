@@ -9,6 +9,7 @@ use onetrip_driver::Sent;
 use onetrip_protocol::codec;
 use onetrip_protocol::node::ClusterMap;
 
+use crate::config::{ClusterConfig, Versions};
 use crate::node::Server;
 
 const MAP_KEY: &str = "cluster map";
@@ -66,6 +67,7 @@ pub async fn update<Changed: Future<Output = anyhow::Result<ClusterMap>>>(
         if next.version == current.version {
             return Ok(current);
         }
+        let next = note_end_of_earlier_releases(server, &current, next).await;
         found =
             server.run(Command::system_swap(MAP_KEY, stored, &codec::encode(&next)), sent).await?;
         if found == Reply::OK {
@@ -74,4 +76,21 @@ pub async fn update<Changed: Future<Output = anyhow::Result<ClusterMap>>>(
         }
     }
     bail!("others are changing the cluster map at the same time; try again")
+}
+
+/// Once this program has rewritten an earlier release's config, only this date shows that such a
+/// release has served.
+async fn note_end_of_earlier_releases(
+    server: &Server,
+    current: &ClusterMap,
+    mut next: ClusterMap,
+) -> ClusterMap {
+    if Versions::allow_earlier_releases(current)
+        && !Versions::allow_earlier_releases(&next)
+        && let Some(config) = ClusterConfig::decode(&next.config)
+    {
+        let finalized_by_ms = Some(server.wait_for_client().await.date_ms());
+        next.config = ClusterConfig { finalized_by_ms, ..config }.encode();
+    }
+    next
 }

@@ -60,7 +60,7 @@ use crate::config::{Versions, check_address, check_name};
 use crate::feed::Feed;
 use crate::node::{Answer, NodeMessage, Question, Server, Usage, ask_all, find_cursor};
 
-pub const UNKNOWN_SUBCOMMAND: &str = "unknown ONETRIP subcommand";
+const UNKNOWN_SUBCOMMAND: &str = "unknown ONETRIP subcommand";
 
 /// Answers the commands that the gateway passes on: `ONETRIP` and `FEED`.
 #[derive(Clone)]
@@ -83,14 +83,12 @@ impl onetrip_gateway::Admin for AdminCommands {
         })
     }
 
-    fn has_map_of_0_3(&self) -> bool {
-        let map = self.server.node_state().map.clone();
-        map.is_some_and(|map| Versions::allow_0_3(&map.config))
+    fn has_map_of_earlier_release(&self) -> bool {
+        self.server.node_state().map.as_deref().is_some_and(Versions::allow_earlier_releases)
     }
 
-    fn finalized_by_ms(&self) -> Option<u64> {
-        let config = self.server.cluster_config();
-        Some(config.finalized_by_ms.unwrap_or(0))
+    fn earlier_releases_ended_by_ms(&self) -> u64 {
+        self.server.cluster_config().finalized_by_ms.unwrap_or(0)
     }
 
     fn longest_request_timeout(&self) -> std::time::Duration {

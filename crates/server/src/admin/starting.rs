@@ -9,7 +9,6 @@ use onetrip_commands::Reply;
 use onetrip_driver::Sent;
 use onetrip_gateway::{Starting, Users};
 use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId, LostData, Member};
-use onetrip_protocol::version::Version;
 use onetrip_transport::BoxFuture;
 
 use crate::node::{Answer, Question, Server, Start, ask_each};
@@ -130,9 +129,7 @@ pub async fn trust_disks(
             let boot = server.endpoint.identity().boot;
             Question::TrustDiskOf { boot, date_ms, lost: lost.clone() }
         }
-        Some(&Start { boot, .. }) if server.version.has(Version::V0_5) => {
-            Question::TrustDiskOf { boot, date_ms, lost: lost.clone() }
-        }
+        Some(&Start { boot, .. }) => Question::TrustDiskOf { boot, date_ms, lost: lost.clone() },
         _ => Question::TrustDisk { date_ms },
     };
     let (deadline, mut waited) = (Instant::now() + ASK_FOR, Vec::new());

@@ -56,11 +56,7 @@ async fn take_next_step(server: &Server, map: ClusterMap) -> anyhow::Result<Clus
         Version::NEWEST
     );
     let config = ClusterConfig::agreed_in(&map)?;
-    // This change is stored within a timeout, or never.
-    let stored_by_ms =
-        server.wait_for_client().await.date_ms() + config.settings.request_timeout_ms;
-    let finalized_by_ms = (versions == Versions::NEWEST).then_some(stored_by_ms);
-    Ok(map.with_config(ClusterConfig { versions, finalized_by_ms, ..config }.encode()))
+    Ok(map.with_config(ClusterConfig { versions, ..config }.encode()))
 }
 
 /// Names each node that does not show that it runs the new program and has saved `map`.

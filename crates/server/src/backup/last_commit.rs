@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use onetrip_protocol::ids::Index;
 use onetrip_protocol::node::Phase;
-use onetrip_protocol::version::Version;
 use onetrip_storage::StoppedDisk;
 
 use crate::node::Server;
@@ -29,7 +28,6 @@ pub async fn keep_noting(server: Arc<Server>) {
         tokio::time::sleep(if is_first { LOOK_EVERY / 20 } else { LOOK_EVERY }).await;
         // A write to the log would make a disk that is empty or old look less so.
         if server.node_state().phase == Phase::Running
-            && server.version.has(Version::V0_5)
             && let Some(client) = server.client()
             && (has_advanced(&server, &mut noted) || is_first)
         {

@@ -54,7 +54,6 @@ use onetrip_commands::restore::{ClosedTag, GateState};
 use onetrip_driver::Sent;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
-use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 pub use take::{Plan, Source, Sources};
 pub use uploads::PART_BYTES;
@@ -76,7 +75,7 @@ pub enum Request {
     Renew { backup: u64 },
     /// Frees the cells that were kept for the backup.
     Drop { backup: u64 },
-    /// Changes nothing, and answers [`Readiness`]. From version 0.5 on it gets [`OLD_PROGRAM`].
+    /// Gets [`OLD_PROGRAM`], upon which the program of 0.5.0 sends `PrepareFinalized`.
     Prepare,
     /// Answers [`Begun`]. `file` is the backup's checksum. Refused unless the cluster is empty, has
     /// a part of this very backup, or still has the first gate that it `replaces`. So a late copy
@@ -112,7 +111,7 @@ pub enum Request {
     ListTag { tag: Bytes },
     /// Answers the whole of a closed tag, if it has any key.
     NameTag { shard: ShardId, closed: ClosedTag },
-    /// As `Prepare`, from a program that knows version 0.5.
+    /// Changes nothing, and answers [`Readiness`].
     PrepareFinalized,
     /// Answers [`room::Rooms`]. It may also have the nodes give back the space of deleted data.
     Rooms { compacts: bool },
@@ -166,10 +165,8 @@ pub async fn answer(
             codec::encode(&changes::read(feed, shard, after, through).await?)
         }
         Request::NoteTaken { taken_ms } => codec::encode(&age::note(server, taken_ms).await?),
-        Request::Prepare if server.version.has(Version::V0_5) => anyhow::bail!(OLD_PROGRAM),
-        Request::Prepare | Request::PrepareFinalized => {
-            codec::encode(&load::prepare(server).await?)
-        }
+        Request::Prepare => anyhow::bail!(OLD_PROGRAM),
+        Request::PrepareFinalized => codec::encode(&load::prepare(server).await?),
         Request::BeginRestore { file, replaces } => {
             codec::encode(&load::begin(server, sent, file, replaces).await?)
         }

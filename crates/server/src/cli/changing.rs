@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow};
 
 use super::choosing::{KEEP_TRYING, for_up_to};
 use super::connection::{Connection, Rejection, Target};
-use crate::admin::{MAP_HAS_CHANGED, UNKNOWN_SUBCOMMAND};
+use crate::admin::MAP_HAS_CHANGED;
 
 const MAY_BE_MADE: &str = "the change may have been made, but was not confirmed; look at the \
                            cluster, and run this again if it is still wanted";
@@ -53,14 +53,6 @@ impl Target {
 
 impl Attempt {
     pub fn change_map(self, node: &mut Connection, args: &[&str]) -> Result<u64> {
-        match node.administer(&[&["SEEN", &self.seen_version.to_string()], args].concat()) {
-            // A node of 0.4.0 changes whatever map it finds, so it is sent no repeat.
-            Err(error) if error.to_string().starts_with(UNKNOWN_SUBCOMMAND) => match self.is_repeat
-            {
-                false => node.administer(args),
-                true => Err(anyhow!("a node of an earlier release cannot repeat it safely")),
-            },
-            outcome => outcome,
-        }
+        node.administer(&[&["SEEN", &self.seen_version.to_string()], args].concat())
     }
 }

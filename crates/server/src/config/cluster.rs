@@ -65,7 +65,7 @@ pub struct ClusterConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub raised_request_timeout: Option<Raise>,
     pub versions: Versions,
-    /// A cluster time by which the active version was raised, unless the cluster began with it.
+    /// A cluster time by which no release before 0.5.0 served any more, if one ever did.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub finalized_by_ms: Option<u64>,
     /// The nodes that should lead nothing.

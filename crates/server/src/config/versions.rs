@@ -1,8 +1,10 @@
 //! What the cluster map says of versions. See [`onetrip_protocol::version`].
 
-use onetrip_protocol::node::ConfigText;
+use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
+
+use super::ClusterConfig;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Versions {
@@ -15,9 +17,20 @@ pub struct Versions {
 impl Versions {
     pub const NEWEST: Versions = Versions { required: Version::NEWEST, active: Version::NEWEST };
 
-    /// Only the text can tell, since that version is read as 0.4.
-    pub fn allow_0_3(config: &ConfigText) -> bool {
-        let config: serde_json::Value = serde_json::from_str(&config.0).unwrap_or_default();
-        config["versions"]["active"].as_str().is_none_or(|version| version == "0.3")
+    /// Whether a release before 0.5.0 could still run with this map. Only the text can tell, since
+    /// those versions are read as 0.5.
+    pub fn allow_earlier_releases(map: &ClusterMap) -> bool {
+        let config: serde_json::Value = serde_json::from_str(&map.config.0).unwrap_or_default();
+        config["versions"]["active"]
+            .as_str()
+            .is_none_or(|version| ["0.3", "0.4"].contains(&version))
+    }
+
+    /// With such a map, a node of 0.5.0 would speak as 0.4.0, which this program no longer does.
+    pub fn required_of_peers(map: Option<&ClusterMap>) -> Version {
+        match map.is_some_and(Versions::allow_earlier_releases) {
+            true => Version::NEWEST,
+            false => ClusterConfig::versions_in(map).required,
+        }
     }
 }

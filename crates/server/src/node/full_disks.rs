@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{NodeId, majority};
 use onetrip_protocol::spare::Spare;
-use onetrip_protocol::version::Version;
 use onetrip_storage::Fullness;
 use parking_lot::Mutex;
 
@@ -31,13 +30,13 @@ const COMPACT_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct FullDisks {
-    /// When each node last said so, and what it could spare. Version 0.4 does not tell that.
-    heard: Mutex<BTreeMap<NodeId, (Instant, Option<Spare>)>>,
+    /// When each node last said so, and what it could spare.
+    heard: Mutex<BTreeMap<NodeId, (Instant, Spare)>>,
     full_shard_count: AtomicUsize,
 }
 
 impl FullDisks {
-    pub fn hear(&self, node: NodeId, spare: Option<Spare>) {
+    pub fn hear(&self, node: NodeId, spare: Spare) {
         self.heard.lock().insert(node, (Instant::now(), spare));
     }
 
@@ -51,11 +50,15 @@ impl FullDisks {
         heard.keys().copied().collect()
     }
 
-    /// The least that any of these is known to spare. If none has told, pops go on as in 0.4.0.
+    /// The least that any of these is known to spare. If none has told, pops go on.
     fn spare_of(&self, nodes: &[NodeId]) -> Spare {
         let (heard, unknown) =
             (self.heard.lock(), Spare { bytes: 0, for_removals_bytes: u64::MAX });
-        nodes.iter().filter_map(|node| heard.get(node)?.1).reduce(Spare::least).unwrap_or(unknown)
+        nodes
+            .iter()
+            .filter_map(|node| Some(heard.get(node)?.1))
+            .reduce(Spare::least)
+            .unwrap_or(unknown)
     }
 
     pub fn full_shard_count(&self) -> usize {
@@ -90,11 +93,8 @@ impl FullDisks {
         let node_state = server.node_state();
         if fullness >= Fullness::NearlyFull {
             let spare = server.disk.spare();
-            self.hear(server.id, Some(spare));
-            server.tell_others(&match server.version.has(Version::V0_5) {
-                true => NodeMessage::DiskCanSpare(spare),
-                false => NodeMessage::DiskNearlyFull,
-            });
+            self.hear(server.id, spare);
+            server.tell_others(&NodeMessage::DiskCanSpare(spare));
         }
         let nearly_full = self.nearly_full();
         let (mut full, mut must_hold) = (BTreeMap::new(), false);

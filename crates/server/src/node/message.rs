@@ -29,9 +29,9 @@ pub enum NodeMessage {
     /// The sender's is. See [`super::FullDisks`].
     DiskNearlyFull,
     WatchClaim(WatchClaim),
-    /// Takes the place of `DiskNearlyFull` from version 0.5 on.
+    /// The sender's disk is nearly full, and can spare this much.
     DiskCanSpare(Spare),
-    /// The sender has come to lead these shards. From version 0.5 on.
+    /// The sender has come to lead these shards.
     HasTakenOver(Vec<ShardId>),
 }
 

@@ -41,8 +41,8 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::Serving(address)) => {
                 server.directory.announce(from, address, Instant::now())
             }
-            Ok(NodeMessage::DiskNearlyFull) => server.full_disks.hear(from, None),
-            Ok(NodeMessage::DiskCanSpare(spare)) => server.full_disks.hear(from, Some(spare)),
+            Ok(NodeMessage::DiskNearlyFull) => {}
+            Ok(NodeMessage::DiskCanSpare(spare)) => server.full_disks.hear(from, spare),
             Ok(NodeMessage::HasTakenOver(shards)) => {
                 server.client().inspect(|client| client.note_new_leader(&shards));
             }

@@ -23,7 +23,7 @@ use super::node_clock::NodeClock;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
 use super::takeovers::Takeovers;
-use crate::config::ClusterConfig;
+use crate::config::{ClusterConfig, Versions};
 use crate::node::{Event, NodeMessage, NodeState, Server, Start, clock_problem};
 use crate::shards::ReplicaStatus;
 
@@ -201,7 +201,7 @@ impl Driver {
             Action::Save(record) | Action::SaveInBackground(record) => {
                 // Whoever hears that this node has the map relies on its refusing older programs.
                 let versions = ClusterConfig::versions_in(record.map());
-                self.server.endpoint.require_version(versions.required);
+                self.server.endpoint.require_version(Versions::required_of_peers(record.map()));
                 self.server.disk.require_version(versions.required)?;
                 self.node_file.save(record)?;
                 self.server.version.raise_to(versions.active);

@@ -123,8 +123,8 @@ impl DataFolder {
         matches!(self.handle.try_lock_shared(), Err(TryLockError::WouldBlock))
     }
 
-    /// Whether that process can be what holds the address. One of 0.4.0 does not say which it
-    /// holds.
+    /// Whether that process can be what holds the address. On a full disk, it may
+    /// not have said which it holds.
     pub fn may_be_listening_at(&self, address: SocketAddr) -> bool {
         let noted = fs::read_to_string(self.path.join(LISTENING)).unwrap_or_default();
         let overlaps = |own: SocketAddr| {
@@ -263,6 +263,15 @@ impl DataFolder {
         let mut bytes = Vec::new();
         codec::encode_into(note, &mut bytes);
         replace_file(&self.path.join(STOP_NOTE), &seal(bytes))
+    }
+
+    /// Nothing resumes by a note from before 0.5.0, but one of 0.3.0 would put trust off.
+    pub fn drop_earlier_releases_stop_note(&self) -> anyhow::Result<()> {
+        let node_file = fs::read(self.path.join(NODE_FILE)).unwrap_or_default();
+        match node_file.first() < Some(&node_file_version(Version::OLDEST)) {
+            true => self.drop_stop_note(),
+            false => Ok(()),
+        }
     }
 
     pub fn drop_stop_note(&self) -> anyhow::Result<()> {

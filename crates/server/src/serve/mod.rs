@@ -40,7 +40,7 @@ use onetrip_gateway::{Gateway, serve_while_starting};
 use onetrip_protocol::ids::ReplicaId;
 use onetrip_protocol::node::{DiskId, Node, NodeSettings, Phase, Record};
 use onetrip_protocol::settings::ReplicaSettings;
-use onetrip_protocol::version::{ActiveVersion, Version};
+use onetrip_protocol::version::ActiveVersion;
 use onetrip_storage::{Disk, StorageError};
 use onetrip_transport::{Endpoint, IoPool, NodeIdentity, Security};
 use tokio::signal::unix::{SignalKind, signal};
@@ -51,7 +51,7 @@ use self::fail_stop::FailStop;
 use self::folder::{DataFolder, Found};
 use self::joining::Unlisted;
 use crate::admin::{AdminCommands, Unformed};
-use crate::config::{ClusterConfig, Config, Resources};
+use crate::config::{ClusterConfig, Config, Resources, Versions};
 use crate::feed::Feed;
 use crate::node::{FullDisks, Server};
 use crate::shards::{Shards, ShardsSettings, Stop};
@@ -168,6 +168,13 @@ async fn start_node(
     };
     config.check_users(saved.as_ref().and_then(Record::map))?;
     let versions = ClusterConfig::versions_in(saved.as_ref().and_then(Record::map));
+    let required_of_peers = Versions::required_of_peers(saved.as_ref().and_then(Record::map));
+    if required_of_peers != versions.required {
+        tracing::warn!(
+            "this cluster was never finalized at version 0.5, so this node works only with nodes \
+             of its own release. Start them all with it, or go back to 0.5.0 and finalize first"
+        );
+    }
     let mut resources = Resources::of_this_machine(&config);
     resources.disk.version = ActiveVersion::new(versions.active);
     announce(&config, &resources);
@@ -182,10 +189,7 @@ async fn start_node(
         }
     };
 
-    // Such a note is from 0.3.0 or earlier. Nothing resumes by it, but it would put trust off.
-    if !resources.disk.version.has(Version::V0_5) {
-        folder.drop_stop_note()?;
-    }
+    folder.drop_earlier_releases_stop_note()?;
     let disk = open_disk(&resources, &folder, &fail_stop);
     let settings = NodeSettings {
         version: disk.version().clone(),
@@ -207,7 +211,7 @@ async fn start_node(
         NodeIdentity { cluster, node: id, region: config.region(), boot: node.boot().id };
     let pool = IoPool::start(resources.io_threads, config.batch_interval())?;
     let endpoint = Endpoint::new(identity, security.clone(), pool, resources.queues);
-    endpoint.require_version(versions.required);
+    endpoint.require_version(required_of_peers);
     let told = reverts::heed_peers(&endpoint, disk.clone(), fail_stop.clone());
     if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.

@@ -8,7 +8,6 @@ use onetrip_driver::{Clock, Uptime};
 use onetrip_protocol::calendar::Calendar;
 use onetrip_protocol::ids::{NodeId, Now};
 use onetrip_protocol::node::{BootId, PeerClock, Timestamp};
-use onetrip_protocol::version::{ActiveVersion, Version};
 use onetrip_transport::Timekeeper;
 use parking_lot::RwLock;
 
@@ -19,7 +18,6 @@ pub struct NodeClock {
     /// The process's time awake at which the state machine's is zero.
     started_us: u64,
     boot: BootId,
-    version: ActiveVersion,
     peers: RwLock<HashMap<NodeId, PeerClock>>,
 }
 
@@ -30,7 +28,6 @@ impl NodeClock {
             clock: server.shards.clock().clone(),
             started_us: server.shards.clock().read().awake_us(),
             boot: server.endpoint.identity().boot,
-            version: server.version.clone(),
             peers: RwLock::default(),
         });
         server.endpoint.receipts().keep_time_with(clock.clone());
@@ -63,8 +60,8 @@ impl NodeClock {
 }
 
 impl Timekeeper for NodeClock {
-    fn show(&self) -> Option<Timestamp> {
-        self.version.has(Version::V0_5).then(|| Timestamp::new(self.boot, self.read().awake_us()))
+    fn show(&self) -> Timestamp {
+        Timestamp::new(self.boot, self.read().awake_us())
     }
 
     fn hear(&self, from: NodeId, stamp: Timestamp) {

@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::version::Version;
 
 use crate::node::{NodeMessage, Server};
 use crate::shards::ReplicaStatus;
@@ -27,8 +26,6 @@ impl Takeovers {
             return;
         }
         server.client().inspect(|client| client.note_new_leader(&taken));
-        if server.version.has(Version::V0_5) {
-            server.tell_others(&NodeMessage::HasTakenOver(taken));
-        }
+        server.tell_others(&NodeMessage::HasTakenOver(taken));
     }
 }

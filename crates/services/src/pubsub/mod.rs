@@ -337,8 +337,6 @@ impl PubSub {
             state.backlog.push(Arrival { publication: publication.clone(), topics, origin });
             self.hand_out(state);
         }
-        // A node of 0.4.0 sends one envelope for a whole region.
-        state.pass_on(envelope);
         state.backlog.wait_for_room()
     }
 }

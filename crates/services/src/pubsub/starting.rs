@@ -2,7 +2,6 @@
 //!
 //! A peer that has had a subscriber dials us unasked, and ends its interests with a `Sync`. One
 //! that has had none would say nothing, so each is sent [`QUESTION`] on a line that is then closed.
-//! A node of 0.4.0 only echoes that, so if it has had no subscriber, we wait for as long as we may.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use onetrip_driver::Uptime;
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 
 use super::waiters::Call;
@@ -40,9 +39,6 @@ impl Call {
                 it.line.peer == self.waiters.leader_of(it.shard) && it.is_up_to_date(tried)
             })
         };
-        // Before that version, another try would fail on a key of another type.
-        let can_try = self.client().version().has(Version::V0_5);
-        self.has_failed_try
-            || can_try && tried.elapsed() >= LATELY && !self.contacts.iter().all(is_up_to_date)
+        self.has_failed_try || tried.elapsed() >= LATELY && !self.contacts.iter().all(is_up_to_date)
     }
 }

@@ -13,7 +13,6 @@ use onetrip_commands::{Command, Key, Placement, Reply};
 use onetrip_driver::{Pending, Sent, StreamId, Uptime};
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -22,7 +21,7 @@ use super::insisting::insist;
 use super::offers::{LOG_LAG, Offer, Offers};
 use super::queue::Queue;
 use super::standbys::Standbys;
-use super::waiters::{PERSISTENCE, RETRY_AFTER, after_waiting, final_reply};
+use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply};
 use crate::line::Line;
 use crate::message::{Answer, Message, Standby, Wait};
 use crate::node::Node;
@@ -79,8 +78,6 @@ struct Yield {
 struct Waiter {
     line: Arc<Line>,
     wait: Wait,
-    /// Otherwise its gateway speaks 0.4, and accepts every offer with each ping that it answers.
-    is_asked_first: bool,
     /// From an offer until its try has ended.
     has_offer: bool,
 }
@@ -142,13 +139,7 @@ impl Queues {
         &self.watches[usize::from(self.shard_of(source))]
     }
 
-    pub fn handle_wait(
-        self: &Arc<Self>,
-        line: &Arc<Line>,
-        number: u64,
-        mut wait: Wait,
-        is_asked_first: bool,
-    ) {
+    pub fn handle_wait(self: &Arc<Self>, line: &Arc<Line>, number: u64, mut wait: Wait) {
         let (state, id) = (&mut *self.state.lock(), (line.id, number));
         if let Some((_, other)) = state.by_token.range(wait.places()).next_back()
             && state.waiters[other].wait.attempt == wait.attempt
@@ -166,7 +157,7 @@ impl Queues {
         self.review(state, &wait.source);
         state.by_token.insert((wait.token(), id));
         let line = line.clone();
-        state.waiters.insert(id, Waiter { line, wait, is_asked_first, has_offer: false });
+        state.waiters.insert(id, Waiter { line, wait, has_offer: false });
     }
 
     pub fn handle_standby(&self, line: &Arc<Line>, number: u64, standby: Standby) {
@@ -261,10 +252,6 @@ impl Queues {
         let (mut checked_lead, mut pause) = (Uptime::now(), TICK);
         loop {
             _ = timeout(pause, self.has_work.notified()).await;
-            // A gateway of 0.4.0 would not understand a try that is deferred.
-            if self.node.client.version().has(Version::V0_5) {
-                self.node.host.awaited().heed();
-            }
             let state = &mut *self.state.lock();
             self.learn_from_replicas(state);
             let is_idle = state.counters.is_empty() && state.standbys.is_empty();
@@ -329,23 +316,19 @@ impl Queues {
         }
         for place @ (_, id) in begun {
             state.waiters.get_mut(&id).expect("it was in line").has_offer = true;
-            let Waiter { line, wait, is_asked_first, .. } = &state.waiters[&id];
+            let Waiter { line, wait, .. } = &state.waiters[&id];
             let ids = state.by_token.range(wait.places());
             let places = ids.map(|(_, id)| (state.waiters[id].wait.source.clone(), *id)).collect();
-            let made = if *is_asked_first { Uptime::now() } else { line.heard_until() };
-            if *is_asked_first {
-                line.send(&Message::Answer(id.1, Answer::Offer));
-            }
-            let (is_accepted, is_fallback) =
-                (!is_asked_first, source.is_fallback_of(&wait.attempt));
+            line.send(&Message::Answer(id.1, Answer::Offer));
+            let is_fallback = source.is_fallback_of(&wait.attempt);
             let waits_elsewhere = state.waits_elsewhere(wait);
             state.offers.add(
                 place,
                 Offer {
                     source: source.clone(),
                     places,
-                    made,
-                    is_accepted,
+                    made: Uptime::now(),
+                    is_accepted: false,
                     is_fallback,
                     waits_elsewhere,
                 },
@@ -370,7 +353,7 @@ impl Queues {
     }
 
     fn attempt_of(&self, wait: &Wait) -> Command {
-        after_waiting(&self.node.client, &wait.attempt)
+        blocking::in_turn(&wait.attempt)
     }
 
     /// Lets the leader run the try ahead of a write that waits for it, unless it spans shards.
@@ -381,9 +364,7 @@ impl Queues {
         offered: Uptime,
     ) -> Option<TryId> {
         let (client, shards) = (&self.node.client, self.watches.len() as u16);
-        if !client.version().has(Version::V0_5)
-            || wait.attempt.placement(shards) == Placement::Several
-        {
+        if wait.attempt.placement(shards) == Placement::Several {
             return None;
         }
         let left = Duration::from_millis(LONGEST_WAIT_MS)
@@ -404,21 +385,13 @@ impl Queues {
         self: Arc<Self>,
         (id, line, wait): (WaiterId, Arc<Line>, Wait),
         changes: u64,
-        mut pending: Pending,
+        pending: Pending,
         shown: Option<TryId>,
     ) {
-        // A pop that has failed may have taken an element. A gateway of 0.4 must be told.
-        let reply: Option<Bytes> = loop {
-            if let Some(reply) = final_reply(pending.await) {
-                break Some(reply);
-            }
+        let reply = final_reply(pending.await);
+        if reply.is_none() {
             sleep(RETRY_AFTER).await;
-            let state = self.state.lock();
-            if state.waiters.get(&id).is_none_or(|waiter| waiter.is_asked_first) {
-                break None;
-            }
-            pending = self.submit(&wait, line.heard_until());
-        };
+        }
         // The leader's own run may have come after the one that has found nothing.
         let was_run = shown.is_some_and(|shown| !self.node.host.awaited().remove_try(shown));
         let reply = reply.filter(|reply| !(was_run && blocking::found_nothing(reply)));
@@ -446,9 +419,7 @@ impl Queues {
                 if let Some(waiter) = state.waiters.get_mut(&id) {
                     waiter.has_offer = false;
                     queue.join((wait.since, id));
-                    if waiter.is_asked_first {
-                        waiter.line.send(&Message::Answer(id.1, Answer::Missed));
-                    }
+                    waiter.line.send(&Message::Answer(id.1, Answer::Missed));
                 }
             }
             Some(reply) => {

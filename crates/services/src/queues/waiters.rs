@@ -10,7 +10,6 @@ use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
 use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::version::Version;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,14 +38,6 @@ const FORGOTTEN: &str = "this node was out of touch for so long that the pop's t
 /// The reply of a command that has run. `None` if it may be worth repeating.
 pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
     Some(outcome.ok()?.reply).filter(|reply| *reply != Gate::refusal())
-}
-
-/// The try of a pop that has been in line.
-pub(super) fn after_waiting(client: &Client, attempt: &Command) -> Command {
-    match client.version().has(Version::V0_5) {
-        true => blocking::in_turn(attempt),
-        false => attempt.clone(),
-    }
 }
 
 /// Uses up the pop's token, unless a try has.
@@ -131,9 +122,7 @@ impl Waiters {
             Once::with_life(token, client.longest_once_ttl_ms())
         });
         let mut attempt = request.pop.attempt(&once, moment())?;
-        if client.version().has(Version::V0_5)
-            && !matches!(request.token, PopToken::OfApplication(_))
-        {
+        if !matches!(request.token, PopToken::OfApplication(_)) {
             request.pop.lend(&mut attempt, self.node.identity.node);
         }
         let (sender, events) = mpsc::unbounded_channel();
@@ -172,16 +161,13 @@ impl Waiters {
         sent: Sent,
     ) -> Result<Reply, Reply> {
         let client = &self.node.client;
-        if !client.version().has(Version::V0_5) {
-            return Err(Reply::error("ERR GIVEUP needs the upgrade to 0.5.0 to be finalized"));
-        }
         let run = async |command| {
             let reply = client.submit_despite_full_disks(command, sent).await?.reply;
             Some(Reply::decode(&reply)).filter(Reply::is_error).map_or(Ok(reply), Err)
         };
         let attempt = pop.attempt(once, moment())?;
         let reply = run(closing(&attempt)).await?;
-        // Without a loan, a node of 0.4.0 may have put it back already, under another token.
+        // Without a loan, an earlier release may have put it back already, under another token.
         if blocking::has_loan(&reply) {
             for part in pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms)) {
                 run(part).await?;
@@ -349,7 +335,7 @@ impl Call {
         {
             return Err(Interruption::Failed(OUT_OF_TOUCH));
         }
-        let attempt = after_waiting(self.client(), &self.attempt);
+        let attempt = blocking::in_turn(&self.attempt);
         match self.try_now(attempt, Sent::after(ended)).await? {
             Ok(reply) if blocking::found_nothing(&reply) => Err(Interruption::TimedOut),
             Ok(reply) if reply == Gate::refusal() => Err(Interruption::Failed(RESTORING)),

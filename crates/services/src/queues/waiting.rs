@@ -11,7 +11,6 @@ use onetrip_commands::restore::{Gate, GateState, Inspection, RESTORING};
 use onetrip_commands::{Command, Reply, blocking};
 use onetrip_driver::Uptime;
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -51,16 +50,12 @@ pub(super) struct Sighting {
 impl Call {
     /// Gives the reply of the try that has served the pop.
     pub(super) async fn wait_in_lines(&mut self) -> Result<Bytes, Interruption> {
-        let is_asked_first = self.client().version().has(Version::V0_5);
-        // Leaders of 0.4.0 may run a try at any time.
-        self.open_tries += usize::from(!is_asked_first);
         let (mut places, (sender, news)) = (JoinSet::new(), mpsc::channel(1));
         let (attempt, joined_at) = (Arc::new(self.attempt.clone()), JoinedAt::default());
         for source in self.request.pop.sources() {
             let place = Place {
                 waiters: self.waiters.clone(),
                 wait: Wait { source, since: self.since, attempt: attempt.clone() },
-                request: if is_asked_first { Message::Join } else { Message::Wait },
                 caller: self.caller.clone(),
                 news: sender.clone(),
                 joined_at: joined_at.clone(),
@@ -69,7 +64,7 @@ impl Call {
             self.contacts.push(place.contact.clone());
             places.spawn(async move { place.keep().await });
         }
-        let _standbys = is_asked_first.then(|| self.stand_by(&joined_at));
+        let _standbys = self.stand_by(&joined_at);
         tokio::select! {
             biased;
             Some(Ok(reply)) = places.join_next() => {
@@ -213,7 +208,6 @@ impl Call {
 struct Place {
     waiters: Arc<Waiters>,
     wait: Wait,
-    request: fn(u64, Wait) -> Message,
     caller: Caller,
     news: mpsc::Sender<News>,
     joined_at: JoinedAt,
@@ -246,7 +240,7 @@ impl Place {
         let line = self.waiters.node.line_to(leader);
         line.wait_for_room().await;
         let joined = Uptime::now();
-        let mut place = line.request(|number| (self.request)(number, self.wait.clone()));
+        let mut place = line.request(|number| Message::Join(number, self.wait.clone()));
         self.joined_at.lock().insert(self.wait.source.clone(), leader);
         let (shard, mut has_accepted) = (self.waiters.shard_of(&self.wait.source), false);
         loop {

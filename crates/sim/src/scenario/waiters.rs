@@ -17,7 +17,6 @@ fn pop_from(key: &str) -> BlockingPop {
 
 pub fn join(world: &World, key: &str) {
     let awaited = world.env.executor.awaited();
-    awaited.heed();
     pop_from(key).sources().for_each(|source| awaited.join(&source, WAITER));
 }
 

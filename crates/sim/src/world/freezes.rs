@@ -2,7 +2,6 @@
 
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::Timestamp;
-use onetrip_protocol::version::Version;
 
 use super::network::Packet;
 use super::{Host, Message, World};
@@ -72,7 +71,7 @@ impl World<'_> {
         if let Message::Heartbeat(heartbeat, _) = &packet.message {
             return Some(heartbeat.timestamp());
         }
-        let process = machine.process.as_ref().filter(|it| it.version.has(Version::V0_5))?;
+        let process = machine.process.as_ref()?;
         let until_us = self.frozen.get(&Host::Node(node)).map_or(u64::MAX, |it| it.1);
         (machine.clock.started_us..=until_us).contains(&packet.sent_us).then(|| {
             Timestamp::new(process.node.boot().id, machine.clock.read(packet.sent_us).awake_us())

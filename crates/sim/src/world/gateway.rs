@@ -7,7 +7,7 @@ use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::TICK_US;
 use onetrip_protocol::transaction::Token;
-use onetrip_protocol::version::{ActiveVersion, Version};
+use onetrip_protocol::version::ActiveVersion;
 use onetrip_protocol::worker::{News, Order, Worker};
 
 use super::clock::{Clock, EPOCH_MS};
@@ -161,7 +161,7 @@ impl Gateway {
     }
 
     pub fn submit(&mut self, env: &mut Env, stream: u64, command: Command, number: usize) {
-        let is_of_0_5 = command.has_script() && self.version.has(Version::V0_5);
+        let is_of_0_5 = command.has_script();
         let command = if is_of_0_5 { command.under_0_5() } else { command };
         let token = Ticket { number, is_write: !command.read_only };
         let (time, shard) = (self.time(env), shard_of(&command, stream, env.setup.shards));

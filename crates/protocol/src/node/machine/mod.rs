@@ -29,7 +29,6 @@ use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
 use crate::ids::{NodeId, Now, Regions, ReplicaId, ShardId};
 use crate::replica::Resumable;
-use crate::version::Version;
 
 /// How long a joining replica may hear no leader before others go ahead of it. That is far longer
 /// than an election, or a wait for its turn to be admitted.
@@ -221,14 +220,12 @@ impl Node {
 
     fn judge_health(&mut self, now_us: u64) {
         let mut health = self.monitor.judge(now_us, self.targets());
-        // Where links carry timestamps, its witness takes no request by an old date.
-        health.freeze = self.dates.freeze.filter(|_| !self.settings.version.has(Version::V0_5));
         // Its leaders run no request without the date, so they must make way.
         if self.dates.is_lost(now_us) {
             health.condition = health.condition.max(Condition::Stalled);
         }
         // Links come and go all the time in a large cluster that is starting or overloaded.
-        let major = |it: &NodeHealth| (it.condition, it.load, it.freeze, it.is_cordoned);
+        let major = |it: &NodeHealth| (it.condition, it.load, it.is_cordoned);
         self.has_news |= major(&health) != major(&self.own_health);
         self.has_minor_news |= health != self.own_health;
         self.own_health = health;
@@ -359,10 +356,8 @@ impl Node {
             let resumable = |it: &Holding| Some((it.shard, it.resumable.clone()?));
             self.resumable = holdings.iter().filter_map(resumable).collect();
         }
-        let leaves_notes = self.settings.version.has(Version::V0_5);
-        let at_risk = holdings
-            .iter()
-            .filter(|it| it.excused < self.regions() / 2 && !(leaves_notes && it.could_resume));
+        let at_risk =
+            holdings.iter().filter(|it| it.excused < self.regions() / 2 && !it.could_resume);
         self.at_risk = at_risk.map(|it| it.shard).collect();
         self.note_fences(now_us, holdings);
         self.note_voting();

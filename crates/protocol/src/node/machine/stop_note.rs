@@ -31,7 +31,6 @@ use crate::node::disks::{BootId, DiskId, LostData};
 use crate::node::io::{Action, Echo, Phase};
 use crate::node::peer::Peer;
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 /// Nodes that exit within this time have stopped together. One that is gone for longer might as
 /// well have been fenced.
@@ -124,10 +123,7 @@ impl Node {
     /// What to leave on the disk, if anything. Call it once the replicas have stopped for good and
     /// the log has ended, with its last sequence number.
     pub fn stop_note(&self, now_us: u64, lsn: u64) -> Option<StopNote> {
-        if !matches!(self.phase, Phase::Checking | Phase::Running)
-            || self.left_us.is_none()
-            || !self.settings.version.has(Version::V0_5)
-        {
+        if !matches!(self.phase, Phase::Checking | Phase::Running) || self.left_us.is_none() {
             return None;
         }
         let sure = self.resumable.iter().filter_map(|(&shard, it)| {

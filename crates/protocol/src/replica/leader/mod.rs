@@ -540,7 +540,7 @@ impl Leader {
             self.new_term = None;
         }
         if self.phase.handoff().is_none() {
-            let stalled = self.phase.replay().and_then(|replay| replay.rest_for_log(core));
+            let stalled = self.phase.replay().and_then(|replay| replay.rest_for_log());
             let group =
                 &mut Group::new(&mut self.shard, &self.followers, self.phase.is_serving(core));
             self.fencer.advance(core, cx, group, stalled);

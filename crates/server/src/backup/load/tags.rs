@@ -9,7 +9,6 @@ use onetrip_commands::restore::{ClosedTag, GateState};
 use onetrip_commands::{Key, Reply, Scan, ScanPage, shard_of_tag, tag_cell};
 use onetrip_driver::Sent;
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::version::Version;
 
 use super::{Gates, KEEP_TRYING, Runner};
 use crate::node::Server;
@@ -17,7 +16,6 @@ use crate::node::Server;
 /// Most tags are small, and a page reads on beyond its tag. Each further page is twice as long.
 const FIRST_PAGE_KEYS: u32 = 16;
 const LOCK_POLL: Duration = Duration::from_millis(20);
-const NOT_FINALIZED: &str = "this node has not heard that the upgrade is finalized";
 
 pub async fn gates(server: &Server) -> Result<Vec<GateState>> {
     Gates::of(server)?.states().await
@@ -30,7 +28,6 @@ pub async fn change(
     shard: ShardId,
     (from, to): (GateState, GateState),
 ) -> Result<bool> {
-    ensure!(server.version.has(Version::V0_5), NOT_FINALIZED);
     let gates = Gates::of(server)?;
     let is_about_a_tag = matches!(to, GateState::TagClosed(_) | GateState::TagOpened { .. });
     ensure!(shard < gates.shards && is_about_a_tag && !from.is_shut(), "that is no tag's gate");
@@ -49,7 +46,6 @@ pub async fn name(server: &Server, shard: ShardId, closed: ClosedTag) -> Result<
 
 /// The keys of the tags whose cells begin with `prefix`, with those that have only a loan.
 async fn list_under(server: &Server, shard: ShardId, prefix: &[u8]) -> Result<Vec<Bytes>> {
-    ensure!(server.version.has(Version::V0_5), NOT_FINALIZED);
     let gates = Gates::of(server)?;
     ensure!(shard < gates.shards, "there is no shard {shard}");
     let gate = gates.gate(shard);

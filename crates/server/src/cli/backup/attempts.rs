@@ -3,7 +3,6 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use onetrip_protocol::version::Version;
 
 use super::reading::MomentLost;
 use crate::backup::folder::{Manifest, Unfinished};
@@ -14,8 +13,6 @@ use crate::cli::connection::{Connection, Target};
 const MOST_ATTEMPTS: usize = 4;
 /// A moment's date is late by at most the time that it took to ask for its age.
 const MOST_ASKING_MS: u64 = 1_000;
-/// Before version 0.5 nodes tell no age, so the date may be late by all the time of marking.
-const MOST_BEGINNING_MS: u64 = 5_000;
 /// For this long, a moment that cannot be dated is given up for another.
 const DATE_WITHIN: Duration = Duration::from_secs(60);
 
@@ -65,10 +62,9 @@ pub fn begin(target: &Target, purpose: Purpose) -> Result<Unfinished> {
     let may_go_on = for_up_to(DATE_WITHIN);
     loop {
         // This leaves a node that hangs within seconds, where the next request would wait a minute.
-        let is_finalized = target.status()?.active_version >= Version::V0_5;
+        target.status()?;
         // A node that is cut off meanwhile says that it cannot mark the shards, and another may.
-        let (plan, taken_ms) =
-            target.ask(|node| mark(node, purpose, is_finalized).map_err(as_passing))?;
+        let (plan, taken_ms) = target.ask(|node| mark(node, purpose).map_err(as_passing))?;
         if let Some(taken_ms) = taken_ms.filter(|_| !plan.is_half_restored) {
             return Ok(Unfinished::new(plan, taken_ms));
         }
@@ -79,15 +75,7 @@ pub fn begin(target: &Target, purpose: Purpose) -> Result<Unfinished> {
 }
 
 /// Also gives the latest that the moment can have been, unless it may have been much earlier.
-fn mark(
-    node: &mut Connection,
-    purpose: Purpose,
-    is_finalized: bool,
-) -> Result<(Plan, Option<u64>)> {
-    if !is_finalized {
-        let (asked_ms, plan) = (now_ms(), node.backup(&Request::Begin)?);
-        return Ok((plan, Some(now_ms()).filter(|ms| ms.abs_diff(asked_ms) <= MOST_BEGINNING_MS)));
-    }
+fn mark(node: &mut Connection, purpose: Purpose) -> Result<(Plan, Option<u64>)> {
     let plan: Plan = node.backup(match purpose {
         Purpose::Backup => &Request::BeginForCursor,
         Purpose::RestorePoint => &Request::Begin,

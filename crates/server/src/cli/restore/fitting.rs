@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use indicatif::HumanBytes;
 use onetrip_commands::{shard_of_tag, slots_of_shard};
-use onetrip_protocol::version::Version;
 use onetrip_storage::TrialStore;
 use parking_lot::Mutex;
 
@@ -15,7 +14,6 @@ use crate::backup::room::{Rooms, Shortfall};
 use crate::cli::choosing::for_up_to;
 use crate::cli::connection::Target;
 use crate::cli::stored::Checked;
-use crate::cli::upgrade::active_version;
 
 /// A store never takes this many times the size of its cells.
 const MOST_EXPANSION: f64 = 3.0;
@@ -40,12 +38,8 @@ pub struct Needs(Vec<u64>);
 /// Fails unless the backup fits in the place of the cluster's data.
 pub fn check_backup(target: &Target, backup: &Checked) -> Result<Needs> {
     let request = Request::Rooms { compacts: false };
-    let mut rooms: Rooms = match target.ask(|node| node.backup(&request)) {
-        Ok(rooms) => rooms,
-        // A node of release 0.4.0 cannot tell.
-        Err(_) if active_version(target)? < Version::V0_5 => return Ok(Needs::default()),
-        Err(_) => keep_trying(target, &request)?,
-    };
+    let mut rooms: Rooms =
+        target.ask(|node| node.backup(&request)).or_else(|_| keep_trying(target, &request))?;
     let cell_bytes = cell_bytes_by_shard(backup, rooms.shards);
     let times = |ratio: f64| Vec::from_iter(cell_bytes.iter().map(|bytes| (bytes * ratio) as u64));
     if rooms.shortfalls(&times(MOST_EXPANSION), false).is_empty() {

@@ -19,7 +19,7 @@ use super::progress::Notice;
 use super::stored::{Checked, READ_TWICE, Wanted};
 use super::upgrade::active_version;
 use super::{signals, starting, times};
-use crate::backup::{Begun, OLD_PROGRAM, Readiness, Request};
+use crate::backup::{Begun, Readiness, Request};
 
 /// A replica learns that its gate is open a moment after its leader.
 const READY_WITHIN: Duration = Duration::from_secs(5);
@@ -118,12 +118,8 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Only the node itself knows whether it has heard that the upgrade is finalized.
 fn prepare(node: &mut Connection) -> Result<Readiness> {
-    match node.backup(&Request::Prepare) {
-        Err(error) if error.to_string() == OLD_PROGRAM => node.backup(&Request::PrepareFinalized),
-        answer => answer,
-    }
+    node.backup(&Request::PrepareFinalized)
 }
 
 /// A backup may have cells that the nodes of an earlier version would misread.
@@ -144,9 +140,8 @@ fn check_version(target: &Target, needed: Version) -> Result<()> {
 /// The checksum of the backup of which the cluster has a part. Empty nodes have no answer to that.
 fn begun_restore(target: &Target) -> Option<u64> {
     target.status().ok()?;
-    // The first gate may have opened before the others. A node of 0.4.0 tells only of that one.
-    let gates = target.ask(|node| node.backup(&Request::Gates));
-    let gates = gates.or_else(|_| target.ask(prepare).map(|ready| vec![ready.first_gate])).ok()?;
+    // The first gate may have opened before the others.
+    let gates: Vec<GateState> = target.ask(|node| node.backup(&Request::Gates)).ok()?;
     gates.into_iter().find_map(GateState::under_way).map(|(_, file)| file)
 }
 

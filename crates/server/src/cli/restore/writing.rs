@@ -8,7 +8,6 @@ use bytes::Bytes;
 use indicatif::HumanBytes;
 use onetrip_commands::restore::shard_of;
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::version::Version;
 use parking_lot::{Condvar, Mutex};
 use serde::de::DeserializeOwned;
 
@@ -19,7 +18,6 @@ use crate::cli::direct::Direct;
 use crate::cli::progress::bytes_bar;
 use crate::cli::stored::Checked;
 use crate::cli::threads::{repeat_on, with_chore};
-use crate::cli::upgrade::active_version;
 use crate::shards::chunks::Chunk;
 
 /// A chunk or a request ends with the cell that takes it past this. A long request goes in parts.
@@ -96,19 +94,17 @@ pub fn write(target: &Target, id: u64, backup: &Checked) -> Result<()> {
     let outcome = with_chore(note, || repeat_on(threads.min(MOST_REQUESTS), write_a_part));
     outcome.inspect_err(|_| note())?;
 
-    if active_version(target)? >= Version::V0_5 {
-        let chunks = Vec::from_iter(backup.plan.told_times.chunks(TIMES_A_CHUNK).map(|times| {
-            let mut chunk = Chunk::default();
-            times.iter().for_each(|(name, value)| chunk.push(name, value));
-            Bytes::from(chunk.bytes)
-        }));
-        let for_all_shards = |chunk| (0..owners.len() as ShardId).zip(std::iter::repeat(chunk));
-        let left = Mutex::new(chunks.into_iter().flat_map(for_all_shards));
-        repeat_on(threads.min(MOST_REQUESTS), || {
-            let Some(chunk) = left.lock().next() else { return Ok(false) };
-            send(vec![chunk]).map(|()| true)
-        })?;
-    }
+    let chunks = Vec::from_iter(backup.plan.told_times.chunks(TIMES_A_CHUNK).map(|times| {
+        let mut chunk = Chunk::default();
+        times.iter().for_each(|(name, value)| chunk.push(name, value));
+        Bytes::from(chunk.bytes)
+    }));
+    let for_all_shards = |chunk| (0..owners.len() as ShardId).zip(std::iter::repeat(chunk));
+    let left = Mutex::new(chunks.into_iter().flat_map(for_all_shards));
+    repeat_on(threads.min(MOST_REQUESTS), || {
+        let Some(chunk) = left.lock().next() else { return Ok(false) };
+        send(vec![chunk]).map(|()| true)
+    })?;
     let mut requests = Requests::new(&nodes, &send);
     backup.plan.settled_cells.iter().try_for_each(|(name, value)| requests.add(name, value))?;
     bar.finish_and_clear();

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use onetrip_commands::token::{PACK_CELLS, pack_cell};
+use onetrip_commands::token::pack_cell;
 use onetrip_protocol::ids::Index;
 use onetrip_protocol::lineage::Lineage;
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::Periods;
-use onetrip_protocol::version::Version;
 use onetrip_protocol::{codec, entry};
 use onetrip_storage::{CellsId, Frozen, LogPage};
 use onetrip_transport::Stream;
@@ -57,10 +56,8 @@ async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usiz
         }
     };
 
-    // A receiver of 0.4.0 looks for packs of tokens only among the cells that come last.
-    let steps_end = (!host.disk.version().has(Version::V0_5)).then_some(PACK_CELLS.0);
     let mut step_began = Instant::now();
-    while source.send_piece(Part::Keys, &moment, &mut position.next, steps_end).await? {
+    while source.send_piece(Part::Keys, &moment, &mut position.next, None).await? {
         if step_began.elapsed() < STEP_TIME {
             continue;
         }
@@ -76,12 +73,8 @@ async fn try_serve(host: &Host, request: Request, stream: Stream) -> Result<usiz
         }
         step_began = Instant::now();
     }
-    for (from, until) in
-        [(&[][..], Some(KEYS.0))].into_iter().chain(steps_end.map(|end| (end, None)))
-    {
-        let mut next = from.to_vec();
-        while source.send_piece(Part::Others, &moment, &mut next, until).await? {}
-    }
+    let mut next = Vec::new();
+    while source.send_piece(Part::Others, &moment, &mut next, Some(KEYS.0)).await? {}
     source.send(message(Part::End(source.hasher.digest()))).await?;
 
     drop(moment.frozen);

@@ -202,7 +202,7 @@ impl Pipeline<'_, '_> {
                 }
                 false => executor.execute_briefly(command, version, now_ms, cells),
             };
-            let expired_by_ms = self.shard.tail.told_expiry_ms(self.core);
+            let expired_by_ms = self.shard.tail.told_expiry_ms();
             let own_job = self.shard.job.as_ref().filter(|it| Some(it.writer) == writer);
             if own_job.is_some() {
                 // A header that has left the cache would seem to have lost what the job staged.

@@ -38,7 +38,6 @@ use crate::ids::{ClientId, RequestId};
 use crate::message::{Class, ClientBody};
 use crate::replica::{Context, Core, Task, Warm};
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 /// The parts of a leader that a request passes through, borrowed for the handling of one event. It
 /// has no state of its own.
@@ -225,9 +224,7 @@ impl Pipeline<'_, '_> {
     /// Keeps the work's client from taking us for silent or full, and refusing other keys'
     /// requests.
     fn tell_of_wait_for_keys(&mut self, work: &Work) {
-        if let Some(session) = work.session()
-            && self.core.settings.version.has(Version::V0_5)
-        {
+        if let Some(session) = work.session() {
             self.core.tell_client(self.cx, session.client, ClientBody::WaitingForKeys);
         }
     }

@@ -30,7 +30,6 @@ use crate::replica::{Context, Core, Task, Warm, WarmId};
 use crate::sabotage::{Break, broken};
 use crate::settings::FULL_MESSAGE_BYTES;
 use crate::state::State;
-use crate::version::Version;
 
 /// How much [`State::stalled`] may hold. The state is saved with every apply batch.
 const MOST_STALLED_BYTES: usize = 2 << 20;
@@ -54,8 +53,6 @@ pub struct Replay {
     filled_at: Option<Index>,
     announce_at_us: u64,
     is_finished: bool,
-    /// The date of a stalled write depends on which witnesses have listed it.
-    needs_holders: bool,
 }
 
 enum Replayed {
@@ -80,7 +77,6 @@ impl Replay {
             filled_at: None,
             announce_at_us: 0,
             is_finished: false,
-            needs_holders: false,
         }
     }
 
@@ -132,11 +128,10 @@ impl Replay {
     }
 
     /// What to log as [`State::stalled`], if nothing is left but writes that wait for locks.
-    pub fn rest_for_log(&self, core: &Core) -> Option<Vec<Bytes>> {
+    pub fn rest_for_log(&self) -> Option<Vec<Bytes>> {
         let bodies = self.backlog.only_stalled()?;
         let fits = bodies.clone().map(Bytes::len).sum::<usize>() <= MOST_STALLED_BYTES;
-        (fits && !self.needs_holders && core.settings.version.has(Version::V0_5))
-            .then(|| bodies.cloned().collect())
+        fits.then(|| bodies.cloned().collect())
     }
 
     /// How many writes have been replayed.
@@ -245,20 +240,6 @@ impl Replay {
         }
     }
 
-    /// The request's right date, if only witnesses that were frozen at about its date have listed
-    /// it. Any other would have refused it as too old, had it been made after the freeze. If it was
-    /// made just before, its keys now end late, which is the lesser harm.
-    fn date_after_freeze_ms(
-        &self,
-        cx: &Context,
-        request: &Request,
-        may_hold: Regions,
-    ) -> Option<u64> {
-        let holders = self.backlog.heard.iter().filter(|it| may_hold.contains(it.region()));
-        let freezes = holders.map(|it| cx.surroundings.health.of(it.node()).freeze);
-        freezes.map(|freeze| freeze?.corrected_ms(request.command.clock_ms())).min()?
-    }
-
     /// Takes one write out of the backlog, and runs it again if it may have completed.
     pub fn replay(
         &mut self,
@@ -300,9 +281,8 @@ impl Replay {
             true if shard.lasting_locks.has_any(&request.command.keys) => Replayed::Dropped,
             true if is_behind_stalled => Replayed::Stalled,
             true if !follows_a_gap(shard.tail.state(), &request) => {
-                let spans_from_ms = self.date_after_freeze_ms(cx, &request, may_hold).unwrap_or(0);
                 let watermarks = self.watermarks(&request);
-                run_again(core, cx, shard, flusher, &request, watermarks, spans_from_ms)
+                run_again(core, cx, shard, flusher, &request, watermarks)
             }
             _ => Replayed::Dropped,
         };
@@ -321,7 +301,6 @@ impl Replay {
                 core.counters.recovered_writes += 1;
             }
             Replayed::Stalled => {
-                self.needs_holders |= self.date_after_freeze_ms(cx, &request, may_hold).is_some();
                 self.backlog.stall(&request, may_hold);
                 core.counters.stalled_replays += 1;
             }
@@ -363,7 +342,6 @@ fn run_again(
     flusher: &Flusher,
     request: &Request,
     watermarks: Watermarks,
-    spans_from_ms: u64,
 ) -> Replayed {
     // Such a copy was skipped the first time too, if it came that far.
     if request.origin.as_ref().is_some_and(|origin| !shard.may_run_copy(origin)) {
@@ -381,10 +359,8 @@ fn run_again(
     // will now.
     while matches!(flusher.delete_flushed(core, cx, shard, &command.keys), Ok(false)) {}
     let cells = tokens::unpacked(core, &shard.tail, cx.store);
-    let outcome = cx.executor.with_spans_from(spans_from_ms, |executor| {
-        executor.with_last_expiry(shard.tail.told_expiry_ms(core), |executor| {
-            executor.replay(command, request.id.version(), now_ms, &cells)
-        })
+    let outcome = cx.executor.with_last_expiry(shard.tail.told_expiry_ms(), |executor| {
+        executor.replay(command, request.id.version(), now_ms, &cells)
     });
     drop(cells);
     match outcome {

@@ -19,7 +19,6 @@ use crate::ids::{Index, Now};
 use crate::replica::leader::tail::Tail;
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
-use crate::version::Version;
 
 const CELL: &[u8] = b"\0lasting locks";
 /// Nearly all locks are gone by the lock resolver's next scan, which comes a little later than
@@ -78,7 +77,6 @@ impl LastingLocks {
         }
         if lasting != self.listed
             && self.changed_at <= core.committed.index
-            && core.settings.version.has(Version::V0_5)
             && tail.has_slack(core, now)
         {
             let value = (!lasting.is_empty()).then(|| codec::encode(&lasting));

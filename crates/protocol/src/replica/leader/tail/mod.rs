@@ -51,7 +51,6 @@ use crate::replica::{Core, Store};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
 use crate::tokens::{Packs, TokenOp};
-use crate::version::Version;
 
 /// What a write in a lagging log is charged beyond its entry, for its places in the maps of cells,
 /// conflicts and replies. For a small write that is most of its cost.
@@ -342,10 +341,9 @@ impl Tail {
         self.state.expired_by_ms.max(self.ended_by_ms)
     }
 
-    /// The date of the last expiry, as locks are to tell it. Nodes of 0.4.0 could not read that.
-    pub fn told_expiry_ms(&self, core: &Core) -> Option<u64> {
-        let is_told = core.settings.version.has(Version::V0_5) && !broken(Break::LockHidesExpiry);
-        is_told.then(|| self.last_expiry_ms())
+    /// The date of the last expiry, as locks are to tell it.
+    pub fn told_expiry_ms(&self) -> Option<u64> {
+        (!broken(Break::LockHidesExpiry)).then(|| self.last_expiry_ms())
     }
 
     /// The date by which keys expire. An earlier leader's may have been ahead of ours.

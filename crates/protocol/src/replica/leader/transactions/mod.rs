@@ -43,7 +43,6 @@ use crate::ids::{Index, LeaderEpoch, Now};
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
 use crate::shard_message::{Serial, ShardBody, ShardMessage};
-use crate::version::Version;
 
 /// One leader's part in the transactions that are under way.
 pub struct Transactions {
@@ -203,9 +202,7 @@ impl Transactions {
             RemoteStep::Peek { from, round, is_last, pins, .. } => {
                 let peek = self.mailbox.next_serial();
                 // Pins would only make the turns longer, and the read can share its client's next.
-                if core.settings.version.has(Version::V0_5)
-                    && turns::is_crowd(shard.parked.lock_queue().waiting_for(&command.keys), cx.now)
-                {
+                if turns::is_crowd(shard.parked.lock_queue().waiting_for(&command.keys), cx.now) {
                     let reply = StepReply::GaveWay.encode();
                     return self.mailbox.send(
                         core,

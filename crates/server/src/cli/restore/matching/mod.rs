@@ -14,7 +14,6 @@ use onetrip_commands::restore::{ClosedTag, GateState};
 use onetrip_commands::{Key, Scan, glob, key_of_cell};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::version::Version;
 use onetrip_resp::Value;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,13 +29,10 @@ use crate::cli::progress::progress_bar;
 use crate::cli::signals::{is_told_to_stop, stop_on_signals};
 use crate::cli::stored::Checked;
 use crate::cli::threads::repeat_on;
-use crate::cli::upgrade::active_version;
 
 /// All that matches is held in memory.
 const MOST_BYTES: usize = 1 << 30;
 const BLOCKS_AT_ONCE: usize = 64;
-const STAYS_OPEN: &str = "goes back in several blocks, and cannot be closed meanwhile until the \
-                          upgrade is finalized; keep its players offline";
 const STOPPED: &str = "stopped by a signal";
 
 #[derive(Clone, Copy)]
@@ -120,13 +116,10 @@ impl<'a> Matches<'a> {
     pub fn put_back(mut self, target: &Target) -> Result<()> {
         // A wrong address or password is told at once.
         target.ask(|_| Ok(()))?;
-        let can_close = active_version(target)? >= Version::V0_5;
-        let (putter, restored) =
-            (Putter { target, patterns: self.patterns, can_close }, self.keys());
+        let (putter, restored) = (Putter { target, patterns: self.patterns }, self.keys());
         // No shard lists its keys while it has a closed tag.
         let mut finished = self.finish_closed_tags(putter)?;
-        self.list_keys(target, can_close)
-            .context("the keys cannot be listed, so none was changed")?;
+        self.list_keys(target).context("the keys cannot be listed, so none was changed")?;
         self.tags.retain(|tag, _| !finished.contains_key(tag));
         stop_on_signals();
         self.put_all(putter).context("only some of the keys are back; run the restore again")?;
@@ -140,33 +133,30 @@ impl<'a> Matches<'a> {
     /// Puts back the tags that an earlier run has left closed, and takes them out.
     fn finish_closed_tags(&mut self, putter: Putter) -> Result<BTreeMap<Vec<u8>, TagKeys>> {
         let mut finished = BTreeMap::new();
-        if putter.can_close {
-            let gates: Vec<GateState> = keep_trying(putter.target, &Request::Gates)?;
-            for (shard, gate) in (0..).zip(gates) {
-                let Some(closed) = gate.closed_tag() else { continue };
-                let tag = match self.tags.keys().find(|tag| closed.is(tag)) {
-                    // That run was deleting the tag.
-                    None => keep_trying(putter.target, &Request::NameTag { shard, closed })?,
-                    known => known.cloned(),
-                };
-                let Some(tag) = tag else {
-                    ensure!(closed.patterns == self.patterns.hash(), closed_by_another(closed));
-                    putter.open(shard, closed)?;
-                    continue;
-                };
-                let mut keys = self.tags.remove(&tag).unwrap_or_default();
-                self.patterns.check_may_finish(closed, &tag, &keys)?;
-                putter.put_closed(&tag, &mut keys)?;
-                finished.insert(tag, keys);
-            }
+        let gates: Vec<GateState> = keep_trying(putter.target, &Request::Gates)?;
+        for (shard, gate) in (0..).zip(gates) {
+            let Some(closed) = gate.closed_tag() else { continue };
+            let tag = match self.tags.keys().find(|tag| closed.is(tag)) {
+                // That run was deleting the tag.
+                None => keep_trying(putter.target, &Request::NameTag { shard, closed })?,
+                known => known.cloned(),
+            };
+            let Some(tag) = tag else {
+                ensure!(closed.patterns == self.patterns.hash(), closed_by_another(closed));
+                putter.open(shard, closed)?;
+                continue;
+            };
+            let mut keys = self.tags.remove(&tag).unwrap_or_default();
+            self.patterns.check_may_finish(closed, &tag, &keys)?;
+            putter.put_closed(&tag, &mut keys)?;
+            finished.insert(tag, keys);
         }
         Ok(finished)
     }
 
     /// A key that a pop has emptied must be deleted too, or the pop's element could be put back.
-    /// Only a cluster of version 0.5 `has_loans`.
-    fn list_keys(&mut self, target: &Target, has_loans: bool) -> Result<()> {
-        let of_type: &[&[u8]] = if has_loans { &[b"TYPE", Scan::ANY_OR_LENT] } else { &[] };
+    fn list_keys(&mut self, target: &Target) -> Result<()> {
+        let of_type: &[&[u8]] = &[b"TYPE", Scan::ANY_OR_LENT];
         for pattern in self.patterns.0 {
             let mut cursor = b"0".to_vec();
             loop {
@@ -209,15 +199,10 @@ impl<'a> Matches<'a> {
         for (tag, keys) in to_close.into_inner() {
             ensure!(!is_told_to_stop(), STOPPED);
             let name = tag.escape_ascii();
-            if putter.can_close {
-                fitting::check_tag(putter.target, tag, keys.written_bytes())
-                    .with_context(|| format!("the tag {{{name}}} was left as it is"))?;
-                let put = putter.put_closed(tag, keys);
-                put.with_context(|| format!("the tag {{{name}}} may be closed"))?;
-            } else {
-                bar.suspend(|| eprintln!("note: {{{name}}} {STAYS_OPEN}"));
-                putter.put_open(keys)?;
-            }
+            fitting::check_tag(putter.target, tag, keys.written_bytes())
+                .with_context(|| format!("the tag {{{name}}} was left as it is"))?;
+            let put = putter.put_closed(tag, keys);
+            put.with_context(|| format!("the tag {{{name}}} may be closed"))?;
             bar.inc(1);
         }
         bar.finish_and_clear();
@@ -233,6 +218,6 @@ fn keys_are_listed_again_if_the_cursors_node_has_restarted() {
         b"*2\r\n$1\r\n0\r\n*1\r\n$3\r\nada\r\n".into(),
     ]);
     let mut matches = Matches { patterns: Patterns(&["*".into()]), tags: BTreeMap::new() };
-    matches.list_keys(&target, true).unwrap();
+    matches.list_keys(&target).unwrap();
     assert_eq!(matches.keys(), 1);
 }

@@ -29,8 +29,6 @@ const TOKEN_LIFE: Duration = Duration::from_secs(600);
 pub struct Putter<'a> {
     pub target: &'a Target,
     pub patterns: Patterns<'a>,
-    /// The cluster's version can close and list tags.
-    pub can_close: bool,
 }
 
 #[derive(PartialEq)]
@@ -41,17 +39,10 @@ enum Block {
     Outdated,
 }
 
-fn plain_token() -> Vec<u8> {
-    rand::random::<[u8; 16]>().into()
-}
-
 impl Putter<'_> {
     /// False if the tag needs [`Putter::put_closed`].
     pub fn try_in_one_block(&self, tag: &[u8], keys: &mut TagKeys) -> Result<bool> {
-        let token = match self.can_close {
-            true => Listing::of(&self.list(tag, keys)?).token(rand::random()),
-            false => plain_token(),
-        };
+        let token = Listing::of(&self.list(tag, keys)?).token(rand::random());
         Ok(self.run(&keys.commands(), &token)? == Block::Ran)
     }
 
@@ -72,11 +63,6 @@ impl Putter<'_> {
         self.list(tag, keys)?;
         self.run_within_limits(&keys.commands(), &|| closed.token(rand::random()))?;
         self.open(shard, closed)
-    }
-
-    /// For a cluster that cannot close a tag. Users may see the tag between its blocks.
-    pub fn put_open(&self, keys: &TagKeys) -> Result<()> {
-        self.run_within_limits(&keys.commands(), &plain_token)
     }
 
     pub fn open(&self, shard: u16, closed: ClosedTag) -> Result<()> {
