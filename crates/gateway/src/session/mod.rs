@@ -82,7 +82,9 @@ impl Session {
                     batch.groups.note_all_answered();
                     batch.has_waited = true;
                     if batch.has_failed {
-                        self.suspended = None;
+                        if self.suspended.take().is_some_and(|it| it.ends_watch) {
+                            self.watches.take();
+                        }
                         return self.finish(Err(not_begun()));
                     }
                 }

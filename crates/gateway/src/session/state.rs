@@ -45,6 +45,8 @@ pub(super) type Continuation = Box<dyn FnOnce(&mut Session) -> Handled + Send>;
 pub(super) struct Suspended {
     /// If set, `work` does not start until all earlier commands have been answered.
     pub(super) behind_earlier: bool,
+    /// It is an EXEC, which ends the watch even if it never begins.
+    pub(super) ends_watch: bool,
     pub(super) work: BoxFuture<Continuation>,
 }
 
@@ -361,7 +363,7 @@ impl Session {
             Box::new(|session: &mut Session| then(session, result)) as Continuation
         });
         self.forget_look_ups();
-        self.suspended = Some(Suspended { behind_earlier: false, work });
+        self.suspended = Some(Suspended { behind_earlier: false, ends_watch: false, work });
         Ok(())
     }
 

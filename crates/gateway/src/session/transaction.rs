@@ -37,7 +37,9 @@ impl Session {
         });
         let lacks_marks = self.watches.marked.len() < self.watches.keys.len();
         if (is_behind_its_tags || lacks_marks) && !self.is_answered() {
-            return self.after_earlier(async {}, move |session, ()| session.run_block(block, once));
+            self.after_earlier(async {}, move |session, ()| session.run_block(block, once))?;
+            self.suspended.iter_mut().for_each(|suspended| suspended.ends_watch = true);
+            return Ok(());
         }
         self.run_block(block, once)
     }

@@ -97,3 +97,17 @@ fn a_script_that_could_not_be_looked_up_invites_a_repeat_and_says_why() {
         "{reply}"
     );
 }
+
+#[test]
+fn an_exec_that_is_left_to_its_batchs_repeat_ends_the_watch() {
+    let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 3000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    wire.expect(&[("WATCH {a}gold", "+OK"), ("SET {a}gold 1", "+OK")]);
+    let others = Vec::from([1, 2].map(|at| cluster.node(at).name));
+    cluster.fault(Fault::Pause { nodes: others.clone() }).unwrap();
+    let replies = wire.pipeline(&["BATCH t 4", "SET {a}seen 1", "MULTI", "INCR {a}gold", "EXEC"]);
+    assert!(replies[4].text.starts_with("-TRYAGAIN"), "{replies:?}");
+    cluster.fault(Fault::Resume { nodes: others }).unwrap();
+    let lines = ["MULTI", "INCR {b}logins", "EXEC"];
+    assert_eq!(last_reply_but(&mut wire, &lines, &["-TRYAGAIN", "-UNKNOWN"]), "*1");
+}
