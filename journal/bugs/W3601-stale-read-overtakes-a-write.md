@@ -25,12 +25,20 @@ found by reading, and has no test of its own.
 Reads that are pipelined behind the first `READONLY ms` go to the leaders, if commands on data are
 unanswered ahead of it.
 
-## In a batch
+## Behind any command that waits
 
-A test of this fix found that a batch's read could still be stale, if it had waited behind another
-command until the write on its tag was answered. No read is stale now once its batch has waited. The same
-test has that case.
+The first fix only held a read back while the write was unanswered. So any command between the two that
+waits for earlier replies opened the hole again: `SET k`, `INFO`, `GET k` missed the write 19 times in 20,
+and so did a package that split its pipeline. A rule for batches alone, that no read is stale once its
+batch has waited, had hidden most of that and cost even read-only users a round trip.
 
-That costs even a read-only user: `GET a`, `GET b` and `MGET a b c` in one batch took 165 ms, where they had
-taken 1 ms. Behind a blocking pop, 5 of 1,696 random pipelines of redis-py still missed their own write.
-We infer that the package begins a new batch there. That case is open.
+A connection now keeps the time at which its last command on each tag was answered, and a stale read takes
+only a checkpoint that was asked for after that. Pops, `FLUSHDB` and the commands from before the mode
+count for all tags. A batch's reads also count from the connection's start, and a repeat's from now, since
+the pipeline may have begun on another connection. The rule for batches is gone.
+
+One time for the whole connection would have been simpler. But a connection that many players share writes
+all the time, and would never have been answered in its region. Counting from the start of every
+connection would have done the same to those that live for one web request.
+
+The test is `a_stale_read_sees_what_its_connection_has_written`.

@@ -46,6 +46,17 @@ impl Session {
         output: &mut Vec<u8>,
         handovers: &mut Vec<(usize, Handover)>,
     ) {
+        self.answer_in_order(cx, output, handovers);
+        let first_unanswered = self.replies.first_ticket();
+        self.stale_mode.iter_mut().for_each(|mode| mode.note_answered(first_unanswered));
+    }
+
+    fn answer_in_order(
+        &mut self,
+        cx: &mut Context,
+        output: &mut Vec<u8>,
+        handovers: &mut Vec<(usize, Handover)>,
+    ) {
         self.replies.collect(cx);
         self.publisher.spent = Default::default();
         let may_get_data = self.is_detached || self.may_get_data();

@@ -43,8 +43,6 @@ pub(super) struct Batch {
     lost_watch: Option<u64>,
     /// A command has got TRYAGAIN or UNKNOWN, so the client will send the batch again.
     pub has_failed: bool,
-    /// A command has waited for the earlier ones, so their tags are forgotten.
-    pub has_waited: bool,
     /// It begins with a message, which has been refused. All the rest is then refused too, even
     /// MULTI and PING, so that the client knows that its next send may count as the first.
     pub is_void: bool,

@@ -80,7 +80,6 @@ impl Session {
                 suspended.behind_earlier = false;
                 if let Some(batch) = &mut self.batch {
                     batch.groups.note_all_answered();
-                    batch.has_waited = true;
                     if batch.has_failed {
                         if self.suspended.take().is_some_and(|it| it.ends_watch) {
                             self.watches.take();
@@ -141,6 +140,9 @@ impl Session {
             self.replies.push(error, self.version);
         }
         if self.suspended.is_none() {
+            if std::mem::take(&mut self.writes_outside_stream) {
+                self.keep_stale_reads_behind();
+            }
             self.advance_batch();
         }
     }
@@ -200,6 +202,7 @@ impl Session {
         let is_queued = self.block.is_some() && about.in_block == InBlock::Queued;
         let queued_words = is_queued.then(|| words.clone());
         let role = about.role(&words[1..]);
+        self.writes_outside_stream = matches!(verb, Verb::FlushDb | Verb::FlushAll | Verb::GiveUp);
         if matches!(role, Role::Read | Role::Effect) {
             self.note_words(&words);
         }

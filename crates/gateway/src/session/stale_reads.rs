@@ -1,30 +1,41 @@
 //! `READONLY ms`, which lets a connection's reads be answered in this region.
 //!
 //! Such a read is outside the connection's stream, yet must keep its order with the commands on its
-//! tags. So it is not tried while one of those is unanswered. And if one follows while the read is
-//! unanswered, the read is first sent again in the stream, so that it cannot see a later write.
+//! tags. So it is not tried while one of those is unanswered, and afterwards it takes only data
+//! that is newer than that answer. And if one follows while the read is unanswered, the read is
+//! first sent again in the stream, so that it cannot see a later write.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Reply, parse_integer, transaction};
-use onetrip_driver::{Completion, Path, Recipient, Sent};
+use onetrip_driver::{Completion, Path, Recipient, Sent, Uptime};
 use parking_lot::Mutex;
 
+use super::batch::Batch;
 use super::state::Session;
 use super::verbs::wrong_arity;
 
 const MAX_AGE_MS: i64 = 86_400_000;
+/// A region's data is usually newer than this, so an older answer can be counted for all tags.
+const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+const REMEMBERED_TAGS: usize = 16_384;
 
+#[derive(Default)]
 pub(super) struct StaleMode {
     /// Zero once the connection has ended the mode. Its reads may still be under way then.
     max_age: Duration,
-    /// The commands before this ticket were sent before the mode, so their tags are not known.
+    /// The commands before this ticket may have had any tag.
     first_known: u64,
-    /// By the hash of a tag. Tags whose commands are all answered are removed now and then.
+    /// All of those, and the commands on the tags that are not in `tags`, were answered by then.
+    others_answered: Option<Uptime>,
+    /// The commands in the stream whose answers have yet to be noted: one more than the ticket
+    /// of each, and its tag if that is known.
+    unanswered: VecDeque<(u64, Option<u64>)>,
+    /// By the hash of a tag. Those that were last used long ago are removed now and then.
     tags: HashMap<u64, Tag>,
     prune_at_len: usize,
 }
@@ -33,6 +44,8 @@ pub(super) struct StaleMode {
 struct Tag {
     /// One more than the ticket of the last command in the stream.
     stream_end: u64,
+    /// When a command in the stream was last answered.
+    answered: Option<Uptime>,
     /// The stale reads since then, each with its ticket.
     reads: Vec<(u64, Arc<Unanswered>)>,
 }
@@ -45,11 +58,26 @@ impl StaleMode {
         command.keys.iter().map(|key| self.tags.hasher().hash_one(key.tag())).collect()
     }
 
+    /// Call once the replies before this ticket have been written.
+    pub fn note_answered(&mut self, first_unanswered: u64) {
+        while let Some((_, tag)) = self.unanswered.pop_front_if(|it| it.0 <= first_unanswered) {
+            let now = Some(Uptime::now());
+            match tag.and_then(|tag| self.tags.get_mut(&tag)) {
+                Some(tag) => tag.answered = now,
+                None => self.others_answered = now,
+            }
+        }
+    }
+
     fn prune(&mut self, first_unanswered: u64) {
         if self.tags.len() >= self.prune_at_len {
+            let has_room = self.tags.len() < REMEMBERED_TAGS;
             self.tags.retain(|_, tag| {
-                tag.stream_end > first_unanswered
+                let is_kept = tag.stream_end > first_unanswered
                     || tag.reads.last().is_some_and(|&(ticket, _)| ticket >= first_unanswered)
+                    || has_room && tag.answered.is_some_and(|at| at.elapsed() < REMEMBERED_FOR);
+                self.others_answered = self.others_answered.max(tag.answered.filter(|_| !is_kept));
+                is_kept
             });
             self.prune_at_len = 2 * self.tags.len() + 16;
             self.tags.shrink_to(self.prune_at_len);
@@ -75,11 +103,22 @@ impl Session {
             return Ok(self.read_write());
         }
         self.shared.services.stale_reads.expect(max_age);
-        let first_known = if self.stream.is_some() { self.replies.next_ticket() } else { 0 };
-        let new =
-            || Box::new(StaleMode { max_age, first_known, tags: HashMap::new(), prune_at_len: 0 });
-        self.stale_mode.get_or_insert_with(new).max_age = max_age;
+        let is_new = self.stale_mode.is_none();
+        self.stale_mode.get_or_insert_default().max_age = max_age;
+        if is_new && self.stream.is_some() {
+            self.keep_stale_reads_behind();
+        }
         Ok(Reply::OK)
+    }
+
+    /// Has later reads stay behind all the commands so far, whatever their tags.
+    pub(super) fn keep_stale_reads_behind(&mut self) {
+        // A later `READONLY ms` takes a connection without one for unused.
+        self.stream();
+        if let Some(mode) = &mut self.stale_mode {
+            mode.first_known = self.replies.next_ticket();
+            mode.unanswered.push_back((mode.first_known, None));
+        }
     }
 
     pub(super) fn read_write(&mut self) -> Reply {
@@ -96,12 +135,11 @@ impl Session {
     ) {
         let mode = self.stale_mode.as_mut().expect("only called in the mode");
         let (tags, first_unanswered) = (mode.tags_of(&command), self.replies.first_ticket());
+        mode.note_answered(first_unanswered);
         mode.prune(first_unanswered);
         let is_free = |tag| mode.tags.get(tag).is_none_or(|it| it.stream_end <= first_unanswered);
         let may_be_stale = !mode.max_age.is_zero()
             && mode.first_known <= first_unanswered
-            // It may have been pipelined with a write on its tag, which has been answered since.
-            && !self.batch.as_ref().is_some_and(|batch| batch.has_waited)
             // An EXEC would not notice that what was read after its WATCH was older than that.
             && self.watches.keys.is_empty()
             && !command.has_watches()
@@ -110,16 +148,22 @@ impl Session {
         let is_plain_read = command.read_only && transaction::can_run(&command) && !tags.is_empty();
         if may_be_stale && is_plain_read && tags.iter().all(is_free) {
             let unanswered = Arc::new(Mutex::new(Some((command.clone(), recipient, ticket))));
+            // A package may have sent the beginning of its pipeline on a connection that broke.
+            let resumed =
+                |batch: &Batch| if batch.age.is_some() { self.now } else { self.card.since };
+            let mut since = mode.others_answered.max(self.batch.as_deref().map(resumed));
             for tag in tags {
-                let reads = &mut mode.tags.entry(tag).or_default().reads;
+                let Tag { reads, answered, .. } = mode.tags.entry(tag).or_default();
+                since = since.max(*answered);
                 reads.drain(..reads.partition_point(|&(ticket, _)| ticket < first_unanswered));
                 reads.push((ticket, unanswered.clone()));
             }
             let max_age = mode.max_age;
-            return self.read_nearby(command, max_age, unanswered);
+            return self.read_nearby(command, (max_age, since), unanswered);
         }
         let mut earlier = Vec::new();
         for tag in tags {
+            mode.unanswered.push_back((ticket + 1, Some(tag)));
             let tag = mode.tags.entry(tag).or_default();
             tag.stream_end = tag.stream_end.max(ticket + 1);
             earlier.append(&mut tag.reads);
@@ -132,10 +176,15 @@ impl Session {
         self.send_in_stream(command, sent, (recipient, ticket));
     }
 
-    fn read_nearby(&self, command: Command, max_age: Duration, unanswered: Arc<Unanswered>) {
+    fn read_nearby(
+        &self,
+        command: Command,
+        (max_age, since): (Duration, Option<Uptime>),
+        unanswered: Arc<Unanswered>,
+    ) {
         let (reads, client) = (self.shared.services.stale_reads.clone(), self.client_of_user());
         tokio::spawn(async move {
-            let outcome = match reads.read(command.clone(), max_age).await {
+            let outcome = match reads.read(command.clone(), max_age, since).await {
                 Some(reply) => Ok(Completion { reply, path: Path::Fast }),
                 None if unanswered.lock().is_none() => return,
                 None => client.submit(command).await,

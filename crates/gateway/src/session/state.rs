@@ -101,6 +101,8 @@ pub struct Session {
     pub(super) subscriber: Option<Box<Subscriber>>,
     /// Set from the first `READONLY ms`.
     pub(super) stale_mode: Option<Box<StaleMode>>,
+    /// The command that is being handled may write, though it sends nothing in the stream.
+    pub(super) writes_outside_stream: bool,
     /// The memory of the latest command, and of the block that it may have ended. Both are held
     /// while it is suspended.
     pub(super) command_bytes: usize,
@@ -150,6 +152,7 @@ impl Session {
             publisher: Publisher::default(),
             subscriber: None,
             stale_mode: None,
+            writes_outside_stream: false,
             command_bytes: 0,
             closing: false,
             is_detached: false,
@@ -236,6 +239,7 @@ impl Session {
             return self.queue(op);
         }
         if op.blocks() {
+            self.writes_outside_stream = true;
             return self.pop_or_wait(op, once);
         }
         if let Some(publication) = op.publication().filter(|_| once.is_none()) {

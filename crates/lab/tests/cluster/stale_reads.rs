@@ -86,6 +86,29 @@ fn stale_reads_keep_their_place_in_a_pipeline() {
 }
 
 #[test]
+fn a_stale_read_sees_what_its_connection_has_written() {
+    let cluster = two_nodes_a_region();
+    let client = &mut reader(&cluster, "eu-1", 60_000);
+    wait_for_local_answer(client, "EXISTS {a}gold", "0");
+    for between in ["INFO server", "SCRIPT EXISTS 0", "FUNCTION LIST", "BLPOP {b}none 0.01"] {
+        let replies = say(client, &["INCR {a}gold", between, "GET {a}gold"]);
+        if let (Ok(count), Some(seen)) = (replies[0].parse(), replies[2].strip_prefix('"')) {
+            assert!(seen.trim_end_matches('"').parse::<u32>().unwrap() >= count, "{between}");
+        }
+    }
+    // These write outside the connection's stream.
+    for emptying in ["BLPOP {a}jobs 5", "FLUSHDB"] {
+        cluster.insist("eu-1", &["ONCE", emptying, "RPUSH", "{a}jobs", "job"]);
+        wait_for_local_answer(client, "LLEN {a}jobs", "1");
+        let replies = say(client, &[emptying, "LLEN {a}jobs"]);
+        if ["TRYAGAIN", "UNKNOWN"].iter().any(|error| replies[0].starts_with(error)) {
+            return;
+        }
+        assert_ne!(replies[1], "1", "{emptying}");
+    }
+}
+
+#[test]
 fn a_region_whose_log_is_stalled_shows_nothing_too_old() {
     const AGE_MS: u64 = 2000;
     let cluster = TestCluster::with(|options| options.set("leader_regions", "us-east"));

@@ -63,9 +63,16 @@ impl StaleReads {
     }
 
     /// Runs a user's command that only reads, on committed data that has every write which was
-    /// complete `max_age` ago. Gives its encoded reply, or `None` if the leader must be asked.
-    pub async fn read(self: Arc<Self>, command: Command, max_age: Duration) -> Option<Bytes> {
+    /// complete `max_age` ago, or by `since`. Gives its encoded reply, or `None` if the leader must
+    /// be asked.
+    pub async fn read(
+        self: Arc<Self>,
+        command: Command,
+        max_age: Duration,
+        since: Option<Uptime>,
+    ) -> Option<Bytes> {
         self.expect(max_age);
+        let max_age = since.map_or(max_age, |since| max_age.min(since.elapsed()));
         let command = command.dated(self.node.client.date_ms());
         let read = async {
             let Placement::Shard(shard) = command.placement(self.shards.len() as u16) else {
