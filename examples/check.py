@@ -24,7 +24,7 @@ class Game(unittest.TestCase):
         game.win_match("rematch", "bo", 1, 100)
         game.buy("order", "ana", "sword", 70)
         keys = [game.gold("ana"), game.items("ana"), game.gold("bo"), game.items("bo")]
-        pages = (HERE / "../README.md").read_text() + (HERE / "../docs/trades.md").read_text()
+        pages = (HERE / "../README.md").read_text() + (HERE / "../docs/keys.md").read_text()
         readme = dict(re.findall(r"^(BUY|TRADE)='(.*?)'$", pages, re.MULTILINE | re.DOTALL))
         for price in (-1000, 1.5, "nan"):
             for attempt in (
