@@ -223,3 +223,23 @@ doing.
 | Power cuts on five machines, which drop what was not synced | At dac2908, under `bench --rate 10000 --retry`: a leader's, then all at once, twice. 2,401,501 replies and the final state were right, no node came back as damaged, and `verify` passed. So too at 6c18c2d during a `preload` on slow disks, but there writes stopped for up to 26 s, and the `preload` gave up. Later builds stopped for 6 to 10 s, and restarts have been [made cheaper since](damaged-files-and-slow-restarts.md#reading-each-batch-once). These cuts spare direct writes, which the log uses, so they mostly test the store and recovery; that the log waits for its fsync is tested in `disks.rs`. |
 | The operator's guide, on clean machines | At dfa7683 and again at 7d64a0e, with systemd in a container on each, TLS, and clients writing. None of 278,751 and 54,365 purchases was lost or doubled. [What it found](following-the-guide.md), and what was not run. |
 | The alert rules | All eleven fire in `promtool test rules deploy/alerts.test.yml`, whose inputs are checked against a real node. |
+
+## Other targets, before 0.4.0
+
+Each is one run of a build from before 0.4.0. Those on ten machines used `scripts/trial --rate 150000`
+with 8 cores a machine. The others ran on a part of one busy machine, and each link leads to the
+command.
+
+| Trial | Target | Measured | |
+|---|---|---|---|
+| [Power cuts](leaders-under-load.md#power-cuts) of two regions and of all ten machines, at 100,000 writes a second | Nothing is lost. | Nothing was lost. The slowest write took 23 s. | met |
+| [A leading node dies](leaders-under-load.md), on ten machines | No write takes over 1.5 s, or 2.5 s with 200,000 unordered. | The slowest took 1.27 s and 1.7 s, and nothing was refused. | met |
+| [Four of ten machines restart](leaders-under-load.md) in turn | Nothing is refused, and no write takes over 0.75 s. | Nothing was refused, and the slowest write took 0.77 s. | **missed** |
+| [A leading region is cut off](leaders-under-load.md) for 35 s, on ten machines | The others refuse nothing, and their p99 is back within 5 s. | They refused nothing. It was back in 4 s, but only 25 s after the region's return. | **missed** |
+| [A machine loses 40% of its time](leaders-under-load.md#what-is-left) in bursts, on ten machines | It leads no shard, and others' p99 rises by 20 ms at most. | It shed its shards in 4 s. Its neighbour's p99 did not rise, but two other regions' rose by 20 to 40 ms. | **missed** for p99 |
+| [Twice the best rate](twice-the-best-rate.md), with repeats | 90% of the best rate is completed, and the rest is refused within 100 ms. | The best rate was completed. Refusals took up to 192 ms at p99, and 91 ms from the fifth second on. | **missed** at the onset |
+| [Local reads](local-reads.md#measured) | 95% of home reads are local, with a median of 2 ms. | 99% were local. The median was 1.2 ms, and 3.3 to 4.1 ms at more load or with two clocks. | **missed** under load |
+| [A node is rebuilt](quick-rebuilds.md) | It is three times as fast as with 0.1.0, and p99 rises by 10 ms at most. | 1.2 GB took 5.7 s against 25.1 s, but cold writes' p99 rose by 79 ms. | **missed** for p99 |
+| [Backup, restore and verify](parallel-backup.md) | Four nodes a region are three times as fast as one. | They were 3.9, 2.6 and 3.7 times as fast. | **missed** for restore |
+| [A hundred nodes](many-nodes.md) on one machine | They start and serve. | They did, slowly. | met |
+| Two billion keys and 1.5 TB | They are loaded and served. | Not run. | **missed** |
