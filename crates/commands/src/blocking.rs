@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::header::{self, option};
 use crate::keyspace::collection::Kind;
 use crate::keyspace::{Header, Value, layout};
 use crate::meter::Meter;
@@ -90,10 +91,10 @@ pub fn answer_of(reply: &Bytes) -> Reply {
 }
 
 /// The same try, for a waiter whose turn has come. It passes over keys of another type, and yields
-/// to no other waiter. It needs version 0.5.
+/// to no other waiter.
 pub fn in_turn(attempt: &Command) -> Command {
     let mut attempt = attempt.clone();
-    program::set_flag(&mut attempt.program, program::HAS_WAITED);
+    header::set_option(&mut attempt.program, option::HAS_WAITED);
     attempt
 }
 
@@ -188,12 +189,12 @@ impl BlockingPop {
         Command::single(&call(Verb::Exists, keys), None, Moment::default()).expect("the pop fits")
     }
 
-    /// Has the try leave a loan to `node`, unless it is a move. It needs version 0.5.
+    /// Has the try leave a loan to `node`, unless it is a move.
     pub fn lend(&self, attempt: &mut Command, node: u16) {
         if self.undo.is_some() {
             // A pop draws no random numbers, and the form of a program has no other room.
             program::set_seed(&mut attempt.program, node.into());
-            program::set_flag(&mut attempt.program, program::HAS_LOAN);
+            header::set_option(&mut attempt.program, option::HAS_LOAN);
         }
     }
 
@@ -238,7 +239,7 @@ fn put_back(push: Op, key: &Bytes, terms: Option<&Terms>, once: &Once) -> Comman
     let watch = Watch { key: key.clone(), mark: Bytes::copy_from_slice(&loan.to_be_bytes()) };
     let mut undo =
         Command::block(&ops, &[watch], Some(once), Moment::default()).expect("a part fits");
-    program::set_flag(&mut undo.program, program::HAS_LOAN);
+    header::set_option(&mut undo.program, option::HAS_LOAN);
     undo
 }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::header::{self, Release, option};
 use crate::key::Space;
 use crate::op::check_script_size;
 use crate::program::{self, Call, Program, kind};
@@ -235,28 +236,24 @@ impl Command {
         self
     }
 
-    /// Lets a [job](crate::job) do it, if it is too large for one turn. Release 0.3.0 would refuse
-    /// it, so its client calls this only under a later version.
+    /// Lets a [job](crate::job) do it, if it is too large for one turn.
     pub fn allow_jobs(&mut self) {
         if !self.read_only {
             program::allow_jobs(&mut self.program);
         }
     }
 
-    /// The same command or block, with results that release 0.4.0 would not give: the token of a
-    /// lone FCALL ignores its library, each message says which command has published it, and
-    /// printing a score takes fewer steps.
-    pub fn under_0_5(mut self) -> Command {
-        assert!(program::is_users_program(&self.program));
-        program::set_flag(&mut self.program, program::IS_OF_0_5);
+    /// The same command or block, with the results of `release`, which every node must know.
+    pub fn under(mut self, release: Release) -> Command {
+        header::set_release(&mut self.program, release);
         self
     }
 
     /// Says of a block that its commands were not sent as one. It then fails as a whole, and is to
-    /// be run in parts, if waiters should be served between two of them. It needs version 0.5.
+    /// be run in parts, if waiters should be served between two of them.
     pub fn allow_division(&mut self) {
         if self.program.first() == Some(&kind::BLOCK) {
-            program::set_flag(&mut self.program, program::IS_DIVISIBLE);
+            header::set_option(&mut self.program, option::IS_DIVISIBLE);
         }
     }
 

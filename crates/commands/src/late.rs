@@ -16,8 +16,8 @@
 
 use bytes::Bytes;
 
+use crate::header::{Header, option};
 use crate::lua::Allowance;
-use crate::program::kind;
 use crate::wire::Reader;
 use crate::{Cells, Command, Key, scratch};
 
@@ -96,9 +96,7 @@ impl Command {
     /// How long its token is kept, and where in the program its stamp is.
     fn find_stamp(&self) -> Option<(u64, usize)> {
         let mut reader = Reader(&self.program);
-        reader.byte().filter(|&kind| kind <= kind::BLOCK)?;
-        let (_now_ms, _seed) = (reader.number()?, reader.number()?);
-        reader.byte().filter(|&flags| flags & crate::program::HAS_TOKEN != 0)?;
+        Header::read(&mut reader).filter(|header| header.has(option::HAS_TOKEN))?;
         let (kept_ms, at) = (reader.number()?, self.program.len() - reader.0.len());
         reader.take(STAMP_BYTES).map(|_| (kept_ms, at))
     }

@@ -80,8 +80,8 @@ pub struct Meter {
     ration_ends_at: Cell<Option<usize>>,
     /// See [`crate::program::Program::knows_jobs`].
     knows_jobs: Cell<bool>,
-    /// See [`crate::program::Program::is_of_0_5`].
-    pub is_under_0_5: Cell<bool>,
+    /// That of the request.
+    pub release: Cell<crate::Release>,
     written_bytes: Cell<usize>,
     written_fields: Cell<usize>,
     /// Once set, the whole request fails with this and changes nothing. Neither `pcall` nor the

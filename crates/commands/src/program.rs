@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use crate::header::{self, Header, Release, option};
 use crate::op::{Form, Op};
 use crate::table::{COMMANDS, Spec, Verb};
 use crate::wire::{Put, Reader};
@@ -48,18 +49,6 @@ pub mod kind {
     pub const STEP: u8 = 8;
 }
 
-/// The bits of the byte after a [`Program`]'s seed.
-pub const HAS_TOKEN: u8 = 1;
-const MAY_BUILD_KEYS: u8 = 2;
-const MAY_PUBLISH: u8 = 4;
-const MAY_SET_RESP: u8 = 64;
-const KNOWS_JOBS: u8 = 8;
-pub const IS_OF_0_5: u8 = 128;
-pub const HAS_LOAN: u8 = 16;
-pub const HAS_WAITED: u8 = 32;
-/// Only a block has this, and only a lone command has waited, so they share a bit.
-pub const IS_DIVISIBLE: u8 = 32;
-
 /// Takes the place of a verb's number.
 const CONSTANT: u8 = 0xff;
 
@@ -80,18 +69,10 @@ pub struct Program<'a> {
     pub moment: Moment,
     /// How long to keep the ONCE token, if there is one. It is the last of the command's keys.
     pub token_life_ms: Option<u64>,
-    /// It has a script, and was not made by release 0.1.0. There a key that was not declared gave
-    /// an error, as did a command on lists, and a replay must give the same.
-    pub may_build_keys: bool,
-    /// The same for a script that publishes, and releases up to 0.2.0.
-    pub may_publish: bool,
-    /// It has a script that names [`setresp`](crate::setresp), which releases up to 0.3.0 lack.
-    pub may_set_resp: bool,
-    /// It was sent under version 0.4 or later, so what is too large for one turn is left to a
-    /// [job](crate::job), or else refused sooner and in other words.
+    pub release: Release,
+    /// What is too large for one turn is left to a [job](crate::job), or else refused sooner and in
+    /// other words.
     pub knows_jobs: bool,
-    /// It was sent under version 0.5 or later. See [`crate::Command::under_0_5`].
-    pub is_of_0_5: bool,
     /// It is a blocking pop that leaves a loan, or the block that puts that pop's elements back.
     /// See [`crate::blocking`].
     pub has_loan: bool,
@@ -124,16 +105,12 @@ pub fn encode(
     moment: Moment,
 ) -> Vec<u8> {
     let mut out = Vec::with_capacity(40 + ops.iter().map(Op::size).sum::<usize>());
-    out.push(kind);
-    out.put_number(moment.now_ms);
     // Most requests draw no random numbers, and a zero takes one byte.
     let draws = |op: &Op| matches!(op.0, Form::Call { spec, .. } if spec.draws());
-    out.put_number(if ops.iter().any(draws) { moment.seed } else { 0 });
-    out.push(
-        if once.is_some() { HAS_TOKEN } else { 0 }
-            | if ops.iter().any(Op::is_script) { MAY_BUILD_KEYS | MAY_PUBLISH } else { 0 }
-            | if ops.iter().any(Op::may_set_resp) { MAY_SET_RESP } else { 0 },
-    );
+    let moment = Moment { seed: if ops.iter().any(draws) { moment.seed } else { 0 }, ..moment };
+    let options = if once.is_some() { option::HAS_TOKEN } else { 0 }
+        | if ops.iter().any(Op::is_script) { option::HAS_SCRIPT } else { 0 };
+    Header::write(&mut out, kind, moment, options, ops.iter().any(Op::may_set_resp));
     if let Some(once) = once {
         out.put_number(once.ttl_ms);
         out.extend_from_slice(&late::UNSTAMPED);
@@ -174,14 +151,13 @@ impl<'a> Program<'a> {
     }
 
     pub fn decode(bytes: &'a [u8]) -> Option<Program<'a>> {
-        let reader = &mut Reader(Some(bytes).filter(|bytes| bytes.len() <= limits::REQUEST_BYTES)?);
-        let is_block = reader.byte().filter(|&kind| kind <= kind::BLOCK)? == kind::BLOCK;
-        let now_ms = reader.number().filter(|&now_ms| i64::try_from(now_ms).is_ok())?;
-        let moment = Moment { now_ms, seed: reader.number()? };
-        let flags = reader.byte()?;
-        let token_life_ms = match flags & HAS_TOKEN {
-            0 => None,
-            _ => Some((reader.number()?, reader.take(late::STAMP_BYTES)?).0),
+        let fits = bytes.len() <= limits::REQUEST_BYTES + header::RELEASE_BYTES;
+        let reader = &mut Reader(fits.then_some(bytes)?);
+        let header = Header::read(reader).filter(|it| i64::try_from(it.moment.now_ms).is_ok())?;
+        let Header { is_block, moment, release, .. } = header;
+        let token_life_ms = match header.has(option::HAS_TOKEN) {
+            false => None,
+            true => Some((reader.number()?, reader.take(late::STAMP_BYTES)?).0),
         };
         let sent_hash =
             if is_block && token_life_ms.is_some() { Some(reader.number()?) } else { None };
@@ -216,14 +192,11 @@ impl<'a> Program<'a> {
             is_block,
             moment,
             token_life_ms,
-            may_build_keys: flags & MAY_BUILD_KEYS != 0,
-            may_publish: flags & MAY_PUBLISH != 0,
-            may_set_resp: flags & MAY_SET_RESP != 0,
-            knows_jobs: flags & KNOWS_JOBS != 0,
-            is_of_0_5: flags & IS_OF_0_5 != 0,
-            has_loan: flags & HAS_LOAN != 0,
-            has_waited: !is_block && flags & HAS_WAITED != 0,
-            is_divisible: is_block && flags & IS_DIVISIBLE != 0,
+            release,
+            knows_jobs: header.has(option::KNOWS_JOBS),
+            has_loan: header.has(option::HAS_LOAN),
+            has_waited: !is_block && header.has(option::HAS_WAITED),
+            is_divisible: is_block && header.has(option::IS_DIVISIBLE),
             sent_hash,
             watches,
             text,
@@ -240,9 +213,8 @@ pub fn is_users_program(bytes: &[u8]) -> bool {
 
 /// The command of a program that has exactly one, and its arguments, which are not checked.
 fn only_call(bytes: &[u8]) -> Option<(&'static Spec, Reader<'_>)> {
-    let mut reader = Reader(bytes.strip_prefix(&[kind::SINGLE])?);
-    let (_now_ms, _seed) = (reader.number()?, reader.number()?);
-    if reader.byte()? & HAS_TOKEN != 0 {
+    let mut reader = Reader(bytes);
+    if Header::read(&mut reader).filter(|header| !header.is_block)?.has(option::HAS_TOKEN) {
         let (_life_ms, _stamp) = (reader.number()?, reader.take(late::STAMP_BYTES)?);
     }
     let (&[0, 1, verb], _arguments) = (reader.take(3)?, reader.number()?) else { return None };
@@ -256,18 +228,7 @@ pub fn allow_jobs(program: &mut Bytes) {
         None => program.first() == Some(&kind::BLOCK),
     };
     if matters {
-        set_flag(program, KNOWS_JOBS);
-    }
-}
-
-/// Sets one of the flags of a user's program.
-pub fn set_flag(program: &mut Bytes, flag: u8) {
-    let mut reader = Reader(&program[1..]);
-    if let (Some(_now_ms), Some(_seed), [_, ..]) = (reader.number(), reader.number(), reader.0) {
-        let flags_at = program.len() - reader.0.len();
-        let mut bytes = Vec::from(std::mem::take(program));
-        bytes[flags_at] |= flag;
-        *program = bytes.into();
+        header::set_option(program, option::KNOWS_JOBS);
     }
 }
 
@@ -306,9 +267,7 @@ impl Glance<'_> {
 
 /// The source of a user's program's first script. Only a block with one is decoded.
 pub fn first_script(bytes: &[u8]) -> Option<&[u8]> {
-    let reader = &mut Reader(bytes);
-    let (_kind, _now_ms, _seed) = (reader.byte()?, reader.number()?, reader.number()?);
-    reader.byte().filter(|flags| flags & MAY_BUILD_KEYS != 0)?;
+    Header::read(&mut Reader(bytes)).filter(|header| header.has(option::HAS_SCRIPT))?;
     if let Some((spec, mut args)) = only_call(bytes) {
         return args.bytes().filter(|_| spec.is_script());
     }

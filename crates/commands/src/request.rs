@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 
+use crate::header::Release;
 use crate::keyspace::Slot;
 use crate::keyspace::timer::Timer;
 use crate::lua::{Interpreter, Invocation};
@@ -43,7 +44,7 @@ pub fn run<'a>(
     }
 
     scope.meter.set_knows_jobs(program.knows_jobs);
-    scope.meter.is_under_0_5.set(program.is_of_0_5);
+    scope.meter.release.set(program.release);
     // Caught here, a panic fails this request alone, and not the rest of a transaction's batch.
     let reply =
         panics::contain(|| run_calls(program, scope, lua)).flatten().unwrap_or_else(|error| {
@@ -59,7 +60,7 @@ pub fn run<'a>(
     if !waits && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
         token::keep_reply(slot, &fingerprint, &reply, timer);
     }
-    published::attach(&scope.published, program.is_of_0_5, reply)
+    published::attach(&scope.published, program.release >= Release::V0_5, reply)
 }
 
 /// An error here undoes the whole request.
@@ -198,7 +199,7 @@ fn eval<'a>(
                 if declared.binary_search(&name).is_ok() {
                     continue;
                 }
-                if declared.is_empty() || !program.may_build_keys {
+                if declared.is_empty() || program.release < Release::V0_2 {
                     return Err(meter.halt(undeclared(name)));
                 }
                 let index = scope.index_of_built(name)?;
@@ -208,11 +209,13 @@ fn eval<'a>(
         scope.run(called, args)
     };
     let invocation = Invocation { keys, argv, seed, meter, call: &mut call };
-    let answer = match program.may_set_resp && crate::setresp::is_named_in(args[0]) {
+    let answer = match program.release >= Release::V0_4 && crate::setresp::is_named_in(args[0]) {
         true => crate::setresp::run(lua, args[0], invocation),
         false => lua.run(args[0], invocation),
     };
     answer.map_err(|error| {
-        crate::functions::error_of_call(args, &error).filter(|_| program.is_of_0_5).unwrap_or(error)
+        crate::functions::error_of_call(args, &error)
+            .filter(|_| program.release >= Release::V0_5)
+            .unwrap_or(error)
     })
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::header::Release;
 use crate::key::{SLOTS, Space, shard_of_slot, slot_of_tag};
 use crate::keyspace::timer::Timer;
 use crate::keyspace::{Header, Slot, Value, layout};
@@ -189,7 +190,7 @@ pub fn outliving(pack: &[u8], age_ms: u64) -> Vec<u8> {
 /// Tells a repeat from another command that was sent under the same token by mistake.
 pub(crate) fn fingerprint(program: &Program) -> [u8; 8] {
     (program.sent_hash.map(u64::to_le_bytes))
-        .or_else(|| call_fingerprint(program).filter(|_| program.is_of_0_5))
+        .or_else(|| call_fingerprint(program).filter(|_| program.release >= Release::V0_5))
         .unwrap_or_else(|| text_fingerprint(program))
 }
 

@@ -1,6 +1,7 @@
 //! Errors for the commands of Redis that cannot be run here. Each names the command, and says why.
 
 use crate::Reply;
+use crate::header::Release;
 use crate::program::Program;
 
 /// What Onetrip lacks altogether, each with its commands.
@@ -78,8 +79,8 @@ pub fn unknown_command(argv: &[impl AsRef<[u8]>]) -> Reply {
 /// What the release that made `program` answered a script that called a command which came later,
 /// and so what its replay must. `None` for other commands.
 pub fn unknown_to_its_release(program: &Program, name: &[u8]) -> Option<Reply> {
-    let lacked = LACKED_BY_0_1.iter().filter(|_| !program.may_build_keys);
-    let mut lacked = lacked.chain(LACKED_BY_0_2.iter().filter(|_| !program.may_publish));
+    let lacked = LACKED_BY_0_1.iter().filter(|_| program.release < Release::V0_2);
+    let mut lacked = lacked.chain(LACKED_BY_0_2.iter().filter(|_| program.release < Release::V0_3));
     lacked.find(|(_, names)| is_among(names, name)).map(|&(feature, _)| unknown_call(name, feature))
 }
 

@@ -85,6 +85,15 @@ const STORIES: &[(&str, Story)] = &[
         let reserved = GateState::Reserved { attempt: 300 };
         shard.submit(&Gate::new(0, 1).change(GateState::Unused, reserved));
     }),
+    ("versioned", |shard| {
+        let once = Once::with_life("token".into(), 600_000);
+        let ops = ops(&["INCR k", "EVAL return(7) 0"]);
+        let single = Command::single(&ops[0], None, shard.moment()).unwrap();
+        let block = Command::block(&ops, &[], Some(&once), shard.moment()).unwrap();
+        for command in [single, block] {
+            shard.submit(&command.under(onetrip_commands::Release::V0_6));
+        }
+    }),
     ("flushes", |shard| {
         run(shard, &["SET k v"]);
         shard.submit(&Flush::command(0, 1));

@@ -12,6 +12,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use onetrip_commands::Release;
 use serde::{Deserialize, Serialize};
 
 /// The releases that share their forms and their commands' results.
@@ -68,6 +69,14 @@ impl ActiveVersion {
     /// What it is now.
     pub fn get(&self) -> Version {
         if self.has(Version::NEWEST) { Version::NEWEST } else { Version::OLDEST }
+    }
+
+    /// The release whose results new requests are to have.
+    pub fn release(&self) -> Release {
+        match self.get() {
+            Version::V0_5 => Release::V0_5,
+            Version::V0_6 => Release::V0_6,
+        }
     }
 
     /// Only the host calls this, once it has saved a cluster map that says so.

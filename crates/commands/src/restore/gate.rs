@@ -201,7 +201,7 @@ impl Gate {
     }
 
     /// Answers as [`Scan::command`] does, whatever the state of the gate, but with nil if the next
-    /// key is locked. It needs version 0.5.
+    /// key is locked.
     pub fn scan(&self, scan: &Scan) -> Command {
         let program = [&[kind::RESTORE, SCAN], &encode(scan)[..]].concat();
         Command { read_only: true, ..self.command(program) }

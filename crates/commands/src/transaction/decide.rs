@@ -18,6 +18,7 @@ use super::{
     lock, require,
 };
 use crate::awaited::{AwaitedSlot, Overtaken};
+use crate::header::Release;
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
@@ -239,7 +240,7 @@ impl<'a> Run<'a> {
             // A request that builds a key is within one shard, and was here only to stay behind
             // others. Once they are done, its client sends it as a plain command.
             let has_built_a_key = trial.unnamed_key.is_some();
-            if has_built_a_key && decision.is_some() && program.is_of_0_5 {
+            if has_built_a_key && decision.is_some() && program.release >= Release::V0_5 {
                 let rest = &requests[replies.len()..requests.len().min(STEP_BATCH)];
                 let built = built_keys::foresee(rest, slots, stand_ins, self.date.now_ms, lua);
                 missing = Some(built).filter(|it| !it.keys_built_by(0).is_empty());

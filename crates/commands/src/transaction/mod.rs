@@ -212,7 +212,7 @@ pub enum Step {
     /// Says whether that lock is in the log. Its one key is the receipt's. It is no read, so that
     /// it is logged.
     Verify(Receipt),
-    /// Answers [`StepReply::GaveWay`]. It needs version 0.5.
+    /// Answers [`StepReply::GaveWay`].
     GiveWay,
 }
 

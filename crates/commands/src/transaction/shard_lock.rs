@@ -30,7 +30,7 @@ const KEY_PREFIX: &[u8] = b"shard-lock";
 pub struct ShardLock;
 
 impl ShardLock {
-    /// Flushes all shards at one instant, and answers OK. It needs version 0.5. Flushes with the
+    /// Flushes all shards at one instant, and answers OK. Flushes with the
     /// same `sender` take turns or share an attempt, and others run side by side.
     pub fn flush_all(shards: u16, sender: u64) -> Command {
         // No other hidden key has such a tag, so no command queues behind this one for its tag.

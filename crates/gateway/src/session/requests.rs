@@ -31,7 +31,8 @@ pub(super) struct Request {
 
 impl Session {
     pub(super) fn single_of(&self, op: &Op, once: Option<&Once>) -> Result<Request, Reply> {
-        let single = |op: &Op| Command::single(op, once, moment()).map(Command::under_0_5);
+        let release = self.shared.client.version().release();
+        let single = |op: &Op| Command::single(op, once, moment()).map(|it| it.under(release));
         let command = match single(op) {
             Err(error) if op.is_function_call() => {
                 single(&op.by_hash())?.refused_with(&error).ok_or(error)?
@@ -57,8 +58,9 @@ impl Session {
         watches: &[Watch],
         once: Option<&Once>,
     ) -> Result<Request, Reply> {
+        let release = self.shared.client.version().release();
         self.with_both_fingerprints(ops, |ops| {
-            Command::block(ops, watches, once, moment()).map(Command::under_0_5)
+            Command::block(ops, watches, once, moment()).map(|it| it.under(release))
         })
         .or_else(|error| self.refusal_of(ops, once, error))
     }

@@ -161,8 +161,8 @@ impl Gateway {
     }
 
     pub fn submit(&mut self, env: &mut Env, stream: u64, command: Command, number: usize) {
-        let is_of_0_5 = command.has_script();
-        let command = if is_of_0_5 { command.under_0_5() } else { command };
+        let is_users = onetrip_commands::is_users_program(&command.program);
+        let command = if is_users { command.under(self.version.release()) } else { command };
         let token = Ticket { number, is_write: !command.read_only };
         let (time, shard) = (self.time(env), shard_of(&command, stream, env.setup.shards));
         env.coverage.add(Stat::Transactions, shard.is_none().into());

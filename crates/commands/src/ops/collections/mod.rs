@@ -55,7 +55,7 @@ fn score(word: &[u8], error: &str, meter: &Meter) -> Result<f64, Reply> {
 fn score_text(score: f64, meter: &Meter) -> Result<String, Reply> {
     if text::is_plain_integer(score) {
         meter.charge_ahead(cost::CELL_VISITED)?;
-    } else if meter.is_under_0_5.get()
+    } else if meter.release.get() >= crate::Release::V0_5
         && let Some(text) = text::everyday_double(score)
     {
         return meter.charge_ahead(cost::EVERYDAY_DOUBLE).map(|()| text);
