@@ -2,6 +2,7 @@
 //!
 //! The modules are listed from the bottom up, and each uses only those before it.
 //!
+//! - `places`: where nodes are, and which losses the cluster survives.
 //! - `config`: the configuration file, and how it divides the machine's cores and memory.
 //! - `shards`: the threads that run this node's replicas.
 //! - `node`: a running node's parts, and the messages between nodes.
@@ -25,6 +26,7 @@ mod http;
 mod node;
 #[cfg(test)]
 mod pins;
+mod places;
 mod serve;
 mod shards;
 #[cfg(test)]

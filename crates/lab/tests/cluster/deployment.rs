@@ -36,16 +36,22 @@ impl Deployment {
     }
 
     pub fn init_for_bootstrap_within(seconds: u32) -> Deployment {
+        Deployment::init_of(&FIRST_NODES, seconds)
+    }
+
+    /// The first letter of each name is the region that `init` is given for it.
+    pub fn init_of(names: &[&str], seconds: u32) -> Deployment {
         let (running, hosts) = Default::default();
         let mut it = Deployment { running, hosts, root: TempDir::new().unwrap() };
-        let nodes = FIRST_NODES.map(|name| format!("--node {}", it.place(name))).join(" ");
+        let nodes = names.iter().map(|name| format!("--node {}", it.place(name)));
+        let nodes = Vec::from_iter(nodes).join(" ");
         succeeds(it.offline(
             &format!(
                 "init --dir . --shards 2 --data-dir data --bootstrap-within {seconds} {nodes}"
             ),
             b"",
         ));
-        FIRST_NODES.iter().for_each(|name| it.make_small(name));
+        names.iter().for_each(|name| it.make_small(name));
         it
     }
 
@@ -56,7 +62,7 @@ impl Deployment {
     }
 
     pub fn bootstrap(&mut self) {
-        FIRST_NODES.iter().for_each(|name| self.serve(name));
+        self.hosts.clone().keys().for_each(|name| self.serve(name));
         succeeds(self.create("a-1", "bootstrap"));
         self.wait_until_whole();
     }
@@ -65,12 +71,17 @@ impl Deployment {
         succeeds(self.tool("a-1", "status --wait 120"));
     }
 
-    /// Makes, starts and adds a node.
-    pub fn add(&mut self, name: &str) {
+    /// Makes and starts a node that the cluster does not have yet.
+    pub fn start_new(&mut self, name: &str) {
         let place = self.place(name);
         succeeds(self.offline(&format!("init --dir . --add {place}"), b""));
         self.make_small(name);
         self.serve(name);
+    }
+
+    /// Makes, starts and adds a node.
+    pub fn add(&mut self, name: &str) {
+        self.start_new(name);
         let (region, peer) = (&name[..1], self.address(name, 9001));
         succeeds(self.tool("a-1", &format!("node add {name} --region {region} --peer {peer}")));
     }

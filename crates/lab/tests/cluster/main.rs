@@ -32,6 +32,7 @@ mod membership;
 mod old_disks;
 mod owners;
 mod pipelines;
+mod places;
 mod pubsub;
 mod queues;
 mod rebuilds;

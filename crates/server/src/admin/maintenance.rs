@@ -1,9 +1,10 @@
-//! Keeping leaders off some nodes, and renaming a region.
+//! Keeping leaders off some nodes, saying where nodes are, and renaming a region.
 
 use std::future::ready;
 
 use anyhow::{Context, ensure};
-use onetrip_protocol::node::{ClusterMap, MapChange, MapError};
+use onetrip_protocol::node::{ClusterMap, MapChange, MapError, Member};
+use onetrip_protocol::version::Version;
 
 use super::map::{Asked, update_as_asked};
 use crate::config::{ClusterConfig, check_name};
@@ -19,8 +20,7 @@ pub async fn set_cordoned(
     let change = |map: ClusterMap| {
         let mut config = ClusterConfig::agreed_in(&map)?;
         for &name in names {
-            let node = map.present().find(|node| node.name == name);
-            let id = node.ok_or_else(|| MapError::UnknownNode(name.into()))?.id;
+            let id = present(&map, name)?.id;
             _ = if is_cordoned { config.cordoned.insert(id) } else { config.cordoned.remove(&id) };
         }
         for shard in (0..map.shards()).filter(|_| is_cordoned) {
@@ -35,6 +35,39 @@ pub async fn set_cordoned(
     let version = update_as_asked(server, asked, |map| ready(change(map))).await?.version;
     tracing::info!(?names, is_cordoned, version, "changed the cluster map");
     Ok(version)
+}
+
+/// Returns the version of the map that has the change.
+pub async fn set_place(
+    server: &Server,
+    asked: Asked,
+    names: &[&str],
+    place: &str,
+) -> anyhow::Result<u64> {
+    check_name(place).context("in the place's name")?;
+    let change = |map: ClusterMap| {
+        let mut config = ClusterConfig::agreed_in(&map)?;
+        ensure!(
+            config.versions.active >= Version::V0_6,
+            "nodes have places only after `onetrip upgrade --finalize`; nothing was changed"
+        );
+        for name in names {
+            let node = present(&map, name)?;
+            // It then follows its region through a renaming.
+            _ = match map.region_named(place) == Some(node.region) {
+                true => config.places.0.remove(&node.id),
+                false => config.places.0.insert(node.id, place.into()),
+            };
+        }
+        Ok(map.with_config(config.encode()))
+    };
+    let version = update_as_asked(server, asked, |map| ready(change(map))).await?.version;
+    tracing::info!(?names, place, version, "changed the cluster map");
+    Ok(version)
+}
+
+fn present<'a>(map: &'a ClusterMap, name: &str) -> Result<&'a Member, MapError> {
+    map.present().find(|node| node.name == name).ok_or_else(|| MapError::UnknownNode(name.into()))
 }
 
 /// Returns the version of the map that has the change.

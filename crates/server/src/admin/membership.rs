@@ -9,6 +9,7 @@ use onetrip_protocol::node::{ClusterMap, MapChange, Member, MemberState};
 
 use super::ClusterStatus;
 use super::map::{Asked, update_as_asked};
+use crate::config::ClusterConfig;
 use crate::node::{Answer, Question, Server, ask_each};
 
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,12 +55,19 @@ pub async fn change_map(server: &Server, asked: Asked, change: MapChange) -> any
     }
     let change = &change;
     let make = |current: ClusterMap| async move {
-        let mut next = current.changed(change)?;
+        let mut next = current.changed(&with_region_chosen(change, &current))?;
         // A new node must find the cluster's users and settings in the map. It has no say in them.
         if next.nodes.len() > current.nodes.len() {
             let mut earlier_nodes = next.clone();
             earlier_nodes.nodes.truncate(current.nodes.len());
-            next.config = super::seeding::agreed_config(server, &earlier_nodes).await?.encode();
+            let mut config = super::seeding::agreed_config(server, &earlier_nodes).await?;
+            let new = &next.nodes[current.nodes.len()];
+            let beside = match change {
+                MapChange::Replace { old, .. } => current.node_named(old),
+                _ => current.present().filter(|node| node.region == new.region).last(),
+            };
+            beside.inspect(|other| config.places.put_beside(new.id, other.id));
+            next.config = config.encode();
         }
         let moved =
             current.nodes.iter().zip(&next.nodes).find(|(old, new)| old.address != new.address);
@@ -71,6 +79,18 @@ pub async fn change_map(server: &Server, asked: Asked, change: MapChange) -> any
     let version = update_as_asked(server, asked, make).await?.version;
     tracing::info!(?change, version, "changed the cluster map");
     Ok(version)
+}
+
+/// A node may be added to a place that has several regions.
+fn with_region_chosen(change: &MapChange, map: &ClusterMap) -> MapChange {
+    let (mut change, config) = (change.clone(), ClusterConfig::decode(&map.config));
+    if let MapChange::Add { name, region, address } = &mut change
+        && map.region_named(region).is_none()
+        && let Some(chosen) = config.and_then(|it| it.places.region_in(map, region, name, address))
+    {
+        region.clone_from(&map.regions[usize::from(chosen)]);
+    }
+    change
 }
 
 /// Returns the version that has the change.

@@ -16,6 +16,7 @@
 //! | `NODE REPLACE old name address` | The same. |
 //! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
 //! | `NODE CORDON name...`, `NODE UNCORDON name...` | The same. |
+//! | `NODE PLACE place name...` | The same. |
 //! | `SHARD MOVE shard name`, `REGION RENAME old new` | The same. |
 //! | `SEEN version NODE ...`, and so on | The same, but it changes no map newer than that. |
 //! | `UPGRADE FINALIZE` | Raises the active version, and then answers as `STATUS` does. |
@@ -30,6 +31,7 @@ mod membership;
 mod seeding;
 mod starting;
 mod status;
+mod survival;
 mod top;
 mod upgrade;
 mod users;
@@ -227,6 +229,9 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
             let version =
                 maintenance::set_cordoned(server, asked, names, *action == "CORDON").await?;
             Ok(Reply::Int(version as i64))
+        }
+        ("NODE", ["PLACE", place, names @ ..]) => {
+            Ok(Reply::Int(maintenance::set_place(server, asked, names, place).await? as i64))
         }
         ("NODE", [action, rest @ ..]) => {
             let change = parse_change(action, rest)?;

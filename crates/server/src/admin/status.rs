@@ -13,8 +13,10 @@ use onetrip_protocol::settings::{LocalReads, WritePath};
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
+use super::survival::dependable_voters;
 use crate::node::recent::{self, Requests};
 use crate::node::{Answer, FullDisks, NodeReport, Question, Server, ask_all};
+use crate::places::Survival;
 use crate::shards::ReplicaStatus;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub struct ClusterStatus {
     /// Any one region's nodes may be restarted now, even if another region is down.
     #[serde(default)]
     pub restartable: bool,
+    /// As things are now, with nodes down or behind. A node of 0.5.0 does not say.
+    #[serde(default)]
+    pub survives: Option<Survival>,
     pub writes: Writes,
     /// The requests of the last `recent_s` seconds, over the running gateways.
     pub recent: Requests,
@@ -91,6 +96,8 @@ pub struct RegionStatus {
 pub struct NodeStatus {
     pub name: String,
     pub region: String,
+    #[serde(default)]
+    pub place: String,
     pub peer: String,
     pub up: bool,
     /// One of: running, starting, slow, stalled, leaving, draining, down.
@@ -234,13 +241,20 @@ impl ClusterStatus {
                 .for_each(|replicas| replicas.push(replica));
         }
         let shards: Vec<_> = (0..)
-            .zip(by_shard)
+            .zip(&by_shard)
             .map(|(shard, all)| {
-                ShardStatus::new(map, &node_state.up, shard, &all).given_disks(&server.full_disks)
+                ShardStatus::new(map, &node_state.up, shard, all).given_disks(&server.full_disks)
             })
             .collect();
         let config = server.cluster_config();
+        let can_work = |node| {
+            reports.get(&node).is_some_and(|report| report.condition < Condition::Stalled)
+                && !server.full_disks.is_nearly_full(node)
+        };
+        let voters = by_shard.iter().flat_map(|all| dependable_voters(map, all, can_work));
+        let survives = Some(Survival::of(map, &config.places, voters));
         let describe = |node: &Member| NodeStatus {
+            place: config.places.of(map, node).into(),
             disk_nearly_full: server.full_disks.is_nearly_full(node.id),
             cordoned: config.cordoned.contains(&node.id),
             ..NodeStatus::new(map, node, &reports, &shards)
@@ -266,6 +280,7 @@ impl ClusterStatus {
             whole: shards.iter().all(|shard| shard.whole),
             settled: shards.iter().all(|shard| shard.settled),
             restartable: shards.iter().all(|shard| shard.restartable),
+            survives,
             writes: Writes {
                 fast: nodes.iter().map(|node| node.writes.fast).sum(),
                 ordered: nodes.iter().map(|node| node.writes.ordered).sum(),

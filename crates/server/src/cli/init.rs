@@ -1,6 +1,7 @@
 //! `onetrip init`: the configs, certificates and passwords of a new cluster, or of one more node.
 
 mod authority;
+mod seats;
 
 use std::fs::{self, DirBuilder, File};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 use crate::config::{BootstrapNode, Config, default_shards};
+use crate::places::Survival;
 
 /// Everything that `--add` needs to know of what was made before.
 const PLAN_FILE: &str = "plan.toml";
@@ -43,8 +45,12 @@ pub struct Args {
     add: Option<String>,
     /// Takes one step of replacing the certificate authority of that cluster
     #[arg(long, value_name = "STEP")]
-    #[arg(conflicts_with_all = ["node", "add", "shards", "data_dir", "port", "no_tls"])]
+    #[arg(conflicts_with_all = ["node", "add", "copies", "shards", "data_dir", "port", "no_tls"])]
     rotate_ca: Option<authority::Step>,
+    /// How many copies of the data to keep, which can never change: 1, 3, 5 or 7 [default: one in
+    /// each region, and more if that makes fewer than three, or an even number]
+    #[arg(long, conflicts_with = "add")]
+    copies: Option<usize>,
     /// Can never change, and is the most nodes that a region can use [default: 8 for each node of
     /// the largest region, and 256 at least]
     #[arg(long, conflicts_with = "add")]
@@ -86,6 +92,9 @@ struct Plan {
 struct Machine {
     name: String,
     region: String,
+    /// Its region in the configs, if the one that the operator named holds several copies. A node
+    /// that is added there has none, since it may yet replace a node of any seat.
+    seat: Option<String>,
     host: String,
     redis_port: u16,
 }
@@ -116,9 +125,8 @@ fn create(args: &Args) -> anyhow::Result<()> {
         access: *access,
         password_hash: PasswordHash::of(password.expose()),
     };
-    let regions = args.node.iter().filter_map(|node| Some(node.split_once('=')?.0));
     let mut plan = Plan {
-        shards: args.shards.unwrap_or_else(|| default_shards(regions).max(LEAST_SHARDS)),
+        shards: LEAST_SHARDS,
         data_dir: args.data_dir.clone(),
         port: args.port,
         cluster_secret: args.no_tls.then(Secret::random),
@@ -131,6 +139,9 @@ fn create(args: &Args) -> anyhow::Result<()> {
         users: passwords.iter().map(user).collect(),
     };
     args.node.iter().try_for_each(|node| plan.push(node))?;
+    seats::assign(&mut plan.nodes, args.copies)?;
+    let enough_shards = default_shards(plan.nodes.iter().map(Machine::seat)).max(LEAST_SHARDS);
+    plan.shards = args.shards.unwrap_or(enough_shards);
 
     let mut files: Files = passwords
         .iter()
@@ -158,6 +169,7 @@ fn create(args: &Args) -> anyhow::Result<()> {
     for node in &plan.nodes {
         println!("  {dir}/{:<14} Redis at {}", node.name, node.address(0));
     }
+    println!("\n{}", plan.survival()?);
     println!(
         "\nThe users are admin, default (reads and writes) and reader; see {dir}/*.password. \
          Then create the cluster, once:\n"
@@ -198,6 +210,10 @@ fn add(dir: &Path, node: &str) -> anyhow::Result<()> {
 impl Machine {
     const HTTP: u16 = 1000;
     const PEER: u16 = 2000;
+
+    fn seat(&self) -> &str {
+        self.seat.as_ref().unwrap_or(&self.region)
+    }
 
     /// A new certificate, and its key.
     fn credentials(&self, authority: &Authority) -> anyhow::Result<Files> {
@@ -252,8 +268,22 @@ impl Plan {
         );
         let redis_port =
             self.port + self.nodes.iter().filter(|node| node.host == host).count() as u16;
-        self.nodes.push(Machine { name, region: region.into(), host: host.into(), redis_port });
+        let (region, host) = (region.into(), host.into());
+        self.nodes.push(Machine { name, region, seat: None, host, redis_port });
         Ok(())
+    }
+
+    /// What `onetrip status` will say once all the first nodes run.
+    fn survival(&self) -> anyhow::Result<String> {
+        let config = Config::parse(&self.config_of(&self.nodes[0])?)?;
+        let map = config.bootstrap_config().map(0);
+        let shards = (0..map.shards()).map(|shard| map.owners(shard).to_vec());
+        let sentence =
+            Survival::of(&map, &config.seed().places, shards).sentence(map.regions.len());
+        Ok(match map.regions.len() {
+            1 => format!("{sentence}. Three nodes or more can keep three copies."),
+            copies => format!("It keeps {copies} copies; {sentence}."),
+        })
     }
 
     /// `tls` has the authority that issues its certificate, and the PEM of those that it trusts.
@@ -272,7 +302,8 @@ impl Plan {
     fn config_of(&self, node: &Machine) -> anyhow::Result<String> {
         let bootstrap_node = |node: &Machine| BootstrapNode {
             name: node.name.clone(),
-            region: node.region.clone(),
+            region: node.seat().into(),
+            place: node.seat.as_ref().map(|_| node.region.clone()),
             peer: node.address(Machine::PEER),
         };
         let bootstrap_nodes: Vec<BootstrapNode> =
@@ -285,7 +316,7 @@ impl Plan {
         }
         let mut settings: Vec<(&str, Value)> = vec![
             ("name", node.name.as_str().into()),
-            ("region", node.region.as_str().into()),
+            ("region", node.seat().into()),
             ("data_dir", Value::try_from(self.data_dir.join(&node.name))?),
             ("resp_listen", node.listen(0).into()),
             ("peer_listen", node.listen(Machine::PEER).into()),
@@ -360,6 +391,7 @@ mod tests {
             node,
             add: None,
             rotate_ca: None,
+            copies: None,
             shards: None,
             data_dir,
             port: 1,

@@ -1,4 +1,4 @@
-//! `onetrip node cordon|uncordon`, `onetrip shard move` and `onetrip region rename`.
+//! `onetrip node cordon|uncordon|place`, `onetrip shard move` and `onetrip region rename`.
 
 use anyhow::ensure;
 use onetrip_protocol::ids::ShardId;
@@ -56,7 +56,7 @@ enum RegionChange {
 
 impl Nodes {
     /// Returns their names, and the version of the map that has the change.
-    fn change(&self, target: &Target, verb: &str) -> anyhow::Result<(Vec<String>, u64)> {
+    fn change(&self, target: &Target, verb: &[&str]) -> anyhow::Result<(Vec<String>, u64)> {
         let mut names = self.names.clone();
         if let Some(region) = &self.region {
             let ClusterStatus { nodes, regions, .. } = target.status()?;
@@ -64,15 +64,14 @@ impl Nodes {
             let regions = Vec::from_iter(regions.into_iter().map(|region| region.name));
             ensure!(!names.is_empty(), MapError::UnknownRegion(region.clone(), regions.join(", ")));
         }
-        let request =
-            Vec::from_iter(["NODE", verb].into_iter().chain(names.iter().map(|it| &**it)));
+        let request = [&["NODE"], verb, &Vec::from_iter(names.iter().map(|it| &**it))].concat();
         let version = target.change_map(&request)?;
         Ok((names, version))
     }
 }
 
 pub fn cordon(target: &Target, nodes: &Nodes, no_wait: bool) -> anyhow::Result<()> {
-    let (names, version) = nodes.change(target, "CORDON")?;
+    let (names, version) = nodes.change(target, &["CORDON"])?;
     let listed = names.join(", ");
     if no_wait {
         println!("cordoned {listed}; `onetrip status` shows how many shards each still leads");
@@ -87,8 +86,14 @@ pub fn cordon(target: &Target, nodes: &Nodes, no_wait: bool) -> anyhow::Result<(
 }
 
 pub fn uncordon(target: &Target, nodes: &Nodes) -> anyhow::Result<()> {
-    let (names, _) = nodes.change(target, "UNCORDON")?;
+    let (names, _) = nodes.change(target, &["UNCORDON"])?;
     println!("{} may lead again", names.join(", "));
+    Ok(())
+}
+
+pub fn place(target: &Target, nodes: &Nodes, place: &str) -> anyhow::Result<()> {
+    let (names, _) = nodes.change(target, &["PLACE", place])?;
+    println!("the place of {} is now {place}", names.join(", "));
     Ok(())
 }
 

@@ -26,6 +26,7 @@ enum Change {
     /// Gives a new node its share of its region's shards
     Add {
         name: String,
+        /// Its region, or a place that has several
         #[arg(long)]
         region: String,
         /// The address at which the other nodes reach its peer port
@@ -48,6 +49,15 @@ enum Change {
     Cordon(Nodes),
     /// Lets these nodes lead again
     Uncordon(Nodes),
+    /// Says where these nodes are, so that `status` can tell which losses the data survives. It
+    /// moves nothing
+    Place {
+        #[command(flatten)]
+        nodes: Nodes,
+        /// A name for what fails as a whole, such as a cloud's region or a building
+        #[arg(long = "in", value_name = "PLACE")]
+        place: String,
+    },
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -56,6 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Change::Add { name, region, peer } => (&["ADD", name, region, peer], Some(name), None),
         Change::Cordon(nodes) => return maintenance::cordon(target, nodes, args.no_wait),
         Change::Uncordon(nodes) => return maintenance::uncordon(target, nodes),
+        Change::Place { nodes, place } => return maintenance::place(target, nodes, place),
         Change::Remove { name } => (&["DRAIN", name], None, Some(name)),
         Change::Replace { old, with, peer } => {
             (&["REPLACE", old, with, peer], Some(with), Some(old))

@@ -72,9 +72,11 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
     if status.restoring {
         text += &format!("NOT READY: {RESTORING}\n");
     }
+    let survival = status.survives.map(|it| it.sentence(status.regions.len()) + "\n");
+    let survival = survival.unwrap_or_default();
     text += &format!(
         "cluster {}: {} of {} nodes up; {} of {} shards serving, {} with all their replicas\n\
-         in the last {} s: {} fast and {} ordered writes ({} fast), {} reads, {} TRYAGAIN, {} \
+         {survival}in the last {} s: {} fast and {} ordered writes ({} fast), {} reads, {} TRYAGAIN, {} \
          UNKNOWN\n\
          since the nodes started: {} fast and {} ordered writes; {} are logged and not \
          yet committed\n\n",
@@ -152,7 +154,11 @@ fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
         .and_then(|region| region.floor_ms);
     let floor = floor_ms.map_or("-".into(), |ms| format!("{ms:.0} ms"));
     let state = node.state.clone() + if node.cordoned { ", cordoned" } else { "" };
-    let mut row = vec![node.name.clone(), node.region.clone(), floor, state];
+    let region = match &node.place {
+        place if place.is_empty() || *place == node.region => node.region.clone(),
+        place => format!("{} in {place}", node.region),
+    };
+    let mut row = vec![node.name.clone(), region, floor, state];
     if node.up {
         let led = status.shards.iter().filter(|shard| shard.leader.as_ref() == Some(&node.name));
         row.extend([

@@ -22,6 +22,7 @@ use super::file::comma_list;
 use super::quoting::unknown_word;
 use super::validate::check_range;
 use super::versions::Versions;
+use crate::places::Places;
 
 /// Longer than it takes every node to hear of a change, or to stop serving for want of it.
 const SPREADING_MS: u64 = 60_000;
@@ -71,6 +72,9 @@ pub struct ClusterConfig {
     /// The nodes that should lead nothing.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub cordoned: BTreeSet<NodeId>,
+    /// It is empty until version 0.6 is active, since 0.5.0 would drop it.
+    #[serde(skip_serializing_if = "Places::is_empty")]
+    pub places: Places,
 }
 
 /// The value that a setting had before it was lowered, while sends from then may still go by it.
@@ -357,7 +361,10 @@ impl Config {
         let Stated { settings, users } = self.stated();
         let settings = ClusterSettings::default().with(&settings, &self.regions);
         let users = sorted(&users);
+        let places =
+            (0..).zip(&self.nodes).filter_map(|(id, node)| Some((id, node.place.clone()?)));
         ClusterConfig {
+            places: Places(places.collect()),
             settings: settings.expect("validated"),
             from_files: users.iter().map(|user| user.password_hash.clone()).collect(),
             users,

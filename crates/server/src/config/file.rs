@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use onetrip_gateway::{Limits, RedisAddress};
-use onetrip_protocol::ids::{NodeId, Region};
+use onetrip_protocol::ids::{NodeId, Region, Regions};
 use onetrip_protocol::node::{BootstrapConfig, ClusterMap, Member, MemberState};
 use onetrip_protocol::settings::{LocalReads, ReplicaSettings, WritePath};
 use onetrip_transport::{Secret, User};
@@ -76,6 +76,8 @@ pub struct Config {
 pub struct BootstrapNode {
     pub name: String,
     pub region: String,
+    /// Where the cluster first takes it to be, if not simply in its region.
+    pub place: Option<String>,
     /// The address that others dial.
     pub peer: String,
 }
@@ -177,8 +179,25 @@ impl Config {
         listed.or(self.region.as_ref()).expect("validated")
     }
 
+    /// The regions that `region` allows. In an added node's config it may name a place, and the
+    /// cluster then says which of that place's regions the node is in.
+    pub fn possible_regions(&self) -> Regions {
+        let name = self.region_name();
+        let in_place = self.nodes.iter().filter(|node| node.place.as_deref() == Some(name));
+        match self.region_named(name) {
+            Some(region) => Regions::NONE.with(region),
+            None => in_place.filter_map(|node| self.region_named(&node.region)).collect(),
+        }
+    }
+
+    /// It is only a guess until [`Config::settle_in`], if several are possible.
     pub fn region(&self) -> Region {
-        self.region_named(self.region_name()).expect("validated")
+        self.possible_regions().iter().last().expect("validated")
+    }
+
+    /// Takes the region that the cluster has this node in.
+    pub fn settle_in(&mut self, region: Region) {
+        self.region = Some(self.regions[usize::from(region)].clone());
     }
 
     /// Where a node that was added later asks for the cluster map.

@@ -53,7 +53,7 @@ impl Config {
             let region =
                 config.regions.first().or(config.region.as_ref()).map_or(LONE_REGION, |name| name);
             let (name, peer) = (config.name.clone(), config.peer_listen.to_string());
-            config.nodes.push(BootstrapNode { name, region: region.into(), peer });
+            config.nodes.push(BootstrapNode { name, region: region.into(), place: None, peer });
             config.regions = vec![config.nodes[0].region.clone()];
             config.is_standalone = true;
         }

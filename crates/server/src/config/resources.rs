@@ -91,8 +91,8 @@ impl Resources {
         // But the page cache keeps whole pages for single values, and loses them to every flush and
         // compaction. A leader makes far better use of the memory, so it may borrow from that half.
         let ceiling_bytes = config.memory_mb.map_or(memory_bytes / 3 * 5, |_| memory_bytes);
-        let neighbours =
-            config.nodes.iter().filter(|node| node.region == config.region_name()).count();
+        let region = &config.regions[usize::from(config.region())];
+        let neighbours = config.nodes.iter().filter(|node| node.region == *region).count();
         let own_shards = usize::from(config.shards()).div_ceil(neighbours);
         let percent =
             |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;

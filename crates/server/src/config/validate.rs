@@ -119,6 +119,7 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
     ensure!(config.nodes.len() <= 1024, "[[nodes]] lists more than 1024 nodes");
     for node in &config.nodes {
         check_name(&node.name).context("in [[nodes]]")?;
+        node.place.as_deref().map_or(Ok(()), check_name).context("in `place`")?;
         check_address(&node.peer).with_context(|| format!("in `peer` of node {}", node.name))?;
         known(&node.region, &format!("node {}", node.name))?;
     }
@@ -130,6 +131,7 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
             bail!("`region` differs from [[nodes]], which puts {} in {}", node.name, node.region)
         }
         (Some(_), _) => Ok(()),
+        (None, Some(_)) if !config.possible_regions().is_empty() => Ok(()),
         (None, Some(region)) => known(region, "`region`").map(drop),
         (None, None) => bail!(
             "this node is not in [[nodes]]. Correct its `name` or, if it is being added to a \

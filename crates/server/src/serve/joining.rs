@@ -72,7 +72,7 @@ pub async fn learn_id(
     ensure!(
         map.regions.len() == config.regions.len()
             && map.shards() == config.shards()
-            && node.region == config.region(),
+            && config.possible_regions().contains(node.region),
         "the cluster has regions = {:?}, shards = {} and {} in {}; make this config agree",
         map.regions,
         map.shards(),

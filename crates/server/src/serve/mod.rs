@@ -151,7 +151,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
 }
 
 async fn start_node(
-    config: Config,
+    mut config: Config,
     security: &Security,
 ) -> anyhow::Result<(Arc<Server>, Arc<Feed>)> {
     let peer = listen("peer_listen", config.peer_listen)?;
@@ -182,12 +182,17 @@ async fn start_node(
     if resources.is_alone {
         onetrip_pacing::keep_threads_to_cores();
     }
-    let (id, learned_map) = match config.bootstrap_id().or(saved_id) {
+    let saved_map = saved.as_ref().and_then(Record::map);
+    let knows_region = saved_map.is_some() || config.possible_regions().len() == 1;
+    let (id, learned_map) = match config.bootstrap_id().or(saved_id.filter(|_| knows_region)) {
         Some(id) => (id, None),
         None => {
             joining::learn_id(&config, security, &peer).await.map(|(id, map)| (id, Some(map)))?
         }
     };
+    if let Some(own) = learned_map.as_ref().or(saved_map).and_then(|map| map.node(id)) {
+        config.settle_in(own.region);
+    }
 
     folder.drop_earlier_releases_stop_note()?;
     let disk = open_disk(&resources, &folder, &fail_stop);

@@ -126,8 +126,8 @@ impl Node {
         if let Some(names) = names(&|peer| peer.is_some_and(|it| self.would_begin_otherwise(it))) {
             return Some(format!(
                 "the release, or `users`, `once_ttl_s`, `request_timeout_ms`, `write_path`, \
-                 `leader_regions` or `feed_retention_s` differ between this config and that of: \
-                 {names}"
+                 `leader_regions`, `feed_retention_s` or a `place` differ between this config and \
+                 that of: {names}"
             ));
         }
         let silent = names(&|peer| peer.is_none_or(|peer| !peer.has_answered));

@@ -1,0 +1,106 @@
+//! Several copies in one place, and what `status` says that the data survives.
+
+use std::fs;
+
+use onetrip_lab::{Fault, UpOptions};
+use serde_json::{Value, json};
+
+use crate::deployment::{Deployment, fails, succeeds};
+use crate::harness::{TestCluster, eventually};
+
+fn status(cluster: &Deployment) -> Value {
+    serde_json::from_str(&succeeds(cluster.tool("a-1", "status --json"))).unwrap()
+}
+
+fn await_survival(status: impl Fn() -> Value, machines: usize, places: usize) {
+    let wanted = json!({"machines": machines, "places": places});
+    eventually(&format!("it survives {wanted}"), || (status()["survives"] == wanted).then_some(()));
+}
+
+fn seats(cluster: &Deployment) -> String {
+    let status = status(cluster);
+    let seat = |node: &Value| format!("{} {} {}", node["name"], node["region"], node["place"]);
+    Vec::from_iter(status["nodes"].as_array().unwrap().iter().map(seat)).join(", ").replace('"', "")
+}
+
+#[test]
+fn three_nodes_in_one_region_keep_three_copies_as_nodes_come_and_go() {
+    let mut cluster = Deployment::init_of(&["a-1", "a-2", "a-3"], 0);
+    cluster.bootstrap();
+    let said = succeeds(cluster.tool("a-1", "status"));
+    assert!(
+        said.contains("survives the loss of any 1 machine, but not of a whole place"),
+        "{said}"
+    );
+    // Users are kept in a shard, and their list is read from there.
+    succeeds(cluster.tool_as("admin", "a-1", "user add game --access read-only", b"password"));
+
+    cluster.kill("a-2");
+    fs::remove_dir_all(cluster.path("a-2/data")).unwrap();
+    await_survival(|| status(&cluster), 0, 0);
+    assert!(succeeds(cluster.tool("a-1", "status")).contains("survives no failure now"));
+    eventually("every shard serves", || (status(&cluster)["serving"] == true).then_some(()));
+    assert!(succeeds(cluster.tool("a-1", "user list")).contains("game"));
+
+    // Its config cannot know whose seat it will take.
+    cluster.start_new("a-4");
+    let peer = cluster.address("a-4", 9001);
+    succeeds(cluster.tool("a-1", &format!("node replace a-2 --with a-4 --peer {peer}")));
+    cluster.add("a-5");
+    assert_eq!(seats(&cluster), "a-1 a-a a, a-3 a-c a, a-4 a-b a, a-5 a-a a");
+
+    cluster.kill("a-4");
+    cluster.serve("a-4");
+    cluster.wait_until_whole();
+    await_survival(|| status(&cluster), 1, 0);
+    succeeds(cluster.tool("a-1", "verify"));
+
+    succeeds(cluster.tool("a-1", "node place --region a-b --in b"));
+    succeeds(cluster.tool("a-1", "node place a-3 --in c"));
+    await_survival(|| status(&cluster), 1, 1);
+    fails(cluster.tool("a-1", "node place a-2 --in c"), "no node named a-2");
+}
+
+#[test]
+fn init_says_what_the_data_will_survive() {
+    let cluster = Deployment::init();
+    for (folder, (nodes, expected)) in (0..).zip([
+        ("a=h1 a=h2", "WARNING: the data survives no failure. Each key has one copy"),
+        ("a=h1 a=h1 a=h2", "3 copies; WARNING: the data survives no failure"),
+        ("a=h1 a=h2 b=h3 b=h4", "3 copies; the data survives the loss of any 1 machine, but not"),
+        ("a=h1 b=h2 c=h3 d=h4 d=h5", "any 2 machines, or of any 1 place."),
+    ]) {
+        let nodes = nodes.replace(' ', " --node ");
+        let said = succeeds(cluster.offline(&format!("init --dir {folder} --node {nodes}"), b""));
+        assert!(said.contains(expected), "{said}");
+    }
+}
+
+#[test]
+fn status_counts_only_the_copies_that_can_be_counted_on() {
+    let cluster = TestCluster::start();
+    let status = || {
+        let said = succeeds(cluster.onetrip("us-east-1", &["status", "--json"]).unwrap());
+        serde_json::from_str(&said).unwrap()
+    };
+    await_survival(status, 2, 2);
+    cluster.apply(Fault::kill(["sa-1"]));
+    await_survival(status, 1, 1);
+    cluster.apply(Fault::HangDisk { nodes: vec!["asia-1".into()] });
+    cluster.insist("us-east-1", &["ONCE", "token", "SET", "gold", "1"]);
+    await_survival(status, 0, 0);
+}
+
+#[test]
+fn status_warns_of_a_cluster_with_one_copy() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        nodes_per_region: Some(3),
+        ..options
+    });
+    let said = succeeds(cluster.onetrip(&cluster.names()[0], &["status"]).unwrap());
+    assert!(
+        said.contains("WARNING: the data survives no failure. Each key has one copy"),
+        "{said}"
+    );
+}
