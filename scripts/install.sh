@@ -49,6 +49,17 @@ need_build_tools() {
     need_rust "$@"
 }
 
+# Servers whose hash fields can expire, for the test of moving. Debian's Redis is too old for that.
+need_newer_redises() {
+  local package prefix
+  for package in redis-server=8.8.0 valkey-server=9.1.0; do
+    prefix=$(realpath -m "${CARGO_TARGET_DIR:-target}/$package")
+    [[ -x $prefix/bin/${package%=*} ]] ||
+      micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$package" >&2
+    export NEWER_REDISES+=$prefix/bin/${package%=*}:
+  done
+}
+
 # An S3 server, for the test of backups. Debian has none, so it comes from conda-forge.
 need_seaweedfs() {
   local prefix

@@ -1,12 +1,15 @@
 """Runs examples/moving/compare.py between a Redis and a node."""
 
 import contextlib
+import importlib
+import os
 import subprocess
 import sys
 import tempfile
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import onetrip
 import redis
@@ -15,6 +18,7 @@ from servers import PASSWORD, reserve_port, start_cluster, start_redis, until
 
 BUILT, *NAMES = sys.argv[1:]
 COMPARE = Path(__file__).resolve().parents[2] / "examples/moving/compare.py"
+NEWER_REDISES = list(filter(None, os.environ.get("NEWER_REDISES", "").split(":")))
 
 
 def url(port):
@@ -41,8 +45,8 @@ class Moving(unittest.TestCase):
         self.new.flushall()
         self.new.function_flush()
 
-    def use_redis(self, *options):
-        self.redis_port = start_redis(self.stack, *options)
+    def use_redis(self, *options, **program):
+        self.redis_port = start_redis(self.stack, *options, **program)
         self.old = redis.from_url(url(self.redis_port), socket_timeout=120)
 
     def compare(self, *flags):
@@ -50,9 +54,83 @@ class Moving(unittest.TestCase):
         command = [sys.executable, "-B", COMPARE, *map(url, filter(None, [self.redis_port, self.node_port])), *flags]
         done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
         self.assertEqual(done.stderr, "")
-        findings = done.stdout.splitlines()[:-1]
+        findings = [line for line in done.stdout.splitlines()[:-1] if not line.startswith("note: ")]
         self.assertEqual(done.returncode, int(bool(findings)))
         return findings
+
+    def survey(self, *flags):
+        """Returns the findings of the check before a move."""
+        with mock.patch.object(self, "node_port", None):
+            return self.compare(*flags)
+
+    @unittest.skipUnless(NEWER_REDISES, "micromamba installs the servers that this needs")
+    def test_fields_that_expire_are_reported_before_and_after_the_copy(self):
+        for program in NEWER_REDISES:
+            self.use_redis(program=program)
+            self.new.flushall()
+            for store in (self.old, self.new):
+                store.hset("copied", mapping=dict.fromkeys(range(2500), 1))
+            self.old.hset("buffs", mapping={"double-gold": 1, "name": "ada"})
+            self.old.hset("plain", "name", "bo")
+            self.old.hexpire("copied", 9000, "999")
+            self.old.hexpire("buffs", 9000, "double-gold")
+            self.old.config_resetstat()
+            expected = [f"b'{key}' has fields that expire" for key in ("buffs", "copied")]
+            self.assertEqual(sorted(self.survey()), expected)
+            self.compare("--repair")
+            buffs, copied = sorted(self.compare())
+            self.assertIn(f"{expected[0]} in Redis, and is left as it is", buffs)
+            self.assertIn(f"{expected[1]} in Redis, so what Onetrip has is no true copy", copied)
+            self.assertEqual(sorted(self.new.keys()), [b"copied", b"plain"])
+
+    @unittest.skipUnless(NEWER_REDISES, "micromamba installs the servers that this needs")
+    def test_a_field_that_expires_while_it_is_read_is_not_copied(self):
+        self.use_redis(program=NEWER_REDISES[0])
+        self.old.hset("buffs", mapping={"double-gold": 1, "name": "ada"})
+        relay = self.stack.enter_context(contextlib.closing(Relay(self.redis_port)))
+        self.redis_port = relay.port
+        relay.at("HSCAN", forward)
+        relay.at("FIELDS", lambda link, request: (self.old.hdel("buffs", "double-gold"), forward(link, request)))
+        self.compare("--repair")
+        self.assertEqual((self.new.hgetall("buffs"), relay.faults), ({b"name": b"ada"}, []))
+
+    def test_a_hyperloglog_is_reported_although_its_bytes_were_copied(self):
+        self.old.pfadd("visitors", "ada")
+        self.old.set("greeting", "HYLLO, and welcome to the game")
+        self.new.mset({key: self.old.get(key) for key in self.old.scan_iter()})
+        self.assertEqual(self.survey("--leave-out", "none"), ["b'visitors' is a HyperLogLog"])
+        [finding] = self.compare("--repair")
+        self.assertIn("b'visitors' is a HyperLogLog", finding)
+
+    def test_writes_that_would_end_the_copy_are_reported(self):
+        self.old.geoadd("towns", (13.4, 52.5, "berlin"))
+        self.old.zadd("board", {"ada": 1})
+        self.old.dump("board")
+        self.assertEqual(self.survey(), ["Onetrip lacks GEOADD, which has run 1 times; one more can end the copy"])
+        self.assertEqual(self.survey("--leave-out", "towns"), [])
+
+    def test_the_list_of_writes_is_that_of_a_node(self):
+        writes = {name for name, about in self.old.command().items() if "write" in about["flags"]}
+        ours = {name.decode() for name in redis.from_url(url(self.node_port), protocol=2).command_list()}
+        self.enterContext(mock.patch.object(sys, "path", [*sys.path, str(COMPARE.parent)]))
+        listed = importlib.import_module("survey").WRITES.split()
+        self.assertEqual({name for name in listed if "|" not in name}, writes & ours)
+
+    def test_other_databases_and_search_indexes_are_reported_after_the_copy_too(self):
+        redis.from_url(url(self.redis_port) + "/3").set("gold", 1)
+        for findings in (self.survey, self.compare):
+            self.assertEqual([finding[:13] for finding in findings()], ["db3 is in use"])
+            self.assertEqual(findings("--leave-out-db", "3"), [])
+        relay = self.stack.enter_context(contextlib.closing(Relay(self.redis_port)))
+        self.redis_port = relay.port
+        relay.at("FT._LIST", answer(b"*1\r\n+players\r\n"))
+        self.assertEqual(self.compare("--leave-out-db", "3"), ["the search index b'players' cannot be moved"])
+
+    def test_a_library_whose_functions_differ_only_in_case_does_not_fit(self):
+        code = library("buy", 1) + "\nredis.register_function('BUY', function() return 2 end)"
+        self.old.function_load(code)
+        self.assertEqual(self.survey(), ["the library b'buy' has functions whose names differ only in case"])
+        self.assertRaises(redis.ResponseError, self.new.function_load, code)
 
     def test_a_repair_goes_past_what_does_not_fit_or_was_left_out(self):
         self.old.mset({"replay": "x" * 2_000_000, "k" * 5000: 1, "cache:1": 1})

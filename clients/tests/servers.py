@@ -33,11 +33,11 @@ def start_cluster(stack, built, topology, *options):
     return int(json.loads(Path(folder, "cluster.json").read_text())["nodes"][0]["resp"].split(":")[1])
 
 
-def start_redis(stack, *options):
+def start_redis(stack, *options, program="redis-server"):
     folder = stack.enter_context(tempfile.TemporaryDirectory())
     port = reserve_port(stack)
     usual = f"--bind 127.0.0.1 --port {port} --requirepass {PASSWORD} --dir {folder}"
-    start(stack, "redis-server", *usual.split(), "--save", "", *options)
+    start(stack, program, *usual.split(), "--save", "", *options)
 
     def listens():
         with socket.socket() as probe:

@@ -2,7 +2,7 @@
 
     python3 compare.py REDIS_URL                         lists what would not fit into Onetrip
     python3 compare.py REDIS_URL ONETRIP_URL             lists the keys and the libraries of functions
-                                                         that differ; stop all writes first
+                                                         that differ or do not fit; stop all writes first
     python3 compare.py REDIS_URL ONETRIP_URL --repair    also copies those again
 
 It exits with 1 if it listed anything, and with 2 if it could not finish. It needs redis-py.
@@ -16,15 +16,13 @@ from collections.abc import Iterator
 from functools import cache
 
 import redis
+import survey
 from stores import Command, Entry, Store
 
 # RedisShake copies the time that is left, so its own delay is added.
 EXPIRY_SLACK_MS = 60_000
 # For the same reason, a difference between the stores' clocks may end a key a little earlier.
 CLOCK_SLACK_MS = 2000
-# It runs as a script of at most 256 KiB, with some code of Onetrip's around it.
-LIBRARY_LIMIT = 255 << 10
-LIBRARIES_LIMIT = 512 << 10
 DELETED_FILE = "deleted-from-redis.resp"
 
 
@@ -54,14 +52,15 @@ def batches(store: Store, left_out: list[bytes]) -> Iterator[list[bytes]]:
         yield [key for key in keys if not matches(key, left_out)]
 
 
-def misfits(source: Store, left_out: list[bytes]) -> Iterator[str]:
-    databases = [line.partition(":")[0] for line in source.ask_one("INFO", "keyspace").decode().splitlines()]
-    yield from (f"{name} is in use" for name in databases if name.startswith("db") and name != "db0")
-    libraries = source.libraries()
-    yield from (f"the library {name!r} is too large" for name, code in libraries.items() if len(code) > LIBRARY_LIMIT)
-    if sum(map(len, libraries.values())) > LIBRARIES_LIMIT:
-        yield "the libraries of functions are too large together"
-    for keys in batches(source, left_out):
+def misfits(source: Store, options: argparse.Namespace) -> Iterator[str]:
+    yield from survey.misfits(source, options.leave_out_db)
+    for finding in survey.missing_writes(source):
+        # Redis does not say which keys they ran on.
+        if options.leave_out or options.leave_out_db:
+            print(f"note: {finding}, unless its keys are left out")
+        else:
+            yield finding
+    for keys in batches(source, options.leave_out):
         for entries in source.read(keys):
             yield from (f"{entry.key!r} {why}" for entry in entries if (why := entry.misfit()))
 
@@ -77,6 +76,8 @@ class Comparison:
         self.later_ms = self.earlier_ms if options.back else EXPIRY_SLACK_MS
 
     def findings(self) -> Iterator[str]:
+        if not self.options.back:
+            yield from survey.misfits(self.source, self.options.leave_out_db)
         yield from self.differing_libraries()
         for keys in batches(self.source, self.options.leave_out):
             for entries in self.source.read(keys):
@@ -106,16 +107,21 @@ class Comparison:
 
     def differing_keys(self, rights: dict[bytes, Entry]) -> Iterator[str]:
         for entries in self.target.read(list(rights)):
-            differing = [it for it in entries if not it.equals(rights[it.key], self.earlier_ms, self.later_ms)]
+            differing = [it for it in entries if not self.is_copy(it, rights[it.key])]
             # Keys go on expiring when writes have stopped. One that is still there was read whole.
             expired = set(self.source.lacks([found.key for found in differing]))
             for found in differing:
                 if found.key not in expired:
                     yield from self.differing_key(rights[found.key], found)
 
+    def is_copy(self, found: Entry, right: Entry) -> bool:
+        """Equal bytes are not enough, if Onetrip cannot do with them what Redis does."""
+        return found.equals(right, self.earlier_ms, self.later_ms) and (self.options.back or not right.misfit())
+
     def differing_key(self, right: Entry, found: Entry) -> Iterator[str]:
         if why := (found if self.options.back else right).misfit():
-            yield never_moved(right.key, why)
+            is_half_moved = found.exists() and not self.options.back
+            yield half_moved(right.key, why) if is_half_moved else never_moved(right.key, why)
             return
         yield (
             f"{right.key!r} differs: type, size and expiry are {right.outline()} in {self.source.name}, "
@@ -161,6 +167,10 @@ def never_moved(key: bytes, why: str) -> str:
     return f"{key!r} {why} in Redis, and is left as it is; name it with --leave-out"
 
 
+def half_moved(key: bytes, why: str) -> str:
+    return f"{key!r} {why} in Redis, so what Onetrip has is no true copy; delete or rewrite it there"
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
@@ -174,6 +184,8 @@ def parse_options() -> argparse.Namespace:
         ("--delete", f"lets --back --repair delete these if only the Redis has them; {DELETED_FILE} keeps a copy"),
     ]:
         parser.add_argument(flag, action="append", default=[], type=os.fsencode, metavar="PATTERN", help=meaning)
+    meaning = "accepts that this database is not moved"
+    parser.add_argument("--leave-out-db", action="append", default=[], type=int, metavar="NUMBER", help=meaning)
     options = parser.parse_intermixed_args()
     if (options.repair or options.back) and not options.onetrip_url:
         parser.error("--repair and --back need both addresses")
@@ -189,7 +201,7 @@ def main() -> int:
         if options.onetrip_url:
             findings = Comparison(old, Store(options.onetrip_url, "Onetrip"), options).findings()
         else:
-            findings = misfits(old, options.leave_out)
+            findings = misfits(old, options)
         for finding in findings:
             count += 1
             print(finding)

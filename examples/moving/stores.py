@@ -1,5 +1,6 @@
 """Reads and writes whole keys, in pieces that both Redis and Onetrip take. compare.py uses it."""
 
+import re
 import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -22,6 +23,10 @@ PATIENCE_S = 60
 SIZE = {b"string": "STRLEN", b"hash": "HLEN", b"set": "SCARD", b"zset": "ZCARD", b"list": "LLEN"}
 SCAN = {b"hash": "HSCAN", b"set": "SSCAN", b"zset": "ZSCAN"}
 ADD = {b"string": "SET", b"hash": "HSET", b"set": "SADD", b"zset": "ZADD", b"list": "RPUSH"}
+# What tells when fields or members expire, in the stores that let them, with the word before their number.
+ITEM_EXPIRY = {b"hash": ("HPEXPIRETIME", "FIELDS"), b"set": ("SPEXPIRETIME", "MEMBERS")}
+# Redis calls it a string, which begins with this header.
+HYPERLOGLOG = re.compile(rb"HYLL[\0\1].{11}", re.DOTALL)
 # From docs/redis-differences.md.
 VALUE_LIMIT = 1 << 20
 SIZE_LIMIT = {b"string": VALUE_LIMIT, b"hash": 100_000} | dict.fromkeys([b"set", b"zset", b"list"], 2**32 - 1)
@@ -50,6 +55,7 @@ class Entry:
     expires_at_ms: int
     # The arguments that add each field, member or element. They are sorted, but for a list's.
     items: list[tuple[bytes, ...]]
+    has_expiring_items: bool = False
 
     def exists(self) -> bool:
         return self.kind != b"none"
@@ -67,6 +73,10 @@ class Entry:
             return None
         if self.kind not in SIZE_LIMIT:
             return f"is a {self.kind.decode()}"
+        if self.has_expiring_items:
+            return f"has {'fields' if self.kind == b'hash' else 'members'} that expire"
+        if self.kind == b"string" and self.items and HYPERLOGLOG.match(self.items[0][0]):
+            return "is a HyperLogLog"
         names = [item[self.kind == b"zset"] for item in self.items if self.kind in SCAN]
         if self.size > SIZE_LIMIT[self.kind] or any(len(name) > NAME_LIMIT for name in [self.key, *names]):
             return "is too large, or has too long a name in it"
@@ -142,6 +152,12 @@ class Store:
             raise ValueError("the first address is Onetrip's; give the Redis first, also with --back")
         # Redis has had this command since 7.0.
         self.has_exact_expiry = not is_unknown_command(self.replies([("PEXPIRETIME", "any")])[0])
+        self.kinds_with_expiring_items = {
+            kind
+            for kind, (command, word) in ITEM_EXPIRY.items()
+            if not is_unknown_command(self.replies([(command, "any", word, 1, "any")])[0])
+        }
+        self.database = int(self.client.get_connection_kwargs().get("db", 0))
         self.refuse_cluster_replica()
 
     def refuse_cluster_replica(self) -> None:
@@ -194,11 +210,13 @@ class Store:
     def lacks(self, keys: list[bytes]) -> list[bytes]:
         return [key for key, exists in self.ask_of_each("EXISTS", keys, 0).items() if not exists]
 
-    def libraries(self) -> dict[bytes, bytes]:
+    def listed_libraries(self) -> list[dict[bytes, Any]]:
         [reply] = self.replies([("FUNCTION", "LIST", "WITHCODE")])
         listed = [] if is_unknown_command(reply) else checked(reply)
-        libraries = [dict(zip(words[::2], words[1::2], strict=True)) for words in listed]
-        return {library[b"library_name"]: library[b"library_code"] for library in libraries}
+        return [dict(zip(words[::2], words[1::2], strict=True)) for words in listed]
+
+    def libraries(self) -> dict[bytes, bytes]:
+        return {library[b"library_name"]: library[b"library_code"] for library in self.listed_libraries()}
 
     def read(self, keys: list[bytes]) -> Iterator[list[Entry]]:
         """Gives the keys in groups. One that is a misfit by its outline alone has no items."""
@@ -212,7 +230,21 @@ class Store:
             first_pages = self.replies([entry.page(0, FIRST_PAGE_ITEMS) for entry in wanted])
             for entry, page in zip(wanted, first_pages, strict=True):
                 self.read_on(entry, page)
+            self.find_expiring_items([entry for entry in wanted if entry.kind in self.kinds_with_expiring_items])
             yield group
+
+    def find_expiring_items(self, entries: list[Entry]) -> None:
+        """Also drops those that have expired since they were read, or a copy would keep them for good."""
+        pages = [(entry, page) for entry in entries for page in groups(entry.items, len, READ_BYTES_AT_ONCE)]
+        commands = []
+        for entry, page in pages:
+            command, word = ITEM_EXPIRY[entry.kind]
+            commands.append((command, entry.key, word, len(page), *(item[0] for item in page)))
+        for (entry, page), ends_ms in zip(pages, self.ask(commands), strict=True):
+            entry.has_expiring_items |= max(ends_ms) >= 0
+            if gone := {item for item, end_ms in zip(page, ends_ms, strict=True) if end_ms == -2}:
+                entry.items = [item for item in entry.items if item not in gone]
+                entry.size = len(entry.items)
 
     def expiries_ms(self, keys: list[bytes]) -> list[int]:
         if self.has_exact_expiry:
