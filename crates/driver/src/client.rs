@@ -160,6 +160,11 @@ impl Client {
         self.shards.clock.time().now.wall_ms
     }
 
+    /// The same, unless it is a guess.
+    pub fn known_date_ms(&self) -> Option<u64> {
+        Some(self.shards.clock.time()).filter(|time| time.is_date_known).map(|it| it.now.wall_ms)
+    }
+
     /// How its commands have ended so far.
     pub fn stats(&self) -> Stats {
         self.shards.stats()

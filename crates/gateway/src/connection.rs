@@ -347,7 +347,10 @@ impl Connection {
                 continue;
             }
             let (parsed_bytes, held_bytes) = (self.parsed_bytes(), self.session.held_bytes());
-            let parsed = self.parser.next(&mut self.input.bytes, self.session.request_limit());
+            let parsed = match self.session.next_kept_request() {
+                None => self.parser.next(&mut self.input.bytes, self.session.request_limit()),
+                kept => Ok(kept),
+            };
             if let Ok(Some(Parsed::Command(words))) = &parsed {
                 steps += words.len() / WORDS_A_STEP;
             }
@@ -466,6 +469,9 @@ impl Connection {
     }
 
     fn account(&mut self) -> io::Result<()> {
+        if self.share.is_tight() {
+            self.session.forget_kept();
+        }
         let held = self.input.bytes.len()
             + self.parser.held_bytes()
             + self.session.held_bytes()

@@ -157,6 +157,7 @@ impl Session {
                 continue;
             }
             self.message_turns.iter_mut().for_each(|it| it.note_reply(ticket, answer.as_ref()));
+            self.kept.iter_mut().for_each(|it| it.note_reply(ticket, answer.as_ref(), self.now));
             answer.iter().for_each(|answer| self.note_end_of_attempt(ticket, answer));
             if let Some(Reply::Error(error)) = &answer {
                 self.shared.errors.note(error, 1);

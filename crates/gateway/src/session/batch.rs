@@ -23,10 +23,21 @@ use super::verbs::Role;
 use crate::replies::{Purpose, invites_repeat};
 use crate::settling::Place;
 
+const USAGE: &str =
+    "BATCH token count [AGAIN ms answered [WAITED ms]] [LOSTWATCH] [SENT ms] [KEEP|KEPT]";
 /// Leaves room in a group's token for its place.
 const TOKEN_BYTES: usize = limits::TOKEN_BYTES / 2;
 /// Stands for a reply that the client has from an earlier send.
 pub(super) const SKIPPED: Reply = Reply::Status(Bytes::from_static(b"SKIPPED"));
+
+/// See [`super::kept`].
+#[derive(Clone, Copy, PartialEq)]
+enum Keeping {
+    /// Its commands are kept for a repeat.
+    Keep,
+    /// The same, and they do not follow, since an earlier send has left them.
+    Kept,
+}
 
 #[derive(Default)]
 pub(super) struct Batch {
@@ -36,6 +47,11 @@ pub(super) struct Batch {
     pub place: usize,
     /// How long after its first send this repeat was made.
     pub age: Option<Duration>,
+    /// A command of this repeat that arrives later might find that its token has gone.
+    latest_arrival: Option<Uptime>,
+    /// When this send was made. See [`super::sent`].
+    sent_ms: Option<u64>,
+    keeping: Option<Keeping>,
     /// The client has the replies up to this place.
     pub answered: usize,
     /// This [round](Watches::round) of watches began on an earlier connection, or has ended with an
@@ -67,8 +83,8 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    /// `BATCH token count [AGAIN ms answered [WAITED ms]] [LOSTWATCH]`. Also gives the age in
-    /// milliseconds that its unanswered commands' tokens may have.
+    /// See [`USAGE`]. Also gives the age in milliseconds that its unanswered commands' tokens may
+    /// have.
     fn parse(args: &[Bytes], watches: &Watches) -> Option<(Batch, u64)> {
         let number = |word: &Bytes| usize::try_from(parse_integer(word)?).ok();
         let [token, count, options @ ..] = args else { return None };
@@ -78,24 +94,31 @@ impl Batch {
             ..Batch::default()
         };
         let (mut options, mut age_ms) = (options, 0);
-        if let [again, age, answered, rest @ ..] = options
-            && is_option(again, "AGAIN")
-        {
-            (options, age_ms) = (rest, number(age)? as u64);
+        let mut take = |name, values: usize| {
+            options.first().filter(|word| is_option(word, name))?;
+            Some(&options.split_off(..=values)?[1..])
+        };
+        if let Some([age, answered]) = take("AGAIN", 2) {
+            age_ms = number(age)? as u64;
             (batch.age, batch.answered) = (Some(Duration::from_millis(age_ms)), number(answered)?);
-            if let [option, waited_ms, rest @ ..] = options
-                && is_option(option, "WAITED")
-            {
+            if let Some([waited_ms]) = take("WAITED", 1) {
                 // The pop's token was unused then. Commands behind it may have used theirs.
                 let is_last = batch.count.checked_sub(batch.answered) == Some(1);
-                let unused_ms = number(waited_ms)? as u64 * u64::from(is_last);
-                (options, age_ms) = (rest, age_ms.checked_sub(unused_ms)?);
+                age_ms = age_ms.checked_sub(number(waited_ms)? as u64 * u64::from(is_last))?;
             }
         }
-        let is_lost = matches!(options, [option] if is_option(option, "LOSTWATCH"));
-        batch.lost_watch = is_lost.then_some(watches.round);
-        (token.len() <= TOKEN_BYTES && options.len() == usize::from(is_lost))
-            .then_some((batch, age_ms))
+        batch.lost_watch = take("LOSTWATCH", 0).map(|_| watches.round);
+        if let Some([sent_ms]) = take("SENT", 1) {
+            batch.sent_ms = Some(number(sent_ms)? as u64);
+        }
+        batch.keeping = (take("KEEP", 0).map(|_| Keeping::Keep))
+            .or_else(|| take("KEPT", 0).map(|_| Keeping::Kept));
+        (token.len() <= TOKEN_BYTES && options.is_empty()).then_some((batch, age_ms))
+    }
+
+    /// Called before each of its commands, since a client may stall in the middle of a send.
+    pub fn note_arrival(&mut self, after: Option<Uptime>) {
+        self.has_failed |= self.latest_arrival.zip(after).is_some_and(|(latest, it)| it > latest);
     }
 
     /// Called as each of the connection's replies has its turn, with what it answers.
@@ -122,29 +145,40 @@ pub(super) fn not_begun() -> Reply {
 }
 
 impl Session {
-    /// It never answers TRYAGAIN, since its commands would then run with no token, and be repeated.
+    /// It answers TRYAGAIN only as it ends the connection, since its commands would otherwise run
+    /// with no token, and be repeated.
     pub(super) fn begin_batch(&mut self, args: &[Bytes]) -> Handled {
         if self.batch.is_some() || self.block.is_some() {
             return Err(Reply::error("ERR BATCH is not allowed inside a batch or a transaction"));
         }
         let (mut batch, age_ms) = Batch::parse(args, &self.watches).ok_or_else(|| {
-            Reply::error(format!(
-                "ERR use BATCH token count [AGAIN ms answered] [LOSTWATCH], with a token of at most {TOKEN_BYTES} bytes"
-            ))
+            Reply::error(format!("ERR use {USAGE}, with a token of at most {TOKEN_BYTES} bytes"))
         })?;
+        batch.sent_ms.into_iter().for_each(|sent_ms| self.note_sent(sent_ms));
+        let acceptance = batch.sent_ms.map_or(Reply::OK, |_| self.read_clock());
         // The other half of the tokens' life is for the way to this machine.
         let age = Duration::from_millis(age_ms);
         let unread_for = self.arrived_after.map_or(Duration::ZERO, |after| self.now - after);
-        let is_late = age_ms > 0 && age > self.shared.client.once_ttl_of(age + unread_for) / 2;
+        let oldest = self.shared.client.once_ttl_of(age + unread_for) / 2;
+        let is_late = age_ms > 0 && age > oldest;
+        batch.latest_arrival = batch.age.map(|_| self.now + oldest.saturating_sub(age));
         (batch.has_failed, batch.earlier_replies) = (is_late, self.replies.len());
         batch.ticket = self.replies.next_ticket();
+        if let Some(keeping) = batch.keeping {
+            let kept = self.kept.get_or_insert_default();
+            if keeping == Keeping::Kept && !kept.replay(&batch.token, batch.count) {
+                self.closing = true;
+                return Err(Reply::error("TRYAGAIN this batch is not kept; send all of it again"));
+            }
+            kept.begin(batch.token.clone(), batch.ticket);
+        }
         // This send comes to that WATCH again, which does not guard the blocks ahead of it.
         self.watches.awaited_from.take_if(|token| *token == batch.token);
         self.batch = Some(Box::new(batch));
         self.answer(if is_late {
             Reply::error("ERR it is too late to repeat this batch, since its tokens may have gone")
         } else {
-            Reply::OK
+            acceptance
         })
     }
 
@@ -250,6 +284,7 @@ impl Session {
         if batch.place > batch.count {
             self.send_round();
             self.batch.take_if(|batch| batch.unsent.parts.is_empty());
+            self.kept.iter_mut().for_each(|kept| kept.end(self.replies.next_ticket()));
         }
     }
 

@@ -22,6 +22,7 @@ mod groups;
 mod handshake;
 mod info;
 mod inspecting;
+mod kept;
 mod missing_code;
 mod publishing;
 mod pubsub;
@@ -29,6 +30,7 @@ mod refusing;
 mod requests;
 mod roles;
 mod scripting;
+mod sent;
 mod stale_reads;
 mod state;
 mod transaction;
@@ -100,6 +102,7 @@ impl Session {
         if !matches!(request, Parsed::Nothing) {
             self.begin_tracked_command();
         }
+        self.kept.iter_mut().for_each(|kept| kept.note_request(&request));
         let handled = match request {
             Parsed::Nothing => return,
             Parsed::SkippedWatch => return self.watches.broken = true,
@@ -275,6 +278,7 @@ impl Session {
                 Reply::Array(vec![Reply::bulk("pong"), Reply::bulk(args.concat())])
             }
             Verb::Ping => handshake::ping(args),
+            Verb::Sent => self.sent(&args)?,
             Verb::Echo => Reply::bulk(&args[0]),
             Verb::Select => handshake::select(&args[0]),
             Verb::Client => self.client(&args)?,

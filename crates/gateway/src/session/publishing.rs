@@ -67,6 +67,8 @@ impl Session {
         };
         let permission = match batch.last_message {
             _ if self.is_answered() => Permission::Denied,
+            // It would overtake a message that has been refused, and that its client sends again.
+            _ if batch.has_failed => return Err(not_begun()),
             Some((last, permission)) if last + 1 == batch.place => permission,
             _ if batch.place > 1 => self.claim_messages().map(|()| Permission::ByTurn)?,
             _ if batch.age.is_none() => Permission::Granted,
@@ -83,7 +85,7 @@ impl Session {
 
     /// Competes for a turn while the earlier commands run, and passes it on if one of them fails.
     fn claim_messages(&mut self) -> Handled {
-        let batch = self.batch.as_ref().filter(|batch| !batch.has_failed).ok_or_else(not_begun)?;
+        let batch = self.batch.as_ref().expect("only called in a batch");
         let earlier = batch.ticket..self.replies.next_ticket();
         let sent = self.time_of_sending(false)?;
         // An earlier release has published all of a first send's messages, and taken no turn.

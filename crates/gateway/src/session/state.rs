@@ -18,16 +18,18 @@ use super::block::{Block, Watches};
 use super::blocking::Popping;
 use super::bulk::Bulk;
 use super::caching::Caching;
+use super::kept::Kept;
 use super::publishing::MessageTurns;
 use super::pubsub::{Publisher, Subscriber};
 use super::scripting::LookUps;
+use super::sent::SendTimes;
 use super::stale_reads::StaleMode;
 use super::watching::WatchLoop;
 use crate::budget::Account;
 use crate::command_counts::{CommandNumber, ThreadCounts};
 use crate::limiters::Limiters;
 use crate::replies::{Purpose, Replies};
-use crate::resp::{RequestLimit, Version, reuse_words};
+use crate::resp::{Parsed, RequestLimit, Version, reuse_words};
 use crate::roster::Card;
 use crate::shared::Shared;
 use crate::users::Login;
@@ -89,6 +91,8 @@ pub struct Session {
     pub(super) caching: Option<Box<Caching>>,
     /// Set from BATCH to its last command.
     pub(super) batch: Option<Box<Batch>>,
+    /// Set from the first batch that is to be kept.
+    pub(super) kept: Option<Box<Kept>>,
     /// Set from the first message that needs a turn.
     pub(super) message_turns: Option<Box<MessageTurns>>,
     pub(super) suspended: Option<Suspended>,
@@ -111,7 +115,9 @@ pub struct Session {
     pub(super) is_detached: bool,
     /// While set, commands on data are refused.
     pub(super) is_shedding: bool,
-    /// The command that is being handled arrived after this. `None` if nobody can tell when.
+    pub(super) send_times: SendTimes,
+    /// The command that is being handled arrived after this, and was sent after it too if its
+    /// client says when. `None` if nobody can tell.
     pub(super) arrived_after: Option<Uptime>,
     /// Invariant: it was read after the command that is being handled had been, and had ended any
     /// wait.
@@ -145,6 +151,7 @@ impl Session {
             look_ups: LookUps::default(),
             caching: None,
             batch: None,
+            kept: None,
             message_turns: None,
             suspended: None,
             popping: None,
@@ -157,6 +164,7 @@ impl Session {
             closing: false,
             is_detached: false,
             is_shedding: false,
+            send_times: SendTimes::new(),
             arrived_after: None,
             now: Uptime::now(),
         };
@@ -187,9 +195,14 @@ impl Session {
         self.is_shedding = is_shedding;
     }
 
-    /// Says what is known of when the next command arrived. See [`crate::arrival`].
-    pub fn set_arrival(&mut self, after: Option<Uptime>) {
-        self.arrived_after = after;
+    /// The next command of a repeat that has not brought its own, if one is being handled.
+    pub fn next_kept_request(&mut self) -> Option<Parsed> {
+        self.kept.as_mut()?.next_request()
+    }
+
+    /// Frees the memory that only spares a client from sending a batch again.
+    pub fn forget_kept(&mut self) {
+        self.kept.iter_mut().for_each(|kept| kept.forget());
     }
 
     pub fn is_closing(&self) -> bool {
@@ -218,6 +231,7 @@ impl Session {
         let unsent_bytes = self.batch.as_ref().map_or(0, |batch| batch.unsent.held_bytes);
         self.replies.held_bytes().max(unsent_bytes)
             + self.watches.held_bytes()
+            + self.kept.as_ref().map_or(0, |kept| kept.held_bytes())
             + self.block.as_ref().map_or(0, Block::held_bytes)
             + self.batch.as_ref().map_or(0, |batch| batch.groups.held_bytes())
             + self.subscriber.as_ref().map_or(0, |subscriber| subscriber.held_bytes())

@@ -44,6 +44,7 @@ const SETTLED: &[&str] = &[
 const UNSETTLED: &[&str] = &[
     "CLIENT KILL TYPE normal",
     "CLIENT ID",
+    "SENT",
     "ONETRIP STATUS",
     "CONFIG GET save",
     "SUBSCRIBE other",

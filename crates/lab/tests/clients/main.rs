@@ -13,6 +13,7 @@ mod failed_exec;
 mod fan_out;
 mod functions;
 mod gateway;
+mod held_sends;
 mod library;
 mod long_requests;
 mod monitoring;
