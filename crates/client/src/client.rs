@@ -9,6 +9,7 @@ use onetrip_transport::ClientTls;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use crate::clock::Freezes;
 use crate::connection::Address;
 use crate::dialer::{Dialer, Greeting};
 use crate::nodes::Nodes;
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub submissions: mpsc::UnboundedSender<Submission>,
     /// One for each shard.
     pub rooms: Vec<Arc<Room>>,
+    pub freezes: Arc<Freezes>,
     settings: ClientSettings,
     once_ttl_ms: Arc<AtomicU64>,
 }
@@ -38,7 +40,8 @@ impl Client {
     pub async fn connect(options: Options) -> Result<Client, ConnectError> {
         let Options { seeds, region, login, tls_ca, settings } = options;
         let tls = tls_ca.as_deref().map(ClientTls::load).transpose()?;
-        let dialer = Dialer { login, tls, cluster: None };
+        let freezes = Arc::<Freezes>::default();
+        let dialer = Dialer { login, tls, cluster: None, freezes: freezes.clone() };
         let seeds: Vec<Address> = seeds.into_iter().map(Address::from).collect();
         let (seed, greeting) = greet_any(&dialer, &seeds).await?;
         let region = region.unwrap_or_else(|| greeting.region.clone());
@@ -54,7 +57,7 @@ impl Client {
         let once_ttl_ms = nodes.once_ttl_ms.clone();
         let router = Router::new(nodes, Duration::from_micros(settings.retry_after_us));
         tokio::spawn(router.run(submitted, heard));
-        Ok(Client(Arc::new(Shared { submissions, rooms, settings, once_ttl_ms })))
+        Ok(Client(Arc::new(Shared { submissions, rooms, freezes, settings, once_ttl_ms })))
     }
 
     /// The settings that it was made with.

@@ -1,6 +1,7 @@
 //! Connecting to a node, logging in, and hearing what it says of itself and its cluster.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_resp::{Frame, Value, encode, parse};
@@ -8,6 +9,8 @@ use onetrip_transport::{ClientTls, Secret, Socket, tune};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+
+use crate::clock::{Clock, Freezes};
 
 /// Three round trips to the farthest region, and a first login's slow hash, with room to spare.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -17,6 +20,7 @@ pub struct Dialer {
     pub tls: Option<ClientTls>,
     /// If set, a node of any other cluster counts as a refusal.
     pub cluster: Option<String>,
+    pub freezes: Arc<Freezes>,
 }
 
 /// What a node says as it is dialed.
@@ -31,6 +35,8 @@ pub struct Greeting {
     pub slots: Vec<(u16, String)>,
     /// Some addresses in the other regions.
     pub elsewhere: Vec<String>,
+    /// That of the connection.
+    pub clock: Option<Clock>,
 }
 
 impl Dialer {
@@ -68,13 +74,18 @@ impl Dialer {
         encode(&mut bytes, &hello);
         encode(&mut bytes, &["INFO", "onetrip"]);
         encode(&mut bytes, &["CLUSTER", "SLOTS"]);
+        encode(&mut bytes, &["SENT"]);
         socket.write_all(&bytes).await?;
         socket.flush().await?;
         bytes.clear();
         receive(&mut socket, &mut bytes).await?;
         let info = receive(&mut socket, &mut bytes).await?;
         let slots = receive(&mut socket, &mut bytes).await?;
-        let greeting = Greeting::read(&info, &slots);
+        let clock = match receive(&mut socket, &mut bytes).await {
+            Err(unknown_command) if unknown_command.kind() == ErrorKind::PermissionDenied => None,
+            reading => Clock::read(&reading?, &self.freezes),
+        };
+        let greeting = Greeting::read(&info, &slots, clock);
         Ok((socket, greeting.ok_or_else(|| io::Error::other("it is not a node of this version"))?))
     }
 }
@@ -108,7 +119,7 @@ impl Greeting {
         self.regions.get(region) == Some(&self.region)
     }
 
-    fn read(info: &Value, slots: &Value) -> Option<Greeting> {
+    fn read(info: &Value, slots: &Value, clock: Option<Clock>) -> Option<Greeting> {
         let info = str::from_utf8(info.bytes()?).ok()?;
         let field = |name| info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
         let number = |name| field(name)?.parse::<u64>().ok();
@@ -131,6 +142,7 @@ impl Greeting {
             request_timeout: Duration::from_millis(number("request_timeout_ms")?),
             slots: rows.iter().map(run).collect::<Option<_>>()?,
             elsewhere: list("addresses_in_other_regions")?,
+            clock,
         })
     }
 }

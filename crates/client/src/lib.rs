@@ -40,6 +40,7 @@
 
 mod chain;
 mod client;
+mod clock;
 mod connection;
 mod dialer;
 mod error;

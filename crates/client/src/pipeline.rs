@@ -31,7 +31,7 @@ const LEAST_SEND_TIME: Duration = Duration::from_millis(500);
 /// Each method starts its command before it returns, without waiting for earlier ones. Commands
 /// that share a hash tag, and so all those on one key, take effect in the order of the calls,
 /// whichever is awaited first. A PUBLISH goes out once all earlier calls have been answered, and
-/// a later script that may publish waits for it.
+/// a later script waits for it.
 #[derive(Clone)]
 pub struct Pipeline {
     client: Client,
@@ -143,8 +143,9 @@ impl Pipeline {
         let bytes = write(once.as_ref(), commands, is_block);
         let place = self.client.0.rooms[usize::from(shard)].enter(bytes.len(), settings);
         let replies = if is_block { commands.len() + 2 } else { 1 };
+        let called = self.client.0.freezes.mark();
         let request = Request {
-            message: Message { bytes, replies, send_by: now + send_time, send_by_date },
+            message: Message { bytes, replies, send_by: now + send_time, send_by_date, called },
             token: once.map(|once| (once.token, least.map(|it| it.0.clone()).unwrap_or_default())),
             is_bare_publish,
             caller: None,
@@ -193,12 +194,9 @@ fn parse<W: AsRef<[u8]>>(commands: &[&[W]]) -> Result<Vec<Op>, Error> {
     })
 }
 
-/// Waiting costs a round trip, so a script whose source is at hand is taken at its word.
+/// A script's source does not tell, since it may put a command's name together.
 fn may_publish<W: AsRef<[u8]>>(command: &[W]) -> bool {
-    let Ok(op) = Op::parse(as_op(command)) else { return false };
-    let names_it = |word: &W| word.as_ref().windows(7).any(|part| is_option(part, "publish"));
-    op.publishes()
-        || op.is_script() && (op.script_source().is_none() || command.iter().any(names_it))
+    Op::parse(as_op(command)).is_ok_and(|op| op.publishes() || op.is_script())
 }
 
 /// Only a node can look a function up. Its call has its keys where a script's has.

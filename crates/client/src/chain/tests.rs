@@ -29,6 +29,7 @@ fn request(number: u8, is_write: bool, until: Instant) -> (Request, oneshot::Rec
             replies: 1,
             send_by: until,
             send_by_date: std::time::SystemTime::now(),
+            called: Default::default(),
         },
         is_bare_publish: false,
         caller: Some(caller),

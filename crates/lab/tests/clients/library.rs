@@ -362,7 +362,7 @@ async fn a_scripts_message_follows_an_earlier_one_of_its_pipeline() {
     let mut subscriber = Wire::open(&cluster.node(2).resp);
     subscriber.expect(&[("SUBSCRIBE news", "*3")]);
     let store = connect(&cluster, 2).await.pipeline();
-    let script = "redis.call('PUBLISH', 'news', 'second') redis.call('INCR', KEYS[1])";
+    let script = "redis.call('PUB' .. 'LISH', 'news', 'second') redis.call('INCR', KEYS[1])";
     let run = [["EVAL", script], ["EVALSHA", &onetrip_commands::sha1_hex(script.as_bytes())]];
     for round in 0..20 {
         // These take turns, so the message is held for several round trips.
