@@ -15,6 +15,7 @@ repository.
 - [sessions-and-following](sessions-and-following.md): why a session's own writes never conflict.
 - [order-within-a-tag](order-within-a-tag.md): keeping a connection's commands on a tag in order.
 - [deadlines](deadlines.md): why a write that was held up cannot overwrite a later one.
+- [held-sends](held-sends.md): counting that deadline from the client's send, on slow links too.
 - [forwarding](forwarding.md): how a region's gateways came to share one session for each shard.
 - [homes](homes.md): when a player's home region moves.
 - [stalls](stalls.md): what latency and memory do while the log is stalled.

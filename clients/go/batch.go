@@ -12,6 +12,9 @@ const firstPause = 50 * time.Millisecond
 // A batch is written before any reply is read, and a node stops reading if too many are unread.
 const batchBytes, commandBytes = 4 << 20, 256
 
+// A longer batch may be overdue when it has crossed a slow link, so the node keeps it for a repeat.
+const keepBytes = 16 << 10
+
 var okReply, queuedReply = frame("+OK\r\n"), frame("+QUEUED\r\n")
 
 // A conversation is what a connection remembers from one batch to the next.
@@ -20,6 +23,8 @@ type conversation struct {
 	isWatching, hasLostWatch bool
 	// A block must be in one batch, so its commands wait here for their EXEC.
 	openBlock []request
+	// That of the socket. A node of 0.5.0 has none.
+	clock *clock
 }
 
 // divide returns the commands of each batch that can now be sent. docs/clients.md says where they end.
@@ -27,7 +32,8 @@ func (c *conversation) divide(commands []request) [][]request {
 	parts := [][]request{nil}
 	partBytes := 0
 	for _, command := range commands {
-		if partBytes >= batchBytes {
+		part := parts[len(parts)-1]
+		if partBytes >= batchBytes || part != nil && part[0].isMessage() && !command.isMessage() {
 			parts, partBytes = append(parts, nil), 0
 		}
 		partBytes += len(command.frame) + commandBytes
@@ -56,9 +62,15 @@ type batch struct {
 	replies                     []frame
 	token                       string
 	began, beganDate, lastReply time.Time
-	sends, refusals             int
+	firstClusterDate            time.Time
 	problem                     error
 	pause                       time.Duration
+	// Those that may have run something.
+	sends int
+	// Those of the commands of the latest send.
+	places []int
+	// The clock of the socket whose node keeps the commands, and of one that will once it has answered.
+	keptBy, toBeKeptBy *clock
 	// The age at which a blocking pop was last known to be waiting.
 	waited   time.Duration
 	knownAge time.Duration
@@ -68,12 +80,19 @@ func newBatch(c *conversation, commands []request) *batch {
 	b := &batch{conversation: c, commands: commands, token: rand.Text()[:20], began: time.Now()}
 	b.replies, b.lastReply, b.pause = make([]frame, len(commands)), b.began, firstPause
 	b.beganDate = b.began.Round(0)
+	for place := range commands {
+		b.places = append(b.places, place)
+	}
 	return b
 }
 
-// age also goes by the date, since tokens expire while this machine is suspended.
+// age also goes by the date, since tokens expire while this machine is suspended. If it is frozen
+// with its clocks, only the cluster's date counts that time.
 func (b *batch) age() time.Duration {
 	b.knownAge = max(b.knownAge, time.Since(b.began), time.Since(b.beganDate))
+	if !b.firstClusterDate.IsZero() {
+		b.knownAge = max(b.knownAge, b.clock.date().Sub(b.firstClusterDate))
+	}
 	return b.knownAge
 }
 
@@ -89,10 +108,36 @@ func (b *batch) isAnswered() bool {
 	return b.answered() == len(b.replies)
 }
 
-// header begins a send.
-func (b *batch) header() frame {
-	words := []any{"BATCH", b.token, len(b.commands)}
-	if b.sends > 0 {
+// isMessages says that each send is a first one, and has only what all earlier sends had refused.
+func (b *batch) isMessages() bool {
+	return b.commands[0].isMessage()
+}
+
+// frames are those of the commands of this send.
+func (b *batch) frames() (data frame) {
+	for _, place := range b.places {
+		data = append(data, b.commands[place].frame...)
+	}
+	return data
+}
+
+// beginSend returns what to write.
+func (b *batch) beginSend() frame {
+	var stamp []any
+	if b.clock != nil {
+		// It comes before the age, so that a pause between the two makes the send overdue.
+		stamp = []any{"SENT", b.clock.stampMs()}
+	}
+	if b.isMessages() {
+		b.places = slices.DeleteFunc(b.places, func(place int) bool { return b.replies[place] != nil })
+		for _, place := range b.places {
+			b.replies[place] = inDoubt("the connection was lost")
+		}
+	}
+	words := []any{"BATCH", b.token, len(b.places)}
+	if b.sends == 0 {
+		b.firstClusterDate = b.clock.date()
+	} else if !b.isMessages() {
 		words = append(words, "AGAIN", b.age().Milliseconds(), b.answered())
 	}
 	if b.waited > 0 {
@@ -101,34 +146,62 @@ func (b *batch) header() frame {
 	if b.isWatching && (b.sends > 0 || b.hasLostWatch) {
 		words = append(words, "LOSTWATCH")
 	}
-	b.sends, b.refusals = b.sends+1, 0
-	return command(words...)
+	words = append(words, stamp...)
+	data := b.frames()
+	if b.clock != nil && b.clock == b.keptBy {
+		words, data = append(words, "KEPT"), nil
+	} else if b.clock != nil && !b.isMessages() && len(data) > keepBytes {
+		words, b.toBeKeptBy = append(words, "KEEP"), b.clock
+	}
+	b.sends, b.keptBy = b.sends+1, nil
+	return append(command(words...), data...)
+}
+
+// noteAcceptance takes the reply to BATCH.
+func (b *batch) noteAcceptance(reply frame) {
+	if b.clock != nil && b.clock.hear(reply) && b.sends == 1 {
+		b.firstClusterDate = b.clock.date()
+	}
+}
+
+// endSend follows a send's last reply.
+func (b *batch) endSend() {
+	b.keptBy = b.toBeKeptBy
+	if b.isMessages() && !slices.ContainsFunc(b.replies, func(reply frame) bool { return reply != nil }) {
+		b.sends = 0
+	}
 }
 
 func (b *batch) noteReply(place int, reply frame) {
+	if b.isMessages() {
+		b.replies[place] = nil
+	}
 	if reply.invitesRepeat() {
 		b.problem = reply
-		if strings.HasPrefix(reply.Error(), "TRYAGAIN ") {
-			b.refusals++
-		}
-		if b.sends == 1 && b.refusals == len(b.commands) && b.commands[0].is("PUBLISH", "SPUBLISH") {
-			// Nothing has run, and only a first send publishes a leading message.
-			b.sends = 0
+		if b.isMessages() && strings.HasPrefix(reply.Error(), "UNKNOWN ") {
+			b.replies[place] = inDoubt(reply.Error())
 		}
 		if reply.Error() == "UNKNOWN still waiting" {
 			b.lastReply, b.waited, b.pause = time.Now(), b.age(), 0
 		}
 	} else if b.replies[place] == nil {
+		if reply.isDenial() {
+			// The user may have more rights at a repeat.
+			b.commands[place].frame, b.toBeKeptBy = b.commands[place].standIn(), nil
+		}
 		b.replies[place], b.lastReply = reply, time.Now()
 	}
+}
+
+func inDoubt(why string) frame {
+	return frame("-UNKNOWN it may or may not have been applied: " + strings.Join(strings.Fields(why), " ") + "\r\n")
 }
 
 // finish returns a reply for each command.
 func (b *batch) finish() []frame {
 	for place, command := range b.commands {
 		if b.replies[place] == nil {
-			why := strings.Join(strings.Fields(b.problem.Error()), " ")
-			b.replies[place] = frame("-UNKNOWN it may or may not have been applied: " + why + "\r\n")
+			b.replies[place] = inDoubt(b.problem.Error())
 		}
 		if command.endsWatch() {
 			b.isWatching = false

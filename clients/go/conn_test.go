@@ -36,21 +36,21 @@ func TestALaterSocketIsNotStaleAfterReadWrite(t *testing.T) {
 	}
 	call("READONLY", 1000)
 	c.hangUp()
-	if names := call("GET", "gold"); !slices.Equal(names, []string{"READONLY", "BATCH", "GET"}) {
+	if names := call("GET", "gold"); !slices.Equal(names, []string{"READONLY", "SENT", "BATCH", "GET"}) {
 		t.Fatal(names)
 	}
 	call("READWRITE")
 	c.hangUp()
-	if names := call("GET", "gold"); !slices.Equal(names, []string{"BATCH", "GET"}) {
+	if names := call("GET", "gold"); !slices.Equal(names, []string{"SENT", "BATCH", "GET"}) {
 		t.Fatal(names)
 	}
 }
 
 func TestARepeatCountsTheTimeOfASuspend(t *testing.T) {
-	b := newBatch(new(conversation), nil)
-	b.header()
+	b := newBatch(new(conversation), new(splitter).add(command("INCR", "gold")))
+	b.beginSend()
 	b.beganDate = b.beganDate.Add(-time.Hour)
-	words := new(splitter).add(b.header())[0].words
+	words := new(splitter).add(b.beginSend())[0].words
 	if age, _ := time.ParseDuration(string(words[4]) + "ms"); age < time.Hour-time.Minute {
 		t.Fatalf("%s", words)
 	}

@@ -113,6 +113,19 @@ func (r request) isPop() bool {
 	return r.is("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP")
 }
 
+// isMessage says that it is a PUBLISH with no ONCE, which no token keeps from going out twice.
+func (r request) isMessage() bool {
+	return r.is("PUBLISH", "SPUBLISH") && strings.EqualFold(string(r.words[0]), r.name)
+}
+
+// standIn is what a node refuses whoever sends it, and what ends a block if the command would.
+func (r request) standIn() frame {
+	if r.is("EXEC") {
+		return command("DISCARD")
+	}
+	return command("NOPERM")
+}
+
 func (r request) isSubscribers() bool { return strings.HasSuffix(r.name, "SUBSCRIBE") }
 
 func (f frame) isError() bool {
@@ -121,6 +134,10 @@ func (f frame) isError() bool {
 
 func (f frame) invitesRepeat() bool {
 	return bytes.HasPrefix(f, []byte("-TRYAGAIN ")) || bytes.HasPrefix(f, []byte("-UNKNOWN "))
+}
+
+func (f frame) isDenial() bool {
+	return bytes.HasPrefix(f, []byte("-NOPERM this user has no permissions to run "))
 }
 
 // isOutage is whether a connection or a BATCH that failed in this way may succeed later.

@@ -131,12 +131,13 @@ func (r *repeater) exchange(b *batch) error {
 	}
 	// BATCH needs a login, so what sets the connection up goes without it.
 	isBare := !slices.ContainsFunc(b.commands, func(command request) bool { return command.setting() == "" })
-	var data []byte
-	if !isBare {
-		data = b.header()
-	}
-	for _, command := range b.commands {
-		data = append(data, command.frame...)
+	var data frame
+	if isBare {
+		data = b.frames()
+	} else if err := r.askClock(); err != nil {
+		return err
+	} else {
+		data = b.beginSend()
 	}
 	if err := r.socket.send(data, r.deadline); err != nil {
 		return err
@@ -145,12 +146,14 @@ func (r *repeater) exchange(b *batch) error {
 		if b.commands[0].isPop() {
 			r.socket.unanswered.Store(&b.token)
 		}
-		if err := r.receiveSuccess(); err != nil {
+		acceptance, err := r.receiveSuccess()
+		if err != nil {
 			return err
 		}
+		b.noteAcceptance(acceptance)
 	}
 	var reasonToLeave error
-	for place := range b.commands {
+	for _, place := range b.places {
 		reply, err := r.socket.receive(r.deadline)
 		if err != nil {
 			return err
@@ -163,7 +166,26 @@ func (r *repeater) exchange(b *batch) error {
 		}
 		b.noteReply(place, reply)
 	}
+	b.endSend()
 	return reasonToLeave
+}
+
+// askClock takes a socket's first reading.
+func (r *repeater) askClock() error {
+	if r.socket.hasAskedClock {
+		return nil
+	}
+	if err := r.socket.send(command("SENT"), r.deadline); err != nil {
+		return err
+	}
+	reading, err := r.receiveSuccess()
+	if err != nil && isOutage(err) {
+		return err
+	}
+	if r.socket.hasAskedClock, r.clock = true, new(clock); !r.clock.hear(reading) {
+		r.clock = nil
+	}
+	return nil
 }
 
 func (r *repeater) isConnected() bool {
@@ -192,7 +214,7 @@ func (r *repeater) connect(ctx context.Context) error {
 	r.detach = context.AfterFunc(r.life, r.socket.quit)
 	err = r.socket.send(slices.Concat(greeting...), r.deadline)
 	for place := 0; place < len(greeting) && err == nil; place++ {
-		err = r.receiveSuccess()
+		_, err = r.receiveSuccess()
 	}
 	if err != nil {
 		r.hangUp()
@@ -208,10 +230,10 @@ func (r *repeater) hangUp() {
 	r.socket, r.hasLostWatch = nil, true
 }
 
-func (r *repeater) receiveSuccess() error {
+func (r *repeater) receiveSuccess() (frame, error) {
 	reply, err := r.socket.receive(r.deadline)
 	if err == nil && reply.isError() {
-		return reply
+		return nil, reply
 	}
-	return err
+	return reply, err
 }

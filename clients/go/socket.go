@@ -20,7 +20,8 @@ type socket struct {
 	idle      sync.WaitGroup
 	wasClosed atomic.Bool
 	// The token of a whole pop that is unanswered. Behind half of one, a QUIT could join a value.
-	unanswered atomic.Pointer[string]
+	unanswered    atomic.Pointer[string]
+	hasAskedClock bool
 }
 
 // newSocket returns one whose Close is a reset. After a plain close the kernel goes on sending, so

@@ -2,12 +2,16 @@
 "use strict";
 
 const { randomBytes } = require("node:crypto");
-const { ReplyError } = require("ioredis");
+const { Command, ReplyError } = require("ioredis");
 
 /** @typedef {import("./lanes").Call} Call */
+/** @typedef {import("./clock").Clock} Clock */
 /** @typedef {PromiseSettledResult<unknown>} Outcome */
 
 const FIRST_PAUSE_MS = 5;
+/** Behind more bytes, a batch may be overdue when it has crossed a slow link. The node then keeps it for a repeat. */
+const KEEP_BYTES = 16 << 10;
+const DENIAL = "NOPERM this user has no permissions to run ";
 const ENDS_BLOCK = ["exec", "discard", "reset"];
 
 /** The WATCH of a client's connection. */
@@ -25,8 +29,14 @@ class Batch {
   /** The age at which a blocking pop was last known to be waiting. */
   waitedMs = 0;
   pauseMs = FIRST_PAUSE_MS;
+  firstClusterDate = NaN;
+  /** Those that may have run something. */
   sends = 0;
-  refusals = 0;
+  /** @type {Clock | undefined} That of the connection of the latest send. A node of 0.5.0 has none. */
+  clock;
+  stampMs = 0;
+  /** The node of the latest send keeps its commands, should they need a repeat. */
+  isKept = false;
   /** @type {Error} */
   problem = new Error("Connection is closed.");
   isHopeless = false;
@@ -44,6 +54,9 @@ class Batch {
     this.units = units;
     this.calls = units.flatMap((unit) => unit.calls);
     this.unanswered = new Set(this.calls);
+    this.bytes = units.reduce((sum, unit) => sum + unit.bytes, 0);
+    /** Each send of messages is a first one, and has only those that all earlier sends had refused. */
+    this.isMessages = units[0].kind === "message";
     this.watch = watch;
     this.wasWatching = watch.isInForce;
     this.beginsWatch = !watch.isInForce && this.calls[0].name === "watch";
@@ -51,16 +64,40 @@ class Batch {
     watch.isInForce = this.beginsWatch || (watch.isInForce && !endsWatch);
   }
 
-  /** Returns the arguments of BATCH. */
-  beginSend() {
-    const header = [this.token, this.calls.length];
-    if (this.sends > 0) header.push("AGAIN", this.#ageMs(), this.calls.findIndex((call) => this.unanswered.has(call)));
+  /**
+   * Returns the arguments of BATCH, and the calls that it answers. Those are not written if it is brief.
+   * @param {Clock | undefined} clock
+   * @param {number} windowBytes What is under way, with this batch.
+   */
+  beginSend(clock, windowBytes) {
+    const isBrief = this.isKept && clock === this.clock;
+    this.clock = clock;
+    // It comes before the age, so that a pause between the two makes the send overdue.
+    this.stampMs = clock?.stampMs() ?? 0;
+    const calls = this.isMessages ? [...this.unanswered] : this.calls;
+    const header = [this.token, calls.length];
+    if (this.sends === 0) this.firstClusterDate = clock?.dateMs() ?? NaN;
+    else if (!this.isMessages) header.push("AGAIN", this.#ageMs(), calls.findIndex((call) => this.unanswered.has(call)));
     if (this.waitedMs > 0) header.push("WAITED", this.waitedMs);
     if (this.wasWatching && (this.sends > 0 || this.watch.isLost)) header.push("LOSTWATCH");
+    if (clock) header.push("SENT", this.stampMs);
+    this.isKept = isBrief || (clock !== undefined && !this.isMessages && windowBytes > KEEP_BYTES);
+    if (this.isKept) header.push(isBrief ? "KEPT" : "KEEP");
     if (this.beginsWatch) this.watch.isLost = false;
     this.sends++;
-    this.refusals = 0;
-    return header;
+    return { header, calls, isBrief };
+  }
+
+  /** @param {unknown} reply That of BATCH. */
+  noteAcceptance(reply) {
+    if (!this.clock || !Array.isArray(reply)) return;
+    this.clock.hear(reply, this.stampMs);
+    if (this.sends === 1) this.firstClusterDate = this.clock.dateMs();
+  }
+
+  /** Follows a send's last outcome. */
+  endSend() {
+    if (this.isMessages && this.unanswered.size === this.calls.length) this.sends = 0;
   }
 
   /**
@@ -68,33 +105,39 @@ class Batch {
    * @param {Error} error
    */
   noteFailedTry(error) {
+    this.isKept = false;
     if (this.isHopeless) return;
     this.problem = error;
     this.isHopeless = isFinal(error) && !error.message.startsWith("ERR max number of clients");
   }
 
   /**
-   * Returns whether this is the outcome that the caller is to get.
+   * Returns the outcome that the caller is to get, if this one settles the call.
    * @param {Call} call
    * @param {Outcome} outcome
+   * @returns {Outcome | undefined}
    */
   noteOutcome(call, outcome) {
     if (outcome.status === "rejected" && !isFinal(outcome.reason)) {
       this.problem = outcome.reason;
       // It must be this call's own reply, and not an error of the connection.
-      if (outcome.reason.message.startsWith("TRYAGAIN ") && outcome.reason.command?.name === "batched") this.refusals++;
-      if (this.sends === 1 && this.refusals === this.calls.length && this.calls[0].name.endsWith("publish")) {
-        // Nothing has run, and only a first send publishes a leading message.
-        this.sends = 0;
+      const isRefused = outcome.reason.message.startsWith("TRYAGAIN ") && outcome.reason.command?.name === "batched";
+      if (this.isMessages && !isRefused && this.unanswered.delete(call)) {
+        return { status: "rejected", reason: this.failure() };
       }
       if (outcome.reason.message === "UNKNOWN still waiting") {
         [this.lastReply, this.waitedMs, this.pauseMs] = [performance.now(), this.#ageMs(), 0];
       }
-      return false;
+      return undefined;
     }
-    if (!this.unanswered.delete(call)) return false;
+    if (!this.unanswered.delete(call)) return undefined;
+    if (outcome.status === "rejected" && outcome.reason.message.startsWith(DENIAL)) {
+      // The user may have more rights at a repeat. This is refused all the same, or ends the block.
+      call.bytes = new Command(call.name === "exec" ? "discard" : "noperm").toWritable({});
+      this.isKept = false;
+    }
     this.lastReply = performance.now();
-    return true;
+    return outcome;
   }
 
   /** Removes and returns the units that are over. A barrier is not, since a repeat may run it again. */
@@ -118,15 +161,23 @@ class Batch {
     return pauseMs;
   }
 
+  isInDoubt() {
+    return this.sends > 0 || this.units.some((unit) => unit.isInDoubt);
+  }
+
   /** What the unanswered commands fail with. */
   failure() {
-    if (this.sends === 0) return this.problem;
+    if (!this.isInDoubt()) return this.problem;
     return new ReplyError(`UNKNOWN it may or may not have been applied: ${this.problem.message}`);
   }
 
-  /** Tokens expire while this machine is suspended, and only its date counts that time. */
+  /**
+   * Tokens expire while this machine is suspended, and only its date counts that time. If it is
+   * frozen with its clocks, only the cluster's does.
+   */
   #ageMs() {
-    this.knownAgeMs = Math.max(this.knownAgeMs, performance.now() - this.began, Date.now() - this.beganDate);
+    const byCluster = (this.clock?.dateMs() ?? NaN) - this.firstClusterDate || 0;
+    this.knownAgeMs = Math.max(this.knownAgeMs, performance.now() - this.began, Date.now() - this.beganDate, byCluster);
     return Math.floor(this.knownAgeMs);
   }
 }

@@ -4,6 +4,7 @@
 
 const { Command, Redis: PlainRedis, ReplyError } = require("ioredis");
 const { Batch, ENDS_BLOCK, Watch, isFinal, isOutOfTouch } = require("./batch");
+const { Clock } = require("./clock");
 const { giveUp } = require("./giving-up");
 const { Lanes, callOf, isPop, unitOf } = require("./lanes");
 const { resetAtClose } = require("./resetting");
@@ -13,6 +14,8 @@ const { Subscriptions } = require("./subscriptions");
 
 /** A node answers by itself after 10 s, unless its machine has gone. */
 const SILENCE_MS = 15_000;
+/** The rest waits unsent, since a send's time in a queue counts against its deadline. */
+const WINDOW_BYTES = 4 << 20;
 const REFUSES_LOGIN = /^(WRONGPASS|NOAUTH)/;
 const REFUSED_OPTIONS = ["sentinels", "monitor", "himportFieldsets"];
 
@@ -29,6 +32,13 @@ class Redis extends PlainRedis {
   #lastReply = 0;
   /** @type {unknown} The last one that a batch was sent on. */
   #resettingStream;
+  /** @type {unknown} The last one whose node has answered our own questions. */
+  #greetedStream;
+  /** @type {Clock | undefined} That of this stream. */
+  #clock;
+  /** @type {Map<Batch, number>} What the latest send of each batch has taken of the window. */
+  #windowShares = new Map();
+  #windowBytes = 0;
 
   /** @param {any[]} args */
   constructor(...args) {
@@ -74,6 +84,7 @@ class Redis extends PlainRedis {
       Object.assign(this, { prevCondition: null });
       if (!this.options.autoResubscribe) this.#subscriptions.clear();
     }
+    if (event === "connect") this.#greet();
     if (event === "ready") this.#renewSubscriptions();
     const isRefused = event === "error" && REFUSES_LOGIN.test(args[0]?.message);
     if (isRefused || (event === "error" && !isFinal(args[0]))) {
@@ -119,6 +130,31 @@ class Redis extends PlainRedis {
     return command.promise;
   }
 
+  /** Its questions go with the library's handshake, which lets only some names through. */
+  async #greet() {
+    const { stream } = this;
+    const ask = (/** @type {Command} */ question) =>
+      this.#write(Object.assign(new Command("client"), { toWritable: () => question.toWritable(stream) }));
+    const [reading, about] = await Promise.allSettled([ask(new Command("sent")), ask(new Command("info", ["onetrip"]))]);
+    if (stream !== this.stream) return;
+    if (reading.status === "rejected" && !isFinal(reading.reason)) return void stream.end();
+    const hasClock = reading.status === "fulfilled" && Array.isArray(reading.value);
+    this.#clock = hasClock ? new Clock(/** @type {unknown[]} */ (reading.value)) : undefined;
+    this.#lanes.ordersByTag = about.status === "fulfilled" && !/^order:connection/m.test(String(about.value));
+    this.#greetedStream = stream;
+    if (this.#isWritable()) this.#batches.forEach((batch) => batch.wake());
+  }
+
+  /**
+   * @param {Batch} batch
+   * @param {number} bytes
+   */
+  #takeWindow(batch, bytes) {
+    this.#windowBytes += bytes - (this.#windowShares.get(batch) ?? 0);
+    if (bytes > 0) this.#windowShares.set(batch, bytes);
+    else this.#windowShares.delete(batch);
+  }
+
   #flushSoon() {
     if (this.#isFlushDue) return;
     this.#isFlushDue = true;
@@ -129,16 +165,23 @@ class Redis extends PlainRedis {
   }
 
   #flush() {
-    const units = this.#lanes.take();
+    const units = this.#lanes.take(WINDOW_BYTES - this.#windowBytes);
     if (units.length > 0) this.#run(new Batch(units, this.#watch, this.#lastReply));
   }
 
   /** @param {Batch} batch */
   async #run(batch) {
     this.#batches.add(batch);
+    this.#takeWindow(batch, batch.bytes);
+    // Another user may have another order.
+    if (batch.calls.some(({ name }) => ["auth", "hello", "reset"].includes(name))) this.#lanes.ordersByTag = false;
     if (batch.calls[0].name === "quit") await this.#quit(batch);
     else await this.#repeat(batch);
     this.#batches.delete(batch);
+    // As in the other packages, the rest of a long pipeline shares the doubt of its beginning.
+    const isRestInDoubt = this.#windowBytes >= WINDOW_BYTES && batch.unanswered.size > 0 && batch.isInDoubt();
+    if (isRestInDoubt) this.#lanes.waiting.forEach((unit) => (unit.isInDoubt = true));
+    this.#takeWindow(batch, 0);
     if (isPop(batch.calls[0].name) && batch.sends > 0 && batch.unanswered.size > 0) giveUp(this.options, batch);
     // A caller whose WATCH has failed sends no UNWATCH. A block that did not wait to hear so is aborted.
     if (batch.beginsWatch && batch.unanswered.size > 0) {
@@ -177,8 +220,9 @@ class Redis extends PlainRedis {
 
   /** @param {Batch} batch */
   async #exchange(batch) {
-    const { calls } = batch;
-    const header = batch.beginSend();
+    this.#takeWindow(batch, batch.bytes);
+    const { header, calls, isBrief } = batch.beginSend(this.#clock, this.#windowBytes);
+    if (isBrief) this.#takeWindow(batch, 0);
     const isSubscriber = this.condition?.protocol === 2 && !this.#subscriptions.isEmpty();
     // No batch may have a subscriber's commands, and they are safe to repeat without one.
     const isBare = isSubscriber || calls[0].name.endsWith("subscribe");
@@ -186,17 +230,21 @@ class Redis extends PlainRedis {
     if (stream !== this.#resettingStream) resetAtClose((this.#resettingStream = stream), () => this.#needsReset());
     stream.cork();
     const acceptance = isBare ? undefined : this.#write(new Command("batch", header));
+    acceptance?.then((reply) => batch.noteAcceptance(reply), () => {});
     const replies = calls.map(({ name, command, bytes }) => {
       if (isBare && !Command.checkFlag("VALID_IN_SUBSCRIBER_MODE", name)) return Promise.reject(notForSubscribers());
       const copy = isBare ? new Command(name, command.args) : new Command("batched");
-      return this.#write(Object.assign(copy, { toWritable: () => bytes }));
+      return this.#write(Object.assign(copy, { toWritable: () => (isBrief && !isBare ? "" : bytes) }));
     });
     stream.uncork();
     const [accepted, ...outcomes] = await Promise.allSettled([acceptance, ...replies]);
     // Without BATCH, all are sent again if one must be, and so none is final yet.
     const refusal = isBare ? outcomes.find((it) => it.status === "rejected" && !isFinal(it.reason)) : accepted;
     if (refusal?.status === "rejected") batch.noteFailedTry(refusal.reason);
-    else outcomes.forEach((outcome, place) => this.#settle(batch, calls[place], outcome));
+    if (refusal?.status !== "rejected" || batch.isMessages) {
+      outcomes.forEach((outcome, place) => this.#settle(batch, calls[place], outcome));
+    }
+    batch.endSend();
     this.#lastReply = Math.max(this.#lastReply, batch.lastReply);
     this.#release(batch.takeAnswered());
     // This only ends the writing, so the other batches under way still get their replies.
@@ -218,10 +266,11 @@ class Redis extends PlainRedis {
   /**
    * @param {Batch} batch
    * @param {Call} call
-   * @param {import("./batch").Outcome} outcome
+   * @param {import("./batch").Outcome} ofSend
    */
-  #settle(batch, call, outcome) {
-    if (!batch.noteOutcome(call, outcome)) return;
+  #settle(batch, call, ofSend) {
+    const outcome = batch.noteOutcome(call, ofSend);
+    if (!outcome) return;
     const { command } = call;
     command.setReplyContext(this.condition ?? this.options);
     if (outcome.status === "fulfilled") {
@@ -247,7 +296,7 @@ class Redis extends PlainRedis {
   }
 
   #isWritable() {
-    return this.status === "ready" && this.stream.writable;
+    return this.status === "ready" && this.stream === this.#greetedStream && this.stream.writable;
   }
 
   /** @param {Command} command */

@@ -42,6 +42,11 @@ const own = {
     const [published] = await Promise.allSettled([store.publish(key, "first"), store.multi().incr(key).exec()]);
     return published.reason;
   },
+  async sort_and_delete(key) {
+    const sorted = store.sort(`{${key}a}`, Buffer.from("STORE"), `{${key}b}`);
+    await nextTurn();
+    return Promise.all([sorted, store.del(`{${key}b}`)]);
+  },
   async overtaking_subscription(key) {
     return Promise.all([store.incr(key), store.subscribe(key), store.ping()]);
   },

@@ -6,6 +6,7 @@ import inspect
 import itertools
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import onetrip
@@ -144,6 +145,16 @@ class Verbs(redis.CredentialProvider):
         await asyncio.to_thread(onetrip.from_url(URL).brpop, key + "sent")
         await done(self.store.connection_pool.disconnect())
         return await call
+
+    async def crowd(self, key):
+        """Makes more calls at once than the pool has connections."""
+        store = PACKAGE.from_url(URL)
+        if STYLE == "asyncio":
+            counts = await asyncio.gather(*(store.incr(key) for _ in range(300)))
+        else:
+            with ThreadPoolExecutor(300) as threads:
+                counts = list(threads.map(store.incr, [key] * 300))
+        return [min(counts), len(set(counts))]
 
     async def single(self, key):
         store = PACKAGE.from_url(URL, single_connection_client=True, repeat_for_s=50)

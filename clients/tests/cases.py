@@ -4,6 +4,7 @@ A case with no fault also runs through the plain library on redis-server, and mu
 """
 
 import contextlib
+import threading
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -17,15 +18,18 @@ from relay import (
     cut_during,
     delay_until_hang_up,
     forward,
+    hold,
     mute,
     read_frame,
     then_turn_away,
 )
-from servers import until
+from servers import PASSWORD, until
 
 PACKAGES = "python asyncio node go java"
 ALL = PACKAGES + " rust"
 UNKNOWN = "-UNKNOWN it may or may not have been applied"
+TIMEOUT_S = 10
+HOUR_MS = 3_600_000
 CASES = []
 
 
@@ -52,6 +56,63 @@ like_plain = partial(case, has_fault=False)
 
 
 # The slowest come first, so that the others run meanwhile.
+
+
+@case(ALL)
+def long_pipeline_crosses_a_link_that_is_slower_than_its_deadline(do, stage):
+    stage.relay.seconds_a_byte = 1.8 * TIMEOUT_S / 3_000_000
+    writes = [f"APPEND {{@}}{number} " + "x" * 50_000 for number in range(60)]
+    assert do("pipeline", *writes).split("\t") == ["50000"] * 60
+
+
+def assert_that_held_write_is_refused(do, stage, early_bytes):
+    is_overdue, is_checked = threading.Event(), threading.Event()
+
+    def hold_for_good(link, request):
+        link.is_mute = True
+        hold(is_overdue.wait, early_bytes)(link, request)
+        is_checked.wait()
+
+    stage.relay.at("EARLIER", hold_for_good)
+    assert do("call", "SET @ earlier", limit_ms=2000).startswith("-")
+    assert do("call", "SET @ later") == "OK"
+    time.sleep(TIMEOUT_S)
+    is_overdue.set()
+    until(lambda: stage.relay.refusals or stage.ask("GET @") != "later")
+    is_checked.set()
+    assert stage.ask("GET @") == "later"
+
+
+@case()
+def write_that_a_proxy_holds_up_does_not_land_late(do, stage):
+    assert_that_held_write_is_refused(do, stage, early_bytes=0)
+
+
+@case()
+def write_whose_end_a_proxy_holds_up_does_not_land_late(do, stage):
+    assert_that_held_write_is_refused(do, stage, early_bytes=-4)
+
+
+@case(ALL)
+def write_that_was_held_up_is_refused_and_repeated(do, stage):
+    stage.relay.at("INCR", hold(lambda: time.sleep(TIMEOUT_S + 0.5)))
+    assert (do("call", "INCR @"), stage.relay.refusals) == ("1", 1)
+
+
+@case(ALL)
+def messages_that_were_held_up_go_out_once_and_in_order(do, stage):
+    with stage.listening("@") as heard:
+        stage.relay.at("SECOND", hold(lambda: time.sleep(TIMEOUT_S + 0.5), early_bytes=-4))
+        assert do("pipeline", "PUBLISH @ first", "PUBLISH @ second", "INCR @") == "1\t1\t1"
+        assert [heard(), heard()] == ["first", "second"]
+        stage.ask("PUBLISH @ last")
+        assert heard() == "last"
+
+
+@case(ALL)
+def write_on_an_idle_connection_is_not_refused(do, stage):
+    time.sleep(TIMEOUT_S + 0.5)
+    assert (do("call", "INCR @"), stage.relay.refusals) == ("1", 0)
 
 
 @case(ALL)
@@ -252,6 +313,37 @@ def repeat_counts_the_time_of_a_suspend(do, stage):
     assert "too late" in do("own", "suspended @")
 
 
+@case()
+def repeat_counts_a_freeze_that_none_of_its_own_clocks_has(do, stage):
+    def wake_an_hour_later(link, request):
+        stage.relay.skews_ms = (0, HOUR_MS)
+        link.close()
+
+    stage.relay.at("INCR", wake_an_hour_later)
+    assert "too late" in do("call", "INCR @")
+
+
+@case()
+def stamps_follow_a_clock_that_leaps_ahead_or_turns_out_to_be_behind(do, stage):
+    for skew_ms in [HOUR_MS, 0]:
+        stage.relay.skews_ms = (skew_ms, 0)
+        assert [do("call", "ECHO a"), do("call", "ECHO b")] == ["a", "b"]
+        assert skew_ms <= int(stage.relay.headers[-1][-1]) < skew_ms + HOUR_MS / 2
+
+
+@case()
+def node_of_the_previous_release_is_sent_no_new_word(do, stage):
+    def know_no_clock(link, request):
+        forward(link, request.upper().replace(b"SENT", b"NONE"))
+
+    stage.relay.at("APPEND", cut_before)
+    stage.relay.at("SENT", know_no_clock)
+    stage.relay.at("APPEND", answer(b"+OK\r\n-TRYAGAIN busy\r\n"))
+    assert do("call", "APPEND @ " + "x" * 50_000) == "50000"
+    assert [len(words) for words in stage.relay.headers[-3:]] == [6, 6, 6]
+    assert [words[3] for words in stage.relay.headers[-3:]] == [b"SENT", b"AGAIN", b"AGAIN"]
+
+
 @case(ALL)
 def write_waits_for_a_node_that_is_starting_or_full(do, stage):
     for count, refusal in enumerate([STARTING, FULL], 1):
@@ -289,23 +381,39 @@ def write_is_repeated_after_unknown_and_tryagain(do, stage):
 def refused_message_goes_out_unless_an_earlier_send_may_have(do, stage):
     refuse = answer(b"+OK\r\n-TRYAGAIN busy\r\n")
     with stage.listening("@") as heard:
-        for first, word, receivers in [(refuse, "first", "1"), (cut_at_reply(1), "second", "0")]:
-            stage.relay.at("PUBLISH", first)
+        for then, word, reply in [(refuse, "first", "1"), (cut_at_reply(1), "second", UNKNOWN)]:
             stage.relay.at("PUBLISH", refuse)
-            assert do("call", f"PUBLISH @ {word}") == receivers
+            stage.relay.at("PUBLISH", then)
+            assert do("call", f"PUBLISH @ {word}").startswith(reply)
         stage.ask("PUBLISH @ last")
         assert [heard() for _ in range(3)] == ["first", "second", "last"]
 
 
+@case()
+def message_that_is_refused_behind_another_goes_out(do, stage):
+    stage.relay.at("PUBLISH", answer(b"+OK\r\n:7\r\n-TRYAGAIN busy\r\n"))
+    with stage.listening("@") as heard:
+        assert do("pipeline", "PUBLISH @ first", "PUBLISH @ second", "INCR @") == "7\t1\t1"
+        assert heard() == "second"
+
+
+@case()
+def message_that_may_be_lost_says_so_and_stops_nothing(do, stage):
+    stage.relay.at("PUBLISH", cut_before)
+    message, count = do("pipeline", "PUBLISH @ hello", "INCR @").split("\t")
+    assert message.startswith(UNKNOWN) and count == "1"
+
+
 @case("node", repeat_for_s=2)
-def watch_ends_with_a_block_that_is_given_up_behind_a_refused_message(do, stage):
+def watch_guards_a_block_behind_a_refused_message_and_ends_with_it(do, stage):
     do("watch", "@")
+    stage.ask("INCR @")
     for _ in range(100):
-        stage.relay.at("PUBLISH", answer(b"+OK\r\n" + b"-TRYAGAIN busy\r\n" * 4))
+        stage.relay.at("PUBLISH", answer(b"+OK\r\n-TRYAGAIN busy\r\n"))
     assert "TRYAGAIN" in do("own", "block_behind_a_message @")
     stage.relay.faults.clear()
-    stage.ask("INCR @")
-    assert do("block", "INCR @") == "[2]"
+    assert stage.ask("INCR @") == 2
+    assert do("block", "INCR @") == "[3]"
 
 
 @case()
@@ -438,6 +546,27 @@ def password_is_changed(do, stage):
     assert [do("call", "INCR @") for _ in range(3)] == ["1", "2", "3"]
 
 
+@case(has_own_user=True)
+def write_that_was_denied_is_not_run_by_a_repeat_with_more_rights(do, stage):
+    def become(access):
+        stage.relay.turn_away(600)
+        stage.administer("remove", stage.user)
+        stage.administer("add", stage.user, "--access", access, password=PASSWORD)
+        stage.relay.turn_away(0)
+
+    def promote_after_the_denial(link, request):
+        stage.relay.turn_away(600)
+        cut_at_reply(2)(link, request)
+        until(lambda: link.replies_left == 0)
+        become("read-write")
+
+    become("read-only")
+    until(lambda: do("call", "ECHO back") == "back")
+    stage.relay.at("INCR", promote_after_the_denial)
+    denial, read = do("pipeline", "INCR @", "GET @").split("\t")
+    assert ("no permissions" in denial, read, stage.ask("GET @")) == (True, "nil", None)
+
+
 @case("python asyncio go java")
 def provider_fails_while_a_write_is_in_doubt(do, stage):
     do("password", "fail-once")
@@ -472,6 +601,11 @@ def options_of_redis_py(do, stage):
 
 
 @case("python asyncio")
+def calls_wait_for_a_connection(do, stage):
+    assert do("own", "crowd @") == "[1 300]"
+
+
+@case("python asyncio")
 def closing_a_client_ends_a_pop_but_lets_a_write_finish(do, stage):
     for command, reply in [("INCRBY", "0"), ("BLPOP", UNKNOWN)]:
         stage.relay.at(command, lambda link, request: (mute(link, request), stage.ask("RPUSH @sent 1")))
@@ -484,6 +618,14 @@ def retry_of_redis_py_repeats_no_write(do, stage):
     stage.relay.at("INCR", answer(b"-ERR it is too late\r\n-TRYAGAIN no\r\n"))
     assert do("own", "retrying @").startswith(UNKNOWN)
     assert stage.ask("GET @") == "1"
+
+
+@case("node")
+def repeat_is_not_overtaken_at_a_key_that_an_option_names(do, stage):
+    do("call", "RPUSH {@a} 1")
+    for _ in range(5):
+        stage.relay.at("SORT", answer(b"+OK\r\n-TRYAGAIN busy\r\n"))
+    assert do("own", "sort_and_delete @") == "[1 1]"
 
 
 @like_plain("node")

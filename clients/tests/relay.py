@@ -1,6 +1,7 @@
 """A load balancer in front of one node, which breaks connections at chosen points."""
 
 import contextlib
+import re
 import socket
 import threading
 import time
@@ -8,6 +9,7 @@ import time
 STARTING = b"-TRYAGAIN this node is starting: it looks for its cluster\r\n"
 OUT_OF_TOUCH = b"-TRYAGAIN this node has not heard from a majority of regions lately\r\n"
 FULL = b"-ERR max number of clients reached\r\n"
+READING = re.compile(rb"\*2\r\n:(\d+)\r\n:(\d{13})\r\n")
 
 
 def in_background(work, *arguments):
@@ -35,7 +37,7 @@ class Link:
     def __init__(self, relay, near):
         self.relay, self.near, self.far = relay, near, socket.create_connection(("127.0.0.1", relay.node_port))
         self.is_frozen = self.is_mute = self.is_out_of_touch = False
-        self.replies_left = None
+        self.replies_left, self.own_readings = None, 0
         self.requests = near.makefile("rb")
         for side in (self.near, self.far):
             side.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -43,12 +45,19 @@ class Link:
     def pass_requests(self):
         with contextlib.suppress(OSError):
             while request := read_frame(self.requests):
+                words = request.split(b"\r\n")[2::2]
+                if words[0] == b"SENT" and len(words) > 1:
+                    # The Rust client's are no part of a request, and their replies take no place.
+                    self.own_readings += 1
+                    forward(self, request)
+                    continue
                 if self.is_frozen:
                     self.relay.stuck.append(self)
                     return
-                words = request.split(b"\r\n")[2::2]
                 if words[0].upper() == b"BATCH":
-                    request += b"".join(read_frame(self.requests) for _ in range(int(words[2])))
+                    self.relay.headers.append(words)
+                    count = 0 if words[-1] == b"KEPT" else int(words[2])
+                    request += b"".join(read_frame(self.requests) for _ in range(count))
                     if self.is_out_of_touch:
                         self.near.sendall(b"+OK\r\n" + OUT_OF_TOUCH * int(words[2]))
                         continue
@@ -57,8 +66,16 @@ class Link:
 
     def pass_replies(self):
         with contextlib.suppress(OSError), self.far.makefile("rb") as replies:
-            while (reply := read_frame(replies)) and self.replies_left != 0:
-                if self.replies_left:
+            while reply := read_frame(replies):
+                self.relay.refusals += reply.startswith(b"-TRYAGAIN the write could not be run in time")
+                if reading := READING.fullmatch(reply):
+                    skewed = (int(ms) + skew for ms, skew in zip(reading.groups(), self.relay.skews_ms, strict=True))
+                    reply = b"*2\r\n:%d\r\n:%d\r\n" % tuple(skewed)
+                if reading and self.own_readings:
+                    self.own_readings -= 1
+                elif self.replies_left == 0:
+                    break
+                elif self.replies_left:
                     self.replies_left -= 1
                 if not self.is_mute:
                     # The Rust client goes where CLUSTER SLOTS sends it.
@@ -72,7 +89,20 @@ class Link:
 
 
 def forward(link, request):
-    link.far.sendall(request)
+    for at in range(0, len(request), 1 << 16):
+        link.far.sendall(part := request[at : at + (1 << 16)])
+        time.sleep(len(part) * link.relay.seconds_a_byte)
+
+
+def hold(wait, early_bytes=0):
+    """The request lies in the relay, whatever becomes of its client."""
+
+    def fault(link, request):
+        forward(link, request[:early_bytes])
+        wait()
+        forward(link, request[early_bytes:])
+
+    return fault
 
 
 def cut_before(link, request):
@@ -123,7 +153,11 @@ class Relay:
     def __init__(self, node_port):
         self.node_port, self.links, self.faults = node_port, [], []
         self.closed_until, self.refusal, self.last_words = 0, b"", None
-        self.largest_bytes = 0
+        self.largest_bytes = self.seconds_a_byte = 0
+        # The words of each BATCH line, and how many writes the node has refused as overdue.
+        self.headers, self.refusals = [], 0
+        # What is added to the connection's clock and to the cluster's date, in each reading.
+        self.skews_ms = (0, 0)
         # The frozen links in which a request has begun.
         self.stuck = []
         self.listener = socket.create_server(("127.0.0.1", 0))

@@ -32,7 +32,8 @@ choices.
   more old sends may be waiting in the sender's kernel.
 - **An age is logged ahead of a drop, and not at a fixed rate,** so an idle shard's log stays idle.
 
-A send that is delayed before it reaches the gateway's machine is out of a server's reach. The
+Since 0.6.0, our own clients [say when they sent](../held-sends.md). From any other client,
+a send that is delayed before it reaches the gateway's machine is out of a server's reach. The
 gateway gets the same bytes at the same time as it would from an application that uses the token
 again after its life, and that must run. A machine that is suspended takes no packets, so what is
 sent to it meanwhile is such a case. If its monotonic clock stops too, a gateway also underrates the

@@ -37,12 +37,26 @@ now counts as one that is left to the repeat, and the test is
 
 A Rust pipeline that alternates between messages and such scripts takes a round trip for each pair.
 
-## What remains
+## What 0.5.0 left, and how 0.6.0 closed it
 
-The Rust client does not notice an `EVAL` that puts the word together, or reads it from a key.
+The Rust client did not notice an `EVAL` that put the word `publish` together. It now takes every script
+for one that publishes, and the test above builds the word.
 
-A leading message still answers 0 at the repeat if an earlier one of its batch went out, if it became
-overdue while it waited behind other replies, or if a node of 0.4.0 refused it ahead of a block. Any
-message may be lost in a fault.
+A leading message answered 0 at the repeat if an earlier one of its batch had gone out, or if it had
+become overdue behind other replies. We weighed four ways.
 
-`known-issues/slow/W3424-leading-message-is-dropped.py` shows the first of these three cases.
+| Way | Verdict |
+|---|---|
+| Give leading messages a turn, as later ones have | Every lone `PUBLISH` would take a round trip between regions. |
+| Have the node remember what it has refused | A node that is cut off or stopping refuses most, and the repeat then goes elsewhere. |
+| Send leading messages outside `BATCH` | A later message could go out behind a refused one, and overtake its repeat. |
+| Give them a batch of their own, which is never a repeat | Chosen. It works with nodes of 0.5.0 too. |
+
+Each send has just the messages that all earlier sends had refused, and a node refuses those behind a
+refused one. A message whose connection is lost is `UNKNOWN`. It used to answer 0, which was a wrong count
+if it had gone out, and hid the loss if it had not. That is a change which programs must expect, so it is
+among the upgrade's steps. The rest of the pipeline follows after one round trip to the node.
+
+The tests are the cases of `clients/tests/cases.py` with `message` in their names. The case
+`watch_ends_with_a_block_that_is_given_up_behind_a_refused_message` is replaced, since the block is now
+in a batch of its own, and is no longer given up with the message.

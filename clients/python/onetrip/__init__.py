@@ -9,8 +9,8 @@ from typing import Any
 import redis
 from redis.retry import Retry
 
-from ._batches import Batch, Call, next_reply
-from ._common import Repeating, protect, reset_at_close
+from ._batches import ASK_CLOCK, Batch, Call, next_reply
+from ._common import Repeating, make_blocking, protect, reset_at_close
 from ._errors import UnknownOutcome
 
 __all__ = ["Redis", "UnknownOutcome", "from_url"]
@@ -100,7 +100,8 @@ class _Repeating(Repeating):
             self._is_greeting = True
             self.connect_check_health(check_health=False, retry_socket_connect=False)
             reset_at_close(self._sock, True)
-            self._conversation.note_connected()
+            super().send_packed_command([ASK_CLOCK], check_health=False)
+            self._conversation.note_connected(self._receive())
         except BaseException:
             self._hang_up()
             raise
@@ -116,7 +117,7 @@ class _Repeating(Repeating):
             raise redis.ConnectionError(f"Error while writing to socket: {error!r}") from error
         self._last_words = batch.last_words()
         batch.note_header(self._receive())
-        for place in range(len(batch.commands)):
+        for place in batch.places:
             batch.note_reply(place, self._receive())
         batch.end_send()
 
@@ -164,6 +165,8 @@ class Redis(redis.Redis):
     def connection_pool(self, pool: Any) -> None:
         """The library sets this before it takes a first connection."""
         protect(pool, _Repeating, self._repeat_for_s)
+        if type(pool) is redis.ConnectionPool:
+            make_blocking(pool, redis.BlockingConnectionPool)
         self._protected_pool = pool
 
 

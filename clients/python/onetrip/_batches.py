@@ -4,13 +4,14 @@ import random
 import secrets
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from redis.exceptions import ConnectionError, RedisError, ResponseError
 
-from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, prefixed, split
-from ._errors import UnknownOutcome, invites_repeat, is_out_of_touch, is_outage, text_of
+from ._clock import Clock
+from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, prefixed, split, stand_in_for
+from ._errors import in_doubt, invites_repeat, is_denial, is_out_of_touch, is_outage, text_of
 
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0
@@ -20,6 +21,9 @@ _WRITE_BYTES = 64 << 10
 # A batch is written before any reply is read, and a node stops reading if too many are unread.
 _BATCH_BYTES = 4 << 20
 _COMMAND_BYTES = 256
+# A longer batch may be overdue when it has crossed a slow link, so the node keeps it for a repeat.
+_KEEP_BYTES = 16 << 10
+ASK_CLOCK = pack("SENT")
 
 # An address that has never answered is more likely a mistake than an outage.
 _reached: set[str] = set()
@@ -37,10 +41,16 @@ class Conversation:
         self.has_lost_watch = False
         # A block must be in one batch, so its commands wait here for their EXEC.
         self.open_block: list[Command] = []
+        # That of the connection. A node of 0.5.0 has none.
+        self.clock: Clock | None = None
 
-    def note_connected(self) -> None:
+    def note_connected(self, reading: Any) -> None:
+        """Takes the reply to ASK_CLOCK."""
+        if isinstance(reading, Exception) and is_outage(reading):
+            raise reading
         _reached.add(self.address)
         self.has_lost_watch = True
+        self.clock = Clock(reading) if isinstance(reading, list) else None
 
     def may_wait_out(self, error: Exception) -> bool:
         if text_of(error):
@@ -57,8 +67,16 @@ class Batch:
         self.token, self.began_s = secrets.token_urlsafe(12), time.monotonic()
         self.last_reply_s = self.began_s
         self.began_date_s, self.age_s = time.time(), 0.0
+        self.first_cluster_date_s: float | None = None
+        # Those that may have run something.
         self.sends = 0
-        self.refusals = 0
+        # Each send of messages is a first one, and has only those that all earlier sends had refused.
+        self.is_messages = bool(commands) and commands[0].is_message
+        # Those of the commands of the latest send.
+        self.places: Sequence[int] = range(len(commands))
+        # The clock of the connection whose node keeps the commands, and of one that will once it has answered.
+        self.kept_by: Clock | None = None
+        self.to_be_kept_by: Clock | None = None
         self.reason_to_leave: Exception | None = None
         # The age at which a blocking pop was last known to be waiting.
         self.waited_ms = 0
@@ -77,15 +95,31 @@ class Batch:
         return pause_s * random.uniform(0.5, 1)
 
     def begin_send(self) -> list[bytes]:
-        words: list[str | int] = ["BATCH", self.token, len(self.commands)]
-        if self.sends:
+        clock = self.conversation.clock
+        # It comes before the age, so that a pause between the two makes the send overdue.
+        stamp = ["SENT", clock.stamp_ms()] if clock else []
+        if self.is_messages:
+            self.places = [place for place, reply in enumerate(self.replies) if reply is _UNANSWERED]
+            for place in self.places:
+                self.replies[place] = in_doubt("the connection was lost")
+        words: list[object] = ["BATCH", self.token, len(self.places)]
+        if not self.sends:
+            self.first_cluster_date_s = clock.date_s() if clock else None
+        elif not self.is_messages:
             words += ["AGAIN", self._age_ms(), self._answered()]
         if self.waited_ms:
             words += ["WAITED", self.waited_ms]
         if self.conversation.is_watching and (self.sends or self.conversation.has_lost_watch):
             words.append("LOSTWATCH")
-        self.sends, self.refusals, self.reason_to_leave = self.sends + 1, 0, None
-        data = b"".join([pack(*words), *(command.packed for command in self.commands)])
+        words += stamp
+        self.sends, self.reason_to_leave = self.sends + 1, None
+        commands = [self.commands[place].packed for place in self.places]
+        if clock and clock is self.kept_by:
+            words, commands = [*words, "KEPT"], []
+        elif clock and not self.is_messages and sum(map(len, commands)) > _KEEP_BYTES:
+            words, self.to_be_kept_by = [*words, "KEEP"], clock
+        self.kept_by = None
+        data = b"".join([pack(*words), *commands])
         return [data[at : at + _WRITE_BYTES] for at in range(0, len(data), _WRITE_BYTES)]
 
     def last_words(self) -> bytes:
@@ -96,26 +130,36 @@ class Batch:
         """Raises the reply if no more of this send's replies count."""
         if isinstance(reply, RedisError):
             raise reply
+        if isinstance(reply, list) and (clock := self.conversation.clock):
+            clock.hear(reply)
+            if self.sends == 1:
+                self.first_cluster_date_s = clock.date_s()
 
     def note_reply(self, place: int, reply: Any) -> None:
+        if self.is_messages:
+            self.replies[place] = _UNANSWERED
         if invites_repeat(reply):
             self.problem = reply
             if is_out_of_touch(reply):
                 self.reason_to_leave = reply
-            self.refusals += text_of(reply).startswith("TRYAGAIN ")
-            if self.sends == 1 and self.refusals == len(self.commands) and self.commands[0].name.endswith(b"PUBLISH"):
-                # Nothing has run, and only a first send publishes a leading message.
-                self.sends = 0
+            if self.is_messages and text_of(reply).startswith("UNKNOWN "):
+                self.replies[place] = in_doubt(reply)
             if text_of(reply) == "UNKNOWN still waiting":
                 self.last_reply_s, self.pause_s = time.monotonic(), 0.0
                 self.waited_ms = self._age_ms()
         elif self.replies[place] is _UNANSWERED:
             if self.commands[place].name in (b"AUTH", b"HELLO"):
                 reply = getattr(reply, "as_plain", reply)
+            if is_denial(reply):
+                # The user may have more rights at a repeat.
+                self.commands[place], self.to_be_kept_by = stand_in_for(self.commands[place]), None
             self.replies[place], self.last_reply_s = reply, time.monotonic()
 
     def end_send(self) -> None:
         """Raises a reply after which the next send needs a new connection."""
+        self.kept_by = self.to_be_kept_by
+        if self.is_messages and all(reply is _UNANSWERED for reply in self.replies):
+            self.sends = 0
         if self.reason_to_leave:
             raise self.reason_to_leave
 
@@ -136,8 +180,11 @@ class Batch:
                 conversation.is_watching = True
 
     def _age_ms(self) -> int:
-        """Tokens expire while this machine is suspended, and only its date counts that time."""
+        """Tokens expire while this machine is suspended, and only its date counts that time.
+        If it is frozen with its clocks, only the cluster's does."""
         self.age_s = max(self.age_s, time.monotonic() - self.began_s, time.time() - self.began_date_s)
+        if self.first_cluster_date_s and (clock := self.conversation.clock) and (date_s := clock.date_s()):
+            self.age_s = max(self.age_s, date_s - self.first_cluster_date_s)
         return int(self.age_s * 1000)
 
     def _answered(self) -> int:
@@ -164,7 +211,8 @@ class Call:
 
     def _add(self, command: Command) -> None:
         block = self.conversation.open_block
-        if self.part_bytes >= _BATCH_BYTES:
+        follows_messages = self.parts[-1] and self.parts[-1][0].is_message and not command.is_message
+        if self.part_bytes >= _BATCH_BYTES or follows_messages:
             self.parts.append([])
             self.part_bytes = 0
         self.part_bytes += len(command.packed) + _COMMAND_BYTES
@@ -217,7 +265,7 @@ class Call:
         batch = self.batch
         if batch.problem and not batch.sends and len(self.replies) == len(batch.replies):
             raise batch.problem
-        unknown = UnknownOutcome(f"UNKNOWN it may or may not have been applied: {batch.problem}")
+        unknown = in_doubt(batch.problem)
         replies = [unknown if reply is _UNANSWERED else reply for reply in self.replies]
         replies += [unknown] * self.skip_rest()
         replies += [b"QUEUED" if at else b"OK" for at in range(len(self.conversation.open_block))]
@@ -232,7 +280,7 @@ class Call:
 
 def next_reply(conversation: Conversation, encoder: Any, disable_decoding: bool) -> Any:
     if not conversation.replies:
-        raise UnknownOutcome("UNKNOWN it may or may not have been applied: the connection was closed")
+        raise in_doubt("the connection was closed")
     reply = conversation.replies.popleft()
     if isinstance(reply, ResponseError):
         raise reply

@@ -14,6 +14,8 @@ class Command(NamedTuple):
     # Of the command itself, if it is under a ONCE of the application's own.
     name: bytes
     packed: bytes
+    # A PUBLISH with no ONCE, which no token keeps from going out twice.
+    is_message: bool = False
 
 
 def split(packed: bytes) -> Iterator[Command]:
@@ -26,12 +28,18 @@ def split(packed: bytes) -> Iterator[Command]:
             if place < _WORDS_UP_TO_NAME:
                 words.append(packed[at : at + min(length, 16)].upper())
             at += length + 2
+        is_message = words[0] in (b"PUBLISH", b"SPUBLISH")
         while len(words) > 2 and words[0] in (b"ONCE", b"PX"):
             words = words[2:]
-        yield Command(words[0], packed[start:at])
+        yield Command(words[0], packed[start:at], is_message)
 
 
-def pack(*words: str | int) -> bytes:
+def stand_in_for(command: Command) -> Command:
+    """What a node refuses whoever sends it, and what ends a block if the command would."""
+    return command._replace(packed=pack("DISCARD" if command.name == b"EXEC" else "NOPERM"))
+
+
+def pack(*words: object) -> bytes:
     return (f"*{len(words)}\r\n" + "".join(f"${len(str(word))}\r\n{word}\r\n" for word in words)).encode()
 
 

@@ -128,3 +128,12 @@ def protect(pool: Any, mixin: type, repeat_for_s: float | None) -> None:
             raise ValueError("a plain client is using this pool's connections; give onetrip a pool of its own")
         pool.connection_class, options["repeat_for_s"] = _mixed(mixin, pool.connection_class), limit_s
         pool.reset()
+
+
+def make_blocking(pool: Any, blocking_class: type) -> None:
+    """Has calls wait for a connection, since a failover keeps many under way. The library's own pool
+    would fail them. It is changed in place, since the application and the library may refer to it."""
+    pool.__class__ = blocking_class
+    for name, value in vars(blocking_class(timeout=pool.connection_kwargs["repeat_for_s"] + SILENCE_S)).items():
+        vars(pool).setdefault(name, value)
+    pool.reset()

@@ -56,6 +56,14 @@ def invites_repeat(reply: Any) -> bool:
     return text_of(reply).startswith(("TRYAGAIN ", "UNKNOWN "))
 
 
+def is_denial(reply: Any) -> bool:
+    return text_of(reply).startswith("NOPERM this user has no permissions to run ")
+
+
+def in_doubt(why: object) -> UnknownOutcome:
+    return UnknownOutcome(f"UNKNOWN it may or may not have been applied: {why}")
+
+
 def is_out_of_touch(reply: Any) -> bool:
     """Such a node keeps its connections, and so does a load balancer, which sends only new ones elsewhere."""
     return text_of(reply).startswith("TRYAGAIN this node has not heard from a majority")

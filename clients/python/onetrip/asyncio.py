@@ -6,8 +6,8 @@ from typing import Any
 import redis.asyncio
 from redis.asyncio.retry import Retry
 
-from ._batches import Batch, Call, next_reply
-from ._common import Repeating, protect, reset_at_close
+from ._batches import ASK_CLOCK, Batch, Call, next_reply
+from ._common import Repeating, make_blocking, protect, reset_at_close
 from ._errors import UnknownOutcome
 
 __all__ = ["Redis", "UnknownOutcome", "from_url"]
@@ -104,7 +104,8 @@ class _Repeating(Repeating):
             self._is_greeting = True
             await self.connect_check_health(check_health=False, retry_socket_connect=False)
             reset_at_close(self._writer.get_extra_info("socket"), True)
-            self._conversation.note_connected()
+            await super().send_packed_command([ASK_CLOCK], check_health=False)
+            self._conversation.note_connected(await self._receive())
         except BaseException:
             await self._hang_up()
             raise
@@ -122,7 +123,7 @@ class _Repeating(Repeating):
             raise redis.ConnectionError(f"Error while writing to socket: {error!r}") from error
         self._last_words = batch.last_words()
         batch.note_header(await self._receive())
-        for place in range(len(batch.commands)):
+        for place in batch.places:
             batch.note_reply(place, await self._receive())
         batch.end_send()
 
@@ -161,6 +162,8 @@ class Redis(redis.asyncio.Redis):
     def __init__(self, *args: Any, repeat_for_s: float | None = None, **options: Any) -> None:
         super().__init__(*args, **options)
         protect(self.connection_pool, _Repeating, repeat_for_s)
+        if type(self.connection_pool) is redis.asyncio.ConnectionPool:
+            make_blocking(self.connection_pool, redis.asyncio.BlockingConnectionPool)
 
 
 from_url = Redis.from_url

@@ -1,12 +1,12 @@
 package onetrip;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -14,6 +14,8 @@ import redis.clients.jedis.exceptions.JedisDataException;
 final class Batch {
     private static final Object UNANSWERED = new Object();
     private static final long FIRST_PAUSE_MS = 50;
+    /** A longer batch may be overdue when it has crossed a slow link, so the node keeps it for a repeat. */
+    private static final int KEEP_BYTES = 16 << 10;
 
     final List<CommandArguments> commands;
     private final Conversation conversation;
@@ -27,8 +29,17 @@ final class Batch {
     private long waitedMs;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean isHopeless;
-    /** How many more replies must be TRYAGAIN to show that no send has run anything. */
-    private int unrefused;
+    private long firstClusterDateMs;
+    /** Each send of messages is a first one, and has only those that all earlier sends had refused. */
+    private final boolean isMessages;
+    /** What a repeat sends in each place. */
+    private final List<CommandArguments> toRepeat;
+    /** The clock of the link whose node keeps the commands, and of one that will once it has answered. */
+    private Clock keptBy;
+    private Clock toBeKeptBy;
+    private boolean isFirstSend;
+    /** Those of the commands of the latest send. */
+    int[] places;
     boolean wasSent;
     /** Such a node keeps its connections, and so does a load balancer, which sends only new ones elsewhere. */
     boolean isNodeOutOfTouch;
@@ -39,6 +50,8 @@ final class Batch {
         this.commands = commands;
         replies = new Object[commands.size()];
         Arrays.fill(replies, UNANSWERED);
+        toRepeat = new ArrayList<>(commands);
+        isMessages = !commands.isEmpty() && Conversation.isMessage(commands.get(0));
     }
 
     boolean isPop() {
@@ -60,31 +73,70 @@ final class Batch {
         return drawnMs;
     }
 
-    /** Begins a send. */
-    CommandArguments header() {
-        var words = new CommandArguments(() -> "BATCH".getBytes(UTF_8)).addObjects(token, commands.size());
-        if (wasSent) words.addObjects("AGAIN", ageMs(), answered());
+    /** Returns what to write. */
+    List<CommandArguments> beginSend() {
+        var clock = conversation.clock;
+        // It comes before the age, so that a pause between the two makes the send overdue.
+        long stampMs = clock == null ? 0 : clock.stampMs();
+        places = IntStream.range(0, replies.length).filter(at -> !isMessages || replies[at] == UNANSWERED).toArray();
+        var words = Conversation.command("BATCH").addObjects(token, places.length);
+        var all = new ArrayList<>(List.of(words));
+        for (int place : places) {
+            all.add(toRepeat.get(place));
+            if (isMessages) replies[place] = inDoubt("the connection was lost");
+        }
+        isFirstSend = !wasSent;
+        if (isFirstSend) firstClusterDateMs = clusterDateMs();
+        else if (!isMessages) words.addObjects("AGAIN", ageMs(), answered());
         if (waitedMs > 0) words.addObjects("WAITED", waitedMs);
         if (conversation.isWatching && (wasSent || conversation.hasLostWatch)) words.add("LOSTWATCH");
-        unrefused = wasSent ? Integer.MAX_VALUE : commands.size();
         wasSent = true;
         isNodeOutOfTouch = false;
-        return words;
+        if (clock == null) return all;
+        words.addObjects("SENT", stampMs);
+        boolean isKept = clock == keptBy;
+        keptBy = null;
+        if (isKept) return List.of(words.add("KEPT"));
+        if (!isMessages && all.stream().mapToLong(Conversation::bytesOf).sum() > KEEP_BYTES) {
+            words.add("KEEP");
+            toBeKeptBy = clock;
+        }
+        return all;
+    }
+
+    /** Takes the reply to BATCH, and throws it if no more of this send's replies count. */
+    void noteAcceptance(Object reply) {
+        if (reply instanceof JedisDataException refusal) throw refusal;
+        if (reply instanceof List<?> reading && conversation.clock != null) {
+            conversation.clock.hear(reading);
+            if (isFirstSend) firstClusterDateMs = clusterDateMs();
+        }
+    }
+
+    /** Follows a send's last reply. */
+    void endSend() {
+        keptBy = toBeKeptBy;
+        if (isMessages && Arrays.stream(replies).allMatch(reply -> reply == UNANSWERED)) wasSent = false;
     }
 
     void noteReply(int place, Object reply) {
+        if (isMessages) replies[place] = UNANSWERED;
         if (invitesRepeat(reply)) {
             problem = (JedisDataException) reply;
             isNodeOutOfTouch |= begins(reply, "TRYAGAIN this node has not heard from a majority");
-            boolean isUntouched = begins(reply, "TRYAGAIN ") && --unrefused == 0;
-            // Only a first send publishes a leading message.
-            if (isUntouched && Conversation.nameOf(commands.get(0)).endsWith("PUBLISH")) wasSent = false;
+            if (isMessages && begins(reply, "UNKNOWN ")) replies[place] = inDoubt(problem.getMessage());
             if (problem.getMessage().equals("UNKNOWN still waiting")) {
                 lastReplyNs = System.nanoTime();
                 waitedMs = ageMs();
                 pauseMs = 0;
             }
         } else if (replies[place] == UNANSWERED) {
+            if (begins(reply, "NOPERM this user has no permissions to run ")) {
+                // The user may have more rights at a repeat. This is refused all the same, or ends the block.
+                boolean isExec = Conversation.nameOf(commands.get(place)).equals("EXEC");
+                toRepeat.set(place, Conversation.command(isExec ? "DISCARD" : "NOPERM"));
+                toBeKeptBy = null;
+            }
             replies[place] = reply;
             lastReplyNs = System.nanoTime();
         }
@@ -93,25 +145,39 @@ final class Batch {
     /** Takes note of a failed connection or credential provider, or of the refusal of a login or a BATCH. */
     void noteFailedTry(RuntimeException error) {
         problem = error;
-        isHopeless = error instanceof JedisDataException && !invitesRepeat(error)
-            && !begins(error, "ERR max number of clients");
+        isHopeless = !isOutage(error);
     }
 
-    /** UNKNOWN is no JedisConnectionException, since libraries answer those by sending the command again. */
+    /** Whether a connection or a BATCH that failed in this way may succeed later. */
+    static boolean isOutage(RuntimeException error) {
+        return !(error instanceof JedisDataException) || invitesRepeat(error)
+            || begins(error, "ERR max number of clients");
+    }
+
     List<Object> finish() {
         for (int place = 0; place < replies.length; place++) {
-            if (replies[place] == UNANSWERED) {
-                replies[place] =
-                    new JedisDataException("UNKNOWN it may or may not have been applied: " + problem.getMessage());
-            }
+            if (replies[place] == UNANSWERED) replies[place] = inDoubt(problem.getMessage());
             conversation.noteEnded(commands.get(place), !(replies[place] instanceof Exception));
         }
         return Arrays.asList(replies);
     }
 
-    /** Tokens expire while this machine is suspended, and only its date counts that time. */
+    /** UNKNOWN is no JedisConnectionException, since libraries answer those by sending the command again. */
+    private static JedisDataException inDoubt(String why) {
+        return new JedisDataException("UNKNOWN it may or may not have been applied: " + why);
+    }
+
+    private long clusterDateMs() {
+        return conversation.clock == null ? 0 : conversation.clock.dateMs();
+    }
+
+    /**
+     * Tokens expire while this machine is suspended, and only its date counts that time. If it is frozen with its
+     * clocks, only the cluster's does.
+     */
     private long ageMs() {
         long nowMs = Math.max((System.nanoTime() - beganNs) / 1_000_000, System.currentTimeMillis() - beganDateMs);
+        if (firstClusterDateMs != 0) nowMs = Math.max(nowMs, clusterDateMs() - firstClusterDateMs);
         knownAgeMs = Math.max(knownAgeMs, nowMs);
         return knownAgeMs;
     }

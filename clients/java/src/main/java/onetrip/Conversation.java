@@ -22,6 +22,8 @@ final class Conversation {
     /** The caller has been told that a WATCH succeeded, and has not ended it. */
     boolean isWatching;
     boolean hasLostWatch;
+    /** That of the link. A node of 0.5.0 has none. */
+    Clock clock;
 
     /** The commands of each batch that can now be sent. docs/clients.md says where they end. */
     List<List<CommandArguments>> divide(List<CommandArguments> commands) {
@@ -29,8 +31,11 @@ final class Conversation {
         var part = new ArrayList<CommandArguments>();
         long partBytes = 0;
         for (var command : commands) {
-            partBytes += COMMAND_BYTES;
-            for (var word : command) partBytes += word.getRaw().length;
+            partBytes += COMMAND_BYTES + bytesOf(command);
+            if (!part.isEmpty() && isMessage(part.get(0)) && !isMessage(command)) {
+                parts.add(part);
+                part = new ArrayList<>();
+            }
             String name = nameOf(command);
             if (!openBlock.isEmpty() || name.equals("MULTI")) {
                 openBlock.add(command);
@@ -63,6 +68,22 @@ final class Conversation {
             hasLostWatch &= isWatching;
             isWatching = true;
         }
+    }
+
+    static long bytesOf(CommandArguments command) {
+        long bytes = 0;
+        for (var word : command) bytes += word.getRaw().length;
+        return bytes;
+    }
+
+    /** Whether it is a PUBLISH with no ONCE, which no token keeps from going out twice. */
+    static boolean isMessage(CommandArguments command) {
+        String first = new String(command.get(0).getRaw(), UTF_8);
+        return first.equalsIgnoreCase("PUBLISH") || first.equalsIgnoreCase("SPUBLISH");
+    }
+
+    static CommandArguments command(String name) {
+        return new CommandArguments(() -> name.getBytes(UTF_8));
     }
 
     /** Of the command itself, if it is under a ONCE of the application's own. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -66,6 +67,14 @@ final class Link {
         }
     }
 
+    /** Returns null if the node has none. */
+    Clock askClock() {
+        connection.sendCommand(Conversation.command("SENT"));
+        Object reply = receive();
+        if (reply instanceof RuntimeException error && Batch.isOutage(error)) throw error;
+        return reply instanceof List<?> reading ? new Clock(reading) : null;
+    }
+
     void send(Batch batch) {
         unanswered.set(null);
         usedNs = System.nanoTime();
@@ -73,8 +82,7 @@ final class Link {
             if ((System.nanoTime() - usedNs) / 1_000_000 > silenceMs) close();
         }, 1, 1, TimeUnit.SECONDS);
         try {
-            connection.sendCommand(batch.header());
-            for (var command : batch.commands) {
+            for (var command : batch.beginSend()) {
                 connection.sendCommand(command);
                 usedNs = System.nanoTime();
             }

@@ -146,7 +146,7 @@ final class RepeatingConnection extends Connection {
      */
     private void giveUp(Batch batch) {
         if (!batch.wasSent || !batch.isPop()) return;
-        var command = new CommandArguments(() -> "GIVEUP".getBytes(UTF_8)).add(batch.token);
+        var command = Conversation.command("GIVEUP").add(batch.token);
         for (var word : batch.commands.get(0)) command.add(word.getRaw().clone());
         var thread = new Thread(() -> {
             var twin = new RepeatingConnection(node, config, protocol, GIVE_UP_FOR);
@@ -165,13 +165,13 @@ final class RepeatingConnection extends Connection {
                 // Not when the last one is lost, since a WATCH on that may be noted only afterwards.
                 conversation.hasLostWatch = true;
                 link = new Link(node, config);
+                conversation.clock = link.askClock();
             }
             if (isDisconnected) throw new JedisConnectionException("The connection was closed.");
             link.send(batch);
-            if (link.receive() instanceof JedisDataException refusal) throw refusal;
-            for (int place = 0; place < batch.commands.size(); place++) {
-                batch.noteReply(place, link.receive());
-            }
+            batch.noteAcceptance(link.receive());
+            for (int place : batch.places) batch.noteReply(place, link.receive());
+            batch.endSend();
             return !batch.isNodeOutOfTouch;
         } catch (RuntimeException error) {
             batch.noteFailedTry(error);
