@@ -26,10 +26,15 @@ pub fn abort_on_panic_outside_commands() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         report(info);
-        if !IN_COMMAND.get() {
+        if !is_panic_contained() {
             std::process::abort();
         }
     }));
+}
+
+/// Whether a panic on this thread would be a command's. A hook must abort at any other.
+pub fn is_panic_contained() -> bool {
+    IN_COMMAND.get()
 }
 
 /// Runs a command, and turns its panic into an error. The caller must discard whatever `work`

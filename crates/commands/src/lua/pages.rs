@@ -87,8 +87,15 @@ impl Pages {
             // A replay elsewhere would succeed, so this must not become the script's error. Nor may
             // a handler panic.
             let why = b"cannot protect a script's memory; is vm.max_map_count too low?\n";
-            // SAFETY: it only reads `why`.
-            unsafe { libc::write(libc::STDERR_FILENO, why.as_ptr().cast(), why.len()) };
+            let mut log =
+                libc::pollfd { fd: libc::STDERR_FILENO, events: libc::POLLOUT, revents: 0 };
+            // SAFETY: they only use `log` and `why`.
+            unsafe {
+                // A stuck reader must not keep the process from ending.
+                if libc::poll(&mut log, 1, 0) == 1 {
+                    libc::write(log.fd, why.as_ptr().cast(), why.len());
+                }
+            }
             std::process::abort();
         }
     }

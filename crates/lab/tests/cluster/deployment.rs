@@ -2,10 +2,11 @@
 //! TLS and users, and three regions with the nodes a-1, b-1 and c-1.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use onetrip_lab::cluster::last_lines;
@@ -27,6 +28,8 @@ pub struct Deployment {
     running: BTreeMap<String, Child>,
     hosts: BTreeMap<String, String>,
     root: TempDir,
+    /// For the nodes and the tool.
+    pub variables: Vec<(&'static str, OsString)>,
 }
 
 impl Deployment {
@@ -41,8 +44,8 @@ impl Deployment {
 
     /// The first letter of each name is the region that `init` is given for it.
     pub fn init_of(names: &[&str], seconds: u32) -> Deployment {
-        let (running, hosts) = Default::default();
-        let mut it = Deployment { running, hosts, root: TempDir::new().unwrap() };
+        let (running, hosts, variables) = Default::default();
+        let mut it = Deployment { running, hosts, variables, root: TempDir::new().unwrap() };
         let nodes = names.iter().map(|name| format!("--node {}", it.place(name)));
         let nodes = Vec::from_iter(nodes).join(" ");
         succeeds(it.offline(
@@ -96,6 +99,10 @@ impl Deployment {
         self.edit(name, |config| format!("workers = 1\nio_threads = 1\nmemory_mb = 256\n{config}"));
     }
 
+    pub fn host(&self, name: &str) -> &str {
+        &self.hosts[name]
+    }
+
     pub fn address(&self, name: &str, port: u16) -> String {
         format!("{}:{port}", self.hosts[name])
     }
@@ -114,9 +121,17 @@ impl Deployment {
     }
 
     pub fn serve(&mut self, name: &str) {
+        self.serve_with(name, |_| {});
+    }
+
+    pub fn serve_with(&mut self, name: &str, change: impl FnOnce(&mut Command)) {
+        self.serve_from(name, &format!("{name}/onetrip.toml"), change);
+    }
+
+    pub fn serve_from(&mut self, name: &str, config: &str, change: impl FnOnce(&mut Command)) {
         let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
-        let mut command = self.command(&format!("serve --config {name}/onetrip.toml"));
-        command.stderr(log.unwrap());
+        let mut command = self.command(&format!("serve --config {config}"));
+        change(command.stderr(log.unwrap()));
         self.running.insert(name.into(), spawn_tied(command).unwrap());
     }
 
@@ -127,6 +142,13 @@ impl Deployment {
     pub fn kill(&mut self, name: &str) {
         self.signal(name, libc::SIGKILL);
         self.running.remove(name).unwrap().wait().unwrap();
+    }
+
+    pub fn wait_for_end(&mut self, name: &str) -> ExitStatus {
+        let node = self.running.get_mut(name).unwrap();
+        let status = eventually("the node has ended", || node.try_wait().unwrap());
+        self.running.remove(name);
+        status
     }
 
     pub fn logged(&self, name: &str, text: &str) -> usize {
@@ -142,7 +164,7 @@ impl Deployment {
 
     fn command(&self, args: &str) -> Command {
         let mut command = Command::new(binary("onetrip").unwrap());
-        command.current_dir(self.root.path()).args(args.split(' '));
+        command.current_dir(self.root.path()).args(args.split(' ')).envs(self.variables.clone());
         command
     }
 

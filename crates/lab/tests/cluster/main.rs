@@ -26,6 +26,7 @@ mod lab;
 mod late_commands;
 mod load;
 mod local_reads;
+mod logs;
 mod lost_waiters;
 mod maintenance;
 mod membership;

@@ -89,6 +89,8 @@ impl Collector for Reading {
         for &(name, help, value) in &self.limits {
             value.map_or(Ok(()), |value| out.gauge(name, help, value as f64))?;
         }
+        let help = "Lines of the log that were dropped, since standard error took none.";
+        out.counter("stderr_dropped_lines", help, crate::serve::logging::dropped_lines())?;
         self.machine(&mut out)
     }
 }
@@ -408,6 +410,11 @@ impl Out<'_> {
         values.into_iter().try_for_each(|(which, value)| {
             family.encode_family(&[(label, which.as_ref())])?.encode_gauge(&value)
         })
+    }
+
+    fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        metric.encode_counter::<NoLabelSet, _, u64>(&count, None)
     }
 
     fn counters(

@@ -15,6 +15,7 @@ use onetrip_storage::StorageError;
 use parking_lot::Mutex;
 
 use super::folder::DataFolder;
+use super::logging;
 use super::shutdown::SMALL_STACK_BYTES;
 
 const SIGNALS_TO_STOP: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
@@ -135,6 +136,7 @@ fn start_again(command: &mut Command) -> std::io::Error {
     // Only an ignored signal stays harmless until the new program has its handlers.
     // SAFETY: ignoring a signal has no preconditions.
     unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+    logging::finish();
     if IS_TOLD_TO_STOP.load(Ordering::SeqCst) {
         tracing::info!("stopped; the next start goes on from here");
         exit_now(0);
@@ -149,6 +151,7 @@ fn exit_with(why: impl Display) -> ! {
 
 /// Skips the C++ destructors, which would pull the store from under threads that still use it.
 pub fn exit_now(code: i32) -> ! {
+    logging::finish();
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(code) }
 }

@@ -16,6 +16,7 @@ mod fail_stop;
 mod folder;
 pub(crate) mod heap;
 pub mod joining;
+pub(crate) mod logging;
 mod node_clock;
 mod node_file;
 mod own_files;
@@ -65,13 +66,16 @@ const QUIET_START: Duration = Duration::from_secs(3);
 /// any earlier.
 const QUIET_LISTENING: Duration = Duration::from_secs(1);
 
-/// Returns only if the node could not start.
+/// Returns only if the node did not get as far as its log.
 pub fn run(config: Config) -> anyhow::Result<()> {
-    process::start_logging(&config);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    logging::start(&config)?;
     process::raise_open_file_limit();
     process::make_new_files_private();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(serve(config))?;
+    if let Err(error) = runtime.block_on(serve(config)) {
+        logging::print(format!("onetrip: {error:#}\n"));
+        fail_stop::exit_now(1);
+    }
     tracing::info!("stopped");
     fail_stop::exit_now(0)
 }
