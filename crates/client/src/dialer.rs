@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_resp::{Frame, Value, encode, parse};
-use onetrip_transport::{ClientTls, Secret, Socket, tune};
+use onetrip_transport::{ClientTls, Connector, Secret, Socket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -14,6 +14,7 @@ use crate::clock::{Clock, Freezes};
 
 /// Three round trips to the farthest region, and a first login's slow hash, with room to spare.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+const CONNECTOR: Connector = Connector { timeout: DIAL_TIMEOUT, expects_burst: false };
 
 pub struct Dialer {
     pub login: Option<(String, Secret)>,
@@ -43,7 +44,8 @@ impl Dialer {
     /// The error is `PermissionDenied` if dialing again would not help, and `ResourceBusy` if the
     /// node is there but cannot take the connection now.
     pub async fn dial(&self, address: &str) -> io::Result<(Socket, Greeting)> {
-        let (socket, greeting) = timeout(DIAL_TIMEOUT, self.greet(address)).await??;
+        let greet = async |tcp| timeout(DIAL_TIMEOUT, self.greet(tcp)).await?;
+        let (socket, greeting) = CONNECTOR.connect(address, greet).await?;
         if self.cluster.as_ref().is_some_and(|cluster| *cluster != greeting.cluster) {
             let why = "ERR the nodes now belong to another cluster, as after a restore; connect a \
                        new client";
@@ -52,9 +54,7 @@ impl Dialer {
         Ok((socket, greeting))
     }
 
-    async fn greet(&self, address: &str) -> io::Result<(Socket, Greeting)> {
-        let tcp = TcpStream::connect(address).await?;
-        tune(&tcp);
+    async fn greet(&self, tcp: TcpStream) -> io::Result<(Socket, Greeting)> {
         // Otherwise the kernel would go on delivering what we wrote after we have given it up.
         tcp.set_zero_linger()?;
         let mut socket = match &self.tls {

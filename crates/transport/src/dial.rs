@@ -14,6 +14,7 @@ use onetrip_protocol::ids::{ClientId, NodeId, Region};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::version::Version;
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
@@ -21,12 +22,12 @@ use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello, wire_version};
 use crate::link::Writer;
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
-    ClientTls, Error, Frame, IoPool, Link, Preamble, Receipts, Refusal, Security, Socket, Stream,
-    WIRE_VERSION, Welcome, connection, socket,
+    ClientTls, Connector, Error, Frame, IoPool, Link, Preamble, Receipts, Refusal, Security,
+    Socket, Stream, WIRE_VERSION, Welcome, connection,
 };
 
 /// Short, because a fresh attempt gets through sooner after a cut than the kernel's own retries.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECTOR: Connector = Connector { timeout: Duration::from_secs(1), expects_burst: true };
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_QUEUE_BYTES: usize = 64 << 20;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -159,8 +160,7 @@ impl Dialer {
         target: Option<NodeId>,
         lane: u8,
     ) -> Result<(Stream, Welcome), Error> {
-        let mut tcp = timeout(CONNECT_TIMEOUT, socket::connect_to_peer(address)).await??;
-        let handshake = async {
+        let handshake = async |mut tcp: TcpStream| {
             let version = self.required_version.load(Ordering::Acquire);
             let preamble =
                 Preamble { version, newest_version: WIRE_VERSION, lane, region: self.region };
@@ -182,7 +182,9 @@ impl Dialer {
             stream.compresses = self.compresses_to(stream.counter.region);
             Ok((stream, welcome))
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        CONNECTOR
+            .connect(address, async |tcp| timeout(HANDSHAKE_TIMEOUT, handshake(tcp)).await?)
+            .await
     }
 
     pub(crate) fn link(

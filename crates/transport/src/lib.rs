@@ -24,6 +24,7 @@ mod beneath_tls;
 mod budget;
 mod compression;
 mod connection;
+mod connector;
 mod dial;
 mod endpoint;
 mod error;
@@ -36,6 +37,7 @@ mod joining;
 mod link;
 mod listen;
 mod log_limiter;
+mod names;
 mod pair;
 #[cfg(test)]
 mod pins;
@@ -51,6 +53,7 @@ mod turns;
 mod unauthenticated;
 
 pub use budget::SocketLimits;
+pub use connector::Connector;
 pub use dial::{Dialer, LinkEvents, QueueBounds};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
 pub use error::{Error, Refusal};

@@ -10,7 +10,7 @@ use std::time::Duration;
 use onetrip_protocol::prefetch::prefetch_value;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsStream;
 
 use crate::beneath_tls::BeneathTls;
@@ -207,23 +207,6 @@ pub fn widen_first_window(socket: &impl AsRawFd) {
     }
 }
 
-/// Connects to the first of the addresses of a peer's `host:port` that answers.
-pub(crate) async fn connect_to_peer(address: &str) -> io::Result<TcpStream> {
-    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in tokio::net::lookup_host(address).await? {
-        let connect = async {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            widen_first_window(&socket);
-            socket.connect(address).await
-        };
-        outcome = connect.await.inspect(tune);
-        if outcome.is_ok() {
-            break;
-        }
-    }
-    outcome
-}
-
 /// Settings of this host that will hurt latency across an ocean, each with its cure.
 pub fn host_warnings() -> Vec<String> {
     warnings(|name| std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/"))).ok())
@@ -261,26 +244,7 @@ fn warnings(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
     use super::*;
-
-    #[tokio::test]
-    async fn both_ends_of_a_new_link_have_room_for_a_burst_and_wake_for_one_byte() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let usual_bytes = SockRef::from(&listener).recv_buffer_size().unwrap();
-        widen_first_window(&listener);
-        let address = listener.local_addr().unwrap().to_string();
-        let dialed = connect_to_peer(&address).await.unwrap();
-        let mut ends = [dialed, listener.accept().await.unwrap().0];
-        for end in &mut ends {
-            assert!(SockRef::from(&*end).recv_buffer_size().unwrap() > usual_bytes);
-            end.write_u8(7).await.unwrap();
-        }
-        for end in &mut ends {
-            assert_eq!(end.read_u8().await.unwrap(), 7);
-        }
-    }
 
     #[test]
     fn only_harmful_settings_are_reported() {

@@ -30,6 +30,7 @@ mod logs;
 mod lost_waiters;
 mod maintenance;
 mod membership;
+mod names;
 mod old_disks;
 mod owners;
 mod pipelines;

@@ -1,7 +1,7 @@
 //! Sending `ONETRIP` commands to a node's Redis port.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use onetrip_protocol::codec;
 use onetrip_resp::Value;
-use onetrip_transport::{ClientTls, MaybeTls};
+use onetrip_transport::{ClientTls, Connector, MaybeTls};
 use serde::de::DeserializeOwned;
 
 use super::choosing::Choice;
@@ -18,7 +18,7 @@ use crate::admin::ClusterStatus;
 use crate::backup;
 use crate::feed::Cursor;
 
-const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+const CONNECTOR: Connector = Connector { timeout: Duration::from_secs(3), expects_burst: false };
 /// A node answers a poll within its longest round trip and a second or so, whoever else is down.
 const POLL_WITHIN: Duration = Duration::from_secs(8);
 const CHANGE_WITHIN: Duration = Duration::from_secs(60);
@@ -86,16 +86,13 @@ impl Target {
     pub(super) fn connect_to(&self, place: usize) -> anyhow::Result<Connection> {
         let at = self.addresses()[place];
         let connect = || {
-            let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-            for address in at.to_socket_addrs()? {
-                outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_WITHIN));
-            }
-            outcome
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(CONNECTOR.connect(at, async |tcp| tcp.into_std()))
         };
         let stream = connect().with_context(|| {
             format!("cannot reach {at}; pass --at with the Redis address of a running node")
         })?;
-        stream.set_nodelay(true)?;
+        stream.set_nonblocking(false)?;
         let tls = self.tls_ca.as_deref().map(ClientTls::load).transpose()?;
         let stream = BufReader::with_capacity(64 << 10, MaybeTls::new(stream, tls.as_ref())?);
         let mut connection = Connection { address: at.into(), place, stream };
