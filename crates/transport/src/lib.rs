@@ -74,6 +74,6 @@ pub use socket::{
     widen_first_window,
 };
 pub use stream::Stream;
-pub use text::{read_text, read_text_file};
+pub use text::{inherit_pipes, pass_on_pipes, read_text, read_text_file};
 pub use traffic::TrafficReport;
 pub use unauthenticated::{Unauthenticated, UnauthenticatedPermit};

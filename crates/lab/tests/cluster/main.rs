@@ -34,6 +34,7 @@ mod names;
 mod old_disks;
 mod owners;
 mod pipelines;
+mod pipes;
 mod places;
 mod pubsub;
 mod queues;

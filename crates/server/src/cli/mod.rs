@@ -112,9 +112,7 @@ impl Cli {
             Command::Serve { config, check: true } => {
                 Config::load(&config).and_then(|config| crate::serve::check(&config)).map(|()| 0)
             }
-            Command::Serve { config, .. } => {
-                Config::load(&config).and_then(crate::serve::run).map(|()| 0)
-            }
+            Command::Serve { config, .. } => crate::serve::run(&config).map(|()| 0),
             Command::Bootstrap(args) => starting::bootstrap(args).map(|()| 0),
             Command::TrustDisks(args) => starting::trust_disks(args).map(|()| 0),
             Command::Status(args) => status::run(args).map(|()| 0),

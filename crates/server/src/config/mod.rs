@@ -28,17 +28,22 @@ pub use versions::Versions;
 const LONE_REGION: &str = "local";
 
 impl Config {
-    /// Relative paths in the file are taken from the file's own folder.
+    /// Relative paths in the file are taken from the file's own folder, or from the working folder
+    /// if it is given as a descriptor, as by `<(command)`.
     pub fn load(path: &Path) -> anyhow::Result<Config> {
         let text = onetrip_transport::read_text_file(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
         let mut config = Config::parse(&text)
             .with_context(|| format!("{} is not a valid config", path.display()))?;
+        // Notes are kept beside the config if that is possible, and /dev is no place for them.
+        let path = if path == "/dev/stdin" { Path::new("/dev/fd/0") } else { path };
+        let is_real = |folder: &&Path| *folder != "/dev/fd" && *folder != "/proc/self/fd";
+        let folder = path.parent().filter(is_real).unwrap_or(Path::new(""));
         config.path = path.into();
         let tls_files =
             [&mut config.tls_ca, &mut config.tls_cert, &mut config.tls_key].into_iter().flatten();
         for relative in tls_files.chain([&mut config.data_dir]) {
-            *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
+            *relative = folder.join(&relative);
         }
         Ok(config)
     }

@@ -141,7 +141,10 @@ fn start_again(command: &mut Command) -> std::io::Error {
         tracing::info!("stopped; the next start goes on from here");
         exit_now(0);
     }
-    command.exec()
+    match onetrip_transport::pass_on_pipes(command) {
+        Ok(_kept_open) => command.exec(),
+        Err(error) => error,
+    }
 }
 
 fn exit_with(why: impl Display) -> ! {

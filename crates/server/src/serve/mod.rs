@@ -32,6 +32,7 @@ mod takeovers;
 pub(crate) use self::folder::NODE_FILE_VERSION;
 pub use self::stopped::StoppedNode;
 use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -67,7 +68,9 @@ const QUIET_START: Duration = Duration::from_secs(3);
 const QUIET_LISTENING: Duration = Duration::from_secs(1);
 
 /// Returns only if the node did not get as far as its log.
-pub fn run(config: Config) -> anyhow::Result<()> {
+pub fn run(config: &Path) -> anyhow::Result<()> {
+    onetrip_transport::inherit_pipes().context("cannot take over from before the restart")?;
+    let config = Config::load(config)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     logging::start(&config)?;
     process::raise_open_file_limit();
