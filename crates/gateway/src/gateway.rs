@@ -1,6 +1,6 @@
 //! The listener, which accepts connections and spreads them over the network threads.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -23,6 +23,7 @@ use crate::earlier_releases::EarlierReleases;
 use crate::error_counts::ErrorCounts;
 use crate::lease::Lease;
 use crate::limiters::Limiters;
+use crate::refusal::refuse;
 use crate::shared::{Admin, Limits, Shared};
 use crate::users::Users;
 
@@ -62,9 +63,8 @@ impl Gateway {
             budget: Budget::new(limits.buffer_bytes),
             unauthenticated: Account::new(false),
             buffer_warnings: Default::default(),
-            readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(
-                limits.places(),
-            ))),
+            refusal_warnings: Default::default(),
+            readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(limits.places))),
             limits,
             tls,
             users,
@@ -131,7 +131,7 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
         .map(|it| Limiters::start(it, &shared.client, shared.command_counts.add_thread()))
         .collect();
     let sockets = SocketLimits::of_this_process();
-    let max_connections = shared.limits.places();
+    let max_connections = shared.limits.places;
     if max_connections < shared.limits.max_connections {
         tracing::warn!(
             max_connections,
@@ -141,15 +141,19 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
     let has_tls = shared.tls.is_some();
     let affordable =
         if has_tls { shared.limits.stranger_bytes / TLS_STRANGER_BYTES } else { usize::MAX };
-    let unauthenticated = Unauthenticated::new(sockets.redis_unauthenticated.min(affordable));
-    loop {
-        let (mut tcp, address) = accept_next(&listener).await;
+    let unauthenticated =
+        Unauthenticated::new("Redis", sockets.redis_unauthenticated.min(affordable));
+    let refusals = Unauthenticated::new("Redis", sockets.refusals.min(affordable));
+    for arrival in 0usize.. {
+        if has_tls && arrival.is_multiple_of(TLS_ACCEPTS_A_PASS) {
+            yield_now().await;
+        }
+        let (tcp, address) = accept_next(&listener).await;
         if shared.draining.load(Relaxed) {
             return;
         }
         if shared.connections.load(Relaxed) >= max_connections && !unauthenticated.evict() {
-            shared.refused.fetch_add(1, Relaxed);
-            let _ = tcp.write(b"-ERR max number of clients reached\r\n");
+            refuse(&shared, (tcp, address), &refusals, &limiters[arrival % limiters.len()]).await;
             continue;
         }
         let must_prove_itself = has_tls || shared.users.anonymous().is_none();
@@ -164,9 +168,6 @@ async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: 
             }
             shared.connections.fetch_sub(1, Relaxed);
         });
-        if has_tls && number.is_multiple_of(TLS_ACCEPTS_A_PASS) {
-            yield_now().await;
-        }
     }
 }
 

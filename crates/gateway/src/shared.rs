@@ -9,7 +9,7 @@ use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
 use onetrip_driver::{Client, Sent, Uptime, UserId};
 use onetrip_services::Services;
-use onetrip_transport::{BoxFuture, LogLimiter, NodeTls, SocketLimits};
+use onetrip_transport::{BoxFuture, LogLimiter, NodeTls};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::budget::{Account, Budget};
@@ -30,24 +30,25 @@ use crate::watch_turns::{WatchClaim, WatchTurns};
 /// The gateway's settings.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Further connections are refused. The limit on open files may lower this.
+    /// How many connections the operator would take.
     pub max_connections: usize,
+    /// As many of those as the limit on open files allows. Further ones are refused.
+    pub places: usize,
     /// Bound on what all connections make the node hold. One user gets half of it at most.
     pub buffer_bytes: usize,
     /// Bound on what TLS may hold for connections that have not logged in.
     pub stranger_bytes: usize,
 }
 
-impl Limits {
-    /// [`Limits::max_connections`], or as many as the limit on open files allows.
-    pub(crate) fn places(&self) -> usize {
-        self.max_connections.min(SocketLimits::of_this_process().redis)
-    }
-}
-
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { max_connections: 18_000, buffer_bytes: 1 << 30, stranger_bytes: 4 << 30 }
+        let max_connections = 18_000;
+        Limits {
+            max_connections,
+            places: max_connections,
+            buffer_bytes: 1 << 30,
+            stranger_bytes: 4 << 30,
+        }
     }
 }
 
@@ -150,6 +151,7 @@ pub(crate) struct Shared {
     /// For all connections that have not logged in.
     pub unauthenticated: Arc<Account>,
     pub buffer_warnings: LogLimiter,
+    pub refusal_warnings: LogLimiter,
     pub connections: AtomicUsize,
     /// A connection takes one of these when a user who may not write logs in.
     pub readers_places: Arc<Semaphore>,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use onetrip_commands::Reply;
-use onetrip_transport::{Access, BoxFuture, NodeTls, Socket};
+use onetrip_transport::{Access, BoxFuture, NodeTls, Socket, SocketLimits};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -47,7 +47,9 @@ pub async fn serve_while_starting(
         Ok(listener) => listener,
         Err(error) => return error,
     };
-    let slots = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    let slots = Arc::new(Semaphore::new(
+        MOST_CONNECTIONS.min(SocketLimits::of_this_process().redis_unauthenticated),
+    ));
     loop {
         let slot = slots.clone().acquire_owned().await;
         let Ok((tcp, from)) = listener.accept().await else {

@@ -5,7 +5,8 @@
 //! handle closes, so this keeps a handle on each large file, and shortens it in steps once
 //! it has no name.
 
-use std::collections::{HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
@@ -25,10 +26,11 @@ const PAUSE_FACTOR: u32 = 9;
 const HURRY_BYTES: u64 = 1 << 30;
 const LARGE_KINDS: [&str; 5] = ["sst", "blob", "raftlog", "rewrite", "spare"];
 
-/// Watches one folder. Whatever fails here only means that a file's space is freed all at once.
-pub fn start(dir: PathBuf, space: Arc<Space>) -> BackgroundThread {
+/// Watches one folder. Whatever fails here only means that a file's space is freed all at once,
+/// and so it is with those that are not among the newest `most_files`.
+pub fn start(dir: PathBuf, space: Arc<Space>, most_files: usize) -> BackgroundThread {
     BackgroundThread::start("delete-files", move |sleeper| {
-        let mut scheduler = DeleteScheduler::default();
+        let mut scheduler = DeleteScheduler::new(most_files);
         loop {
             scheduler.look_or_let_go(&dir, &space);
             let next_look = Instant::now() + LOOK_EVERY;
@@ -38,8 +40,9 @@ pub fn start(dir: PathBuf, space: Arc<Space>) -> BackgroundThread {
     })
 }
 
-#[derive(Default)]
 struct DeleteScheduler {
+    /// Bounds the other two together.
+    most_files: usize,
     /// By inode, since the log renames the files that it reuses.
     named: HashMap<u64, File>,
     /// Each with its length.
@@ -47,35 +50,46 @@ struct DeleteScheduler {
 }
 
 impl DeleteScheduler {
+    fn new(most_files: usize) -> DeleteScheduler {
+        DeleteScheduler { most_files, named: HashMap::new(), deleted: VecDeque::new() }
+    }
+
     fn look_or_let_go(&mut self, dir: &Path, space: &Space) {
         // RocksDB counts a deleted file as free at once, and starts compactions in its room.
         let ample_bytes = space.reserve_bytes() + space.reserve_bytes().min(HURRY_BYTES);
         match space.free_bytes().is_some_and(|free| free < ample_bytes) {
-            true => *self = DeleteScheduler::default(),
+            true => *self = DeleteScheduler::new(self.most_files),
             false => _ = self.look(dir),
         }
     }
 
     fn look(&mut self, dir: &Path) -> io::Result<()> {
-        let mut gone = std::mem::take(&mut self.named);
-        for entry in fs::read_dir(dir)?.flatten() {
-            let path = entry.path();
-            if path.extension().is_some_and(|kind| LARGE_KINDS.iter().any(|&large| kind == large)) {
-                let file = gone
-                    .remove(&entry.ino())
-                    .or_else(|| File::options().write(true).open(path).ok());
-                self.named.extend(file.map(|file| (entry.ino(), file)));
-            }
-        }
+        let is_large = |(path, _): &(PathBuf, u64)| {
+            path.extension().is_some_and(|kind| LARGE_KINDS.iter().any(|&large| kind == large))
+        };
+        let listed = fs::read_dir(dir)?.flatten().map(|entry| (entry.path(), entry.ino()));
+        let mut wanted = Vec::from_iter(listed.filter(is_large));
+        // Files are numbered in order, and new ones are the likeliest to be deleted.
+        wanted.sort_by_cached_key(|(path, _)| Reverse(number_of(path)));
+        wanted.truncate(self.most_files - self.deleted.len());
+        let inodes = HashSet::<u64>::from_iter(wanted.iter().map(|&(_, inode)| inode));
+        let gone = self.named.extract_if(|inode, _| !inodes.contains(inode)).map(|(_, file)| file);
         let is_deleted = |file: File| {
             let length = file.metadata().ok().filter(|facts| facts.nlink() == 0)?.len();
             Some((file, length))
         };
-        let deleted: Vec<_> = gone.into_values().filter_map(is_deleted).collect();
+        let deleted: Vec<_> = gone.filter_map(is_deleted).collect();
         if !deleted.is_empty() {
             // Or a power cut could bring a name back on half a file, which would look like damage.
             durable::sync_dir(dir)?;
             self.deleted.extend(deleted);
+        }
+        for (path, inode) in wanted {
+            let has_room = self.named.len() + self.deleted.len() < self.most_files;
+            if has_room && !self.named.contains_key(&inode) {
+                let file = File::options().write(true).open(path).ok();
+                self.named.extend(file.map(|file| (inode, file)));
+            }
         }
         Ok(())
     }
@@ -97,6 +111,10 @@ impl DeleteScheduler {
     }
 }
 
+fn number_of(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.parse().ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -110,7 +128,7 @@ mod tests {
         {
             fs::write(path(name), vec![1; length]).unwrap();
         }
-        let mut scheduler = DeleteScheduler::default();
+        let mut scheduler = DeleteScheduler::new(8);
         scheduler.look(dir.path()).unwrap();
         fs::rename(path("renamed.raftlog"), path("reserved")).unwrap();
         fs::hard_link(path("linked.blob"), elsewhere.path().join("copy")).unwrap();
@@ -128,7 +146,7 @@ mod tests {
         ["kept.sst", "deleted.sst"]
             .iter()
             .for_each(|it| fs::write(dir.path().join(it), "1").unwrap());
-        let mut scheduler = DeleteScheduler::default();
+        let mut scheduler = DeleteScheduler::new(8);
         let mut open_files = |free_bytes| {
             space.pretend_free(free_bytes);
             scheduler.look_or_let_go(dir.path(), &space);

@@ -121,8 +121,9 @@ impl Disk {
         // Nothing above stores anything in a new form, so a crash until now leaves a folder that
         // the earlier program can still use.
         folder::require(dir, settings.version.get())?;
-        let _delete_schedulers =
-            ["log", "store"].map(|part| delete_scheduler::start(dir.join(part), space.clone()));
+        let _delete_schedulers = ["log", "store"].map(|part| {
+            delete_scheduler::start(dir.join(part), space.clone(), settings.watched_files())
+        });
         let (log_bytes, measured) = (log.gauge(), store.clone());
         let _space_watcher = space.watch(move || {
             measured.update_headroom();

@@ -29,7 +29,10 @@ pub struct DiskSettings {
     pub store_bytes_per_s: usize,
     /// The same while a snapshot is being received, or the store has fallen behind.
     pub filling_bytes_per_s: usize,
-    /// Small blob files are merged beyond about this many. Each may take two open files.
+    /// How many files the store and the log keep open between them. Any others are opened when they
+    /// are needed.
+    pub open_files: usize,
+    /// Small blob files are merged beyond about this many.
     pub spare_blob_files: u64,
     /// Whether a read that may not wait tries the files, for as long as the kernel has them in
     /// memory.
@@ -52,10 +55,24 @@ impl DiskSettings {
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,
             filling_bytes_per_s: 600 * MIB,
+            open_files: (most_open_files / 2).min(1 << 30) as usize,
             spare_blob_files: (most_open_files / 16).min(1024),
             tries_page_cache: true,
             disk_bytes: u64::MAX,
         }
+    }
+
+    pub(crate) fn open_store_files(&self) -> usize {
+        (self.open_files * 5 / 8).max(20)
+    }
+
+    pub(crate) fn open_log_files(&self) -> usize {
+        self.open_files / 8
+    }
+
+    /// The handles that each of the two folders' [schedulers](crate::delete_scheduler) may hold.
+    pub(crate) fn watched_files(&self) -> usize {
+        self.open_files / 8
     }
 
     /// The store is flushed after this much log, which is therefore about what a restart replays.

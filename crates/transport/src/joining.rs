@@ -34,7 +34,7 @@ pub async fn listen_before_joining(
         Err(error) => return error,
     };
     let (receive, mut dialers) = (Arc::new(receive), JoinSet::new());
-    let handshakes = Unauthenticated::new(SocketLimits::of_this_process().handshakes);
+    let handshakes = Unauthenticated::new("peer", SocketLimits::of_this_process().handshakes);
     loop {
         let (tcp, address) = accept_next(&listener).await;
         while dialers.try_join_next().is_some() {}

@@ -52,7 +52,7 @@ mod traffic;
 mod turns;
 mod unauthenticated;
 
-pub use budget::SocketLimits;
+pub use budget::{OpenFiles, SocketLimits};
 pub use connector::Connector;
 pub use dial::{Dialer, LinkEvents, QueueBounds};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};

@@ -88,7 +88,7 @@ impl Endpoint {
 
 async fn accept_all(endpoint: Endpoint, listener: std::net::TcpListener) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
-    let handshakes = Unauthenticated::new(SocketLimits::of_this_process().handshakes);
+    let handshakes = Unauthenticated::new("peer", SocketLimits::of_this_process().handshakes);
     let pool = &endpoint.0.pool;
     let limiters: Vec<_> = pool.threads().iter().map(FairnessLimiter::start).collect();
     let warnings = Arc::new(LogLimiter::default());

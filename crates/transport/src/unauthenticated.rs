@@ -10,15 +10,20 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::LogLimiter;
+
 /// Evicted connections that their threads have yet to close. Accepting waits only beyond this many.
-const CLOSING: usize = 32;
+pub(crate) const CLOSING: usize = 32;
 
 /// The unauthenticated connections of one port.
 pub struct Unauthenticated {
+    port: &'static str,
+    warnings: LogLimiter,
     bound: usize,
     registry: Arc<Mutex<Registry>>,
     sockets: Arc<Semaphore>,
@@ -70,9 +75,11 @@ impl Registry {
 }
 
 impl Unauthenticated {
-    /// At most `bound` of them have a permit at once.
-    pub fn new(bound: usize) -> Unauthenticated {
+    /// At most `bound` of them have a permit at once. The log calls their port `port`.
+    pub fn new(port: &'static str, bound: usize) -> Unauthenticated {
         Unauthenticated {
+            port,
+            warnings: LogLimiter::default(),
             bound,
             registry: Arc::default(),
             sockets: Arc::new(Semaphore::new(bound + CLOSING)),
@@ -91,6 +98,14 @@ impl Unauthenticated {
         let mut registry = self.registry.lock();
         if registry.count >= self.bound {
             registry.evict();
+            if let Some(left_out) = self.warnings.admit(Instant::now()) {
+                let (port, bound) = (self.port, self.bound);
+                tracing::warn!(
+                    bound,
+                    left_out,
+                    "the {port} port is full of connections that have not logged in; closed one"
+                );
+            }
         }
         registry.last_serial += 1;
         let serial = registry.last_serial;
@@ -144,7 +159,7 @@ mod tests {
     #[tokio::test]
     async fn a_flood_from_one_host_evicts_only_its_own() {
         let (unauthenticated, cx) =
-            (Unauthenticated::new(8), &mut Context::from_waker(Waker::noop()));
+            (Unauthenticated::new("test", 8), &mut Context::from_waker(Waker::noop()));
         let mut honest = unauthenticated.admit([10, 0, 0, 1].into()).await;
         let mut flood = Vec::new();
         for host in 0..1000 {

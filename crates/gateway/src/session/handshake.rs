@@ -1,6 +1,5 @@
 //! What clients send as they connect.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,9 +78,9 @@ impl Session {
             })?;
             if !login.may_write() && session.readers_place.is_none() {
                 let Ok(place) = session.shared.readers_places.clone().try_acquire_owned() else {
-                    session.shared.refused.fetch_add(1, Relaxed);
+                    session.shared.note_refusal("read-only users, who may have nine tenths of it");
                     session.closing = true;
-                    return Err(Reply::error("ERR max number of clients reached"));
+                    return Err(Reply::error(crate::refusal::PORT_IS_FULL));
                 };
                 session.readers_place = Some(place);
             }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use onetrip_gateway::PORT_IS_FULL;
 use onetrip_protocol::codec;
 use onetrip_resp::Value;
 use onetrip_transport::{ClientTls, Connector, MaybeTls};
@@ -245,6 +246,11 @@ impl Connection {
             b'-' if text.starts_with(b"TRYAGAIN") || text.starts_with(b"UNKNOWN") => {
                 bail!("{}", String::from_utf8_lossy(&text))
             }
+            b'-' if text.starts_with(PORT_IS_FULL.as_bytes()) => bail!(
+                "{} says: max number of clients reached. Its log names the limit, which is \
+                 `max_connections` or that on open files; raise it, or close some connections",
+                self.address
+            ),
             b'-' if text.starts_with(b"NOAUTH") => {
                 format!("{} wants a password; pass --user and --password-file", self.address)
             }

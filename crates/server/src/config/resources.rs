@@ -9,7 +9,7 @@ use std::path::Path;
 use nix::unistd::{SysconfVar, sysconf};
 use onetrip_protocol::settings::ShardMemory;
 use onetrip_storage::DiskSettings;
-use onetrip_transport::QueueBounds;
+use onetrip_transport::{QueueBounds, SocketLimits};
 
 use super::Config;
 
@@ -59,6 +59,8 @@ pub struct Resources {
     pub inbox_bytes: usize,
     /// The table of commands that were refused for overload.
     pub refusals_bytes: usize,
+    /// `max_connections`, or as many Redis connections as the limit on open files allows.
+    pub connections: usize,
     /// The buffers of all Redis connections. Never too small for a few replies of the largest size.
     pub connection_bytes: usize,
     pub queues: QueueBounds,
@@ -102,6 +104,9 @@ impl Resources {
             .unwrap_or(cores.div_ceil(sharing + 1).min(32))
             .min(config.shards().into());
         let mut disk = DiskSettings::new(percent(share::STORE)).fitted_to(&config.data_dir);
+        let files =
+            SocketLimits::of_this_process().divide(config.max_connections, config.nodes.len());
+        disk.open_files = files.disk;
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
         disk.filling_bytes_per_s =
@@ -137,6 +142,7 @@ impl Resources {
             refusals_bytes: percent(share::REFUSALS).min(32 * MIB),
             queues,
             in_flight_bytes_per_shard: (queues.entries_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
+            connections: files.redis,
             connection_bytes: percent(share::CONNECTIONS).clamp(160 * MIB, 2048 * MIB),
             cache_bytes_per_shard: percent(share::CACHES) / own_shards,
             tail_bytes_per_shard,

@@ -57,6 +57,7 @@ impl Config {
     pub fn gateway_limits(&self, resources: &Resources) -> Limits {
         Limits {
             max_connections: self.max_connections,
+            places: resources.connections,
             buffer_bytes: resources.connection_bytes,
             stranger_bytes: resources.memory_bytes / 2,
         }

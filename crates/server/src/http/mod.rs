@@ -85,7 +85,7 @@ pub fn serve(
     });
     let handle = site.clone();
     // Nobody logs in here, so every connection stays unauthenticated.
-    let unauthenticated = Unauthenticated::new(SocketLimits::of_this_process().http);
+    let unauthenticated = Unauthenticated::new("HTTP", SocketLimits::of_this_process().http);
     tokio::spawn(async move {
         loop {
             let (socket, address) = onetrip_transport::accept_next(&listener).await;

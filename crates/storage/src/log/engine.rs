@@ -92,7 +92,7 @@ mod tests {
     fn a_read_that_purges_overtake_again_and_again_finds_no_damage() {
         let dir = tempfile::tempdir().unwrap();
         let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
-        let files = Files::scan(dir.path(), Arc::new(Space::new(0)), alarm).unwrap();
+        let files = Files::scan(dir.path(), 1, Arc::new(Space::new(0)), alarm).unwrap();
         let config = Config {
             dir: dir.path().to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),

@@ -8,18 +8,19 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise, posix_fallocate};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::descriptors::{Descriptors, LazyFile};
 use super::direct::{Appender, DirectFile};
 use super::format::{self, FileName};
 use super::space::Space;
@@ -34,6 +35,7 @@ pub struct Files {
     /// The files that were found, until raft-engine has opened them too.
     unopened: RwLock<Vec<PathBuf>>,
     is_recovered: AtomicBool,
+    descriptors: Arc<Descriptors>,
     lengths: Arc<LengthWatermarks>,
     space: Arc<Space>,
     alarm: Arc<Alarm>,
@@ -41,7 +43,12 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn scan(dir: &Path, space: Arc<Space>, alarm: Arc<Alarm>) -> io::Result<Files> {
+    pub fn scan(
+        dir: &Path,
+        most_open: usize,
+        space: Arc<Space>,
+        alarm: Arc<Alarm>,
+    ) -> io::Result<Files> {
         fs::create_dir_all(dir)?;
         let mut paths =
             fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
@@ -66,7 +73,18 @@ impl Files {
         }
         let (unopened, is_recovered) = (paths.into(), false.into());
         let (dir, bytes_written) = (dir.to_owned(), Arc::default());
-        Ok(Files { dir, newest, unopened, is_recovered, lengths, space, alarm, bytes_written })
+        let descriptors = Descriptors::new(most_open);
+        Ok(Files {
+            dir,
+            newest,
+            unopened,
+            is_recovered,
+            descriptors,
+            lengths,
+            space,
+            alarm,
+            bytes_written,
+        })
     }
 
     /// In whole blocks, as the disk takes them: a block counts again for each batch that adds to
@@ -116,11 +134,11 @@ impl Files {
         })
     }
 
-    fn handle(&self, path: &Path, options: &OpenOptions) -> io::Result<LogFile> {
+    fn handle(&self, path: &Path, file: File, may_write: bool) -> LogFile {
         let may_be_torn = self.newest.iter().any(|newest| newest == path);
-        Ok(LogFile {
-            file: options.open(path)?,
-            direct: is_appended_to(path).then(|| DirectFile::open(path)).flatten(),
+        LogFile {
+            file: self.descriptors.adopt(file, path, may_write),
+            direct: Mutex::default(),
             written_from: AtomicU64::new(NO_WRITER),
             path: path.to_owned(),
             may_be_torn,
@@ -128,7 +146,7 @@ impl Files {
             lengths: self.lengths.clone(),
             space: self.space.clone(),
             alarm: self.alarm.clone(),
-        })
+        }
     }
 }
 
@@ -166,21 +184,18 @@ impl FileSystem for Files {
         if is_appended_to(path.as_ref()) {
             self.space.reuse_as(path.as_ref());
         }
-        let file = self.handle(
-            path.as_ref(),
-            File::options().read(true).write(true).create(true).truncate(false),
-        )?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // raft-engine does this only after it has written the header, and not for a first file.
         self.sync_folder()?;
-        Ok(file)
+        Ok(self.handle(path.as_ref(), file, true))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         self.unopened.write().retain(|found| found.file_name() != path.as_ref().file_name());
-        self.handle(
-            path.as_ref(),
-            File::options().read(true).write(permission == Permission::ReadWrite),
-        )
+        let may_write = permission == Permission::ReadWrite;
+        let file = File::options().read(true).write(may_write).open(&path)?;
+        Ok(self.handle(path.as_ref(), file, may_write))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -198,27 +213,39 @@ impl FileSystem for Files {
     }
 
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<FileWriter> {
-        let length = handle.file_size()? as u64;
+        let (file, path) = (handle.file.get()?, &handle.path);
+        let direct = is_appended_to(path).then(|| DirectFile::open(path)).flatten().map(Arc::new);
+        *handle.direct.lock() = direct.as_ref().map(Arc::downgrade).unwrap_or_default();
+        let length = file.metadata()?.len();
         handle.space.note_length(&handle.path, length);
         // A file that was found on opening is appended to. Any other is new, or reused from its
         // start.
         let whole_blocks = if handle.may_be_torn { Appender::block_start(length) } else { 0 };
         handle.written_from.store(whole_blocks, Ordering::Release);
         if whole_blocks > 0 {
-            handle.forbid_reading_ahead();
+            // Or the kernel could cache a block that is being written.
+            advise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
         }
         // Each direct write would otherwise have to drop the cached pages of a reused file.
-        handle.drop_cached_pages();
+        advise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
         let cursor = Cursor { handle, offset: 0, may_meet_end: true };
-        Ok(FileWriter { cursor, length, appender: None, bytes_written: self.bytes_written.clone() })
+        Ok(FileWriter {
+            cursor,
+            file,
+            direct,
+            length,
+            appender: None,
+            bytes_written: self.bytes_written.clone(),
+        })
     }
 }
 
 const NO_WRITER: u64 = u64::MAX;
 
 pub struct LogFile {
-    file: File,
-    direct: Option<DirectFile>,
+    file: LazyFile,
+    /// The writer's, while there is one.
+    direct: Mutex<Weak<DirectFile>>,
     /// Reads beyond this pass the page cache by, which could keep a block from before a write.
     /// Those below must not: after a restart every replica reads the same batches for its own
     /// entries, and each would go to the disk.
@@ -232,21 +259,11 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    fn drop_cached_pages(&self) {
-        advise(&self.file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
-    }
-
-    /// Keeps the kernel from caching more than is asked for, which could be a block that is being
-    /// written.
-    fn forbid_reading_ahead(&self) {
-        advise(&self.file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
-    }
-
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
         let may_change = offset + into.len() as u64 > self.written_from.load(Ordering::Acquire);
-        match self.direct.as_ref().filter(|_| may_change) {
+        match may_change.then(|| self.direct.lock().upgrade()).flatten() {
             Some(direct) => direct.read_at(into, offset),
-            None => self.file.read_at(into, offset),
+            None => self.file.get()?.read_at(into, offset),
         }
     }
 }
@@ -255,26 +272,28 @@ impl Handle for LogFile {
     /// Only recovery calls this.
     fn truncate(&self, offset: usize) -> io::Result<()> {
         if self.may_be_torn {
-            return self.file.set_len(offset as u64);
+            return self.file.get()?.set_len(offset as u64);
         }
         let why = format!("{} is unreadable from byte {offset}", self.path.display());
         Err(io::Error::new(io::ErrorKind::InvalidData, why))
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.file.metadata()?.len() as usize)
+        // Recovery could take this failure for damage.
+        let halt = |error| self.alarm.halt(StorageError::io("opening the write-ahead log", &error));
+        Ok(self.file.get().unwrap_or_else(halt).metadata()?.len() as usize)
     }
 
     /// raft-engine panics on an error from this, so the operator is told the cause first.
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().inspect_err(|error| {
+        self.file.get().and_then(|file| file.sync_data()).inspect_err(|error| {
             self.alarm.raise(StorageError::io(&format!("fsync of {}", self.path.display()), error));
         })
     }
 }
 
-/// A file's descriptor, and an offset in it.
-pub type Location = (i32, u64);
+/// A file, and an offset in it.
+pub type Location = (FileName, u64);
 
 thread_local! {
     /// Set during [`locate`], and then to the location that was asked for.
@@ -299,7 +318,7 @@ impl Read for Cursor {
     /// raft-engine takes a short read for the end of the file.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if LOCATING.get().is_some() {
-            LOCATING.set(Some(Some((self.handle.file.as_raw_fd(), self.offset))));
+            LOCATING.set(Some(FileName::of(&self.handle.path).zip(Some(self.offset))));
             return Err(io::ErrorKind::Unsupported.into());
         }
         let mut filled = 0;
@@ -308,6 +327,8 @@ impl Read for Cursor {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                // It was purged while it was not open.
+                Err(_) if !self.handle.space.is_in_use(&self.handle.path) => break,
                 // Recovery would cut the file off here, as if the data and not the read were at
                 // fault.
                 Err(error) => {
@@ -342,6 +363,8 @@ impl Seek for Cursor {
 
 pub struct FileWriter {
     cursor: Cursor,
+    file: Arc<File>,
+    direct: Option<Arc<DirectFile>>,
     /// The file is at least this long.
     length: u64,
     /// Invariant: present only if the last thing done with this writer was an append by it that
@@ -355,7 +378,7 @@ impl Write for FileWriter {
         let Cursor { handle, offset, .. } = &mut self.cursor;
         let (end, appender) = (*offset + bytes.len() as u64, self.appender.take());
         // Padding must not make the file longer: raft-engine would not know to cut it off.
-        match handle.direct.as_ref().filter(|_| Appender::reach(end) <= self.length) {
+        match self.direct.as_ref().filter(|_| Appender::reach(end) <= self.length) {
             Some(direct) => {
                 let mut appender =
                     appender.map_or_else(|| Appender::starting_at(direct, *offset), Ok)?;
@@ -364,11 +387,11 @@ impl Write for FileWriter {
             }
             // raft-engine may panic at this, so the operator is told the cause first.
             None if handle.holds_copies => {
-                handle.file.write_all_at(bytes, *offset).inspect_err(|error| {
+                self.file.write_all_at(bytes, *offset).inspect_err(|error| {
                     handle.alarm.raise(StorageError::io("writing the write-ahead log", error));
                 })?
             }
-            None => handle.file.write_all_at(bytes, *offset)?,
+            None => self.file.write_all_at(bytes, *offset)?,
         }
         // raft-engine would write several copies for one fsync, yet looks for a torn write only in
         // the last. A torn one before it would replace the entries that it was copied from.
@@ -412,7 +435,7 @@ impl WriteExt for FileWriter {
         self.length = self.seek(SeekFrom::Start(offset as u64))?;
         let handle = &self.cursor.handle;
         handle.space.note_length(&handle.path, self.length);
-        handle.file.set_len(self.length)
+        self.file.set_len(self.length)
     }
 
     /// Grows the file in steps, so that most fsyncs have no new length to save.
@@ -420,7 +443,7 @@ impl WriteExt for FileWriter {
         let handle = &self.cursor.handle;
         // The write follows even if this fails.
         handle.space.note_length(&handle.path, (offset + size) as u64);
-        posix_fallocate(handle.file.as_raw_fd(), offset as i64, size as i64)?;
+        posix_fallocate(self.file.as_raw_fd(), offset as i64, size as i64)?;
         self.length = (offset + size) as u64;
         Ok(())
     }
@@ -432,7 +455,7 @@ mod tests {
 
     fn files_in(dir: &Path) -> Files {
         let alarm = Alarm::new(dir.into(), Arc::new(|error| panic!("{error}")));
-        Files::scan(dir, Arc::new(Space::new(0)), Arc::new(alarm)).unwrap()
+        Files::scan(dir, 1, Arc::new(Space::new(0)), Arc::new(alarm)).unwrap()
     }
 
     #[test]
@@ -478,7 +501,7 @@ mod tests {
         let handle = Arc::new(files.open(&path, Permission::ReadWrite).unwrap());
         let read = || files.new_reader(handle.clone()).unwrap().read(&mut [0; 100]).ok();
 
-        handle.file.set_len(60).unwrap();
+        handle.file.get().unwrap().set_len(60).unwrap();
         assert_eq!(read(), Some(60));
         files.delete(&path).unwrap();
         assert_eq!(read(), None);

@@ -17,6 +17,7 @@
 //! - [`watermarks`]: how far the log is known to have got.
 
 mod catalog;
+mod descriptors;
 mod direct;
 mod engine;
 mod files;
@@ -103,8 +104,8 @@ impl Log {
     ) -> Result<Log, StorageError> {
         let file_bytes = settings.log_bytes / purging::FILES;
         let space = Arc::new(Space::new(file_bytes));
-        let files =
-            Files::scan(dir, space.clone(), alarm.clone()).map_err(raft_engine::Error::Io)?;
+        let files = Files::scan(dir, settings.open_log_files(), space.clone(), alarm.clone())
+            .map_err(raft_engine::Error::Io)?;
         if must_exist && files.found_none() {
             return Err(StorageError::Corrupt("the write-ahead log is missing".into()));
         }

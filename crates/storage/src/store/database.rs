@@ -67,7 +67,12 @@ impl Database {
     }
 
     pub fn set_option(&self, name: &str, value: &str) -> Result<(), StorageError> {
-        match self.rocks.set_options(&[(name, value)]).map_err(StorageError::from) {
+        self.judge_option(self.rocks.set_options(&[(name, value)]))
+    }
+
+    /// Takes the outcome of setting an option.
+    pub fn judge_option(&self, set: Result<(), rust_rocksdb::Error>) -> Result<(), StorageError> {
+        match set.map_err(StorageError::from) {
             Err(error) if !error.is_for_lack_of_room() => Err(self.alarm.raise(error)),
             // A full disk only keeps RocksDB from noting the option in a file that nothing reads.
             _ => Ok(()),

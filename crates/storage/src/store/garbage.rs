@@ -8,7 +8,7 @@
 //! single time. Once it is seen to be overwritten, new values stay in the tables, where compactions
 //! drop the dead ones at no cost. Only very large ones then go to blob files, at the last level.
 //!
-//! A sweep also merges small files. Each flush may make one, and each is kept open.
+//! A sweep also merges small files. Each flush may make one, and each wants to be kept open.
 
 use std::fs;
 

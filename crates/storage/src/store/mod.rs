@@ -34,6 +34,7 @@ mod headroom;
 mod id;
 mod io_priority;
 mod manifest;
+mod open_files;
 mod page_cache;
 mod queue;
 mod read_ahead;
@@ -122,19 +123,22 @@ impl Store {
         options.add_event_listener(Compactions::new(space.clone()));
         let open_buffer = OpenBuffer::default();
         options.add_event_listener(open_buffer.clone());
+        open_files::prepare(&mut options, dir, settings);
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
         let compression = Compression::default();
+        let db = Database {
+            rocks,
+            write_options,
+            io_priority,
+            write_limit,
+            alarm,
+            space,
+            compression,
+            open_buffer,
+        };
+        open_files::limit(&db, settings)?;
         Ok(Arc::new(Store {
-            db: Arc::new(Database {
-                rocks,
-                write_options,
-                io_priority,
-                write_limit,
-                alarm,
-                space,
-                compression,
-                open_buffer,
-            }),
+            db: Arc::new(db),
             page_cache: match settings.tries_page_cache {
                 true => PageCache::probe(&dir.join("CURRENT")),
                 false => PageCache::Unusable,

@@ -23,6 +23,7 @@ impl TrialStore {
         let cache = Cache::new_lru_cache(1 << 20);
         let mut options = tuning::options(&settings, &cache, Arc::default(), Arc::default())?;
         options.create_if_missing(true);
+        options.set_max_open_files(256);
         let rocks = DB::open(&options, dir.path())?;
         Ok(TrialStore { rocks, compression: Compression::default(), _dir: dir })
     }

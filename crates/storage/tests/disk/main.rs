@@ -7,6 +7,7 @@ mod damage;
 mod history;
 mod image;
 mod log;
+mod open_files;
 mod purges;
 mod store;
 mod stream;

@@ -7,7 +7,7 @@ use rand::{RngCore, SeedableRng};
 
 use super::*;
 
-fn apply_batch(index: u64) -> ApplyBatch {
+pub fn apply_batch(index: u64) -> ApplyBatch {
     ApplyBatch {
         index,
         entries: vec![],
@@ -18,12 +18,12 @@ fn apply_batch(index: u64) -> ApplyBatch {
     }
 }
 
-fn watch() -> (Watcher, mpsc::Receiver<Progress>) {
+pub fn watch() -> (Watcher, mpsc::Receiver<Progress>) {
     let (tell, heard) = mpsc::channel();
     (Arc::new(move |progress| tell.send(progress).unwrap_or(())), heard)
 }
 
-fn freeze(disk: &Disk, cells: CellsId) -> Frozen {
+pub fn freeze(disk: &Disk, cells: CellsId) -> Frozen {
     let (tell, heard) = mpsc::channel();
     disk.freeze(cells, move |frozen| drop(tell.send(frozen)));
     heard.recv().unwrap()
@@ -290,7 +290,7 @@ fn a_read_that_may_not_wait_is_either_right_or_a_miss() {
     count_misses(true);
 }
 
-fn drop_page_cache(dir: &std::path::Path) {
+pub fn drop_page_cache(dir: &std::path::Path) {
     for path in std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
             drop_page_cache(&path);
