@@ -36,6 +36,7 @@ mod owners;
 mod pipelines;
 mod pipes;
 mod places;
+mod ports;
 mod pubsub;
 mod queues;
 mod rebuilds;

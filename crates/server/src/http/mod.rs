@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::header::{CACHE_CONTROL, CONTENT_TYPE};
+use hyper::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
@@ -103,6 +103,8 @@ pub fn serve(
                 });
                 let connection = http1::Builder::new()
                     .keep_alive(false)
+                    // A probe may close its side as soon as it has asked.
+                    .half_close(true)
                     .max_buf_size(REQUEST_BYTES)
                     .serve_connection(TokioIo::new(socket), service);
                 permit.unless_evicted(tokio::time::timeout(CONNECTION_LIFE, connection)).await;
@@ -125,7 +127,8 @@ impl Site {
             Err(error) => unavailable(error.to_string()),
         };
         let (code, kind, body): (_, _, Bytes) = match (path, self.server.get()) {
-            _ if method != Method::GET && method != Method::HEAD => {
+            // HAProxy's checks use OPTIONS, unless they are told otherwise.
+            _ if ![Method::GET, Method::HEAD, Method::OPTIONS].contains(method) => {
                 (StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n".into())
             }
             ("/healthz", _) => (StatusCode::OK, TEXT, "ok\n".into()),
@@ -149,6 +152,7 @@ impl Site {
         };
         let response = Response::builder()
             .status(code)
+            .header(ALLOW, "GET, HEAD, OPTIONS")
             .header(CONTENT_TYPE, kind)
             .header(CACHE_CONTROL, "no-store");
         response.body(body.into()).expect("the headers are valid")
