@@ -183,6 +183,11 @@ impl Folder {
         Ok(Folder { name, objects: Objects::open(path)? })
     }
 
+    /// See [`Objects::may_recover_from`].
+    pub fn may_recover_from(&self, error: &anyhow::Error) -> bool {
+        self.objects.may_recover_from(error)
+    }
+
     /// `None` if there is no such file.
     pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
         self.objects.get(name).with_context(|| format!("cannot read {self}{name}"))

@@ -39,7 +39,7 @@ pub mod folder;
 pub mod last_commit;
 mod load;
 mod moments;
-mod objects;
+pub mod objects;
 pub mod overlay;
 pub mod points;
 pub mod room;

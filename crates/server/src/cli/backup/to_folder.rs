@@ -15,6 +15,7 @@ use crate::backup::file::Summary;
 use crate::backup::folder::{
     self, Folder, MANIFEST, Manifest, Part, UNFINISHED, Unfinished, Unread,
 };
+use crate::backup::objects::NoConditionalWrites;
 use crate::backup::points::Points;
 use crate::backup::{Request, Sources};
 use crate::cli::connection::Target;
@@ -31,10 +32,19 @@ pub fn follow(target: &Target, path: &Path) -> Result<()> {
     // A wrong address or password is told at once.
     target.ask(|_| Ok(()))?;
     let folder = open(path)?;
-    let base = match folder.load::<Manifest>(MANIFEST)? {
-        Some((manifest, _)) => manifest.summary,
+    let take_base = || match folder.load::<Manifest>(MANIFEST)? {
+        Some((manifest, _)) => Ok(manifest.summary),
         None => {
-            take_whole(target, &folder, |backup| write_while_following(target, backup, &folder))?
+            take_whole(target, &folder, |backup| write_while_following(target, backup, &folder))
+        }
+    };
+    let base = loop {
+        match take_base() {
+            // Its requests have been repeated for a while already, so this needs no pause.
+            Err(error) if folder.may_recover_from(&error) => {
+                eprintln!("waiting for S3: {}", error.root_cause())
+            }
+            base => break base?,
         }
     };
     stop_on_signals();
@@ -68,8 +78,12 @@ fn take_whole(
     write: impl FnMut(&mut Unfinished) -> Result<()>,
 ) -> Result<Summary> {
     let earlier = find_unfinished(target, folder).context("nothing was changed")?;
-    let manifest = take(target, earlier, write)
-        .with_context(|| format!("the backup to {folder} broke off; run it again to resume it"))?;
+    let manifest =
+        take(target, earlier, write).map_err(|error| match error.is::<NoConditionalWrites>() {
+            true => error,
+            false => error
+                .context(format!("the backup to {folder} broke off; run it again to resume it")),
+        })?;
     let tidy = || {
         folder.delete_other_parts(&manifest)?;
         Points::after(folder, &manifest.summary).delete_others()?;
