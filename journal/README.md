@@ -143,6 +143,7 @@ repository.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
   **Replaced** by pacing-once.
+- [surroundings](surroundings.md): a stuck log, slow names, pipes, open files and full ports.
 - [links-and-gateway](links-and-gateway.md): idle links, TLS and the gateway. Its pacing was
   **replaced**.
 - [server-structure](server-structure.md): how the server's files were untangled, and what is still

@@ -9,10 +9,9 @@ collect garbage.
 **Fix.** Values are also copied out of the oldest files while there are too many
 (`storage/src/store/garbage.rs`). A store may have a sixteenth of the limit on open files, or 1,024
 if that is less, and besides one for every 64 MB of values and eight for each table. The reproducer
-ended with 65 files. We did not bound RocksDB's open files, since it would then open tables only as
-reads need them.
+ended with 65 files. RocksDB's open files were [bounded later](../surroundings.md#open-files).
 
 **Test.** `small_blob_files_are_merged_though_they_hold_no_garbage`.
 
 **Cost.** A store whose flushes are small rewrites its oldest values, and the tables that name them,
-each time that it passes the bound. A store of terabytes still needs a high limit on open files.
+each time that it passes the bound.
