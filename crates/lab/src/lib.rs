@@ -18,6 +18,7 @@ pub mod proxy;
 pub mod resp;
 pub mod status;
 pub mod topology;
+pub mod wan;
 
 pub use cluster::{Cluster, Node, NodeState};
 pub use local::{Fault, Lab, Slowness, UpOptions};

@@ -163,14 +163,20 @@ impl<'a> Harness<'a> {
             return Err(node.failure("ended by itself"));
         }
         let (outcome, side_result) = result?;
-        let report = Report::new(&outcome);
+        self.keep_report(label, &outcome)?;
+        Ok((outcome, side_result))
+    }
+
+    /// Fails if an answer was wrong.
+    pub fn keep_report(&mut self, label: &str, outcome: &Outcome) -> Result<()> {
+        let report = Report::new(outcome);
         if self.args.verbose || report.verdict().is_err() {
             println!("{}\n{report}", report.timeline_text());
         }
         report.verdict()?;
         report.lab.bottlenecks.iter().for_each(|why| self.note(format!("in \"{label}\", {why}")));
         self.findings.runs.push((label.into(), report));
-        Ok((outcome, side_result))
+        Ok(())
     }
 
     /// For writes that an experiment has timed by itself, by region.

@@ -13,6 +13,7 @@ mod harness;
 mod latency;
 mod leaderboard;
 mod links;
+mod network;
 mod owners;
 mod plot;
 mod recovery;
@@ -36,6 +37,12 @@ use harness::Harness;
 enum Name {
     /// The delay proxies alone, carrying what --rate writes a second would send through them
     Links,
+    /// With real packets, of which every link loses none, 0.01%, 0.1% and 1%. It needs root
+    LossyLinks,
+    /// With real packets, and one link that is too small for its load. It needs root
+    NarrowLink,
+    /// With real packets, the leader dies before its successor has sent much. It needs root
+    ColdFailover,
     /// With every link at 100 ms, a write takes one round trip, and two with write_path=raft
     RoundTrips,
     /// Each write_path beside its latency model
@@ -131,6 +138,9 @@ pub struct Args {
     /// For regions-down: only this case
     #[arg(long, value_name = "REGION[,REGION]", value_delimiter = ',')]
     down: Vec<String>,
+    /// For lossy-links: only these shares of packets
+    #[arg(long, value_name = "PERCENT[,PERCENT]", value_delimiter = ',', value_parser = percent)]
+    loss: Vec<f64>,
     /// For overload: keeps the generator on this many cores, and the nodes off them
     #[arg(long, value_name = "N")]
     generator_cores: Option<usize>,
@@ -152,12 +162,21 @@ pub struct Args {
     verbose: bool,
 }
 
+fn percent(text: &str) -> Result<f64> {
+    let percent = text.parse()?;
+    ensure!((0.0..100.0).contains(&percent), "it must be at least 0 and under 100");
+    Ok(percent)
+}
+
 impl Args {
     pub fn run(self) -> Result<()> {
         process::catch_interrupts();
         for &name in &self.names {
             let experiment = match name {
                 Name::Links => links::links,
+                Name::LossyLinks => network::lossy_links,
+                Name::NarrowLink => network::narrow_link,
+                Name::ColdFailover => network::cold_failover,
                 Name::RoundTrips => latency::round_trips,
                 Name::Paths => latency::paths,
                 Name::Pipeline => latency::pipeline,

@@ -18,7 +18,7 @@ pub(super) fn split_assignment(text: &str) -> Result<(&str, &str)> {
 }
 
 /// Parses `--set` flags. A value that is not valid TOML, such as `us-east,eu`, is a string.
-pub(super) fn parse_settings(flags: &[String]) -> Result<Table> {
+pub fn parse_settings(flags: &[String]) -> Result<Table> {
     let mut settings = Table::new();
     for flag in flags {
         let (key, text) = split_assignment(flag)?;

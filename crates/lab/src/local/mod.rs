@@ -15,6 +15,7 @@ mod security;
 mod supervisor;
 mod up;
 
+pub use config::parse_settings;
 pub use control::{apply, link_stats};
 pub use fault::{Fault, Slowness};
 pub use handle::Lab;
