@@ -249,6 +249,11 @@ impl Command {
         self
     }
 
+    /// The release whose results it has, if it is a user's command or block.
+    pub fn release(&self) -> Option<Release> {
+        header::Header::read(&mut Reader(&self.program)).map(|header| header.release)
+    }
+
     /// Says of a block that its commands were not sent as one. It then fails as a whole, and is to
     /// be run in parts, if waiters should be served between two of them.
     pub fn allow_division(&mut self) {

@@ -153,7 +153,6 @@ fn a_new_form_that_is_sent_before_finalizing_is_noticed() {
     world.run_until(5_000_000);
     assert!(world.env.notices.is_empty());
     world.env.finalized_us = u64::MAX;
-    // A request that is sent again while it waits for a trade's lock gets a new message.
     for ticket in 0..200 {
         let words = [&["MSET", "a", "1", "b", "1", "c", "1"][..], &["INCR", "a"]][ticket % 2];
         let command = Command::parse(words, Default::default()).unwrap();

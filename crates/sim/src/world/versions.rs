@@ -1,15 +1,16 @@
 //! When each host hears that the active version has risen, and the check that nothing is sent or
 //! stored in a new form before that.
 //!
-//! The check knows a form by the names of its variants and fields. It does not see new meanings of
-//! bytes that are laid out by hand, as in cells, short forms and abridged entries.
+//! The check knows a form by the names of its variants and fields, and a request by its release. It
+//! does not see new meanings of other bytes that are laid out by hand, as in cells and short forms.
 
 use std::sync::LazyLock;
 
+use onetrip_commands::Command;
 use onetrip_pins::Vocabulary;
 use onetrip_protocol::message::{Read, Request, ToReplica};
 use onetrip_protocol::replica::Save;
-use onetrip_protocol::version::Version;
+use onetrip_protocol::version::{ActiveVersion, Version};
 use onetrip_protocol::{codec, entry};
 
 use super::env::{Env, Notice};
@@ -24,6 +25,14 @@ static OLD_NAMES: LazyLock<Vocabulary> = LazyLock::new(|| {
     let lines = groups.iter().flat_map(|(_, file)| onetrip_pins::read(file));
     Vocabulary::new(lines.map(|line| &*line.leak()))
 });
+
+fn check_release(command: Option<Command>) -> Result<(), String> {
+    let newest = ActiveVersion::new(Version::OLDEST).release();
+    match command.and_then(|it| it.release()).filter(|&release| release > newest) {
+        Some(release) => Err(format!("a request of {release:?}")),
+        None => Ok(()),
+    }
+}
 
 impl Env<'_> {
     /// The active version that a host with a cluster map knows of by now.
@@ -43,10 +52,12 @@ impl Env<'_> {
             Message::Forwarding(_, _, message) => old.check(message),
             Message::Request(_, _, message) => old.check(message).and(match message {
                 ToReplica::Write { request, .. } | ToReplica::ReadersWrite { request, .. } => {
-                    old.check(&codec::decode::<Request>(request).ok())
+                    let request = codec::decode::<Request>(request).ok();
+                    old.check(&request).and(check_release(request.map(|it| it.command)))
                 }
                 ToReplica::Read { read, .. } | ToReplica::ReadersRead { read, .. } => {
-                    old.check(&codec::decode::<Read>(read).ok())
+                    let read = codec::decode::<Read>(read).ok();
+                    old.check(&read).and(check_release(read.map(|it| it.command)))
                 }
                 _ => Ok(()),
             }),
