@@ -104,6 +104,7 @@ repository.
 - [damaged-files-and-slow-restarts](damaged-files-and-slow-restarts.md): cut files and power cuts.
 - [formats](formats.md): pinned bytes, and data that each release wrote.
 - [upgrades](upgrades.md): two releases side by side, and closing the way back.
+- [dropping-0.4.0](dropping-0.4.0.md): what old clusters become, and a release number in each request.
 - [maintenance](maintenance.md): cordons, moving a shard by hand, and renaming a region.
 - [store-tuning](store-tuning.md): what RocksDB costs, and its options.
 - [disk-stalls](disk-stalls.md): why fsyncs took 50 to 100 ms.
@@ -141,6 +142,7 @@ repository.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
   them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
+- [real-packets](real-packets.md): a network of namespaces in the lab, and what 0.5.0 does on it.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
   **Replaced** by pacing-once.
 - [surroundings](surroundings.md): a stuck log, slow names, pipes, open files and full ports.
