@@ -2,7 +2,7 @@
 //!
 //! A write can be held up for any length of time, in a node that is paused or cut off, in a socket
 //! or in a witness. If it then ran, it would overwrite whatever its caller had done since. So each
-//! write has a deadline, and three rules keep it.
+//! write has a deadline, and four rules keep it.
 //!
 //! 1. **The leader runs no write after its [`Deadline`].** That is a time on the leader's own
 //!    monotonic clock. The client works it out from a reading of that clock which was on its way to
@@ -15,6 +15,10 @@
 //! 3. **No reply rests on a write's absence until that write is ruled out.** Every entry has a
 //!    cutoff at or before it that lies beyond the time at which it was logged. A fast read needs
 //!    one that is committed. A fast write needs none, since its witnesses keep its rivals out.
+//! 4. **The same goes for a lock, for as long as its values may be used.** A write that meets a lock
+//!    in a replay comes after that transaction, which another shard may decide at any moment. So
+//!    an attempt states its [life](onetrip_commands::transaction::AttemptId::life_ms), at whose end
+//!    its decision is overdue, and its locks have a cutoff beyond that end.
 
 use std::collections::BTreeMap;
 

@@ -60,6 +60,12 @@ breaks! {
     RivalIsReplayedToo,
     /// A transaction's decision is sent without a deadline.
     DecisionHasNoDeadline,
+    /// An attempt is decided after the end of the life that its locks have stated.
+    DecisionOutlivesLocks,
+    /// A lock is logged under a cutoff that its attempt may outlive.
+    LockOutlivesCutoff,
+    /// A term's first cutoff takes no account of the locks that its leader has inherited.
+    InheritedLockOutlivesCutoff,
     /// An owner gives a forwarded write a new deadline.
     OwnerRenewsDeadline,
     /// A write gets back the time for which its machine was frozen.

@@ -7,8 +7,9 @@ use onetrip_commands::late;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Bounds;
+use crate::client::LONGEST_MARGIN_US;
 use crate::ids::{NodeId, Regions};
-use crate::lease::LEAST_REQUEST_TIMEOUT_US;
+use crate::lease::{LEAST_REQUEST_TIMEOUT_US, LONGEST_UNSEEN_US};
 use crate::raise::Raise;
 use crate::version::{ActiveVersion, Version};
 
@@ -299,6 +300,12 @@ impl ClientSettings {
     /// Whether reads are tried in the client's own region first.
     pub(crate) fn tries_local_reads(&self) -> bool {
         self.local_reads != LocalReads::Off
+    }
+
+    /// How long before a write's deadline a leader [stops running it](crate::lease::unseen_until).
+    pub(crate) fn lead_for_leases_us(&self) -> u64 {
+        let applies = self.tries_local_reads() && self.give_up_after_us >= LEAST_REQUEST_TIMEOUT_US;
+        if applies { LONGEST_UNSEEN_US + LONGEST_MARGIN_US } else { 0 }
     }
 
     /// The [deadline](crate::deadline) of a command that arrived no earlier than `sent_us`. That

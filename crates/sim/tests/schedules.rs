@@ -120,9 +120,7 @@ fn a_disk_that_has_gone_back_to_its_start_gets_no_copy_from_its_future() {
     assert!(run_forgetful(42_008_261).total(Stat::DisksRolledBack) > 0);
 }
 
-/// Known issue W3640.
 #[test]
-#[should_panic(expected = "was overdue before")]
 fn a_write_that_is_replayed_behind_a_lock_is_in_time_for_the_locks_holder() {
     run_forgetful(41_108_687);
 }

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{AttemptId, Run, Stop, encode, require};
+use super::{AttemptId, LONGEST_LIFE_MS, Run, Stop, encode, require};
 use crate::keyspace::layout::LEDGER;
 use crate::{Cell, Cells, Key, limits};
 
@@ -110,6 +110,14 @@ pub fn holders(from: u8, cells: &dyn Cells) -> (Vec<AttemptId>, Option<u8>) {
         next.is_none()
     });
     (holders, next)
+}
+
+/// No attempt with keys here has a longer [life](AttemptId::life_ms).
+pub fn longest_life_ms(cells: &dyn Cells) -> u64 {
+    match holders(0, cells) {
+        (all, None) => all.iter().map(AttemptId::life_ms).max().unwrap_or(0),
+        (_, Some(_)) => LONGEST_LIFE_MS,
+    }
 }
 
 fn bucket_cell(id: &AttemptId) -> Cell {

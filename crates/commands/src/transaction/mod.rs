@@ -49,7 +49,7 @@ pub use self::beneath::{Beneath, without_locks};
 pub use self::carried::{Carried, Change};
 pub use self::heading::{Heading, keys_by_shard};
 pub use self::horizon::HORIZON_CELL;
-pub use self::ledger::{Unfinished, is_ledger};
+pub use self::ledger::{Unfinished, is_ledger, longest_life_ms};
 pub use self::missed::Tries;
 pub(crate) use self::rehearsal::{Calls, LISTED_UNASKED, hash};
 pub use self::shard_lock::{SHARD_LOCK_CELL, ShardLock};
@@ -73,6 +73,10 @@ const ATTEMPT_NAME_BYTES: usize = 6 + 8 + 6;
 /// The highest bit of that serial, which says that the attempt only reads. Stored ids have no room
 /// for a field, and none has ever counted so far.
 const ONLY_READS: (usize, u8) = (6 + 8, 0x80);
+/// The rest of that byte, which is the square root of the attempt's [life](AttemptId::life_ms).
+const LIFE: (usize, u8) = (6 + 8, 0x7f);
+/// The longest life that an id can state.
+const LONGEST_LIFE_MS: u64 = (LIFE.1 as u64).pow(2);
 
 /// One attempt at a transaction, and the hidden key of its record. It is never used for another
 /// attempt.
@@ -103,6 +107,20 @@ impl AttemptId {
     pub fn only_reads(&self) -> bool {
         let (at, bit) = ONLY_READS;
         self.is_well_formed() && self.name()[at] & bit != 0
+    }
+
+    /// The id to use instead, to promise that the attempt is decided within about `life_ms` of its
+    /// first step or never. [`AttemptId::life_ms`] says how that was rounded.
+    pub fn with_life(&self, life_ms: u64) -> AttemptId {
+        let (mut name, (at, bits)) = (self.name().to_vec(), LIFE);
+        name[at] = name[at] & !bits | life_ms.clamp(1, LONGEST_LIFE_MS).isqrt() as u8;
+        AttemptId(Key::hidden(Space::Decision, self.0.tag(), &name))
+    }
+
+    /// For how long its locks' values may be used. It is zero if the id makes no such promise.
+    pub fn life_ms(&self) -> u64 {
+        let (at, bits) = LIFE;
+        self.name().get(at).map_or(0, |byte| u64::from(byte & bits).pow(2))
     }
 
     pub fn key(&self) -> &Key {

@@ -59,7 +59,7 @@ pub fn checks() -> Vec<Check> {
     families
         .into_iter()
         .chain([super::early::checks(), super::staged::checks(), super::snapshot::checks()])
-        .chain([super::snapshot::pipelined::checks()])
+        .chain([super::snapshot::pipelined::checks(), super::stalled::checks()])
         .flatten()
         .collect()
 }

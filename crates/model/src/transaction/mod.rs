@@ -15,6 +15,7 @@ mod checks;
 mod early;
 mod snapshot;
 mod staged;
+mod stalled;
 mod steps;
 
 use stateright::{Model, Property};

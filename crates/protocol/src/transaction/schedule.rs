@@ -18,9 +18,8 @@ use onetrip_commands::{Key, Placement};
 use super::attempt::Attempt;
 use super::queue::{Job, JobId};
 use super::{Context, Coordinator, NO_KEYS_IN_TIME, Serial, stamp};
-use crate::client::{Failure, LONGEST_MARGIN_US, is_readers};
+use crate::client::{Failure, is_readers};
 use crate::ids::{Now, ShardId};
-use crate::lease::{LEAST_REQUEST_TIMEOUT_US, LONGEST_UNSEEN_US};
 use crate::line::Line;
 use crate::sabotage::{Break, broken};
 
@@ -153,12 +152,9 @@ impl<T> Coordinator<T> {
         self.begin(cx, batch.serial, attempt);
     }
 
-    /// How long before a write's deadline a leader [stops running it](crate::lease::unseen_until).
+    /// The end of its timeout in which the job cannot run. A read has no deadline of its own.
     fn lead_for_leases_us(&self, id: JobId) -> u64 {
-        let applies = self.settings.tries_local_reads()
-            && self.settings.give_up_after_us >= LEAST_REQUEST_TIMEOUT_US
-            && !self.queue[id].command.read_only;
-        if applies { LONGEST_UNSEEN_US + LONGEST_MARGIN_US } else { 0 }
+        if self.queue[id].command.read_only { 0 } else { self.settings.lead_for_leases_us() }
     }
 
     /// The part of its timeout in which the job can run.

@@ -93,6 +93,7 @@ pub fn read_setup(mut words: Words) -> Setup {
                 setup.client.give_up_after_us = words.duration_us(value);
                 setup.replica.request_timeout_us = setup.client.give_up_after_us;
             }
+            ("leaders_timeout", _) => setup.replica.request_timeout_us = words.duration_us(value),
             ("rotate_idle", _) => setup.client.rotate_idle_us = words.duration_us(value),
             ("session_ttl", _) => setup.replica.session_ttl_ms = words.duration_us(value) / 1000,
             _ => words.reject(name),

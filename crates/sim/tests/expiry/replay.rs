@@ -129,8 +129,8 @@ fn pay_before_an_abort_expires(world: &mut World, read_after_ms: u64) -> Reply {
 fn a_read_before_the_barrier_does_not_make_an_acknowledged_decision_too_old() {
     for read_after_ms in [0, 100, 300] {
         let mut setup = Setup { shards: 2, ..Setup::calm(5) };
-        // The payment is seconds old, and must still be ahead of the leader's cutoff.
-        setup.replica.request_timeout_us = 4_000_000;
+        // The payment is near the end of its life, and must still be ahead of the leader's cutoff.
+        setup.replica.request_timeout_us = 400_000;
         let wallets = in_cluster(setup, |world| pay_before_an_abort_expires(world, read_after_ms));
         assert_eq!(wallets, Reply::Array(["70", "130"].map(Reply::bulk).into()));
     }

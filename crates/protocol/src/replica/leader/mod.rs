@@ -48,7 +48,7 @@ mod transactions;
 use std::sync::Arc;
 
 use onetrip_commands::Key;
-use onetrip_commands::transaction::Step;
+use onetrip_commands::transaction::{self, Step};
 
 use self::fencer::Fencer;
 use self::handoff::OutgoingHandoff;
@@ -589,6 +589,11 @@ impl Leader {
     /// lies before it in the log, so a successor that has it asks only for this term's records.
     fn log_barrier(&mut self, core: &mut Core, cx: &mut Context) {
         let Shard { tail, views, parked, late_reads, .. } = &mut self.shard;
+        if !broken(Break::InheritedLockOutlivesCutoff) {
+            cx.store.allow_disk_reads(true);
+            let life_ms = transaction::longest_life_ms(&tail.over(cx.store));
+            tail.outlast_lock(core, cx.now, life_ms);
+        }
         parked.wake(&Blocker::Barrier);
         late_reads.note_all_keys(tail.open_index(core));
         self.phase = Phase::Serving { barrier: views.log_change(core, cx.now, tail, Op::Barrier) };

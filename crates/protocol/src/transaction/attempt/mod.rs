@@ -6,6 +6,7 @@
 //! that are tried first.
 
 mod early;
+mod life;
 mod reading;
 mod retrying;
 mod silence;
@@ -228,8 +229,10 @@ impl<T> Coordinator<T> {
         self.attempts.insert(serial, attempt);
         let early = self.decisions_to_follow(serial).filter(|_| self.may_decide_early(serial));
         let may_stage = early.as_ref().is_some_and(Vec::is_empty) && self.may_stage(serial);
+        let life_ms = life::life_ms(&self.settings, early.is_some());
         let attempt = self.attempt(serial);
         (attempt.is_early, attempt.may_stage) = (early.is_some(), may_stage);
+        attempt.state_life(life_ms);
         for shard in attempt.locked_parts().map(|(shard, _)| shard).collect::<Vec<_>>() {
             attempt.send_lock(cx, serial, shard);
         }
@@ -289,7 +292,7 @@ impl<T> Coordinator<T> {
             }
             Step::Decide { id, after, requests, carried: attempt.carried().cloned().collect() }
         };
-        let decision = (step.on(keys, cx.now.wall_ms), deadline_us);
+        let decision = (step.on(keys, cx.now.wall_ms), deadline_us.min(attempt.end_us()));
         cx.send_by(attempt.stream, Purpose::Attempt(serial), home, decision);
         attempt.part(home).sent_us = cx.now.mono_us;
         attempt.phase = Phase::Deciding { dependents: Vec::new(), is_doomed: false };

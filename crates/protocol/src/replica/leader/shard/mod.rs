@@ -180,6 +180,13 @@ impl Shard {
         watermarks: Watermarks,
         Output { reply, mut effects, told_time, .. }: Output,
     ) {
+        // An early decision may have been staged, which locks its own keys.
+        if let Some(step) = Step::heading(&request.command)
+            && (step.takes_locks || step.is_early)
+            && !broken(Break::LockOutlivesCutoff)
+        {
+            self.tail.outlast_lock(core, cx.now, step.id.life_ms());
+        }
         self.tail.log_effects(told_time);
         self.tail.log_timers_and_tokens(core, cx.now, &mut effects);
         self.tail.count_write();

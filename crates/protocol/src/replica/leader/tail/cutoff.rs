@@ -1,7 +1,8 @@
 //! When a leader logs a [cutoff](crate::deadline), and how far ahead.
 //!
 //! A cutoff that lies further ahead lets reads do without the log for longer, and sends more of the
-//! writes that were slow to arrive by the ordered path. Neither choice bears on safety.
+//! writes that were slow to arrive by the ordered path. Only the least that it must reach bears
+//! on safety: the clock, and the end of every lock's life.
 
 use super::Tail;
 use crate::deadline::TermTime;
@@ -31,6 +32,7 @@ impl Tail {
     fn is_cutoff_due(&self, core: &Core, now: Now, gap_ms: u64) -> bool {
         let (clock, lead_ms) = (core.clock(now), self.lead_ms(core, now));
         let ms = (clock.ms + lead_ms).saturating_sub(gap_ms.max(lead_ms / 6));
+        let ms = ms.max(self.locks_end_ms);
         self.state.barrier_term == self.term
             && !TermTime { ms, ..clock }.is_reached_by(self.state.replayable.cutoff)
     }
@@ -42,9 +44,16 @@ impl Tail {
         }
         let (now_ms, last) = (core.clock(now).ms, self.state.replayable.cutoff);
         let least_ms = if last.term == self.term { last.ms } else { 0 };
-        let op = Op::Cutoff { now_ms, until_ms: least_ms.max(now_ms + self.lead_ms(core, now)) };
+        let until_ms = least_ms.max(self.locks_end_ms).max(now_ms + self.lead_ms(core, now));
+        let op = Op::Cutoff { now_ms, until_ms };
         self.open.begin_with(&op);
         self.apply(self.term, self.open_index(core), op);
+    }
+
+    /// Notes a lock whose attempt may be decided for another `life_ms`. The open entry will have a
+    /// cutoff beyond that, or else the barrier's will.
+    pub fn outlast_lock(&mut self, core: &Core, now: Now, life_ms: u64) {
+        self.locks_end_ms = self.locks_end_ms.max(core.clock(now).ms + life_ms);
     }
 
     /// Has an entry logged for the sake of its cutoff, if no other has been lately.

@@ -85,6 +85,8 @@ pub struct Tail {
     /// The latest deadline by which a write of this leader's has deleted a key at once. The log has
     /// it too, as an expiry, but only from the barrier on.
     ended_by_ms: u64,
+    /// By this time on the term's clock, each attempt with a lock here is decided or never will be.
+    locks_end_ms: u64,
     term: Term,
     /// The entry that is being filled.
     ///
@@ -125,6 +127,7 @@ impl Tail {
             cache: RefCell::new(Cache::new(core.settings.cache_bytes, core.id.0)),
             age: Age::resume(core.committed.age_ms, now),
             ended_by_ms: 0,
+            locks_end_ms: 0,
             term: core.term(),
             open: Builder::default(),
             open_writes: 0,

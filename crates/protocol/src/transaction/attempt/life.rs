@@ -1,0 +1,42 @@
+//! For how long an attempt may be decided on the values that it has locked.
+//!
+//! A write that a new leader finds behind a lock is replayed after that attempt, so the attempt must
+//! be decided before the write's [deadline](crate::deadline). Its id tells the locks' leaders how
+//! long it may take, and they keep writes with earlier deadlines off the fast path. An attempt that
+//! takes longer has its decision refused, and its jobs start again.
+
+use super::Attempt;
+use crate::deadline::NEVER_US;
+use crate::remote_clock::less_drift_us;
+use crate::sabotage::{Break, broken};
+use crate::settings::ClientSettings;
+
+/// An attempt that takes its steps one by one gets this long, if the timeout allows. That is about
+/// what a lock resolver gives it.
+const LEAST_STEPWISE_US: u64 = 2_000_000;
+
+/// The life that an attempt asks for. A leader's cutoff is usually five eighths of the timeout ahead
+/// or more, so that much costs plain writes nothing.
+pub fn life_ms(settings: &ClientSettings, is_early: bool) -> u64 {
+    let (timeout_us, lead_us) = (settings.give_up_after_us, settings.lead_for_leases_us());
+    let least_us = if is_early { 0 } else { LEAST_STEPWISE_US.min(timeout_us - lead_us) };
+    (lead_us + least_us.max((timeout_us - lead_us) / 8 * 5)) / 1000
+}
+
+impl Attempt {
+    /// Call this before any step is sent. No write is replayed behind the lock on a whole shard.
+    pub(super) fn state_life(&mut self, life_ms: u64) {
+        if !self.is_flush && self.locked_parts().next().is_some() {
+            self.id = self.id.with_life(life_ms);
+        }
+    }
+
+    /// When its life ends. Each leader counts that from a later moment, on a clock of its own.
+    pub(super) fn end_us(&self) -> u64 {
+        match self.id.life_ms() {
+            _ if broken(Break::DecisionOutlivesLocks) => NEVER_US,
+            0 => NEVER_US,
+            life_ms => self.began_us + less_drift_us(life_ms * 1000),
+        }
+    }
+}
