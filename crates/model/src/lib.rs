@@ -12,6 +12,7 @@ pub mod forwarding;
 pub mod freezes;
 pub mod local_reads;
 pub mod restarts;
+pub mod reverts;
 pub mod shard;
 pub mod tokens;
 pub mod transaction;
@@ -21,6 +22,7 @@ pub fn all_checks() -> Vec<check::Check> {
         shard::checks(),
         direct_acks::checks(),
         restarts::checks(),
+        reverts::checks(),
         deadline::checks(),
         forwarding::checks(),
         freezes::checks(),

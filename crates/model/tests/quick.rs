@@ -2,7 +2,8 @@
 
 use onetrip_model::check::{Check, Size};
 use onetrip_model::{
-    deadline, direct_acks, forwarding, freezes, local_reads, restarts, shard, tokens, transaction,
+    deadline, direct_acks, forwarding, freezes, local_reads, restarts, reverts, shard, tokens,
+    transaction,
 };
 
 fn assert_quick_ones_pass(checks: Vec<Check>) {
@@ -56,4 +57,9 @@ fn local_reads_are_linearizable_and_need_each_of_their_rules() {
 #[test]
 fn a_frozen_leader_is_safe_and_needs_each_of_its_rules() {
     assert_quick_ones_pass(freezes::checks());
+}
+
+#[test]
+fn a_reverted_voter_is_harmless_and_needs_each_of_its_rules() {
+    assert_quick_ones_pass(reverts::checks());
 }

@@ -174,8 +174,13 @@ impl Dialer {
                 TrafficCounter { traffic: self.traffic.clone(), lane, region: None },
             );
             stream.send(&codec::encode(&Hello { target, ..self.hello.clone() })).await?;
-            let welcome = codec::decode::<Answer>(&stream.recv().await?)??;
+            let answer = stream.recv().await?;
+            let (answer, stamp) = codec::decode_prefix::<Answer>(&answer)?;
+            let welcome = answer?;
             welcome.receipt.inspect(|&receipt| self.receipts.check(welcome.from.node, receipt));
+            if let Some(clock) = self.receipts.timekeeper().filter(|_| !stamp.is_empty()) {
+                clock.hear(welcome.from.node, codec::decode(stamp)?);
+            }
             stream.peer = Some((welcome.from.node, self.receipts.clone()));
             stream.limit = MAX_FRAME_BYTES;
             stream.counter.region = Some(welcome.from.region);

@@ -13,12 +13,13 @@ use onetrip_pacing::Uptime;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{ClientId, NodeId};
 use onetrip_protocol::message::Lane;
+use onetrip_protocol::version::Version;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
-use crate::hello::{ADMIN_LANE, Answer, Hello, MAX_HELLO_BYTES, SERVICES_LANE};
+use crate::hello::{ADMIN_LANE, Answer, Hello, MAX_HELLO_BYTES, SERVICES_LANE, wire_version};
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
     Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, LogLimiter, NODE_CHANNEL, Preamble,
@@ -174,7 +175,14 @@ async fn handshake(
         Ok(_) => Ok(Welcome { from: endpoint.identity(), client: endpoint.client_id(), receipt }),
         Err(refusal) => Err(refusal.clone()),
     };
-    stream.send(&codec::encode(&answer)).await?;
+    let mut answer = codec::encode(&answer).to_vec();
+    // Or a reverted leader would send its entries before anything had told it of its sleep.
+    if let Some(clock) = endpoint.receipts().timekeeper().filter(|_| node.is_some())
+        && preamble.newest_version >= wire_version(Version::V0_6)
+    {
+        codec::encode_into(&clock.show(), &mut answer);
+    }
+    stream.send(&answer).await?;
     Ok((stream, purpose?))
 }
 

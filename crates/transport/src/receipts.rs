@@ -3,7 +3,8 @@
 //! A welcome has the dialer's, so that a dialer hears an objection before it sends anything. That
 //! covers every connection that has carried data since a snapshot, since a revert breaks those. An
 //! idle one survives it. So a link also sends the receiver's receipt, whenever that has changed, in
-//! a frame of its own ahead of the next messages. It sends its own node's [`Timestamp`] likewise.
+//! a frame of its own ahead of the next messages. It sends its own node's [`Timestamp`] likewise,
+//! and behind a welcome.
 
 use std::sync::{Arc, OnceLock};
 

@@ -1,13 +1,13 @@
 //! Machines that are suspended, or frozen with all their clocks.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME, clockid_t};
 use onetrip_lab::check::health::PATIENCE;
-use onetrip_lab::resp::Client;
+use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, UpOptions};
 use tempfile::TempDir;
 
@@ -52,6 +52,21 @@ impl Machines {
         clocks.iter().for_each(|&id| file.write_all_at(&lost_ns, 8 * id as u64).unwrap());
         self.cluster.apply(Fault::resume([node]));
     }
+
+    /// How often the node has taken a sleep for a crash.
+    fn restarts(&self, node: &str) -> usize {
+        let log = fs::read_to_string(self.cluster.node(node).log).unwrap();
+        log.matches("may have been reverted to a snapshot; starting again").count()
+    }
+
+    /// The node's reply, or `None` if it has restarted after its sleep before it could give one.
+    fn reply(&self, node: &str, line: &mut Client) -> Option<Value> {
+        let reply = line.receive();
+        if reply.is_err() {
+            eventually("the node says why it hung up", || (self.restarts(node) == 1).then_some(()));
+        }
+        reply.ok()
+    }
 }
 
 fn send(line: &mut Client, command: &[&str]) {
@@ -76,8 +91,9 @@ fn a_frozen_leader_that_nobody_replaces_runs_nothing_by_its_old_time() {
         send(&mut reader, &["GET", "seat"]);
         send(&mut writer, &["EXPIRE", "pass", "1000"]);
     });
-    assert_eq!(reader.receive().unwrap().bytes(), None, "an expired key is shown");
-    writer.receive().unwrap();
+    let seat = machines.reply(LEADER, &mut reader);
+    assert!(seat.is_none_or(|it| it.bytes().is_none()), "an expired key is shown");
+    machines.reply(LEADER, &mut writer);
     cluster.apply(Fault::resume(["eu-1"]));
     let left_s = cluster.insist("us-west-1", &["TTL", "pass"]).int().unwrap();
     let early_s = 1000 - left_s - sent.elapsed().as_secs() as i64;
@@ -107,7 +123,9 @@ fn a_suspended_node_counts_its_sleep_against_the_age_of_a_stale_read() {
     });
     sleep(Duration::from_millis(200));
     cluster.apply(Fault::Heal);
-    assert_ne!(line.receive().unwrap().bytes(), Some("old".as_bytes()));
+    let gold = machines.reply("eu-1", &mut line);
+    assert!(gold.is_none_or(|it| it.bytes() != Some("old".as_bytes())));
+    eventually("it restarts", || (machines.restarts("eu-1") == 1).then_some(()));
 }
 
 #[test]
@@ -144,5 +162,33 @@ fn a_read_that_a_frozen_node_lets_in_under_its_old_lease_gets_no_data() {
     });
     machines.sleep("eu-1", FREEZE, || sleep(Duration::from_secs(6)));
     cluster.apply(Fault::Heal);
+    assert!(machines.reply("eu-1", &mut line).is_none_or(|it| is_unsettled(&it)));
+}
+
+/// To eu-1, it could be a machine that has gone back to before the second write.
+#[test]
+fn a_node_that_was_frozen_for_long_makes_up_no_majority_until_it_is_let_in() {
+    let machines = Machines::start(2_000);
+    let cluster = &machines.cluster;
+    cluster.insist(LEADER, &["SET", "gold", "old"]);
+    cluster.assert_settles();
+    cluster.apply(Fault::pause(["eu-1"]));
+    cluster.insist(LEADER, &["SET", "gold", "new"]);
+    cluster.apply(Fault::pause([LEADER]));
+    machines.sleep("us-west-1", FREEZE, || sleep(Duration::from_secs(3)));
+    cluster.apply(Fault::resume(["eu-1"]));
+    eventually("it restarts", || (machines.restarts("us-west-1") == 1).then_some(()));
+    eventually("it waits to be let in", || {
+        let log = fs::read_to_string(cluster.node("us-west-1").log).unwrap();
+        log.contains("take part only once they are let in").then_some(())
+    });
+    let mut line = cluster.client("eu-1");
+    send(&mut line, &["GET", "gold"]);
     assert!(is_unsettled(&line.receive().unwrap()));
+
+    cluster.apply(Fault::resume([LEADER]));
+    assert_eq!(cluster.insist("us-west-1", &["GET", "gold"]).bytes(), Some("new".as_bytes()));
+    cluster.assert_settles();
+    let restarts = [LEADER, "us-west-1", "eu-1"].map(|node| machines.restarts(node));
+    assert_eq!(restarts, [0, 1, 0], "a process that was only paused goes on");
 }

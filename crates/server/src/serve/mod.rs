@@ -247,11 +247,11 @@ async fn start_node(
         server: server.clone(),
         folder,
         node_file,
+        clock: node_clock::NodeClock::start(&server, fail_stop.clone()),
         fail_stop,
         node,
         told,
         actions,
-        clock: node_clock::NodeClock::start(&server),
     };
     std::thread::Builder::new().name("node".into()).spawn(move || driver.run(waiting_events))?;
     Ok((server, feed))

@@ -1,4 +1,5 @@
 //! The clock of the node's state machine, which its peers' timestamps set forward after a freeze.
+//! After a long one, they restart the node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,10 +8,11 @@ use foldhash::HashMap;
 use onetrip_driver::{Clock, Uptime};
 use onetrip_protocol::calendar::Calendar;
 use onetrip_protocol::ids::{NodeId, Now};
-use onetrip_protocol::node::{BootId, PeerClock, Timestamp};
+use onetrip_protocol::node::{BootId, LongSleep, PeerClock, Timestamp};
 use onetrip_transport::Timekeeper;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
+use super::fail_stop::FailStop;
 use crate::node::Server;
 
 pub struct NodeClock {
@@ -19,16 +21,22 @@ pub struct NodeClock {
     started_us: u64,
     boot: BootId,
     peers: RwLock<HashMap<NodeId, PeerClock>>,
+    /// `None` with one region, where no other replica could remember what this node has forgotten.
+    long_sleep: Option<Mutex<LongSleep>>,
+    fail_stop: Arc<FailStop>,
 }
 
 impl NodeClock {
     /// Starts from zero, and has the server's links carry timestamps.
-    pub fn start(server: &Server) -> Arc<NodeClock> {
+    pub fn start(server: &Server, fail_stop: Arc<FailStop>) -> Arc<NodeClock> {
+        let clocks = server.shards.clock().read();
         let clock = Arc::new(NodeClock {
             clock: server.shards.clock().clone(),
-            started_us: server.shards.clock().read().awake_us(),
+            started_us: clocks.awake_us(),
             boot: server.endpoint.identity().boot,
             peers: RwLock::default(),
+            long_sleep: (server.config.regions.len() > 1).then(|| LongSleep::new(clocks).into()),
+            fail_stop,
         });
         server.endpoint.receipts().keep_time_with(clock.clone());
         clock
@@ -68,6 +76,15 @@ impl Timekeeper for NodeClock {
         let peer = self.peers.read().get(&from).copied();
         if let Some(mono_us) = peer.and_then(|peer| peer.catch_up_us(stamp, self.read())) {
             self.uptime(mono_us).catch_up();
+        }
+        // The lock is never given back after a long sleep, which stops the other links too.
+        if let Some(mut sleep) = self.long_sleep.as_ref().map(Mutex::lock)
+            && sleep.is_shown_by(self.clock.read())
+        {
+            self.fail_stop.restart(format_args!(
+                "this machine was frozen or suspended for over a second, and may \
+                 have been reverted to a snapshot"
+            ));
         }
     }
 }

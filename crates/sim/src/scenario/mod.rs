@@ -69,6 +69,8 @@ pub fn perform(script: &str, traced: bool) -> Performance {
 fn obey_last(stage: &mut Stage, commands: &[&str]) -> Result<(), Violation> {
     let line = commands.last().expect("there is a command to obey");
     let Some(node) = line.strip_prefix("revert ") else { return stage.obey(Words::new(line)) };
+    let (node, clocks_too) =
+        node.strip_suffix(" with-clocks").map_or((node, false), |it| (it, true));
     let taken = commands.iter().rposition(|it| it.strip_prefix("snapshot ") == Some(node));
     let mut executor = Executor::default();
     let mut past =
@@ -76,7 +78,7 @@ fn obey_last(stage: &mut Stage, commands: &[&str]) -> Result<(), Violation> {
     for count in 1..=taken.expect("a snapshot comes before its revert") {
         obey_last(&mut past, &commands[..count])?;
     }
-    stage.world.revert(Words::new(line).node(node), past.world);
+    stage.world.revert(Words::new(line).node(node), past.world, clocks_too);
     Ok(())
 }
 

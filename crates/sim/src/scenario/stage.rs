@@ -57,6 +57,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("version", "0.5") => setup.finalized_us = u64::MAX,
             ("exits_hang_up", "yes") => {}
             ("gateways_in_nodes", "yes") => setup.gateways_in_nodes = true,
+            ("sleepers_go_on", "yes") => setup.sleepers_go_on = true,
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
             ("shards", _) => setup.shards = words.number(value) as u16,

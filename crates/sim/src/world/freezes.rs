@@ -55,8 +55,19 @@ impl World<'_> {
             .node
             .peer_clocks()
             .find_map(|(id, peer)| Some((peer, self.timestamp(packet, id)?)));
-        if let Some(mono_us) = heard.and_then(|(peer, stamp)| peer.catch_up_us(stamp, now)) {
-            self.machines[usize::from(to)].clock.slept_us += mono_us - now.mono_us;
+        let Some((peer, stamp)) = heard else { return };
+        let (machine, env) = (&mut self.machines[usize::from(to)], &mut self.env);
+        if let Some(mono_us) = peer.catch_up_us(stamp, now) {
+            machine.clock.slept_us += mono_us - now.mono_us;
+        }
+        let (now, process) = (machine.clock.read(env.now_us), machine.process.as_mut());
+        if process.is_some_and(|it| it.long_sleep.is_shown_by(now))
+            && env.setup.regions() > 1
+            && !env.setup.sleepers_go_on
+        {
+            env.note(format_args!("n{to} has slept for long"));
+            machine.exit(env);
+            machine.start(env);
         }
     }
 

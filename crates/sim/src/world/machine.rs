@@ -8,7 +8,7 @@ use onetrip_protocol::codec;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::{
-    Action, ClusterMap, DiskId, Holding, Node, NodeSettings, Phase, Sample, Told, Vitals,
+    Action, ClusterMap, DiskId, Holding, LongSleep, Node, NodeSettings, Phase, Sample, Told, Vitals,
 };
 use onetrip_protocol::replica::{LastChange, Replica, Status};
 use onetrip_protocol::settings::TICK_US;
@@ -81,6 +81,7 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub told: Told,
+    pub long_sleep: LongSleep,
     pub version: ActiveVersion,
     pub worker: Worker<Ticket>,
     /// It has exactly the replicas that the worker runs.
@@ -162,6 +163,7 @@ impl Machine {
                 &mut actions,
             ),
             told: Told::new(random[1], self.disk.lsn),
+            long_sleep: LongSleep::new(self.clock.read(env.now_us)),
             version,
             worker,
             hosted: BTreeMap::new(),
@@ -518,7 +520,7 @@ impl Machine {
         self.exit(env);
     }
 
-    fn exit(&mut self, env: &mut Env) {
+    pub(super) fn exit(&mut self, env: &mut Env) {
         self.crash(env, true);
         env.notices.push(Notice::Exited(self.id));
     }

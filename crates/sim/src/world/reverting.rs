@@ -13,7 +13,9 @@ const CHORES_DUE_US: u64 = 5_000_000;
 impl World<'_> {
     /// Puts the node back to how it is in `past`, its process included. No state machine can be
     /// copied, so `past` is a second world that has run as this one did, up to the snapshot.
-    pub fn revert(&mut self, node: NodeId, mut past: World) {
+    /// Unless its `clocks_too` go back, they count the time since as if it had been paused.
+    pub fn revert(&mut self, node: NodeId, mut past: World, clocks_too: bool) {
+        let taken_us = past.env.now_us;
         past.show_receipts_to(node);
         past.pause(node);
         let until_us = past.env.now_us + CHORES_DUE_US;
@@ -34,7 +36,11 @@ impl World<'_> {
         }
         (machine.life, machine.rolled_back, machine.is_reverted) = (life, true, true);
         machine.lost_lsn = u64::MAX;
+        if clocks_too {
+            self.frozen.insert(Host::Node(node), (machine.clock.started_us, taken_us));
+        }
         *present = machine;
+        self.thaw(Host::Node(node));
     }
 
     /// What a link does before it delivers the packet. False if that ends one of its two nodes.

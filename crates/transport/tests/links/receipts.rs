@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::node::Receipt;
+use onetrip_protocol::node::{Receipt, Timestamp};
 use onetrip_transport::*;
 use parking_lot::Mutex;
 
@@ -47,4 +47,32 @@ async fn a_dialer_checks_its_receipt_before_it_sends() {
     assert!(b.endpoint.send(0, Lane::Log, &raw(0, b"append")));
     assert_eq!(a.next().await, Heard::Peer(1, Lane::Log, 0, "append".into()));
     assert_eq!(*checked.lock(), [(0, 5)]);
+}
+
+/// Shows one time, and lists who has shown it what.
+struct StoppedClock(Timestamp, Mutex<Vec<(NodeId, Timestamp)>>);
+
+impl Timekeeper for StoppedClock {
+    fn show(&self) -> Timestamp {
+        self.0
+    }
+
+    fn hear(&self, from: NodeId, stamp: Timestamp) {
+        self.1.lock().push((from, stamp));
+    }
+}
+
+#[tokio::test]
+async fn a_dialer_hears_the_time_before_it_sends() {
+    let (mut a, b) =
+        (TestNode::start(0, Security::default()), TestNode::start(1, Security::default()));
+    let [a_clock, b_clock] = [(&a, 5_000_000), (&b, 1_000_000)].map(|(node, now_us)| {
+        let clock = Arc::new(StoppedClock(Timestamp::new(1, now_us), Mutex::default()));
+        node.endpoint.receipts().keep_time_with(clock.clone());
+        clock
+    });
+    b.link_to(0, &a.address);
+    assert!(b.endpoint.send(0, Lane::Log, &raw(0, b"append")));
+    assert_eq!(a.next().await, Heard::Peer(1, Lane::Log, 0, "append".into()));
+    assert_eq!(b_clock.1.lock().first(), Some(&(0, a_clock.0)));
 }

@@ -72,6 +72,11 @@ fn times_to_live_with_an_old_date_count_from_the_leaders() {
     }
 }
 
+/// Three regions whose nodes go on after a long sleep. A restart would hide what they make of it.
+fn sleepers() -> Setup {
+    Setup { sleepers_go_on: true, ..Setup::calm(3) }
+}
+
 /// Stops both of the node's clocks for so long.
 fn freeze(world: &mut World, node: NodeId, ms: u64) {
     world.pause(node);
@@ -126,7 +131,7 @@ fn a_replay_ends_no_time_to_live_from_a_frozen_machine_early() {
 #[test]
 fn a_replay_from_the_frozen_machines_own_witness_ends_no_time_to_live_early() {
     for finalized_us in [0, u64::MAX] {
-        in_cluster(Setup { finalized_us, gateways_in_nodes: true, ..Setup::calm(3) }, |world| {
+        in_cluster(Setup { finalized_us, gateways_in_nodes: true, ..sleepers() }, |world| {
             call(world, 2, "SET pass 1");
             wait(world, 1_000);
             hold_heartbeats(world, 2);
@@ -172,7 +177,7 @@ fn a_replay_from_a_frozen_witness_that_has_restarted_ends_no_time_to_live_early(
 #[test]
 fn a_write_that_completed_before_its_witness_froze_keeps_its_deadline_in_a_replay() {
     for before_ms in [0, 1_000] {
-        in_cluster(Setup { shards: 1, ..Setup::calm(3) }, |world| {
+        in_cluster(Setup { shards: 1, ..sleepers() }, |world| {
             call(world, 2, "SET pass 1");
             wait(world, 1_000);
             stall_log(world);
@@ -193,7 +198,7 @@ fn a_write_that_completed_before_its_witness_froze_keeps_its_deadline_in_a_repla
 /// Its date lies between the two clocks, so only its peer's count can tell it that it is old.
 #[test]
 fn a_frozen_machine_learns_the_date_from_its_only_peer() {
-    in_cluster(Setup::calm(3), |world| {
+    in_cluster(sleepers(), |world| {
         world.crash(2);
         freeze(world, 0, 60_000);
         wait(world, 100);
@@ -205,7 +210,7 @@ fn a_frozen_machine_learns_the_date_from_its_only_peer() {
 /// Nothing that it has seen yet differs from a run in which it was never frozen.
 #[test]
 fn a_frozen_leader_that_has_heard_nobody_yet_ends_no_time_to_live_early() {
-    in_cluster(Setup { gateways_in_nodes: true, ..Setup::calm(3) }, |world| {
+    in_cluster(Setup { gateways_in_nodes: true, ..sleepers() }, |world| {
         call(world, 0, "SET pass 1");
         world.crash(2);
         hold_heartbeats(world, 0);
@@ -224,7 +229,7 @@ fn a_frozen_leader_that_has_heard_nobody_yet_ends_no_time_to_live_early() {
 /// Both wall clocks are right when they wake, and they are under half of the nodes.
 #[test]
 fn suspended_machines_that_hear_few_clocks_count_their_sleep() {
-    in_cluster(with_more_nodes(&[0, 0]), |world| {
+    in_cluster(Setup { sleepers_go_on: true, ..with_more_nodes(&[0, 0]) }, |world| {
         [0, 3, 4].into_iter().for_each(|node| world.crash(node));
         wait(world, 5_000);
         [1, 2].into_iter().for_each(|node| world.freeze(Host::Node(node)));
@@ -241,7 +246,7 @@ fn suspended_machines_that_hear_few_clocks_count_their_sleep() {
 /// The kernel measures a suspend by the hardware clock, and sets the wall clock by that too.
 #[test]
 fn a_suspend_that_is_overstated_expires_nothing_and_does_not_spread() {
-    in_cluster(Setup::calm(3), |world| {
+    in_cluster(sleepers(), |world| {
         call(world, 1, "SET pass 1 EX 100");
         world.machines[0].clock.slept_us += DAY_MS as u64 * 1000;
         world.set_wall_error(Host::Node(0), DAY_MS);
