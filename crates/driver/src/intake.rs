@@ -14,6 +14,7 @@ use onetrip_protocol::ids::ShardId;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
+use crate::admission::ShardSet;
 use crate::shards::Shards;
 use crate::{Crowd, Error, Recipient, Sent, StreamId, Waiter};
 
@@ -64,7 +65,7 @@ impl Intake {
         self.shards.admission.refuses(Some(shard), stream, token.unwrap_or(key))
     }
 
-    /// Whether a command has lately run out of time in the shard to which this one would go.
+    /// Whether a command has lately run out of time in a shard that this one needs.
     pub fn has_timed_out_within(
         &self,
         span: Duration,
@@ -73,7 +74,8 @@ impl Intake {
     ) -> bool {
         let shard = shard_of(command, stream.0, self.shards.count());
         let since_us = self.shards.clock.read().mono_us.saturating_sub(span.as_micros() as u64);
-        self.shards.admission.timed_out_at_us(shard) > since_us
+        let spanned = ShardSet::of(command, self.shards.count());
+        self.shards.admission.timed_out_at_us(shard, spanned) > since_us
     }
 
     /// A transaction needs a place in its first shard too, or it would never give way to others.

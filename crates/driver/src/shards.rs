@@ -21,7 +21,7 @@ use onetrip_protocol::worker::{News, Order};
 use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
 use parking_lot::Mutex;
 
-use crate::admission::{Admission, Crowd, Place, charged_bytes};
+use crate::admission::{Admission, Crowd, Place, ShardSet, charged_bytes};
 use crate::full_shards::FullShards;
 use crate::links::Links;
 use crate::live::Live;
@@ -51,6 +51,8 @@ pub struct Waiter {
     slept_us: u64,
     place: Place,
     shard: Option<ShardId>,
+    /// Its shards, if it has several.
+    spanned: ShardSet,
     read_only: bool,
 }
 
@@ -189,13 +191,24 @@ impl Shards {
         sent: Sent,
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) -> (Submission<Waiter>, Crowd) {
+        let mut spanned = ShardSet::default();
         if shard.is_none() {
             self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
+            spanned = ShardSet::of(&command, self.count);
         }
         let holder = if pace == Pace::Free { stream } else { stream.user().bulk_stream() };
         let (read_only, place) = (command.read_only, Place::new(holder, charged_bytes(&command)));
         let crowd = self.admission.begin(shard, place);
-        let token = Waiter { recipient, ticket, began_us: 0, slept_us: 0, place, shard, read_only };
+        let token = Waiter {
+            recipient,
+            ticket,
+            began_us: 0,
+            slept_us: 0,
+            place,
+            shard,
+            spanned,
+            read_only,
+        };
         let submission = Submission {
             shard,
             stream: stream.0,
@@ -284,7 +297,7 @@ impl Shards {
             let done = outcome.as_ref().ok().map(|done| (done.path, took_us));
             if done.is_none() && took_us >= self.live.request_timeout_us.load(Ordering::Relaxed) / 2
             {
-                self.admission.note_timeout(waiter.shard, time.now);
+                self.admission.note_timeout(waiter.shard, waiter.spanned, time.now);
             }
             self.admission.end(waiter.shard, waiter.place, waiter.read_only, done);
             waiter.recipient.complete(waiter.ticket, outcome);

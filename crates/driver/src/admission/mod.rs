@@ -10,12 +10,14 @@
 //! - `window` limits the commands under way during a shortage, and `holders` shares them out.
 //! - `repeats` lets those go first that have been refused for longest.
 //! - `crowd` tells the gateway when to slow bulk loads down.
+//! - `suspects` tells it which commands across shards would only time out.
 
 mod crowd;
 mod delays;
 mod holders;
 mod patience;
 mod repeats;
+mod suspects;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -30,6 +32,8 @@ pub use self::crowd::{COMMAND_OVERHEAD_BYTES, Crowd, charged_bytes};
 pub use self::holders::Place;
 use self::patience::Signs;
 use self::repeats::FirstRefusals;
+pub use self::suspects::ShardSet;
+use self::suspects::Suspects;
 use self::window::Window;
 use crate::StreamId;
 
@@ -42,6 +46,7 @@ pub struct Admission {
     windows: Vec<Mutex<Window>>,
     is_any_limited: AtomicBool,
     signs: Mutex<Signs>,
+    suspects: Mutex<Suspects>,
     first_refusals: FirstRefusals,
 }
 
@@ -53,6 +58,7 @@ impl Admission {
             windows: slacks_us.map(|slack_us| Mutex::new(Window::new(slack_us))).collect(),
             is_any_limited: AtomicBool::new(false),
             signs: Mutex::default(),
+            suspects: Mutex::default(),
             first_refusals: FirstRefusals::new(memory_bytes),
         }
     }
@@ -106,13 +112,20 @@ impl Admission {
         }
     }
 
-    pub fn note_timeout(&self, shard: Option<ShardId>, now: Now) {
-        self.window(shard).lock().timed_out_at_us = now.mono_us;
+    /// `spanned` counts only for a command across shards.
+    pub fn note_timeout(&self, shard: Option<ShardId>, spanned: ShardSet, now: Now) {
+        match shard {
+            Some(_) => self.window(shard).lock().timed_out_at_us = now.mono_us,
+            None => self.suspects.lock().note_timeout(spanned, now),
+        }
     }
 
-    /// Zero if no command ever has.
-    pub fn timed_out_at_us(&self, shard: Option<ShardId>) -> u64 {
-        self.window(shard).lock().timed_out_at_us
+    /// When a command like this one last has, or zero.
+    pub fn timed_out_at_us(&self, shard: Option<ShardId>, spanned: ShardSet) -> u64 {
+        match shard {
+            Some(_) => self.window(shard).lock().timed_out_at_us,
+            None => self.suspects.lock().timed_out_at_us(spanned),
+        }
     }
 
     pub fn note_new_leader(&self, shard: ShardId) {
