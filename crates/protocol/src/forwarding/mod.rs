@@ -436,3 +436,23 @@ impl<T> Forwarder<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use onetrip_commands::Moment;
+
+    use super::*;
+
+    #[test]
+    fn a_forwarded_write_is_not_given_up_before_its_deadline_when_the_timeout_is_lowered() {
+        let (mut forwarder, mut out) =
+            (Forwarder::new(7, 0, Default::default()), Outbox::default());
+        let set = Command::parse(&["SET", "gold", "1"], Moment::default()).unwrap();
+        forwarder.submit(Now::default(), (0, set, 10_000_000), (), false, &mut out);
+        forwarder.settings_mut().give_up_after_us = 1_000_000;
+        for (mono_us, answers) in [(9_999_999, 0), (10_000_000, 1)] {
+            forwarder.tick(Now { mono_us, ..Now::default() }, &mut out);
+            assert_eq!(out.done.len(), answers);
+        }
+    }
+}

@@ -88,6 +88,14 @@ pub fn stamp<T>(command: &mut Command, sent_us: i64, shards: u16, host: &mut dyn
     stamp_ms.map(|stamp_ms| command.set_stamp(stamp_ms)).is_some()
 }
 
+/// A read changes nothing, whatever has become of its decision.
+fn failure_for(command: &Command, failure: Failure) -> Failure {
+    match failure {
+        Failure::Unknown(why) if command.read_only => Failure::TryAgain(why),
+        failure => failure,
+    }
+}
+
 /// Names a step that is under way.
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
@@ -352,7 +360,7 @@ impl<T> Coordinator<T> {
     fn answer_early(&mut self, cx: &mut Context<T>, id: JobId, failure: Failure) {
         if let Some(token) = self.queue[id].token.take() {
             self.progress.keep(cx.now, &self.queue[id]);
-            cx.host.finish(token, Err(failure));
+            cx.host.finish(token, Err(failure_for(&self.queue[id].command, failure)));
         }
     }
 
@@ -371,7 +379,7 @@ impl<T> Coordinator<T> {
             self.places.keep(cx.now, &command, Place { id, since: born });
         }
         if let Some(token) = token {
-            cx.host.finish(token, result);
+            cx.host.finish(token, result.map_err(|failure| failure_for(&command, failure)));
         }
     }
 }

@@ -3,6 +3,7 @@
 
 mod refusals;
 mod stories;
+mod timeouts;
 
 use std::collections::BTreeMap;
 
