@@ -29,6 +29,7 @@ repository.
 
 - [transactions](transactions.md): the first design. **Partly replaced:** it is now the fallback.
 - [trades](trades.md): leaders that finish a transaction among themselves, and reads without locks.
+- [writes-behind-locks](writes-behind-locks.md): deadlines that hold behind a lock, at no cost to writes.
 - [trades-under-load](trades-under-load.md): why trades missed their targets on real processes.
 
 ## Leaders, members and failures

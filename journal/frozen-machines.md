@@ -50,6 +50,12 @@ the old date. Steps within a quarter of a second now count as one sleep.
 Timestamps leave out the sender's own sleep. Otherwise a node that had caught up would seem to its peers
 to have run ahead, and they would set each other forward without end.
 
+## A restart after a long freeze
+
+Since 0.6.0, a node that has slept for over a second restarts, because it [may have been
+reverted](bugs/O6-machine-reverted-with-its-memory.md). The rules above still guard shorter freezes, one
+region, and all that a node does before it notices. Their tests turn the restart off.
+
 ## What cannot be closed
 
 A machine learns of its freeze only from a clock that has run, and that it can compare with its own.

@@ -7,12 +7,8 @@ suspected, and where the checks of the fixes fall short.
 
 - The promise check's seed 70330 excused a shard's wait of 12.5 s after all but one region had restarted,
   since the machine was short of cores. Nobody traced it.
-- Once, with no fault on a crowded machine, the last five requests of a pipeline across shards got
-  `TRYAGAIN`. A missed wake-up in `transaction/schedule.rs` would do that. It did not repeat.
 - A read-only user's 64 deep pipelines can take all of a node's places for bulk loads. A writer's loads
   that begin together would then be refused in part.
-- An oscillator that is faster than is assumed drags its peers' `Uptime` forward. By our reading that
-  counts as sleep, and so only ends deadlines and leases early.
 - Of two runs of `--match` at once, one fails after two minutes.
   `status` does not show a closed tag.
 - A node whose subscribers take over a minute for a megabyte of another's messages may have that line
@@ -25,16 +21,30 @@ suspected, and where the checks of the fixes fall short.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
 - An earlier repeat of `ONCE FCALL` that lies in a paused node may run after a later one was told that the
   function is missing ([D3591](bugs/D3591-late-first-send-runs-after-noscript.md)).
-- Commands across shards share one mark of a timeout, so a pipeline's held commands may be refused although
-  their own shards are healthy.
-- A read across shards that is being decided as its time ends gets `UNKNOWN`, where `TRYAGAIN` would do.
-- Lowering `request_timeout_ms` may answer `UNKNOWN` before a pending write's deadline.
-- A failed `BITFIELD OVERFLOW FAIL` on a missing key aborts a watch, which it does not in Redis.
 - The tool shows an active version of 0.3 as 0.4, and one that runs for long may keep an old authority.
 - A package's repeated flush or change of functions gets `UNKNOWN` for about 30 s after finalizing too.
 - One run of pipelines with missing scripts beside nodes of 0.4.0 had 53 wrong replies. They went away with
   the scripts loaded, which fits that release's D2604, but nobody traced them.
 - Not tried: `--lost` beside 0.4.0.
+
+## Leads that were traced for 0.6.0
+
+- **The last five requests of a pipeline across shards once got `TRYAGAIN`.** No missed wake-up in
+  `transaction/schedule.rs` can do that, since each tick wakes every waiting job and every attempt that is
+  ready. It fits [a pipeline that waits for itself](bugs/H900-some-commands-join-no-batch.md#what-remains) on a
+  crowded machine, but it never repeated.
+- **Commands across shards shared one mark of a timeout.** That was real. A held command is now refused only
+  if it needs all the shards that the latest timeouts have in common (`driver/src/admission/suspects.rs`).
+- **A read across shards got `UNKNOWN`** if its time ended during its decision. It now gets `TRYAGAIN`.
+- **Lowering `request_timeout_ms`** gives no early `UNKNOWN`. Each of the four places that give a write up
+  waits for its deadline, and has a test of that.
+- **A fast oscillator** drags its peers' `Uptime` forward, and that counts as sleep. It ends deadlines and held
+  leases early. Tokens, the wait for another's lease and the timestamps that a node shows go by the time awake,
+  so nothing is cut short that must last, and the error does not spread. A gateway that is dragged further
+  than its leader could say `UNKNOWN` while the write may still run, but only at 2.5% of drift, which is its
+  margin. A peer that gains a second during one silence restarts the node. Both lie beyond what is assumed.
+- **A failed `BITFIELD OVERFLOW FAIL` aborts a watch** of a missing key. It creates the key, here as in Redis, so
+  the abort is right. It is among the listed differences.
 
 ## What 0.4.0 did, and this release does not
 

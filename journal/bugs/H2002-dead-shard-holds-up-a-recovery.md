@@ -34,3 +34,7 @@ The scenario `young_lock_of_a_dead_shard_holds_up_a_recovery` ends in that wait.
 The barrier could pass such writes if they were kept in the replicated state. We read what that takes,
 and did not build it: expiry, the dropping of tokens, sessions' watermarks, flushes, backups and stale
 reads all take the barrier to mean that every complete write has run, and each would need an exception.
+
+Keeping writes off the fast path until a release is committed would end it. We [built and measured
+that](../writes-behind-locks.md). With 5% trades it raises plain writes' p99 from 1 to 49 ms over the
+floor, to shorten a wait that needs another shard to have lost its majority.

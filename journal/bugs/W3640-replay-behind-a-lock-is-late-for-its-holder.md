@@ -1,7 +1,5 @@
 # W3640: a write that is replayed behind a lock is late for that lock's holder
 
-This bug is open.
-
 **Who found it.** The simulator, with seed 41108687 and `--forgetful`. It has not been shown on real
 processes.
 
@@ -19,13 +17,9 @@ the lock and the replay, so it finds the write.
 only after the release. It cannot drop the write for being overdue, since the write may have run after
 an earlier release that was lost with the old leader, and have completed.
 
-**Why it is not fixed.** We weighed two ways, and built neither.
+**Fix.** An attempt's id states how long it may take, and its decision is overdue after that. Its locks
+are logged under a cutoff beyond that time, so a write with an earlier deadline is never replayed.
+[writes-behind-locks.md](../writes-behind-locks.md) has the options and the cost.
 
-- The release could carry the time of the decision. If that is past the write's deadline, the write
-  cannot have run after any release. But it may have run and completed before the lock was committed,
-  so this holds only if the decision used the lock's values. That takes a new field and a new rule of
-  replay, and a mistake in it would lose acknowledged writes.
-- The new leader could abort the transaction. It may have been decided already.
-
-**Test.** `a_write_that_is_replayed_behind_a_lock_is_in_time_for_the_locks_holder`, which is expected to
-fail.
+**Test.** `a_write_that_is_replayed_behind_a_lock_is_in_time_for_the_locks_holder` runs the seed. The
+scenario `late_decision_passes_no_overdue_write` shows it with equal timeouts.
