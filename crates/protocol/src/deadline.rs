@@ -15,7 +15,7 @@
 //! 3. **No reply rests on a write's absence until that write is ruled out.** Every entry has a
 //!    cutoff at or before it that lies beyond the time at which it was logged. A fast read needs
 //!    one that is committed. A fast write needs none, since its witnesses keep its rivals out.
-//! 4. **The same goes for a lock, for as long as its values may be used.** A write that meets a lock
+//! 4. **The same goes for a lock, while its values may be used.** A write that meets a lock
 //!    in a replay comes after that transaction, which another shard may decide at any moment. So
 //!    an attempt states its [life](onetrip_commands::transaction::AttemptId::life_ms), at whose end
 //!    its decision is overdue, and its locks have a cutoff beyond that end.

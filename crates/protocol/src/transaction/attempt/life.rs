@@ -1,6 +1,6 @@
 //! For how long an attempt may be decided on the values that it has locked.
 //!
-//! A write that a new leader finds behind a lock is replayed after that attempt, so the attempt must
+//! A write that a new leader finds behind a lock is replayed after that attempt, which must then
 //! be decided before the write's [deadline](crate::deadline). Its id tells the locks' leaders how
 //! long it may take, and they keep writes with earlier deadlines off the fast path. An attempt that
 //! takes longer has its decision refused, and its jobs start again.
@@ -15,7 +15,7 @@ use crate::settings::ClientSettings;
 /// what a lock resolver gives it.
 const LEAST_STEPWISE_US: u64 = 2_000_000;
 
-/// The life that an attempt asks for. A leader's cutoff is usually five eighths of the timeout ahead
+/// The life that an attempt asks for. A cutoff is usually five eighths of the timeout ahead
 /// or more, so that much costs plain writes nothing.
 pub fn life_ms(settings: &ClientSettings, is_early: bool) -> u64 {
     let (timeout_us, lead_us) = (settings.give_up_after_us, settings.lead_for_leases_us());
