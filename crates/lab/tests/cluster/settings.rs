@@ -243,6 +243,39 @@ fn a_restore_heeds_a_note_in_utf_16_and_waits_for_one_that_is_damaged() {
     fails(cluster.tool_as("default", "a-1", "status", b""), "WRONGPASS");
 }
 
+#[test]
+fn a_restore_deletes_nothing_while_a_node_that_may_know_of_a_revocation_is_silent() {
+    let mut cluster = Deployment::start();
+    succeeds(cluster.tool("a-1", "backup --to backup"));
+    succeeds(cluster.tool("a-1", "user remove default"));
+    let has_revocation = || cluster.read("c-1/onetrip.toml.cluster").contains("pbkdf2");
+    eventually("c-1 notes it", || has_revocation().then_some(()));
+    for node in FIRST_NODES {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.path(&format!("{node}/data"))).unwrap();
+        if node != "c-1" {
+            fs::remove_file(cluster.path(&format!("{node}/onetrip.toml.cluster"))).unwrap();
+        }
+    }
+    for node in FIRST_NODES {
+        // A restore waits this long.
+        cluster.edit(node, |config| format!("request_timeout_ms = 3000\n{config}"));
+    }
+    cluster.bootstrap();
+    cluster.kill("c-1");
+
+    let restore = "restore --from backup --replace";
+    fails(cluster.tool("a-1", restore), "no key was changed: no answer from c-1");
+    assert!(!succeeds(cluster.tool("a-1", "status")).contains("NOT READY"));
+    fails(cluster.tool("a-1", &format!("{restore} --without c-2")), "no node named c-2");
+    succeeds(cluster.tool("a-1", &format!("{restore} --without c-1")));
+
+    cluster.serve("c-1");
+    cluster.wait_until_whole();
+    succeeds(cluster.tool("a-1", restore));
+    fails(cluster.tool_as("default", "a-1", "status", b""), "WRONGPASS");
+}
+
 /// Either the backup or one machine knows of the revocations.
 fn assert_a_restore_revives_no_password(backup_knows: bool) {
     let mut cluster = Deployment::start();

@@ -26,6 +26,8 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(15);
 /// even that setting could be changed again.
 const ROUND_TRIPS_IN_A_TIMEOUT: u64 = 4;
 
+const MALFORMED: &str = "malformed change; use `onetrip user` or `onetrip config`";
+
 /// What the operator's tool sends.
 #[derive(Serialize, Deserialize)]
 pub struct ChangeRequest<C = Change> {
@@ -57,6 +59,9 @@ pub enum Change {
     Restore {
         cluster: ClusterId,
         former: ClusterConfig,
+        /// The nodes whose notes of revoked passwords need not be heard.
+        #[serde(default)]
+        without: Vec<String>,
     },
 }
 
@@ -133,7 +138,7 @@ pub async fn read(server: &Server) -> anyhow::Result<ClusterConfig> {
 pub async fn change(server: &Arc<Server>, sent: Sent, json: &str) -> anyhow::Result<Vec<String>> {
     let request = serde_json::from_str(json)
         .ok()
-        .context("malformed change; use `onetrip user` or `onetrip config`")?;
+        .context(MALFORMED)?;
     // On a task of its own, so that a change that commits is spread even if its caller has gone.
     tokio::spawn(make(server.clone(), sent, request)).await?
 }
@@ -149,33 +154,47 @@ pub async fn change_for_node(
     change(&server, sent, json).await
 }
 
+/// Fails if the change would, and changes nothing.
+pub async fn try_out(server: &Server, json: &str) -> anyhow::Result<()> {
+    let change = serde_json::from_str(json).ok().context(MALFORMED)?;
+    let Some(edit) = prepare(server, &change, false).await? else { return Ok(()) };
+    edit(&mut read(server).await?)
+}
+
+/// Gathers what the change depends on. `None` if there is nothing to do.
+async fn prepare(
+    server: &Server,
+    change: &Change,
+    is_repeat: bool,
+) -> anyhow::Result<Option<impl Fn(&mut ClusterConfig) -> anyhow::Result<()>>> {
+    let own = server.node_state().map.as_ref().map(|map| map.cluster);
+    let seeds = match change {
+        // A cluster that is only rolled back has newer users and settings than its backup.
+        Change::Restore { cluster, .. } if Some(*cluster) == own => return Ok(None),
+        // The nodes' notes know of revocations since the backup too.
+        Change::Restore { without, .. } => seeding::all_seeds(server, without).await?,
+        _ => Default::default(),
+    };
+    Ok(Some(move |config: &mut ClusterConfig| {
+        let before = config.users.clone();
+        seeds.values().try_for_each(|seed| revoke_as_before(config, seed))?;
+        change.apply(config, server, is_repeat)?;
+        users::check_admin_is_left(&before, &config.users)?;
+        match before == config.users {
+            true => Ok(()),
+            false => server.config.check_suits(&config.users),
+        }
+    }))
+}
+
 async fn make(
     server: Arc<Server>,
     sent: Sent,
     request: ChangeRequest,
 ) -> anyhow::Result<Vec<String>> {
     let ChangeRequest { change, seen_version, is_repeat } = request;
-    let own = server.node_state().map.as_ref().map(|map| map.cluster);
-    // A cluster that is only rolled back has newer users and settings than its backup.
-    if matches!(change, Change::Restore { cluster, .. } if Some(cluster) == own) {
-        return Ok(Vec::new());
-    }
-    // The nodes' notes know of revocations since the backup too.
-    let seeds = match change {
-        Change::Restore { .. } => seeding::all_seeds(&server).await?,
-        _ => Default::default(),
-    };
-    let outcome = update(&server, Asked { sent, seen_version }, |config| {
-        let before = config.users.clone();
-        seeds.values().try_for_each(|seed| revoke_as_before(config, seed))?;
-        change.apply(config, &server, is_repeat)?;
-        users::check_admin_is_left(&before, &config.users)?;
-        match before == config.users {
-            true => Ok(()),
-            false => server.config.check_suits(&config.users),
-        }
-    });
-    let (map, config) = outcome.await?;
+    let Some(edit) = prepare(&server, &change, is_repeat).await? else { return Ok(Vec::new()) };
+    let (map, config) = update(&server, Asked { sent, seen_version }, edit).await?;
     tracing::info!(?change, version = map.version, "the cluster's users and settings have this");
     let away = wait_until_in_force(&server, &map).await?;
     if let Change::Restore { former, .. } = &change {

@@ -22,6 +22,7 @@
 //! | `UPGRADE FINALIZE` | Raises the active version, and then answers as `STATUS` does. |
 //! | `USER LIST`, `CONFIG GET` | The cluster's users or settings, as JSON. |
 //! | `USER CHANGE json`, `CONFIG CHANGE json` | Answers a [`ChangeRequest`] with remarks. |
+//! | `CONFIG TRY json` | Refuses a [`Change`] that would be refused, and makes none. |
 //! | `BACKUP request` | One binary request of `onetrip backup` or `onetrip restore`. |
 
 mod cluster_config;
@@ -214,6 +215,7 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
         ("USER" | "CONFIG", ["CHANGE", change]) => {
             json(&cluster_config::change(server, sent, change).await?)
         }
+        ("CONFIG", ["TRY", change]) => json(&cluster_config::try_out(server, change).await?),
         ("UPGRADE", ["FINALIZE"]) => {
             upgrade::finalize(server, sent).await?;
             json(&ClusterStatus::gather(server).await?)

@@ -3,17 +3,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use onetrip_driver::Sent;
 use onetrip_protocol::ids::NodeId;
-use onetrip_protocol::node::{ClusterMap, MemberState};
+use onetrip_protocol::node::{ClusterMap, MapError, MemberState};
 
 use crate::config::ClusterConfig;
 use crate::node::{Answer, Question, Server, ask_all};
 
 const TRY_EVERY: Duration = Duration::from_secs(1);
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
 pub async fn seed_if_lacking(server: Arc<Server>) {
     let server = &*server;
@@ -51,10 +52,37 @@ pub async fn config_so_far(server: &Server, map: &ClusterMap) -> (ClusterConfig,
     (ClusterConfig::merged(&Vec::from_iter(seeds.into_iter().map(is_first))), silent)
 }
 
-/// What each node that answers would begin a cluster with. Fails if one of them cannot tell.
-pub async fn all_seeds(server: &Server) -> anyhow::Result<BTreeMap<NodeId, ClusterConfig>> {
-    let answers = ask_all(server, Question::Seed).await;
-    let map = server.wait_for_client().await.map();
+/// What each node would begin a cluster with. Fails if one of them cannot tell, or is silent and
+/// not among those that the operator goes on `without`.
+pub async fn all_seeds(
+    server: &Server,
+    without: &[String],
+) -> anyhow::Result<BTreeMap<NodeId, ClusterConfig>> {
+    let (map, config) = (server.wait_for_client().await.map(), server.cluster_config());
+    if let Some(name) = without.iter().find(|name| map.node_named(name).is_none()) {
+        bail!(MapError::UnknownNode(name.clone()));
+    }
+    // Notes list only passwords that configs have given.
+    let is_at_stake = config.users.iter().any(|it| config.from_files.contains(&it.password_hash));
+    let (began, mut answers) = (Instant::now(), BTreeMap::new());
+    loop {
+        answers.extend(ask_all(server, Question::Seed).await);
+        let silent = map.present().filter(|it| !answers.contains_key(&it.id) && is_at_stake);
+        let silent = silent.filter(|node| !without.contains(&node.name));
+        let silent = Vec::from_iter(silent.map(|node| &*node.name));
+        if silent.is_empty() {
+            break;
+        }
+        ensure!(
+            began.elapsed() < ANSWER_WITHIN,
+            "no answer from {}, which may have the only note of a revoked password. Start it and \
+             run this again. If it is gone for good, add --without {}, and then check the \
+             passwords with `onetrip user`",
+            silent.join(", "),
+            silent.join(" --without ")
+        );
+        tokio::time::sleep(ANSWER_WITHIN / 20).await;
+    }
     let unsure = map.present().filter(|node| matches!(answers.get(&node.id), Some(Answer::Done)));
     let unsure = Vec::from_iter(unsure.map(|node| &*node.name));
     ensure!(

@@ -12,7 +12,7 @@ use super::changing::Attempt;
 use super::choosing::{KEEP_TRYING, for_up_to, keep_trying};
 use super::connection::Target;
 use super::password::hash_of_input;
-use crate::admin::{Change, ChangeRequest, ListedUser, UserChange};
+use crate::admin::{Change, ChangeRequest, ListedUser, UNKNOWN_SUBCOMMAND, UserChange};
 use crate::backup::file::Summary;
 use crate::config::{ClusterConfig, ClusterSettings, Config};
 use crate::node::NodeCall;
@@ -146,8 +146,8 @@ pub fn config(ConfigArgs { action, target }: ConfigArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Has a cluster that is being restored keep the promises of the one that was backed up.
-pub(super) fn follow_backup(target: &Target, backup: &Summary) -> anyhow::Result<()> {
+/// What has a cluster that is being restored keep the promises of the one that was backed up.
+pub(super) fn change_for_restore(backup: &Summary, without: Vec<String>) -> anyhow::Result<Change> {
     let text = &backup.config.0;
     // A backup of 0.1.0 has no settings, but the nodes' notes may still know of revocations.
     let former = if text.is_empty() {
@@ -156,9 +156,26 @@ pub(super) fn follow_backup(target: &Target, backup: &Summary) -> anyhow::Result
     } else {
         serde_json::from_str(text).ok().context("the backup's settings are damaged")?
     };
-    let change = Change::Restore { cluster: backup.cluster, former };
-    let differences = keep_trying(for_up_to(KEEP_TRYING), || ask(target, "CONFIG", &change))?;
-    if !text.is_empty() {
+    Ok(Change::Restore { cluster: backup.cluster, former, without })
+}
+
+/// Fails if the cluster would refuse the change.
+pub(super) fn try_out(target: &Target, change: &Change) -> anyhow::Result<()> {
+    let request = ["CONFIG", "TRY", &serde_json::to_string(change)?];
+    match target.keep_asking(for_up_to(KEEP_TRYING), |node| node.administer(&request)) {
+        // A node of release 0.5.0 cannot tell.
+        Err(error) if error.to_string().contains(UNKNOWN_SUBCOMMAND) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+pub(super) fn follow_backup(
+    target: &Target,
+    backup: &Summary,
+    change: &Change,
+) -> anyhow::Result<()> {
+    let differences = keep_trying(for_up_to(KEEP_TRYING), || ask(target, "CONFIG", change))?;
+    if !backup.config.0.is_empty() {
         differences.iter().for_each(|note| eprintln!("note: {note}"));
     }
     Ok(())

@@ -18,7 +18,7 @@ use super::connection::{Connection, Rejection, Target};
 use super::progress::Notice;
 use super::stored::{Checked, READ_TWICE, Wanted};
 use super::upgrade::active_version;
-use super::{signals, starting, times};
+use super::{settings, signals, starting, times};
 use crate::backup::{Begun, Readiness, Request};
 
 /// A replica learns that its gate is open a moment after its leader.
@@ -49,12 +49,16 @@ pub struct Args {
     /// that match and that the backup lacks are deleted. It may be given several times
     #[arg(long = "match", value_name = "PATTERN", conflicts_with = "replace")]
     patterns: Vec<String>,
+    /// Goes on although this node does not answer. If only it has noted that a password of the
+    /// configs was revoked, that password is valid again. It may be given several times
+    #[arg(long, value_name = "NODE", conflicts_with_all = ["check", "patterns"])]
+    without: Vec<String>,
     #[command(flatten)]
     confirmation: starting::Confirmation,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { target, from, check, replace, until, patterns, confirmation } = args;
+    let Args { target, from, check, replace, until, patterns, without, confirmation } = args;
     ensure!(from != Path::new("-"), READ_TWICE);
     signals::tidy_on_signals();
     let wanted = match until {
@@ -96,14 +100,17 @@ pub fn run(args: Args) -> Result<()> {
     starting::create(&target, for_up_to(KEEP_TRYING), &["RESTORE"], &confirmation)?;
     check_version(&target, backup.summary.version())?;
     let ready = target.keep_asking(for_up_to(KEEP_TRYING), prepare)?;
+    let change = settings::change_for_restore(&backup.summary, without)?;
     // Once a restore has begun, the old data is gone, and nothing is lost by trying.
     let needs = match ready.first_gate.under_way() {
         Some(_) => Default::default(),
-        None => fitting::check_backup(&target, &backup).context("no key was changed")?,
+        None => settings::try_out(&target, &change)
+            .and_then(|()| fitting::check_backup(&target, &backup))
+            .context("no key was changed")?,
     };
     load(&target, &ready, replace, backup.checksum, |restore| {
         needs.wait_for_room(&target);
-        super::settings::follow_backup(&target, &backup.summary)?;
+        settings::follow_backup(&target, &backup.summary, &change)?;
         writing::write(&target, restore, &backup)?;
         if backup.plan.has_libraries && ready.first_gate != GateState::Awaiting {
             std::thread::sleep(LIBRARIES_RENEWED_AFTER);
