@@ -35,8 +35,8 @@ impl EarlierReleases {
     /// get here, and a node of 0.5.0 a lease to hear that its upgrade was finalized.
     pub fn may_have_had(&self, age: Duration, client: &Client) -> bool {
         let age = age + client.request_timeout();
-        if let Some(until) = self.served_until {
-            return until.elapsed() < age;
+        if self.served_until.is_some_and(|until| until.elapsed() < age) {
+            return true;
         }
         let long_ago = age + Lease::LENGTH + DATE_ERROR;
         let sent_ms = u128::from(client.date_ms()).saturating_sub(long_ago.as_millis());

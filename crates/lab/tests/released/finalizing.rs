@@ -5,7 +5,7 @@ use std::{fs, thread};
 
 use serde_json::json;
 
-use crate::expected::unpack;
+use crate::expected::{Session, unpack};
 use crate::nodes::Nodes;
 
 /// The data format and the node file's version.
@@ -227,6 +227,44 @@ fn a_new_cluster_doubts_the_token_of_a_call_that_a_backup_has_brought() {
     let reply = session.0.call(&[&call[..], &["other"]].concat()).unwrap();
     assert!(reply.is_error("UNKNOWN this ONCE token"), "{reply}");
     assert_eq!(session.call(&["GET", "n"]), "1");
+}
+
+/// Such a release took no token for these commands, so only a repeat's age can show that it ran.
+#[test]
+fn a_repeat_runs_no_effect_again_on_the_folders_or_the_backup_of_an_earlier_release() {
+    let assert_doubts = |mut session: Session| {
+        assert_eq!(session.call(&["SET", "later", "1"]), "OK");
+        for command in ["FLUSHDB", "FUNCTION FLUSH"] {
+            assert_eq!(session.call(&["BATCH", command, "1", "AGAIN", "60000", "0"]), "OK");
+            let reply = session.0.call(&Vec::from_iter(command.split(' '))).unwrap();
+            assert!(reply.is_error("UNKNOWN"), "{command} got {reply}");
+        }
+        assert_eq!(session.call(&["GET", "later"]), "1");
+        session
+    };
+    let assert_publishes_once = |mut session: Session, mut subscriber: Session| {
+        subscriber.call(&["SUBSCRIBE", "news"]);
+        assert_eq!(session.call(&["BATCH", "news", "1", "AGAIN", "60000", "0"]), "OK");
+        session.0.call(&["PUBLISH", "news", "again"]).unwrap();
+        session.call(&["PUBLISH", "news", "new"]);
+        let message = subscriber.0.receive().unwrap().to_string();
+        assert!(!message.contains("again"), "{message}");
+    };
+    let (dir, expected) = unpack("0.4.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    assert_publishes_once(assert_doubts(nodes.session(0)), nodes.session(0));
+
+    // A backup that is taken just after the upgrade must pass the doubt on.
+    let upgraded = nodes.dir().join("upgraded");
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+    assert_says(&nodes, &["backup", "--to", upgraded.to_str().unwrap()], true, "backed up");
+    let archives = ["0.1.0/backup", "0.4.0/backup"].map(|archive| unpack(archive).0);
+    for backup in archives.iter().map(|dir| dir.path().join("game.backup")).chain([upgraded]) {
+        let (lab, session) = crate::restored_from(&backup);
+        let subscriber = Session::open(&lab.cluster().unwrap().nodes[0].resp);
+        assert_publishes_once(assert_doubts(session), subscriber);
+    }
 }
 
 /// Redis keeps such a waiter blocked until its time is over.

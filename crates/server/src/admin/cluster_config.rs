@@ -81,6 +81,9 @@ impl Change {
             }
             Change::Restore { former, .. } => {
                 revoke_as_before(config, former)?;
+                // A batch that such a release has run may be repeated here.
+                let served_until_ms = former.finalized_by_ms.map(|ms| ms.min(date_ms(server)));
+                config.finalized_by_ms = config.finalized_by_ms.max(served_until_ms);
                 let (own, former) = (&config.settings, &former.settings);
                 let longest = [
                     ("once_ttl_s", own.once_ttl_s.max(former.once_ttl_s)),

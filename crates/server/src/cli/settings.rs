@@ -14,7 +14,7 @@ use super::connection::Target;
 use super::password::hash_of_input;
 use crate::admin::{Change, ChangeRequest, ListedUser, UNKNOWN_SUBCOMMAND, UserChange};
 use crate::backup::file::Summary;
-use crate::config::{ClusterConfig, ClusterSettings, Config};
+use crate::config::{ClusterConfig, ClusterSettings, Config, Versions};
 use crate::node::NodeCall;
 
 const ACCESS_NAMES: [(&str, Access); 3] =
@@ -150,12 +150,15 @@ pub fn config(ConfigArgs { action, target }: ConfigArgs) -> anyhow::Result<()> {
 pub(super) fn change_for_restore(backup: &Summary, without: Vec<String>) -> anyhow::Result<Change> {
     let text = &backup.config.0;
     // A backup of 0.1.0 has no settings, but the nodes' notes may still know of revocations.
-    let former = if text.is_empty() {
+    let mut former = if text.is_empty() {
         let settings = ClusterSettings { once_ttl_s: 0, feed_retention_s: 0, ..Default::default() };
         ClusterConfig { settings, ..Default::default() }
     } else {
         serde_json::from_str(text).ok().context("the backup's settings are damaged")?
     };
+    if Versions::is_of_earlier_release(&backup.config) {
+        former.finalized_by_ms = Some(u64::MAX);
+    }
     Ok(Change::Restore { cluster: backup.cluster, former, without })
 }
 

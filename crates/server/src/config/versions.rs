@@ -1,6 +1,6 @@
 //! What the cluster map says of versions. See [`onetrip_protocol::version`].
 
-use onetrip_protocol::node::ClusterMap;
+use onetrip_protocol::node::{ClusterMap, ConfigText};
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,11 @@ impl Versions {
     /// Whether a release before 0.5.0 could still run with this map. Only the text can tell, since
     /// those versions are read as 0.5.
     pub fn allow_earlier_releases(map: &ClusterMap) -> bool {
-        let config: serde_json::Value = serde_json::from_str(&map.config.0).unwrap_or_default();
+        Versions::is_of_earlier_release(&map.config)
+    }
+
+    pub fn is_of_earlier_release(text: &ConfigText) -> bool {
+        let config: serde_json::Value = serde_json::from_str(&text.0).unwrap_or_default();
         config["versions"]["active"]
             .as_str()
             .is_none_or(|version| ["0.3", "0.4"].contains(&version))
