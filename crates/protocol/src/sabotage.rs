@@ -317,6 +317,8 @@ breaks! {
     BootstrapUnasked,
     /// The request that created a cluster is obeyed a second time.
     BootstrapRepeated,
+    /// Removed nodes that reach only each other renew each other's leases on the users.
+    RemovedNodeVouches,
     /// A replica that is opened from a disk takes part at once.
     TrustEveryDisk,
     /// A leader welcomes a restarted replica into the term in which it may have forgotten things.

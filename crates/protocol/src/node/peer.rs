@@ -80,9 +80,12 @@ impl Peer {
         }
     }
 
-    pub fn echo(&self, now_us: u64, restarts: u64) -> Echo {
+    pub fn echo(&self, now_us: u64, restarts: u64, is_seated: bool) -> Echo {
         let held_us = now_us.saturating_sub(self.heard_us);
-        let Peer { sent_us, opinion, .. } = *self;
-        Echo { boot: self.boot.id, sent_us, held_us, opinion, restarts }
+        let opinion = match self.opinion {
+            Opinion::Vouch if !is_seated => Opinion::Unseated,
+            opinion => opinion,
+        };
+        Echo { boot: self.boot.id, sent_us: self.sent_us, held_us, opinion, restarts }
     }
 }

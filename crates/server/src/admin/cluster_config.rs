@@ -8,7 +8,7 @@ use onetrip_driver::Sent;
 use onetrip_gateway::Lease;
 use onetrip_pacing::time_awake;
 use onetrip_protocol::ids::{Regions, majority};
-use onetrip_protocol::node::{ClusterId, ClusterMap, Member};
+use onetrip_protocol::node::{ClusterId, ClusterMap, Member, Node};
 use onetrip_transport::{Access, User};
 use serde::{Deserialize, Serialize};
 
@@ -139,9 +139,7 @@ pub async fn read(server: &Server) -> anyhow::Result<ClusterConfig> {
 
 /// Returns once no node serves data by the values from before, with what the operator should know.
 pub async fn change(server: &Arc<Server>, sent: Sent, json: &str) -> anyhow::Result<Vec<String>> {
-    let request = serde_json::from_str(json)
-        .ok()
-        .context(MALFORMED)?;
+    let request = serde_json::from_str(json).ok().context(MALFORMED)?;
     // On a task of its own, so that a change that commits is spread even if its caller has gone.
     tokio::spawn(make(server.clone(), sent, request)).await?
 }
@@ -288,9 +286,10 @@ async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::Resul
             );
         }
     }
-    // A node that has just been removed cannot be asked, and may still have its lease.
+    // Nodes that have just been removed cannot be asked, and may renew their leases for a while.
     if server.in_force.last_removal.lock().is_some_and(|at| at.elapsed() < REMOVAL_SPREADS_WITHIN) {
-        tokio::time::sleep(leases_end.unwrap_or_default().saturating_sub(time_awake())).await;
+        let end = leases_end.unwrap_or_default() + Duration::from_micros(Node::SEATED_FOR_US);
+        tokio::time::sleep(end.saturating_sub(time_awake())).await;
     }
     Ok(names(&silent))
 }

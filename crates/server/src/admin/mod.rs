@@ -63,7 +63,7 @@ use crate::config::{Versions, check_address, check_name};
 use crate::feed::Feed;
 use crate::node::{Answer, NodeMessage, Question, Server, Usage, ask_all, find_cursor};
 
-const UNKNOWN_SUBCOMMAND: &str = "unknown ONETRIP subcommand";
+pub const UNKNOWN_SUBCOMMAND: &str = "unknown ONETRIP subcommand";
 
 /// Answers the commands that the gateway passes on: `ONETRIP` and `FEED`.
 #[derive(Clone)]

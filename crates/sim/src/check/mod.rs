@@ -28,6 +28,8 @@ pub enum Promise {
     /// was asked.
     BoundedAge,
     ReplicasAgree,
+    /// Once a change of users has succeeded, no node that lacks it has a lease.
+    Revocation,
     /// A write that could have been acknowledged is replayed with the same reply and effects.
     ReplayAgrees,
     /// Only a disk that has forgotten something is set aside.

@@ -5,6 +5,7 @@
 //! as a random schedule does, with every promise checked.
 
 mod calls;
+mod revoking;
 mod stage;
 mod waiters;
 mod words;

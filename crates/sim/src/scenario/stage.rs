@@ -16,7 +16,7 @@ use crate::setup::Setup;
 use crate::world::{Cue, Disk, Filter, Host, Hosts, Kind, Notice, World};
 
 /// How long `elect` and `until` wait.
-const TIMEOUT_US: u64 = 15_000_000;
+pub(super) const TIMEOUT_US: u64 = 15_000_000;
 const STEP_US: u64 = 1_000;
 /// Less than the quickest sync.
 const SHARP_STEP_US: u64 = 100;
@@ -224,6 +224,12 @@ impl<'a> Stage<'a> {
                     self.world.set_paused(host, false);
                 }
             }
+            "remove" => {
+                let node = words.word();
+                self.remove(words.node(node))?;
+            }
+            "revoke" => self.revoke()?,
+            "leases" => self.print_leases()?,
             "status" => self.print_status(),
             "end" => self.end()?,
             word if word.ends_with(|last: char| last.is_ascii_digit()) => match words.host(word) {
@@ -369,7 +375,7 @@ impl<'a> Stage<'a> {
     }
 
     /// True if it stopped early because `is_done`.
-    fn run(
+    pub(super) fn run(
         &mut self,
         duration_us: u64,
         is_done: impl Fn(&World) -> bool,
@@ -442,7 +448,7 @@ impl<'a> Stage<'a> {
         verdict.and_then(|()| self.calls.check_log_ends(&self.world))
     }
 
-    fn print(&mut self, line: String) {
+    pub(super) fn print(&mut self, line: String) {
         self.output += &(line + "\n");
     }
 }

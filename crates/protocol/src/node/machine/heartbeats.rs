@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use crate::health::Condition;
-use crate::ids::{MAX_REGIONS, NodeId, majority};
+use crate::ids::{MAX_REGIONS, NodeId};
 use crate::node::bootstrap::BootstrapConfig;
 use crate::node::disks::Opinion;
 use crate::node::io::{Action, Echo, Formed, Heartbeat, Phase};
@@ -63,7 +63,7 @@ impl Node {
                     );
                     return self.stop(Action::SetAside(why), out);
                 }
-                Opinion::Vouch => {}
+                Opinion::Vouch | Opinion::Unseated => {}
             }
             if region != self.settings.region
                 && let Some(rtt_us) =
@@ -93,29 +93,6 @@ impl Node {
         if heartbeat.wants_answer || is_new_boot {
             self.send(now_us, from, out);
         }
-    }
-
-    /// The latest time since which nodes in a majority of regions, this one included, have each had
-    /// no newer map than ours. A change that all the nodes of a majority of regions had by then is
-    /// therefore in ours.
-    ///
-    /// It goes by when we sent the heartbeats that they answered, as answers can be held up. Unlike
-    /// the node's other times, the result counts sleep.
-    pub fn map_confirmed_us(&self, now_us: u64) -> Option<u64> {
-        let map = self.map().filter(|map| map.present().any(|node| node.id == self.settings.id))?;
-        let mut by_region = vec![None; self.regions()];
-        for node in map.present() {
-            let is_no_newer = |peer: &&Peer| peer.map_version.is_some_and(|it| it <= map.version);
-            let answer = self.peers.get(&node.id).filter(is_no_newer).and_then(|peer| peer.answer);
-            let latest_us = &mut by_region[usize::from(node.region)];
-            *latest_us = answer.map(|echo| echo.sent_us).max(*latest_us);
-        }
-        // A majority by itself must at least have listened for its neighbours.
-        if self.regions() > 1 || self.phase == Phase::Running {
-            by_region[usize::from(self.settings.region)] = Some(now_us);
-        }
-        by_region.sort_unstable_by(|a, b| b.cmp(a));
-        by_region[majority(self.regions()) - 1].map(|at_us| self.sleeps.least_mono_us(at_us))
     }
 
     /// What the host must judge each peer's timestamps by, before it takes that peer's messages.
@@ -201,7 +178,7 @@ impl Node {
             lag: self.monitor.load_tracker.lag,
             sent_us: now_us,
             dated: self.dates.show(now_us),
-            echo: peer.map(|peer| peer.echo(now_us, self.restarts_of(to, peer))),
+            echo: peer.map(|it| it.echo(now_us, self.restarts_of(to, it), self.is_seated(now_us))),
             wants_answer: peer.is_none_or(|peer| !self.has_news_of_us(peer)),
             config_hash: self.config_hash,
             first_config: self.map().is_none().then(|| self.settings.first_config.clone()),

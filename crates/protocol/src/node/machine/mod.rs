@@ -1,6 +1,7 @@
 //! The node's state machine: what it holds, and what its host calls.
 
 mod contacts;
+mod currency;
 mod heartbeats;
 mod starting;
 mod stop_note;
@@ -71,6 +72,10 @@ pub struct Node {
     own_health: NodeHealth,
     /// Whether each local replica is a voter.
     held: BTreeMap<ShardId, bool>,
+    /// The local replicas that are voters.
+    seats: Vec<Holding>,
+    /// When it last knew that it had not been removed. See [`currency`].
+    seated_us: Option<u64>,
     /// Since when each local replica that knows of no leader has known of none.
     leaderless_since_us: BTreeMap<ShardId, u64>,
     /// The shards whose local replicas are doubted.
@@ -144,6 +149,8 @@ impl Node {
             lsn,
             own_health: NodeHealth::default(),
             held: BTreeMap::new(),
+            seats: Vec::new(),
+            seated_us: None,
             leaderless_since_us: BTreeMap::new(),
             at_risk: Vec::new(),
             fenced_in_since_us: None,
@@ -328,6 +335,7 @@ impl Node {
             return;
         }
         self.judge_health(now_us);
+        self.note_seat(now_us);
         let tells_news = (self.has_news || self.has_minor_news) && now_us >= self.next_news_us;
         if tells_news {
             self.next_news_us = now_us + self.settings.news_gap_us;
@@ -347,6 +355,7 @@ impl Node {
     /// Call this every few ticks, with every replica on the disk, those just created included.
     pub fn handle_holdings(&mut self, now_us: u64, holdings: &[Holding], out: &mut Vec<Action>) {
         self.held = holdings.iter().map(|holding| (holding.shard, holding.is_voter)).collect();
+        self.seats = holdings.iter().filter(|holding| holding.is_voter).cloned().collect();
         let since_us = |shard| self.leaderless_since_us.get(&shard).copied().unwrap_or(now_us);
         let leaderless = holdings.iter().filter(|holding| !holding.has_leader);
         self.leaderless_since_us = leaderless.map(|it| (it.shard, since_us(it.shard))).collect();

@@ -164,6 +164,8 @@ fn a_node_is_never_sure_of_a_map_that_a_majority_has_left_behind() {
 }
 
 /// Links are cut at random, each way by itself, and a change reaches only a majority of regions.
+/// Nodes that reach no majority of any of their shards look just like removed ones, and count for
+/// nothing.
 #[test]
 fn a_node_is_sure_of_its_map_whenever_it_reaches_a_majority_and_never_of_an_old_one() {
     for seed in 0..40 {
@@ -179,6 +181,12 @@ fn a_node_is_sure_of_its_map_whenever_it_reaches_a_majority_and_never_of_an_old_
         for id in nodes.clone().filter(|id| id % regions <= regions / 2) {
             world.step(id, |node, now_us, out| node.handle_map(now_us, map.clone(), out));
         }
+        let cut = world.cut.clone();
+        let reaches = |a, b| a == b || !cut.contains(&(a, b)) && !cut.contains(&(b, a));
+        let is_seated = |id: usize| {
+            let reached = |shard| map.owners(shard).iter().filter(|&&to| reaches(id, to.into()));
+            map.shards_of(id as NodeId).any(|shard| reached(shard).count() > regions / 2)
+        };
         let changed_us = world.now_us;
         for _ in 0..300 {
             world.run_ms(10);
@@ -187,12 +195,32 @@ fn a_node_is_sure_of_its_map_whenever_it_reaches_a_majority_and_never_of_an_old_
                 let has_change = world.node(id).map() == Some(&map);
                 assert!(confirmed_us <= changed_us || has_change, "seed {seed}, node {id}");
 
-                let is_cut = |to| world.cut.contains(&(id, to)) || world.cut.contains(&(to, id));
-                let reached = nodes.clone().filter(|&to| to == id || !is_cut(to));
+                let reached = nodes.clone().filter(|&to| reaches(id, to) && is_seated(to));
                 let reached = BTreeSet::from_iter(reached.map(|to| to % regions));
                 let is_recent = confirmed_us + 2_000_000 > world.now_us;
-                assert!(is_recent || reached.len() <= regions / 2, "seed {seed}, node {id}");
+                let reaches_majority = is_seated(id) || reached.len() > regions / 2;
+                assert!(is_recent || !reaches_majority, "seed {seed}, node {id}");
             }
         }
+    }
+}
+
+/// Node 1 was replaced while it was paused, and node 2 only later. So node 1 still takes both for
+/// voters, and itself for a follower.
+#[test]
+fn voters_that_were_replaced_in_turn_are_not_sure_of_their_map() {
+    let mut world = World::running(3, 1, 1);
+    world.cut = vec![(0, 1), (1, 0), (0, 2), (2, 0), (2, 3), (1, 3)];
+    let replace = MapChange::Replace { old: "n1".into(), name: "n3".into(), address: "b:1".into() };
+    let map = world.node(2).map().unwrap().changed(&replace).unwrap();
+    world.step(2, |node, now_us, out| node.handle_map(now_us, map, out));
+    for holding in &mut world.hosts[2].disk.holdings {
+        holding.voters[1] = ReplicaId::on_disk(3, 1, 0, 0);
+    }
+    let cut_us = world.now_us;
+    world.run_ms(20_000);
+    for id in [1, 2] {
+        let confirmed_us = world.node(id).map_confirmed_us(world.now_us);
+        assert!(confirmed_us <= Some(cut_us + Node::SEATED_FOR_US), "node {id}");
     }
 }

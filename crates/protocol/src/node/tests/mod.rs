@@ -190,6 +190,7 @@ impl World {
                         host.disk.holdings.push(Holding {
                             shard,
                             is_voter: true,
+                            voters,
                             is_doubted: false,
                             has_leader: true,
                             ..Holding::default()
