@@ -68,6 +68,12 @@ pub trait Admin: Send + Sync + 'static {
     /// Once it is not, a cluster time by which no such release served. Zero if none ever did.
     fn earlier_releases_ended_by_ms(&self) -> u64;
 
+    /// Whether the cluster was created unasked, and has yet to be written to or restored into.
+    fn is_unused(&self) -> bool;
+
+    /// Ends that. False if it could not.
+    fn begin_empty(&self) -> BoxFuture<bool>;
+
     /// The timeout, or a longer one by which requests from before its change may still go.
     fn longest_request_timeout(&self) -> Duration;
 

@@ -93,6 +93,9 @@ impl Session {
                     ));
                 }
             }
+            if self.shared.admin.is_unused() {
+                return self.dispatch_before_first_write(words);
+            }
             return self.dispatch(words);
         }
         let may_repair = self.login.as_ref().is_some_and(|it| !it.has_clusters_password());

@@ -17,6 +17,7 @@ mod channels;
 mod clients;
 mod cluster;
 mod describe;
+mod first_write;
 mod functions;
 mod groups;
 mod handshake;

@@ -158,6 +158,48 @@ fn a_lone_node_that_has_lost_its_folder_waits_for_the_operator() {
 }
 
 #[test]
+fn a_new_lone_node_answers_no_read_until_a_write_a_restore_or_the_operator() {
+    let backup = tempfile::tempdir().unwrap();
+    let backup = backup.path().join("backup").display().to_string();
+    for (first, gold) in [("write", Some(7)), ("restore", Some(7)), ("bootstrap", None)] {
+        let (dir, host) = (tempfile::tempdir().unwrap(), crate::deployment::unused_host());
+        let address = format!("{host}:7001");
+        let call = |words: &[&str]| Client::connect(&address).ok()?.call(words).ok();
+        let tool = |args: &[&str]| {
+            let mut command = Command::new(binary("onetrip").unwrap());
+            succeeds(command.args(args).args(["--at", &address]).output().unwrap())
+        };
+        let start = || {
+            let (server, _) = start_lone_node(dir.path(), &host);
+            for read in [&["GET", "gold"][..], &["DBSIZE"], &["SCAN", "0"]] {
+                eventually("it says why it waits", || {
+                    let reply = call(read)?;
+                    assert!(reply.is_error("TRYAGAIN"), "{read:?} got {reply}");
+                    reply.is_error("TRYAGAIN this node is new").then_some(())
+                });
+            }
+            server
+        };
+        let mut server = start();
+        // That a restart comes in between says nothing of a restore.
+        server.kill().and_then(|()| server.wait()).unwrap();
+        let mut server = start();
+        match first {
+            "write" => {
+                let write = ["ONCE", "t", "INCRBY", "gold", "7"];
+                eventually("it writes", || call(&write)?.int());
+                tool(&["backup", "--to", &backup])
+            }
+            "restore" => tool(&["restore", "--from", &backup]),
+            _ => tool(&["bootstrap"]),
+        };
+        let read = || call(&["GET", "gold"]).filter(|reply| !reply.is_error(""));
+        assert_eq!(eventually("it serves", read).int(), gold, "after a {first}");
+        server.kill().and_then(|()| server.wait()).unwrap();
+    }
+}
+
+#[test]
 fn a_config_that_lists_no_nodes_serves_its_first_client_and_adds_no_node() {
     let dir = tempfile::tempdir().unwrap();
     let (mut server, mut client) = start_lone_node(dir.path(), &crate::deployment::unused_host());

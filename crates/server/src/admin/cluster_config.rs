@@ -58,7 +58,7 @@ pub enum Change {
     /// new cluster begins with what its configs say, and those may be years old.
     Restore {
         cluster: ClusterId,
-        former: ClusterConfig,
+        former: Box<ClusterConfig>,
         /// The nodes whose notes of revoked passwords need not be heard.
         #[serde(default)]
         without: Vec<String>,
@@ -81,7 +81,9 @@ impl Change {
             }
             Change::Restore { former, .. } => {
                 revoke_as_before(config, former)?;
-                // A batch that such a release has run may be repeated here.
+                // The gates are shut by now.
+                config.is_unused = false;
+                // A batch that a release before 0.5.0 has run may be repeated here.
                 let served_until_ms = former.finalized_by_ms.map(|ms| ms.min(date_ms(server)));
                 config.finalized_by_ms = config.finalized_by_ms.max(served_until_ms);
                 let (own, former) = (&config.settings, &former.settings);

@@ -38,6 +38,7 @@ mod upgrade;
 mod users;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
@@ -92,6 +93,15 @@ impl onetrip_gateway::Admin for AdminCommands {
 
     fn earlier_releases_ended_by_ms(&self) -> u64 {
         self.server.cluster_config().finalized_by_ms.unwrap_or(0)
+    }
+
+    fn is_unused(&self) -> bool {
+        self.server.in_force.is_unused.load(Ordering::Acquire)
+    }
+
+    fn begin_empty(&self) -> BoxFuture<bool> {
+        let server = self.server.clone();
+        Box::pin(async move { starting::begin_empty(&server).await.is_ok() })
     }
 
     fn longest_request_timeout(&self) -> std::time::Duration {
@@ -181,7 +191,12 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
             Ok(Reply::OK)
         }
         // This port is served only by a node that has a cluster.
-        ("BOOTSTRAP", _) => starting::parse_bootstrap(&args[1..]).map(|_| Reply::OK),
+        ("BOOTSTRAP", _) => {
+            if !starting::parse_bootstrap(&args[1..])?.awaits_restore {
+                starting::begin_empty(server).await?;
+            }
+            Ok(Reply::OK)
+        }
         ("TRUST-DISKS", ["DATE", date_ms, names @ ..]) => {
             let date_ms = date_ms.parse().context("the date must be a number")?;
             json(&starting::trust_disks(server, sent, Some(date_ms), names).await?)

@@ -8,9 +8,12 @@ use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_driver::Sent;
 use onetrip_gateway::{Starting, Users};
-use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterId, LostData, Member};
+use onetrip_protocol::node::{
+    Bootstrap, BootstrapRequest, ClusterId, ClusterMap, LostData, Member,
+};
 use onetrip_transport::BoxFuture;
 
+use crate::config::ClusterConfig;
 use crate::node::{Answer, Question, Server, Start, ask_each};
 
 /// Longer than it takes to find a node down, and well within the time for which the tool waits.
@@ -28,7 +31,7 @@ impl Starting for Unformed {
 
     fn waiting_for(&self) -> String {
         let mut why = self.0.node_state().waiting_for.clone().unwrap_or_default();
-        if self.0.config.is_standalone && !self.0.creates_its_cluster_unasked() {
+        if self.0.config.is_standalone && !self.0.config.creates_its_cluster_unasked() {
             why = format!(
                 "it has had data before, so check that its disk is mounted. If that data is gone for good: {why}"
             );
@@ -61,6 +64,18 @@ impl Starting for Unformed {
             }
         })
     }
+}
+
+/// Says that no restore is to come before the first read. See [`ClusterConfig::is_unused`].
+pub async fn begin_empty(server: &Server) -> anyhow::Result<()> {
+    if server.cluster_config().is_unused {
+        let change = async |map: ClusterMap| {
+            let config = ClusterConfig { is_unused: false, ..ClusterConfig::agreed_in(&map)? };
+            Ok(map.with_config(config.encode()))
+        };
+        super::map::update(server, Sent::own_work(), change).await?;
+    }
+    Ok(())
 }
 
 /// `options` are the words after `ONETRIP BOOTSTRAP`.

@@ -159,7 +159,7 @@ pub(super) fn change_for_restore(backup: &Summary, without: Vec<String>) -> anyh
     if Versions::is_of_earlier_release(&backup.config) {
         former.finalized_by_ms = Some(u64::MAX);
     }
-    Ok(Change::Restore { cluster: backup.cluster, former, without })
+    Ok(Change::Restore { cluster: backup.cluster, former: former.into(), without })
 }
 
 /// Fails if the cluster would refuse the change.

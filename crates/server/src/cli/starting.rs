@@ -13,7 +13,7 @@ use super::choosing::{for_up_to, keep_trying};
 use super::connection::{Rejection, Target};
 use crate::admin::ShardStatus;
 
-const EXISTS: &str = "this node belongs to a cluster already; nothing was changed";
+const EXISTS: &str = "this node belongs to a cluster already; nothing was changed in its data";
 
 /// What shows that a request for a new cluster is no repeat of an earlier one.
 #[derive(clap::Args)]

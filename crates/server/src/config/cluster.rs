@@ -75,6 +75,10 @@ pub struct ClusterConfig {
     /// It is empty until version 0.6 is active, since 0.5.0 would drop it.
     #[serde(skip_serializing_if = "Places::is_empty")]
     pub places: Places,
+    /// A lone node has created the cluster unasked, and a restore may be meant to fill it. It
+    /// answers no read until that, a write or `onetrip bootstrap`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_unused: bool,
 }
 
 /// The value that a setting had before it was lowered, while sends from then may still go by it.

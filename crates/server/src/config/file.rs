@@ -65,6 +65,9 @@ pub struct Config {
     /// be carrying on without it, and it creates its own unasked.
     #[serde(skip)]
     pub is_standalone: bool,
+    /// When it was read, there was the note that a node leaves once it has a cluster.
+    #[serde(skip)]
+    pub(super) has_had_cluster: bool,
     /// Where the file was read from.
     #[serde(skip)]
     pub path: PathBuf,
@@ -134,6 +137,7 @@ impl Default for Config {
             log_level: "info".into(),
             log_format: LogFormat::Text,
             is_standalone: false,
+            has_had_cluster: false,
             path: PathBuf::new(),
         }
     }
@@ -228,6 +232,11 @@ impl Config {
             .zip(&self.nodes)
             .for_each(|(member, listed)| member.address.clone_from(&listed.peer));
         map
+    }
+
+    /// Only at its very first start. Later, an empty folder is more likely a disk that is missing.
+    pub fn creates_its_cluster_unasked(&self) -> bool {
+        self.is_standalone && !self.has_had_cluster
     }
 
     pub fn bootstrap_before_ms(&self) -> u64 {

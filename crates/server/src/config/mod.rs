@@ -45,6 +45,7 @@ impl Config {
         for relative in tls_files.chain([&mut config.data_dir]) {
             *relative = folder.join(&relative);
         }
+        config.has_had_cluster = config.places_beside("cluster").iter().any(|note| note.exists());
         Ok(config)
     }
 

@@ -18,8 +18,10 @@ pub struct RetentionSettings {
 impl Config {
     pub fn node_settings(&self, id: NodeId) -> NodeSettings {
         let defaults = NodeSettings::new(id, self.region(), self.bootstrap_config());
+        let is_unused = self.creates_its_cluster_unasked();
+        let first = ClusterConfig { versions: Versions::NEWEST, is_unused, ..self.seed() };
         NodeSettings {
-            first_config: ClusterConfig { versions: Versions::NEWEST, ..self.seed() }.encode(),
+            first_config: first.encode(),
             moves_at_once: self.moves_at_once,
             bootstrap_before_ms: self.bootstrap_before_ms(),
             listen_us: if self.is_standalone { 0 } else { defaults.listen_us },

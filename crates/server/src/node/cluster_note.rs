@@ -24,8 +24,6 @@ pub struct ClusterNote {
     /// Those that held a file that could not be read, each with what to tell the operator. Such a
     /// file is never replaced, since it may be the last record of a revocation.
     unreadable: BTreeMap<PathBuf, String>,
-    /// There was one when the node started.
-    pub was_found: bool,
     revoked: Mutex<Revoked>,
 }
 
@@ -51,8 +49,7 @@ impl ClusterNote {
         lists.sort_by_key(|(_, (version, _))| *version);
         let mut revoked = Revoked::new();
         revoked.extend(lists);
-        let was_found = places.iter().any(|place| place.exists());
-        ClusterNote { places, unreadable, was_found, revoked: Mutex::new(revoked) }
+        ClusterNote { places, unreadable, revoked: Mutex::new(revoked) }
     }
 
     pub fn problems(&self) -> impl Iterator<Item = &String> {

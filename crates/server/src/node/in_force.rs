@@ -1,6 +1,7 @@
 //! The users and settings that this node goes by, and how its parts come to follow them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use onetrip_gateway::{Lease, Users};
@@ -17,6 +18,8 @@ pub struct InForce {
     pub users: Arc<Users>,
     pub lease: Arc<Lease>,
     config: Mutex<Arc<ClusterConfig>>,
+    /// [`ClusterConfig::is_unused`], for every command to read.
+    pub is_unused: AtomicBool,
     /// What the replicas and the client were last given.
     live: Mutex<Option<LiveSettings>>,
     /// See [`LiveSettings::raised_timeout`].
@@ -29,11 +32,12 @@ impl InForce {
     pub fn new(config: &Config) -> InForce {
         let (users, seed) = (Arc::<Users>::default(), config.seed());
         users.replace(&seed.users, config.exposed_address().is_none());
-        let (lease, live, raised_timeout, last_removal) = Default::default();
+        let (lease, is_unused, live, raised_timeout, last_removal) = Default::default();
         InForce {
             users,
             lease,
             config: Mutex::new(Arc::new(seed)),
+            is_unused,
             live,
             raised_timeout,
             last_removal,
@@ -66,6 +70,7 @@ impl Server {
                 let mut raised = self.in_force.raised_timeout.lock();
                 *raised = Some(Raise { from_ms, until_ms: now_ms }.after(*raised, now_ms));
             }
+            self.in_force.is_unused.store(config.is_unused, Ordering::Release);
             *self.in_force.config.lock() = Arc::new(config);
         }
         self.config.problem_beside(map).inspect(|problem| tracing::warn!("this node {problem}"));

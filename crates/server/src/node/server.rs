@@ -107,11 +107,6 @@ impl Server {
         }
     }
 
-    /// Only at its very first start. Later, an empty folder is more likely a disk that is missing.
-    pub fn creates_its_cluster_unasked(&self) -> bool {
-        self.config.is_standalone && !self.cluster_note.was_found
-    }
-
     pub fn node_state(&self) -> Arc<NodeState> {
         self.node_state.borrow().clone()
     }

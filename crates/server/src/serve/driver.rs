@@ -63,7 +63,7 @@ impl Driver {
                 let now_us = self.now_us();
                 self.read_clocks();
                 self.node.handle_vitals(now_us, self.server.vitals());
-                if self.server.creates_its_cluster_unasked() {
+                if self.server.config.creates_its_cluster_unasked() {
                     let confirmed = Some(self.node.boot().id);
                     let request = BootstrapRequest { confirmed, ..Default::default() };
                     self.node.request_bootstrap(now_us, request);
