@@ -9,7 +9,7 @@ use onetrip_pins::{
 };
 
 /// Sources whose types are written only as JSON or TOML, or only by tests.
-const NOT_PINNED: [&str; 11] = [
+const NOT_PINNED: [&str; 12] = [
     "lab/",
     "model/",
     "sim/",
@@ -20,6 +20,7 @@ const NOT_PINNED: [&str; 11] = [
     "server/src/admin/",
     "server/src/cli/",
     "server/src/config/",
+    "server/src/places.rs",
     "transport/src/security/",
 ];
 
