@@ -43,6 +43,8 @@ repository.
 - [moving-shards](moving-shards.md): the cluster map, and how fast shards move.
 - [cluster-settings](cluster-settings.md): users and settings in the map, and revoking a password
   on a node that is away.
+- [seats-and-places](seats-and-places.md): three copies in one region, and what the data survives.
+- [leases-of-removed-nodes](leases-of-removed-nodes.md): who may vouch that a map is current.
 - [peak-at-0.1.0](peak-at-0.1.0.md): the first release at peak load, with failures.
 - [catching-up](catching-up.md): a node that returns at peak load.
 - [rebuilds](rebuilds.md): why a lost node was never rebuilt under load.
@@ -87,6 +89,7 @@ repository.
 - [more-commands](more-commands.md): floats, bits, HSCAN and counting keys.
 - [jobs](jobs.md): renaming, trimming and combining a million members, as a staged generation.
 - [flushdb](flushdb.md): a write that names no keys and has no bound.
+- [what-a-move-changes](what-a-move-changes.md): finding what Redis holds and Onetrip cannot.
 - [cluster-clients](cluster-clients.md): a slot map for Redis Cluster clients.
 - [change-feed](change-feed.md): reading changes from the shards' logs.
 - [backup](backup.md): a backup that is consistent across shards.

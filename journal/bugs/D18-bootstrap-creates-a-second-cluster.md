@@ -60,3 +60,21 @@ abandoned addresses are deleted.
 A person types one more command. An operator who confirms is believed, even at addresses that a
 running cluster has left, where 0.1.0 refused. A config that lists no `nodes` still creates its
 cluster unasked, so it must not be used again once that cluster has been given peers.
+
+## A lone node before its restore
+
+Until 0.6.0, such a node answered nil for every key until a restore began. Nothing at its first start says
+whether one will follow.
+
+| Option | What became of it |
+|---|---|
+| Always wait for `onetrip bootstrap` | The only one that a stray write cannot defeat. But every laptop's config and every script for one node would stop working. |
+| Wait only if the node has users, or listens beyond loopback | The others still answer nil. |
+| Create the cluster at the first write | Libraries never get that far, since a node with no cluster refuses their handshakes. |
+| Create it with its gates shut | `/readyz` fails, so a script that waits for it never sends its write. |
+| **Create it, and refuse reads until a write, a restore or `onetrip bootstrap`** | Chosen. Only programs that read first need the command. |
+
+The mark is in the cluster map, so it outlasts a restart. A client that writes before the restore has begun
+a history of its own, and the restore then refuses to run without `--replace`. A `BATCH` counts as a write,
+since refusing some of its commands would give its repeat other tokens. The test is
+`a_new_lone_node_answers_no_read_until_a_write_a_restore_or_the_operator`.

@@ -16,14 +16,16 @@ connections that it had dialed, and took new ones. A change of users did not wai
 The transport refuses a removed node on every lane, and ends its connections. For a minute after a
 node learns of a removal, a change of users or settings also waits out one lease.
 
-A removed node and other nodes that have all missed the removal can still renew each other's leases,
-if they lie in a majority of regions and reach no other node. They then have only old data to give.
+In 0.5.0, removed nodes that had all missed their removal could still renew each other's leases, if they
+lay in a majority of regions. [Only a node that has a seat](../leases-of-removed-nodes.md) now vouches
+for a map.
 
 ## The test
 
-`a_node_that_was_removed_gives_a_revoked_password_nothing`.
+`a_node_that_was_removed_gives_a_revoked_password_nothing`, and the scenario
+`removed_nodes_renew_no_lease_on_the_users`, which fails under the break `RemovedNodeVouches`.
 
 ## The cost
 
-Such a change takes 5 s longer in that minute, and in the first minute of a node whose cluster has
+Such a change takes 10 s longer in that minute, and in the first minute of a node whose cluster has
 ever removed one.

@@ -17,10 +17,10 @@ ever moved that, the answer is `UNKNOWN` until the gateway has seen the same sta
 **Cost.** The error takes one more read. In a cluster that has ever been restored, each gateway answers
 its first such misuse with `UNKNOWN`, and others for a token's life after it.
 
-## What remains
+## Batches
 
-The other doubts about a batch that 0.4.0 may have handled still go by the finalizing
-alone. They matter only if a client repeats one batch from before the backup until after the restore.
-
-`known-issues/slow/W3621-batch-of-0-4-0-is-repeated-after-a-restore.py` shows a `FLUSHDB` that
-runs again. The other commands are affected by our reading only.
+In 0.5.0 the doubts about a batch that 0.4.0 may have handled went by the cluster's own finalizing alone, so a
+repeat ran its `FLUSHDB` again in a cluster that had been given the backup. A restore now sets that date. It is
+the present for a backup of an earlier release, and else the date that the backup has, since its cluster may
+have been upgraded just before. The test is
+`a_repeat_runs_no_effect_again_on_the_folders_or_the_backup_of_an_earlier_release`.
