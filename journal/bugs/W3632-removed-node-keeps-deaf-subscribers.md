@@ -27,4 +27,15 @@ line has closed. Only the finder's program checks that part. Messages can still 
 before it is told, and so can those of scripts and blocks.
 
 A later test lost 2 messages where 47 had been lost. But a node that knew of no subscriber dials nobody, and
-still dropped 37 for one that came a second after the removal. These cases are open.
+still dropped 37 for one that came a second after the removal.
+
+## The rest, in 0.6.0
+
+Telling the node sooner only narrows the gap, since it serves until it hears. So its peers now keep the lines
+that bring its messages for two leases and a timeout, and go on telling it their interests. A first
+subscription dials it at its last address, and is confirmed only once it has heard. Accepting its messages
+alone would not have done, since it sends none to a subscriber that it does not know of.
+
+The farewell is only for a node that was up, and ends when its line closes, so no subscription waits for a
+dead one. It is given channel names and nothing else, which it shows nobody without its lease. The tests are
+`no_message_is_lost_as_its_node_is_removed` and `a_removed_node_passes_by_no_subscriber_that_comes_afterwards`.

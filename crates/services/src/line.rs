@@ -37,6 +37,8 @@ pub struct Line {
     /// A later line has a higher one.
     pub id: u64,
     pub peer: NodeId,
+    /// It brings the peer's messages, and so outlasts that node's removal. Pub/sub closes it.
+    pub is_for_messages: bool,
     made: Uptime,
     /// When the last ping that was answered had been sent.
     confirmed_us: AtomicU64,
@@ -60,6 +62,14 @@ struct State {
 impl Line {
     /// Messages can be sent at once. They wait until the line runs.
     pub fn new(peer: NodeId) -> Arc<Line> {
+        Line::with(peer, false)
+    }
+
+    pub fn for_messages(peer: NodeId) -> Arc<Line> {
+        Line::with(peer, true)
+    }
+
+    fn with(peer: NodeId, is_for_messages: bool) -> Arc<Line> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Uptime::now());
         let (confirmed_us, steady_since_us) = Default::default();
@@ -67,6 +77,7 @@ impl Line {
         Arc::new(Line {
             id,
             peer,
+            is_for_messages,
             made,
             confirmed_us,
             steady_since_us,

@@ -77,7 +77,11 @@ impl Node {
 
     /// A new line to `peer`, which nobody else uses.
     pub fn dial(&self, peer: NodeId) -> Arc<Line> {
-        let line = Line::new(peer);
+        self.run(Line::new(peer))
+    }
+
+    /// Has a new line connected and run.
+    pub fn run(&self, line: Arc<Line>) -> Arc<Line> {
         _ = self.dialer.send(line.clone());
         line
     }

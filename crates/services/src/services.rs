@@ -93,7 +93,9 @@ impl Services {
         if line.peer == self.endpoint.identity().node {
             return self.run(line, None).await;
         }
-        match self.endpoint.open_services(line.peer).await {
+        let map = self.client.map();
+        let member = map.nodes.iter().find(|it| line.is_for_messages && it.id == line.peer);
+        match self.endpoint.open_services(line.peer, member.map(|it| &*it.address)).await {
             Ok(stream) => self.run(line, Some(stream)).await,
             Err(error) => {
                 tracing::debug!(peer = line.peer, %error, "could not dial a line");
@@ -108,7 +110,7 @@ impl Services {
         let receiver: Receiver = Arc::new(move |line, message| services.handle(line, message));
         tokio::select! {
             () = line.run(stream, &receiver) => {}
-            () = self.endpoint.removal_of(line.peer) => line.close(),
+            () = self.endpoint.removal_of(line.peer), if !line.is_for_messages => line.close(),
         }
         self.pubsub.handle_closed(&line);
         self.queues.handle_closed(&line);

@@ -280,9 +280,16 @@ impl Endpoint {
         Ok(self.dialer().open(&self.address(to)?, Some(to), Lane::Snapshot as u8).await?.0)
     }
 
-    /// A new connection for pub/sub, blocking pops and stale reads.
-    pub async fn open_services(&self, to: NodeId) -> Result<Stream, Error> {
-        Ok(self.dialer().open(&self.address(to)?, Some(to), crate::hello::SERVICES_LANE).await?.0)
+    /// A new connection for pub/sub, blocking pops and stale reads. A node that is no longer a peer
+    /// is reached only if its `last_address` is given.
+    pub async fn open_services(
+        &self,
+        to: NodeId,
+        last_address: Option<&str>,
+    ) -> Result<Stream, Error> {
+        let address =
+            self.address(to).or_else(|error| last_address.map(Into::into).ok_or(error))?;
+        Ok(self.dialer().open(&address, Some(to), crate::hello::SERVICES_LANE).await?.0)
     }
 
     /// Sends one request on the admin lane and waits for its answer, for a minute at most.

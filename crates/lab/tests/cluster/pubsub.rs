@@ -183,6 +183,56 @@ fn a_node_that_is_removed_refuses_messages_while_its_lease_lasts() {
     });
 }
 
+/// Publishes at eu-2 until it refuses. Each message that it accepts must be heard.
+fn assert_is_heard_until_refused(cluster: &TestCluster, listener: &mut Client) {
+    let mut sender = cluster.client("eu-2");
+    let mut accepted = 0;
+    while let Value::Int(receivers) =
+        sender.call(&["PUBLISH", "news", &accepted.to_string()]).unwrap()
+    {
+        assert_eq!(receivers, 1, "message {accepted}");
+        accepted += 1;
+        sleep(Duration::from_millis(1));
+    }
+    (0..accepted).for_each(|number| assert_eq!(next_payload(listener), number.to_string()));
+}
+
+fn while_removing_a_node(test: impl FnOnce(&TestCluster, &dyn Fn())) {
+    let topology = Some("three-regions".into());
+    let cluster =
+        TestCluster::with(|options| UpOptions { topology, nodes_per_region: Some(2), ..options });
+    std::thread::scope(|scope| {
+        test(&cluster, &|| {
+            let mut removal = cluster.tool(&["eu-1"], &["node", "remove", "eu-2"]);
+            scope.spawn(move || outcome(&mut removal).unwrap());
+        })
+    });
+}
+
+#[test]
+fn no_message_is_lost_as_its_node_is_removed() {
+    while_removing_a_node(|cluster, begin_removal| {
+        let mut listener = subscriber(cluster, "us-east-1", "SUBSCRIBE news");
+        wait_for_subscribers(cluster, "eu-2", "NUMSUB news", r#"["news", 1]"#);
+        begin_removal();
+        assert_is_heard_until_refused(cluster, &mut listener);
+    });
+}
+
+#[test]
+fn a_removed_node_passes_by_no_subscriber_that_comes_afterwards() {
+    while_removing_a_node(|cluster, begin_removal| {
+        begin_removal();
+        eventually("us-east-1 knows of the removal", || {
+            let status = cluster.insist("us-east-1", &["ONETRIP", "STATUS"]);
+            let status: serde_json::Value = serde_json::from_slice(status.bytes()?).unwrap();
+            status["nodes"].as_array()?.iter().all(|node| node["name"] != "eu-2").then_some(())
+        });
+        let mut listener = subscriber(cluster, "us-east-1", "SUBSCRIBE news");
+        assert_is_heard_until_refused(cluster, &mut listener);
+    });
+}
+
 #[test]
 fn a_subscriber_needs_no_other_node_of_its_region() {
     let topology = Some("three-regions".into());

@@ -9,6 +9,7 @@
 
 mod audiences;
 mod backlog;
+mod farewell;
 mod mailbox;
 mod starting;
 
@@ -27,6 +28,7 @@ use tokio::time::sleep;
 
 use self::audiences::{Audience, Audiences, Membership};
 use self::backlog::{Arrival, Backlog};
+use self::farewell::Farewells;
 pub use self::mailbox::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox};
 use self::starting::{NO_SUBSCRIBERS, Start};
 use crate::line::Line;
@@ -53,6 +55,7 @@ struct State {
     audiences: Audiences,
     backlog: Backlog,
     start: Start,
+    farewells: Farewells,
     /// The lines on which other nodes have told us their interests.
     listeners: BTreeMap<NodeId, Arc<Line>>,
     informed: BTreeMap<NodeId, Informed>,
@@ -231,8 +234,8 @@ impl PubSub {
         loop {
             sleep(TICK).await;
             let state = &mut *self.state.lock();
+            self.inform_peers(state);
             if state.last_sync > 0 {
-                self.inform_peers(state);
                 self.confirm(state);
             }
             if self.is_cut_off() {
@@ -244,13 +247,23 @@ impl PubSub {
     /// Tells all our interests to each node that has no open line with them, as far as there is
     /// room.
     fn inform_peers(&self, state: &mut State) {
-        state.informed.retain(|_, it| !it.line.is_closed());
-        let map = self.node.client.map();
-        for peer in map.present().map(|member| member.id) {
+        let closed = state.informed.extract_if(.., |_, it| it.line.is_closed());
+        closed.for_each(|(peer, _)| state.farewells.end(peer));
+        let Node { client, host, .. } = &*self.node;
+        let mut peers = Vec::from_iter(client.map().present().map(|member| member.id));
+        state.farewells.look(&peers, &host.nodes_up(), client.request_timeout());
+        for peer in state.farewells.nodes() {
+            state.informed.get(&peer).inspect(|it| it.line.send(&Message::Removed));
+            peers.push(peer);
+        }
+        let gone = state.informed.extract_if(.., |peer, _| !peers.contains(peer));
+        gone.for_each(|(_, informed)| informed.line.close());
+        for peer in peers.into_iter().filter(|_| state.last_sync > 0) {
             if peer == self.node.identity.node || state.informed.contains_key(&peer) {
                 continue;
             }
-            let (line, untold) = (self.node.dial(peer), Vec::from_iter(state.audiences.own()));
+            let line = self.node.run(Line::for_messages(peer));
+            let untold = Vec::from_iter(state.audiences.own());
             if untold.is_empty() {
                 line.send(&Message::Sync(state.last_sync));
             }
@@ -269,7 +282,8 @@ impl PubSub {
     }
 
     fn confirm(&self, state: &mut State) {
-        let up = self.node.host.nodes_up();
+        let mut up = self.node.host.nodes_up();
+        up.extend(state.farewells.nodes());
         let is_awaited = |node: &NodeId| up.contains(node) || state.start.may_be_up(*node);
         let synced =
             state.informed.iter().filter(|it| is_awaited(it.0)).map(|it| it.1.synced).min();
