@@ -20,6 +20,7 @@ repository.
 - [homes](homes.md): when a player's home region moves.
 - [stalls](stalls.md): what latency and memory do while the log is stalled.
 - [client-packages](client-packages.md): making stock libraries safe to retry, with `BATCH`.
+- [long-replies](long-replies.md): reads that bring more than their connection can hold.
 - [local-reads](local-reads.md): linearizable reads at home, under leases that every commit waits for.
 - [services](services.md): stale reads, blocking pops and pub/sub, outside the protocol.
 - [tokens](tokens.md): how ONCE tokens are kept cheaply.

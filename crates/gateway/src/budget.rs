@@ -140,8 +140,13 @@ impl Permit {
     /// Whether the connection should let its commands end before it starts more, so that it is
     /// slowed down and need not be closed.
     pub fn is_tight(&self) -> bool {
-        self.is_charged()
-            && self.account.held_bytes.load(Relaxed)
+        self.is_tight_with(self.bytes)
+    }
+
+    /// Whether its user would be short of room if the connection held so much.
+    pub fn is_tight_with(&self, bytes: usize) -> bool {
+        bytes > 0
+            && self.account.held_bytes.load(Relaxed) - self.bytes + bytes
                 > self.budget.allowance_bytes(&self.account) / 4 * 3
     }
 

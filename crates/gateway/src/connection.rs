@@ -34,12 +34,16 @@ const SPARE_OUTPUT_BYTES: usize = 64 << 10;
 const PAUSE_AT_OUTPUT_BYTES: usize = 64 << 20;
 /// Commands that are already under way can add to that, up to here.
 const MAX_HELD_BYTES: usize = 256 << 20;
+/// A connection that holds less is spared the look at its user's budget.
+const LEAST_TO_MAKE_ROOM_BYTES: usize = 32 << 10;
 /// A pop waits only while less than this is pipelined behind it.
 const BEHIND_A_POP_BYTES: usize = 64 << 20;
 const TOO_MUCH_BEHIND: &str = "too much is pipelined behind this pop for it to wait";
 /// How long a client may take to log in, or hold a large buffer while neither sending nor
 /// receiving.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same while it keeps its user's other connections short of room.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A bulk load must wait at its sender, since the time in our socket counts against its deadlines.
 const BULK_UNREAD_BYTES: usize = 64 << 10;
 const LINGER: Duration = Duration::from_secs(1);
@@ -408,6 +412,10 @@ impl Connection {
 
     /// True if nothing is left to write.
     fn write_replies(&mut self, cx: &mut Context) -> io::Result<bool> {
+        if self.waits_for_room() && !self.write(cx)? && self.waits_for_room() {
+            self.session.collect_replies(cx);
+            return Ok(false);
+        }
         let is_borrowed = self.output.is_empty();
         if is_borrowed {
             self.output = SPARE_OUTPUT.take();
@@ -468,14 +476,29 @@ impl Connection {
         }
     }
 
-    fn account(&mut self) -> io::Result<()> {
-        if self.share.is_tight() {
-            self.session.forget_kept();
-        }
-        let held = self.input.bytes.len()
+    fn held_bytes(&self) -> usize {
+        self.input.bytes.len()
             + self.parser.held_bytes()
             + self.session.held_bytes()
-            + self.output.len();
+            + self.output.len()
+    }
+
+    /// Whether the replies of reads wait until the client has taken the output.
+    fn waits_for_room(&self) -> bool {
+        let unread_bytes = self.output.len() - self.written;
+        (unread_bytes >= PAUSE_AT_OUTPUT_BYTES || unread_bytes > 0 && self.share.is_tight())
+            && self.session.can_wait_for_room()
+            && !self.shared.draining.load(Relaxed)
+    }
+
+    fn account(&mut self) -> io::Result<()> {
+        let mut held = self.held_bytes();
+        if held > LEAST_TO_MAKE_ROOM_BYTES
+            && (self.share.is_tight_with(held) || held > MAX_HELD_BYTES / 2)
+        {
+            self.session.make_room();
+            held = self.held_bytes();
+        }
         let limit =
             if self.session.is_subscribed() { MAX_SUBSCRIBER_BYTES } else { MAX_HELD_BYTES };
         if !self.share.hold(held) || held > limit {
@@ -493,15 +516,17 @@ impl Connection {
 
     fn check_timeout(&mut self, cx: &mut Context) -> io::Result<()> {
         let logged_in = self.session.is_logged_in();
-        let is_waiting =
-            self.session.is_waiting() || self.session.is_subscribed() && self.output.is_empty();
+        let is_waiting = self.session.is_waiting() && !self.waits_for_room()
+            || self.session.is_subscribed() && self.output.is_empty();
         if logged_in && (!self.share.is_charged() || is_waiting) {
             self.deadline = None;
             return Ok(());
         }
+        let is_stalled = self.waits_for_room() && self.share.is_tight();
+        let patience = if is_stalled { STALL_TIMEOUT } else { IDLE_TIMEOUT };
         while self
             .deadline
-            .get_or_insert_with(|| Box::pin(sleep(IDLE_TIMEOUT)))
+            .get_or_insert_with(|| Box::pin(sleep(patience)))
             .as_mut()
             .poll(cx)
             .is_ready()

@@ -1,5 +1,7 @@
 //! Keeps a connection's replies in the order of its commands, which complete in any order.
 
+mod dropping;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -18,6 +20,7 @@ use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+use self::dropping::{Dropping, command_bytes};
 use crate::members::Members;
 use crate::resp::Version;
 use crate::scripts::Sha;
@@ -113,6 +116,8 @@ enum State {
     Arrived(Outcome),
     /// The gateway's own reply.
     Made(Reply),
+    /// See [`dropping`]. Its reply had this size.
+    Dropped { expected_bytes: usize },
 }
 
 struct Slot {
@@ -123,11 +128,19 @@ struct Slot {
     /// The memory of the command while it is under way, and then of its reply.
     bytes: usize,
     may_write: bool,
+    /// Its command, if that is a read which may be sent again.
+    read: Option<Box<Command>>,
+    /// Its reply is dropped, or will be as it comes.
+    is_unwanted: bool,
     /// When its outcome came, if it is timed.
     arrived: Option<Instant>,
 }
 
 impl Slot {
+    fn is_awaited(&self) -> bool {
+        matches!(self.state, State::UnderWay { .. } | State::Dropped { .. })
+    }
+
     fn fail(&mut self, why: &'static str) {
         let error = if self.may_write { Error::Unknown(why) } else { Error::TryAgain(why) };
         self.state = State::Arrived(Err(error));
@@ -146,6 +159,7 @@ pub struct Replies {
     usual_bytes: usize,
     /// Set whenever a command fails.
     pub has_failure: bool,
+    dropping: Dropping,
     inbox: Arc<Inbox>,
 }
 
@@ -184,6 +198,7 @@ impl Replies {
             expected_bytes: 0,
             usual_bytes: 0,
             has_failure: false,
+            dropping: Dropping::default(),
             inbox,
         }
     }
@@ -304,6 +319,8 @@ impl Replies {
             version,
             bytes,
             may_write: false,
+            read: None,
+            is_unwanted: false,
             arrived: None,
         })
     }
@@ -321,9 +338,14 @@ impl Replies {
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
             slot.arrived = ticket.is_multiple_of(TIMED_EVERY).then(Instant::now);
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
-            self.bytes = self.bytes - std::mem::replace(&mut slot.bytes, bytes) + bytes;
             self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
-            let before = std::mem::replace(&mut slot.state, State::Arrived(outcome));
+            let (state, bytes) = match slot.is_unwanted {
+                true => (State::Dropped { expected_bytes: bytes }, 0),
+                false => (State::Arrived(outcome), bytes),
+            };
+            self.bytes = self.bytes - std::mem::replace(&mut slot.bytes, bytes) + bytes;
+            let before = std::mem::replace(&mut slot.state, state);
+            self.dropping.has_candidate |= slot.long_reply_bytes().is_some();
             if let State::UnderWay { expected_bytes, .. } = before {
                 self.expected_bytes -= expected_bytes;
             }
@@ -334,11 +356,11 @@ impl Replies {
     pub fn give_up(&mut self, cx: &Context, why: &'static str) {
         self.collect(cx);
         for slot in &mut self.slots {
-            if let State::UnderWay { .. } = slot.state {
+            if slot.is_awaited() {
                 slot.fail(why);
             }
         }
-        self.expected_bytes = 0;
+        (self.expected_bytes, self.dropping) = (0, Dropping::default());
         self.first_awaited = self.first_ticket + self.slots.len() as u64;
     }
 
@@ -368,15 +390,16 @@ impl Replies {
 
     /// The oldest reply, if it has come.
     pub fn pop(&mut self) -> Option<(Reply, Purpose, Version)> {
-        let slot = self.slots.pop_front_if(|slot| !matches!(slot.state, State::UnderWay { .. }))?;
+        let slot = self.slots.pop_front_if(|slot| !slot.is_awaited())?;
         self.first_ticket += 1;
         slot.arrived.inspect(|arrived| Wait::Order.record(arrived.elapsed()));
         self.bytes -= slot.bytes + slot.purpose.held_bytes();
+        self.bytes -= slot.read.as_deref().map_or(0, command_bytes);
         if self.slots.capacity() > SPARE_SLOTS.max(4 * self.slots.len()) {
             self.slots.shrink_to(SPARE_SLOTS.max(2 * self.slots.len()));
         }
         let reply = match slot.state {
-            State::UnderWay { .. } => unreachable!("it was not taken"),
+            State::UnderWay { .. } | State::Dropped { .. } => unreachable!("it was not taken"),
             State::Arrived(Ok(completion)) if matches!(slot.purpose, Purpose::Answer) => {
                 slot.version.reply_of_shard(completion.reply)
             }

@@ -38,6 +38,11 @@ impl Session {
         self.shared.roster.leave(&self.card);
     }
 
+    /// Takes in the replies that have come, without passing any on.
+    pub fn collect_replies(&mut self, cx: &Context) {
+        self.replies.collect(cx);
+    }
+
     /// Appends the replies whose turn has come. Each of a blocking pop's is added to `handovers`,
     /// with its end in `output`.
     pub fn write_replies(
@@ -75,7 +80,9 @@ impl Session {
             if is_withheld {
                 self.replies.withhold_next(OUT_OF_TOUCH);
             }
-            let Some((mut reply, purpose, version)) = self.replies.pop() else { return };
+            let Some((mut reply, purpose, version)) = self.replies.pop() else {
+                return self.read_again();
+            };
             if let Purpose::Counted(positions) = &purpose {
                 for Published { counted_at, position, .. } in &mut published {
                     *counted_at = positions.binary_search(position).ok().map(|_| *position);

@@ -24,6 +24,7 @@ mod handshake;
 mod info;
 mod inspecting;
 mod kept;
+mod long_replies;
 mod missing_code;
 mod publishing;
 mod pubsub;

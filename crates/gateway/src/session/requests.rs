@@ -27,6 +27,12 @@ pub(super) struct Request {
     marks_own_error: bool,
     /// For a lone FCALL, the life of its token. One of version 0.4 covers the library's text too.
     call_token_life: Option<Duration>,
+    /// It only reads, and runs no script.
+    is_plain_read: bool,
+}
+
+fn is_plain_read(op: &Op) -> bool {
+    !op.writes() && !op.is_script() && !op.is_function_call()
 }
 
 impl Session {
@@ -49,6 +55,7 @@ impl Session {
             libraries_in_use,
             marks_own_error,
             call_token_life,
+            is_plain_read: is_plain_read(op),
         })
     }
 
@@ -97,6 +104,7 @@ impl Session {
             libraries_in_use: ops.iter().filter_map(Op::libraries_in_use).collect(),
             marks_own_error: false,
             call_token_life: None,
+            is_plain_read: ops.iter().all(is_plain_read),
         })
     }
 
@@ -127,6 +135,10 @@ impl Session {
         recipient: Arc<dyn Recipient>,
         ticket: u64,
     ) {
+        // A cache must hear of each change after the state that it was given.
+        if request.is_plain_read && self.caching.is_none() {
+            self.replies.note_read(ticket, &request.command);
+        }
         let latest_deadline = self.latest_deadline(&request);
         let (command, recipient) = self.attend_to(request, recipient, ticket);
         self.send_until(command, latest_deadline, (recipient, ticket));
@@ -148,8 +160,9 @@ impl Session {
         // No leader holds a read to a deadline.
         let read_sent = (self.latest_deadline(&request).filter(|_| request.command.read_only))
             .map(|deadline| Sent::after(self.now).until(Some(deadline)));
-        let Request { command, second_try, libraries_in_use, marks_own_error, call_token_life } =
-            request;
+        let Request {
+            command, second_try, libraries_in_use, marks_own_error, call_token_life, ..
+        } = request;
         if second_try.is_none()
             && libraries_in_use.is_empty()
             && !marks_own_error

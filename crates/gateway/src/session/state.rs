@@ -187,7 +187,11 @@ impl Session {
     }
 
     pub fn wants_commands(&self) -> bool {
-        self.has_room() && !self.closing && self.suspended.is_none() && !self.has_unsent()
+        self.has_room()
+            && !self.replies.has_dropped()
+            && !self.closing
+            && self.suspended.is_none()
+            && !self.has_unsent()
     }
 
     /// Has the following commands on data refused, or served again. See [`crate::shedding`].
@@ -198,11 +202,6 @@ impl Session {
     /// The next command of a repeat that has not brought its own, if one is being handled.
     pub fn next_kept_request(&mut self) -> Option<Parsed> {
         self.kept.as_mut()?.next_request()
-    }
-
-    /// Frees the memory that only spares a client from sending a batch again.
-    pub fn forget_kept(&mut self) {
-        self.kept.iter_mut().for_each(|kept| kept.forget());
     }
 
     pub fn is_closing(&self) -> bool {

@@ -115,7 +115,6 @@ fn replies_that_wait_for_an_earlier_one_stay_small() {
     assert_eq!(waiting[0].read().unwrap().items.len(), 15_998);
 }
 
-/// A connection that asks for more than its buffers may hold is closed, and a new one goes on.
 #[test]
 fn pipelined_long_reads_stay_within_the_memory() {
     let cluster = Cluster::start("single-node", |options| {
@@ -136,6 +135,35 @@ fn pipelined_long_reads_stay_within_the_memory() {
         (0..16).for_each(|_| _ = scope.spawn(|| (0..2).for_each(|_| read())));
     });
     assert!(peak_mb(&cluster) < 256, "the node took {} MB", peak_mb(&cluster));
+}
+
+/// The replies are several times what a connection may hold, and its client begins to read late.
+#[test]
+fn long_reads_wait_for_room_and_see_no_later_write() {
+    const READS: usize = 2000;
+    let cluster = Cluster::start("single-node", |options| {
+        options.set("memory_mb", 1024).set("request_timeout_ms", 50_000)
+    });
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let value = |key: usize| format!("{key:08}").repeat(15_000);
+    for (header, key_of) in [("PING", "{#}"), ("BATCH t #", "{#}"), ("BATCH u #", "#")] {
+        let key = |number: usize| key_of.replace('#', &number.to_string());
+        (0..READS).for_each(|it| assert_eq!(wire.insist(&["SET", &key(it), &value(it)]), "+OK"));
+        let mut reads = vec![header.replace('#', &(READS + 2).to_string())];
+        reads.extend((0..READS).map(|it| format!("GET {}", key(it))));
+        // This ends a batch's round, so that its reads get tokens.
+        reads.push("PING\r\n".into());
+        wire.write(reads.join("\r\n").as_bytes()).unwrap();
+        // Only to let the replies pile up. Nothing below depends on how many have.
+        std::thread::sleep(Duration::from_secs(1));
+        wire.write(format!("DEL {}\r\n", key(READS - 1)).as_bytes()).unwrap();
+        wire.read().unwrap();
+        for number in 0..READS {
+            let reply = wire.read().expect("the connection ended").text;
+            assert!(reply[1..] == value(number), "{header}: read {number} got {reply:.80}");
+        }
+        assert_eq!([(); 2].map(|()| wire.read().unwrap().text), ["+PONG", ":1"]);
+    }
 }
 
 #[test]
