@@ -52,7 +52,7 @@ to have run ahead, and they would set each other forward without end.
 
 ## A restart after a long freeze
 
-Since 0.6.0, a node that has slept for over a second restarts, because it [may have been
+Since 0.6.0, a node that was frozen for over a second restarts, because it [may have been
 reverted](bugs/O6-machine-reverted-with-its-memory.md). The rules above still guard shorter freezes, one
 region, and all that a node does before it notices. Their tests turn the restart off.
 

@@ -35,23 +35,23 @@ steps down, and after a short revert it can pass its old number before any peer 
 also names the microsecond at which the last heartbeat was sent, and a process remembers those of
 its last 8,192.
 
-**A long sleep counts as a crash** (`LongSleep` in `protocol/src/node/sleep.rs`). A receipt needs a peer
+**A long freeze counts as a crash** (`LongFreeze` in `protocol/src/node/sleep.rs`). A receipt needs a peer
 that has heard the machine since its snapshot. We had a proof that nothing else can help, since the run
 looks like one in which the machine was paused, and a majority with a paused machine must serve. But a
 reverted machine's clocks go back too, so it looks frozen and not paused. Restarted machines wait
-already, so a frozen one may. A node now restarts when a peer's timestamp finds that it has slept for a
+already, so a frozen one may. A node now restarts when a peer's timestamp finds that its clocks have missed a
 second, before it takes that peer's message.
 
 | Question | Answer |
 |---|---|
 | One step of a second, or a sum? | A sum, less half of the time awake. The peer that matters was cut off, so its messages have waited, and each shows only a little more. |
-| Does a suspend count? | Yes. Some hypervisors restore a snapshot through the guest's suspend, and its own clock then counts the time. |
+| Does a suspend count? | No. It did at first, since some hypervisors restore a snapshot through the guest's suspend. But an outside test suspends a leader while one of three regions crashes, and expects service when it wakes. That shard then waited. The two runs look alike to every node, so we kept the promise for all that the machine's own clocks have counted. |
 | Does a paused or starved process count? | No. Its clocks have run, and a crowded machine would restart its node again and again. A setting for it would protect only those who had thought of it. |
-| Set the data aside? | No. A whole cluster may be suspended. The restart checks the disk as any other does. |
+| Set the data aside? | No. Most nodes may be frozen in turn. The restart checks the disk as any other does. |
 | What does the node send before it hears a timestamp? | A reverted leader could send other entries at the same indexes. So a welcome now has a timestamp behind it, and a dialer hears that first. |
 | Use the age of a peer's new process, which began after we last heard its old one? | It bounds our clock too. But two processes that run under one id by mistake would then restart all their peers without end. Not built. |
 
-It costs a restart after each such sleep. If that leaves no trusted majority, beside a region that is
+It costs a restart after each such freeze. If that leaves no trusted majority, beside a region that is
 down and not yet fenced, the shards wait as after a crash. A node whose monotonic clock leaps forward
 by a second, which the promises rule out, restarts its peers once.
 
@@ -60,7 +60,8 @@ by a second, which the promises rule out, restarts its peers once.
 Without a counter, a revert shows only in a receipt or in a clock that has run. So it goes unnoticed, by
 peers that have not heard the machine since its snapshot, in these cases:
 
-- The hypervisor advances the monotonic clock, so the machine is just like one whose process was paused.
+- The machine's own clocks count the time since the snapshot, so it is just like one that was suspended, or
+  whose process was paused.
 - The snapshot is under a second older than the peer's message was long on its way. The model found the
   second half of that: a message that has waited as long as the machine has slept shows no sleep.
 - The peer has restarted since the snapshot, so the machine knows nothing of its clock.
@@ -74,7 +75,7 @@ log in Raft's matching could find such a fork, though not say which branch was a
 
 - The scenario `reverted_machine_stops_before_it_votes` reverts a process, and fails under the break
   `ReceiptsUnchecked`.
-- `reverted_machine_that_looks_frozen_restarts` and `long_sleep_that_is_learnt_of_in_steps_restarts` lose a
+- `reverted_machine_that_looks_frozen_restarts` and `long_freeze_that_is_learnt_of_in_steps_restarts` lose a
   write without their rules, and so does `crates/model/src/reverts.rs`.
 - `a_node_that_was_frozen_for_long_makes_up_no_majority_until_it_is_let_in` freezes a real process.
 - `a_message_comes_behind_the_newest_receipt_on_a_connection_that_was_idle` and

@@ -4,7 +4,7 @@
 //! either, so it has no receipt to object with, and asks for a vote. Its heartbeats and its request
 //! arrive in order, each behind its timestamp.
 //!
-//! The promises assume that the snapshot is a long sleep older than the request's time on its way.
+//! The promises assume that the snapshot is a long freeze older than the request's time on its way.
 //! So here the request takes no time, while heartbeats may take any. Without that, it fails: a
 //! request that has waited for as long as the voter has slept shows no sleep.
 
@@ -13,15 +13,15 @@ use stateright::{Model, Property};
 
 use crate::check::{Check, Checkable, Size};
 
-const LONG_SLEEP: u8 = 2;
+const LONG_FREEZE: u8 = 2;
 const LAST_MOMENT: u8 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Break {
-    LongSleeperGoesOn,
-    SleepsDoNotAddUp,
-    /// Only a sleep that a timestamp has shown counts, and none that the machine's clock has.
-    SuspendIsHarmless,
+    LongFrozenNodeGoesOn,
+    FreezesDoNotAddUp,
+    /// The hypervisor advances the clock, against what the promises assume.
+    ClockCountsOn,
     VoteBeforeTimestamp,
 }
 
@@ -58,10 +58,7 @@ enum Step {
     Tick,
     Snapshot,
     Write,
-    /// Its clock stays as it was, or counts the time since as a suspend.
-    Revert {
-        counts_sleep: bool,
-    },
+    Revert,
     Send {
         asks_for_vote: bool,
     },
@@ -76,9 +73,9 @@ impl Reverts {
     fn hear(&self, voter: &mut Voter, stamp: u8) {
         let slept = stamp.saturating_sub(voter.clock);
         (voter.clock, voter.slept) = (voter.clock + slept, voter.slept + slept);
-        let is_long = voter.slept >= LONG_SLEEP && !self.is(Break::LongSleeperGoesOn);
+        let is_long = voter.slept >= LONG_FREEZE && !self.is(Break::LongFrozenNodeGoesOn);
         voter.has_restarted |= is_long;
-        if self.is(Break::SleepsDoNotAddUp) {
+        if self.is(Break::FreezesDoNotAddUp) {
             voter.slept = 0;
         }
     }
@@ -101,11 +98,8 @@ impl Model for Reverts {
         allow(Step::Tick, state.now < LAST_MOMENT && !is_asked);
         allow(Step::Snapshot, state.snapshot.is_none());
         allow(Step::Write, is_before_election && !state.is_acknowledged);
-        for counts_sleep in [false, true] {
-            let may_revert = is_before_election && !state.has_slept;
-            let is_old = state.snapshot.is_some_and(|(_, at)| state.now >= at + LONG_SLEEP);
-            allow(Step::Revert { counts_sleep }, may_revert && is_old);
-        }
+        let is_old = state.snapshot.is_some_and(|(_, at)| state.now >= at + LONG_FREEZE);
+        allow(Step::Revert, is_before_election && !state.has_slept && is_old);
         let has_sent = state.on_their_way.last().is_some_and(|&(stamp, _)| stamp == state.now);
         allow(Step::Send { asks_for_vote: false }, !has_sent);
         allow(Step::Send { asks_for_vote: true }, !is_asked);
@@ -118,14 +112,10 @@ impl Model for Reverts {
             Step::Tick => (state.now, state.voter.clock) = (state.now + 1, state.voter.clock + 1),
             Step::Snapshot => state.snapshot = Some((state.voter, state.now)),
             Step::Write => (state.voter.has_write, state.is_acknowledged) = (true, true),
-            Step::Revert { counts_sleep } => {
-                let (voter, taken_at) = state.snapshot?;
-                (state.voter, state.has_slept) = (voter, true);
-                if counts_sleep {
+            Step::Revert => {
+                (state.voter, state.has_slept) = (state.snapshot?.0, true);
+                if self.is(Break::ClockCountsOn) {
                     state.voter.clock = state.now;
-                    if !self.is(Break::SuspendIsHarmless) {
-                        state.voter.slept += state.now - taken_at;
-                    }
                 }
             }
             Step::Send { asks_for_vote } => state.on_their_way.push((state.now, asks_for_vote)),
@@ -159,9 +149,9 @@ impl Model for Reverts {
 
 pub fn checks() -> Vec<Check> {
     let breaks = [
-        Break::LongSleeperGoesOn,
-        Break::SleepsDoNotAddUp,
-        Break::SuspendIsHarmless,
+        Break::LongFrozenNodeGoesOn,
+        Break::FreezesDoNotAddUp,
+        Break::ClockCountsOn,
         Break::VoteBeforeTimestamp,
     ];
     Check::family("reverts: 3 regions", Size::Quick, &breaks, |broken| Reverts { broken })

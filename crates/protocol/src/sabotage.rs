@@ -266,10 +266,10 @@ breaks! {
     CountOutlivesSuspension,
     /// A node keeps its date, though a peer's monotonic clock shows that its own have stood still.
     FreezeGoesUnnoticed,
-    /// A node goes on after a long sleep, which may have been a revert.
-    LongSleeperGoesOn,
-    /// A long sleep is taken for short ones, if a node learns of it from messages that have waited.
-    SleepsDoNotAddUp,
+    /// A node goes on after a long freeze, which may have been a revert.
+    LongFrozenNodeGoesOn,
+    /// A long freeze is taken for short ones, if it is learnt of from messages that have waited.
+    FreezesDoNotAddUp,
     /// A client sends a request to the leader on its own machine before any other has answered.
     OwnLeaderRunsAtOnce,
     /// A held request goes to its own leader as soon as any one other machine has answered.

@@ -176,7 +176,7 @@ async fn handshake(
         Err(refusal) => Err(refusal.clone()),
     };
     let mut answer = codec::encode(&answer).to_vec();
-    // Or a reverted leader would send its entries before anything had told it of its sleep.
+    // Or a reverted leader would send its entries before anything had shown it its freeze.
     if let Some(clock) = endpoint.receipts().timekeeper().filter(|_| node.is_some())
         && preamble.newest_version >= wire_version(Version::V0_6)
     {

@@ -53,13 +53,13 @@ impl Machines {
         self.cluster.apply(Fault::resume([node]));
     }
 
-    /// How often the node has taken a sleep for a crash.
+    /// How often the node has taken a freeze for a crash.
     fn restarts(&self, node: &str) -> usize {
         let log = fs::read_to_string(self.cluster.node(node).log).unwrap();
         log.matches("may have been reverted to a snapshot; starting again").count()
     }
 
-    /// The node's reply, or `None` if it has restarted after its sleep before it could give one.
+    /// The node's reply, or `None` if it has restarted after a freeze before it could give one.
     fn reply(&self, node: &str, line: &mut Client) -> Option<Value> {
         let reply = line.receive();
         if reply.is_err() {
@@ -123,9 +123,7 @@ fn a_suspended_node_counts_its_sleep_against_the_age_of_a_stale_read() {
     });
     sleep(Duration::from_millis(200));
     cluster.apply(Fault::Heal);
-    let gold = machines.reply("eu-1", &mut line);
-    assert!(gold.is_none_or(|it| it.bytes() != Some("old".as_bytes())));
-    eventually("it restarts", || (machines.restarts("eu-1") == 1).then_some(()));
+    assert_ne!(line.receive().unwrap().bytes(), Some("old".as_bytes()));
 }
 
 #[test]

@@ -35,4 +35,4 @@ pub use machine::{Bootstrap, Node, StopNote};
 pub use map::{ClusterId, ClusterMap, ConfigText, MapChange, MapError, Member, MemberState};
 pub use receipts::{Receipt, Told};
 pub use released::RecordV4;
-pub use sleep::{LongSleep, PeerClock, Timestamp};
+pub use sleep::{LongFreeze, PeerClock, Timestamp};

@@ -8,8 +8,8 @@
 //! Timestamps and heartbeats go by the [time awake](Now::awake_us), which is never set forward. A
 //! sleep that one machine has overstated therefore never spreads to another.
 //!
-//! A machine that is reverted with its memory seems to have slept since its snapshot. So a node
-//! takes a [`LongSleep`] for a crash.
+//! A machine that is reverted with its memory seems to have been frozen since its snapshot. So a
+//! node takes a [`LongFreeze`] for a crash.
 
 use std::collections::VecDeque;
 
@@ -28,7 +28,7 @@ const RESOLUTION_US: u64 = 10_000;
 const WAKING_US: u64 = 250_000;
 /// No machine is taken to go back to a snapshot that is younger than this. Shorter freezes, such as
 /// a live migration's, are common and cost no restart.
-const LONG_SLEEP_US: u64 = 1_000_000;
+const LONG_FREEZE_US: u64 = 1_000_000;
 
 /// A time that a process has reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,32 +73,29 @@ impl PeerClock {
     }
 }
 
-/// Notices that the machine has slept for so long that it may have forgotten its promises.
+/// Notices that the machine was frozen for so long that it may have forgotten its promises.
 ///
-/// Time in which only the process was paused or starved is no sleep, since the clocks count it as
-/// time awake.
-pub struct LongSleep {
-    last: Now,
-    /// A sleep may be learnt of in many steps, from messages that have waited, so they add up. Half
-    /// of the time awake is taken off, which is more than any peer's clock can gain on ours.
+/// Only time that its own clocks have missed counts. They count a suspend, and the time in which a
+/// process is paused or starved, and a majority with such a node must go on serving.
+#[derive(Default)]
+pub struct LongFreeze {
+    /// A freeze may be learnt of in many steps, from messages that have waited, so they add up.
+    /// Half of the time awake is taken off, which is more than any peer's clock can gain on ours.
     lately_us: u64,
+    /// The time awake at the last step.
+    awake_us: u64,
 }
 
-impl LongSleep {
-    /// For a process whose clocks show this.
-    pub fn new(clocks: Now) -> LongSleep {
-        LongSleep { last: clocks, lately_us: 0 }
-    }
-
-    /// Call this after each peer's timestamp. If it is true, the host must restart the process
-    /// before it takes another message, unless the cluster has only one region.
-    pub fn is_shown_by(&mut self, clocks: Now) -> bool {
-        let last = std::mem::replace(&mut self.last, clocks);
-        let awake_us = clocks.awake_us().saturating_sub(last.awake_us());
-        let earlier_us = self.lately_us.saturating_sub(awake_us / 2);
-        self.lately_us = clocks.slept_us.saturating_sub(last.slept_us)
-            + if broken(Break::SleepsDoNotAddUp) { 0 } else { earlier_us };
-        self.lately_us >= LONG_SLEEP_US && !broken(Break::LongSleeperGoesOn)
+impl LongFreeze {
+    /// Notes that the clock must be set forward to `mono_us`. If this is true, the host must
+    /// restart the process before it takes another message, unless the cluster has one region.
+    pub fn is_shown_by(&mut self, now: Now, mono_us: u64) -> bool {
+        let passed_us = now.awake_us().saturating_sub(self.awake_us);
+        self.awake_us = now.awake_us();
+        let earlier_us = self.lately_us.saturating_sub(passed_us / 2);
+        self.lately_us =
+            mono_us - now.mono_us + if broken(Break::FreezesDoNotAddUp) { 0 } else { earlier_us };
+        self.lately_us >= LONG_FREEZE_US && !broken(Break::LongFrozenNodeGoesOn)
     }
 }
 
@@ -145,22 +142,22 @@ impl Sleeps {
 mod tests {
     use super::*;
 
-    /// Whether a sleep shows, if the node is awake and then asleep for so long, again and again.
-    fn restarts(times: u64, awake_ms: u64, slept_ms: u64) -> bool {
-        let clocks = |turn: u64| Now {
-            mono_us: turn * (awake_ms + slept_ms) * 1000,
-            slept_us: turn * slept_ms * 1000,
-            wall_ms: 0,
-        };
-        let mut sleep = LongSleep::new(clocks(0));
-        (1..=times).any(|turn| sleep.is_shown_by(clocks(turn)))
+    /// Whether a freeze shows, if the node is awake and then frozen for so long, again and again.
+    fn restarts(times: u64, awake_ms: u64, frozen_ms: u64) -> bool {
+        let (mut freeze, mut now) = (LongFreeze::default(), Now::default());
+        (0..times).any(|_| {
+            now.mono_us += awake_ms * 1000;
+            let is_long = freeze.is_shown_by(now, now.mono_us + frozen_ms * 1000);
+            now.mono_us += frozen_ms * 1000;
+            now.slept_us += frozen_ms * 1000;
+            is_long
+        })
     }
 
     #[test]
-    fn only_a_long_sleep_restarts_a_node() {
+    fn only_a_long_freeze_restarts_a_node() {
         assert!(restarts(1, 60_000, 1_000), "after a long silence");
         assert!(restarts(20, 10, 100), "learnt of from heartbeats that have waited");
-        assert!(!restarts(1, 3_600_000, 0), "a paused process");
         assert!(!restarts(1_000, 10_000, 900), "short freezes");
         assert!(!restarts(100_000, 100, 20), "a peer whose clock is a fifth too fast");
     }

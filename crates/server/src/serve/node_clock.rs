@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use onetrip_driver::{Clock, Uptime};
 use onetrip_protocol::calendar::Calendar;
 use onetrip_protocol::ids::{NodeId, Now};
-use onetrip_protocol::node::{BootId, LongSleep, PeerClock, Timestamp};
+use onetrip_protocol::node::{BootId, LongFreeze, PeerClock, Timestamp};
 use onetrip_transport::Timekeeper;
 use parking_lot::{Mutex, RwLock};
 
@@ -21,21 +21,22 @@ pub struct NodeClock {
     started_us: u64,
     boot: BootId,
     peers: RwLock<HashMap<NodeId, PeerClock>>,
-    /// `None` with one region, where no other replica could remember what this node has forgotten.
-    long_sleep: Option<Mutex<LongSleep>>,
+    freeze: Mutex<LongFreeze>,
+    /// With one region, no other replica could remember what this node has forgotten.
+    has_other_copies: bool,
     fail_stop: Arc<FailStop>,
 }
 
 impl NodeClock {
     /// Starts from zero, and has the server's links carry timestamps.
     pub fn start(server: &Server, fail_stop: Arc<FailStop>) -> Arc<NodeClock> {
-        let clocks = server.shards.clock().read();
         let clock = Arc::new(NodeClock {
             clock: server.shards.clock().clone(),
-            started_us: clocks.awake_us(),
+            started_us: server.shards.clock().read().awake_us(),
             boot: server.endpoint.identity().boot,
             peers: RwLock::default(),
-            long_sleep: (server.config.regions.len() > 1).then(|| LongSleep::new(clocks).into()),
+            freeze: Mutex::default(),
+            has_other_copies: server.config.regions.len() > 1,
             fail_stop,
         });
         server.endpoint.receipts().keep_time_with(clock.clone());
@@ -73,18 +74,16 @@ impl Timekeeper for NodeClock {
     }
 
     fn hear(&self, from: NodeId, stamp: Timestamp) {
-        let peer = self.peers.read().get(&from).copied();
-        if let Some(mono_us) = peer.and_then(|peer| peer.catch_up_us(stamp, self.read())) {
-            self.uptime(mono_us).catch_up();
-        }
-        // The lock is never given back after a long sleep, which stops the other links too.
-        if let Some(mut sleep) = self.long_sleep.as_ref().map(Mutex::lock)
-            && sleep.is_shown_by(self.clock.read())
-        {
-            self.fail_stop.restart(format_args!(
-                "this machine was frozen or suspended for over a second, and may \
-                 have been reverted to a snapshot"
-            ));
+        // The lock is never given back after a long freeze, which stops the other links too.
+        let mut freeze = self.freeze.lock();
+        let (peer, now) = (self.peers.read().get(&from).copied(), self.read());
+        let Some(mono_us) = peer.and_then(|peer| peer.catch_up_us(stamp, now)) else { return };
+        self.uptime(mono_us).catch_up();
+        if freeze.is_shown_by(now, mono_us) && self.has_other_copies {
+            self.fail_stop.restart(
+                "this machine was frozen for over a second, so it may have \
+                 been reverted to a snapshot",
+            );
         }
     }
 }

@@ -55,17 +55,16 @@ impl World<'_> {
             .node
             .peer_clocks()
             .find_map(|(id, peer)| Some((peer, self.timestamp(packet, id)?)));
-        let Some((peer, stamp)) = heard else { return };
+        let Some(mono_us) = heard.and_then(|(peer, stamp)| peer.catch_up_us(stamp, now)) else {
+            return;
+        };
         let (machine, env) = (&mut self.machines[usize::from(to)], &mut self.env);
-        if let Some(mono_us) = peer.catch_up_us(stamp, now) {
-            machine.clock.slept_us += mono_us - now.mono_us;
-        }
-        let (now, process) = (machine.clock.read(env.now_us), machine.process.as_mut());
-        if process.is_some_and(|it| it.long_sleep.is_shown_by(now))
+        machine.clock.slept_us += mono_us - now.mono_us;
+        if machine.process.as_mut().is_some_and(|it| it.long_freeze.is_shown_by(now, mono_us))
             && env.setup.regions() > 1
             && !env.setup.sleepers_go_on
         {
-            env.note(format_args!("n{to} has slept for long"));
+            env.note(format_args!("n{to} was frozen for long"));
             machine.exit(env);
             machine.start(env);
         }

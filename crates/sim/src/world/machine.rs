@@ -8,7 +8,8 @@ use onetrip_protocol::codec;
 use onetrip_protocol::health::Condition;
 use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId};
 use onetrip_protocol::node::{
-    Action, ClusterMap, DiskId, Holding, LongSleep, Node, NodeSettings, Phase, Sample, Told, Vitals,
+    Action, ClusterMap, DiskId, Holding, LongFreeze, Node, NodeSettings, Phase, Sample, Told,
+    Vitals,
 };
 use onetrip_protocol::replica::{LastChange, Replica, Status};
 use onetrip_protocol::settings::TICK_US;
@@ -81,7 +82,7 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub told: Told,
-    pub long_sleep: LongSleep,
+    pub long_freeze: LongFreeze,
     pub version: ActiveVersion,
     pub worker: Worker<Ticket>,
     /// It has exactly the replicas that the worker runs.
@@ -163,7 +164,7 @@ impl Machine {
                 &mut actions,
             ),
             told: Told::new(random[1], self.disk.lsn),
-            long_sleep: LongSleep::new(self.clock.read(env.now_us)),
+            long_freeze: LongFreeze::default(),
             version,
             worker,
             hosted: BTreeMap::new(),

@@ -72,7 +72,7 @@ fn times_to_live_with_an_old_date_count_from_the_leaders() {
     }
 }
 
-/// Three regions whose nodes go on after a long sleep. A restart would hide what they make of it.
+/// Three regions whose nodes go on after a long freeze. A restart would hide what they make of it.
 fn sleepers() -> Setup {
     Setup { sleepers_go_on: true, ..Setup::calm(3) }
 }
@@ -229,7 +229,7 @@ fn a_frozen_leader_that_has_heard_nobody_yet_ends_no_time_to_live_early() {
 /// Both wall clocks are right when they wake, and they are under half of the nodes.
 #[test]
 fn suspended_machines_that_hear_few_clocks_count_their_sleep() {
-    in_cluster(Setup { sleepers_go_on: true, ..with_more_nodes(&[0, 0]) }, |world| {
+    in_cluster(with_more_nodes(&[0, 0]), |world| {
         [0, 3, 4].into_iter().for_each(|node| world.crash(node));
         wait(world, 5_000);
         [1, 2].into_iter().for_each(|node| world.freeze(Host::Node(node)));
@@ -246,7 +246,7 @@ fn suspended_machines_that_hear_few_clocks_count_their_sleep() {
 /// The kernel measures a suspend by the hardware clock, and sets the wall clock by that too.
 #[test]
 fn a_suspend_that_is_overstated_expires_nothing_and_does_not_spread() {
-    in_cluster(sleepers(), |world| {
+    in_cluster(Setup::calm(3), |world| {
         call(world, 1, "SET pass 1 EX 100");
         world.machines[0].clock.slept_us += DAY_MS as u64 * 1000;
         world.set_wall_error(Host::Node(0), DAY_MS);
