@@ -96,6 +96,7 @@ repository.
 - [backup](backup.md): a backup that is consistent across shards.
 - [parallel-backup](parallel-backup.md): folders and S3, using every node, and resuming.
 - [restore-points](restore-points.md): restoring to a time or a few players, and salvage.
+- [functions-in-shards](functions-in-shards.md): changing the libraries at one instant, and refusals that spend no token.
 - [caches-and-functions](caches-and-functions.md): tracking, functions, and turns for WATCH loops.
 - [diagnostics](diagnostics.md): finding slow scripts and hot keys, and a disk that fills.
 - [restoring-in-place](restoring-in-place.md): what a restore deletes, and keeping users out from

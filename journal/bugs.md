@@ -406,7 +406,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A function ran after its library was not found. Found by an outside test of functions.
   [W3602](bugs/W3602-function-runs-after-its-library-was-not-found.md), `crates/lab/tests/clients/functions.rs`
 - Before a change of functions is answered, old code runs after the new. Found by the same test.
-  [W3603](bugs/W3603-old-code-runs-after-the-new.md), which is open.
+  [W3603](bugs/W3603-old-code-runs-after-the-new.md).
 - A node that had just started published before it knew its peers' subscribers. Found by an outside test
   of clients. [W3630](bugs/W3630-new-node-publishes-too-early.md), `crates/lab/tests/cluster/pubsub.rs`
 - One script's messages stopped a network thread for most of a minute. Found by an outside test of clients.

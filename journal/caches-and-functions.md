@@ -18,6 +18,8 @@ could put an old value into a cache that had just been cleared.
 
 ## Functions
 
+This was the design up to 0.5.0. The libraries now [live in the shards](functions-in-shards.md).
+
 A request carries its script, so that a replay needs nothing else. `FCALL` keeps to that by becoming
 an `EVAL` of the whole library. Unlike a script, a library can change. Reading it for each call would
 double the latency, so a gateway's copy is a lease of 2 s, and a change waits that out.

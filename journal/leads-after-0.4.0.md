@@ -19,7 +19,7 @@ suspected, and where the checks of the fixes fall short.
   operator can leave that folder out.
 - Rollbacks of 400,000 cells took 70 to 140 s on a crowded machine with a timeout of 3 s.
 - At a load average of 600, the fault check once found contended trades stuck for 30 s.
-- An earlier repeat of `ONCE FCALL` that lies in a paused node may run after a later one was told that the
+- Fixed since: an earlier repeat of `ONCE FCALL` in a paused node could run after a later one was told that the
   function is missing ([D3591](bugs/D3591-late-first-send-runs-after-noscript.md)).
 - The tool shows an active version of 0.3 as 0.4, and one that runs for long may keep an old authority.
 - A package's repeated flush or change of functions gets `UNKNOWN` for about 30 s after finalizing too.

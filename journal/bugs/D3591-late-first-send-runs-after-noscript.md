@@ -23,7 +23,7 @@ Spending the application's token on the error was not built, since it would refu
 
 A function can be deleted, so no node can tell that every send has found it. A repeat that misses one
 now waits until the first send is past its deadline, before it asks the token for the last time. That
-does not cover an earlier *repeat* in a paused node, which is a lead that nobody has shown.
+does not cover an earlier *repeat* in a paused node, which [a later design](../functions-in-shards.md#missing-code) does.
 
 A first send that is held up *before* it reaches a node, until that has learned the script, still
 runs. That is [D8](D8-late-first-send-outlives-its-token.md), and to stop it every such call would need

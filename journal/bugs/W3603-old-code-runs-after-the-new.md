@@ -1,6 +1,6 @@
 # W3603: before a change of functions is answered, old code runs after the new
 
-This bug is open. It is what [W1114](W1114-call-runs-replaced-code.md) left.
+It is what [W1114](W1114-call-runs-replaced-code.md) left.
 
 ## How it showed
 
@@ -23,8 +23,12 @@ A node that fetches the libraries sees a change at once, while others start call
 - Leaders could hold each call against a version of the libraries, as W1114 describes. That is the
   right fix, and a new stored form too.
 
-None was built.
+None of these was built.
+
+## The fix
+
+The libraries [live in every shard](../functions-in-shards.md), and a change locks them all.
 
 ## The test
 
-`known-issues/slow/W3603-old-code-runs-after-the-new.py`, which is expected to fail.
+`no_node_runs_the_old_code_once_any_has_shown_the_new`, and the simulator with `--functions`.

@@ -15,6 +15,7 @@
 use bytes::Bytes;
 
 use crate::count::Counter;
+use crate::functions::Edition;
 use crate::key::Space;
 use crate::keyspace::{Slot, Value, layout};
 use crate::lua::Allowance;
@@ -69,10 +70,12 @@ impl Flush {
             && matches!(&command.keys[..], [key] if key.is_system())
     }
 
-    /// Whether the command flushes the shard or locks it for that, and so conflicts with every
-    /// write and every lock.
+    /// Whether the command flushes the shard, changes its functions or locks it for either, and so
+    /// conflicts with every write and every lock.
     pub fn needs_whole_shard(command: &Command) -> bool {
-        Flush::is_command(command) || ShardLock::is_taken_by(command)
+        Flush::is_command(command)
+            || ShardLock::is_taken_by(command)
+            || Edition::switched_to_by(command).is_some()
     }
 
     /// Whether the command, which had these effects, has begun a flush.

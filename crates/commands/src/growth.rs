@@ -32,6 +32,8 @@ pub fn of_request(command: &Command) -> Growth {
             | kind::SWAP
             | kind::REFUSED
             | kind::FLUSH
+            | kind::OFFER
+            | kind::SWITCH
             | kind::COUNT
             | kind::STEP
             | kind::RESTORE,

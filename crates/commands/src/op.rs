@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::missing_code::Sender;
 use crate::published::Publication;
 use crate::table::{Spec, Verb};
 use crate::unsupported::unknown_command;
@@ -23,6 +24,10 @@ pub(crate) struct Origin {
     pub sent_as: Option<Box<Op>>,
     /// See [`Op::libraries_in_use`].
     pub libraries: Option<Arc<Duration>>,
+    /// See [`Op::set_sender`].
+    pub sender: Option<Sender>,
+    /// See [`Op::demote_call`].
+    pub is_demoted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,8 +127,31 @@ impl Op {
         self.script_source().is_some_and(|source| crate::setresp::is_named_in(source))
     }
 
-    pub fn is_function_call(&self) -> bool {
-        self.script_source().is_some_and(|it| it.starts_with(crate::functions::BEFORE.as_bytes()))
+    /// Whether it is an FCALL or an FCALL_RO whose function the shard is to look up.
+    pub fn calls_function(&self) -> bool {
+        matches!(self.0, Form::Call { spec, .. } if spec.calls_function())
+    }
+
+    /// Turns an FCALL into an FCALL_RO, for a user who may not write.
+    pub fn demote_call(&mut self) {
+        if let Form::Call { spec, .. } = &mut self.0
+            && spec.verb == Verb::FCall
+        {
+            (*spec, self.1.is_demoted) = (Verb::FCallRo.spec(), true);
+        }
+    }
+
+    pub fn is_demoted_call(&self) -> bool {
+        self.1.is_demoted
+    }
+
+    /// Call this if it is to be sent alone under ONCE, and its code may be missing for any send.
+    pub fn set_sender(&mut self, sender: Sender) {
+        self.1.sender = Some(sender);
+    }
+
+    pub fn sender(&self) -> Option<Sender> {
+        self.1.sender
     }
 
     /// Whether it is to [wait](crate::blocking) for an element, if it is sent by itself.
@@ -218,7 +246,7 @@ impl Op {
     pub fn by_hash(&self) -> Op {
         let mut op = self.clone();
         if let (Some(source), Form::Call { spec, argv }) = (self.script_source(), &mut op.0) {
-            if self.is_function_call() {
+            if self.is_pasted_call() {
                 argv[1].truncate(crate::functions::BEFORE.len());
             } else {
                 *spec = if spec.writes { Verb::EvalSha } else { Verb::EvalShaRo }.spec();
@@ -252,14 +280,17 @@ impl Op {
     }
 }
 
-/// If it is the script of a function's call, adds the function's name and arguments to `hash`.
+/// If it is a function's call, adds the function's name and arguments to `hash`.
 pub(crate) fn hash_of_call(spec: &Spec, args: &[impl AsRef<[u8]>], hash: u64) -> Option<u64> {
-    let (Verb::Eval | Verb::EvalRo, [source, args @ .., name]) = (spec.verb, args) else {
-        return None;
+    let is_pasted = |source: &[u8]| source.starts_with(crate::functions::BEFORE.as_bytes());
+    let (name, args) = match (spec.verb, args) {
+        (Verb::FCall | Verb::FCallRo, [name, args @ ..]) => (name, args),
+        (Verb::Eval | Verb::EvalRo, [source, args @ .., name]) if is_pasted(source.as_ref()) => {
+            (name, args)
+        }
+        _ => return None,
     };
-    source.as_ref().starts_with(crate::functions::BEFORE.as_bytes()).then(|| {
-        hash_words(xxh3_64_with_seed(&name.as_ref().to_ascii_lowercase(), hash), args.iter())
-    })
+    Some(hash_words(xxh3_64_with_seed(&name.as_ref().to_ascii_lowercase(), hash), args.iter()))
 }
 
 fn hash_words(seed: u64, words: impl Iterator<Item = impl AsRef<[u8]>>) -> u64 {

@@ -19,6 +19,8 @@ fn pins_numbers() {
     pin_numbers!(pins, layout: TAGS EXPIRY_INDEX LEDGER HORIZON TIMER_INDEX);
     pin_numbers!(pins, layout: TOKEN_PACKS RESTORED_TOKEN KEY_COUNT);
     pin_numbers!(pins, layout: FLUSH FLUSH_MARKS GARBAGE_INDEX TOLD_TIME GATE NOTES);
+    pin_numbers!(pins, layout: LIBRARIES);
+    pin_numbers!(pins, kind: LIBRARIES OFFER SWITCH);
     pins.stored::<crate::count::Counter>("Counter");
     pin_numbers!(pins, kind: SINGLE BLOCK WATCH FETCH STORE SWAP SCAN KEEP REFUSED COUNT);
     pin_numbers!(pins, kind: FLUSH FLUSH_PROGRESS TOKEN_USED RESTORE PENDING STEP LOG_END);
@@ -38,5 +40,25 @@ fn pins_numbers() {
 fn pins_libraries() {
     let mut pins = Pins::new("libraries", &[DATA]);
     pins.stored::<crate::functions::Libraries>("Libraries");
+    pins.check();
+}
+
+#[test]
+fn pins_calls() {
+    use crate::functions::{Current, Libraries};
+
+    let mut pins = Pins::new("calls", &[BACKUP, DATA, WIRE]);
+    pins.stored::<Current>("Current");
+    pins.stored::<crate::functions::Callable>("Callable");
+    pins.stored::<crate::missing_code::Sender>("Sender");
+    pins.stored::<crate::missing_code::Refusals>("Refusals");
+    let change = Current::default().replacement(&Libraries::default(), 1, 258).unwrap();
+    let forms = [
+        ("offer", &change.offers[0].program[..]),
+        ("switch", &change.switch.program),
+        ("key", change.switch.keys[0].as_bytes()),
+    ];
+    forms.iter().for_each(|(label, bytes)| pins.bytes("change", label, bytes));
+    pins.reads("change", |released| forms.iter().any(|(_, bytes)| *bytes == released));
     pins.check();
 }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::header::{self, Header, Release, option};
-use crate::op::{Form, Op};
+use crate::missing_code::Sender;
+use crate::op::{Form, Op, Origin};
 use crate::table::{COMMANDS, Spec, Verb};
 use crate::wire::{Put, Reader};
 use crate::{Moment, Once, Watch, late, limits};
@@ -45,6 +46,12 @@ pub mod kind {
     pub const PENDING: u8 = 33;
     /// Nothing. It asks for the [number of keys](crate::count), or as a write counts some more.
     pub const COUNT: u8 = 36;
+    /// Nothing. It asks for the [libraries](crate::functions::Current) of functions.
+    pub const LIBRARIES: u8 = 60;
+    /// An [edition](crate::functions::Edition), and its libraries for the shard to store.
+    pub const OFFER: u8 = 61;
+    /// An edition, which is to become that of all shards.
+    pub const SWITCH: u8 = 62;
     /// A [`crate::transaction::Step`].
     pub const STEP: u8 = 8;
 }
@@ -88,6 +95,8 @@ pub struct Program<'a> {
     /// `sent_hash`.
     pub text: &'a [u8],
     pub calls: SmallVec<[Call<'a>; 1]>,
+    /// It follows the call, if that is alone under ONCE and its code may be missing.
+    pub sender: Option<Sender>,
 }
 
 pub enum Call<'a> {
@@ -137,7 +146,12 @@ pub fn encode(
             }
         }
     }
-    out
+    match (kind, once, ops) {
+        (kind::SINGLE, Some(_), [Op(_, Origin { sender: Some(sender), .. })]) => {
+            postcard::to_extend(sender, out).expect("writing to memory cannot fail")
+        }
+        _ => out,
+    }
 }
 
 impl<'a> Program<'a> {
@@ -187,6 +201,11 @@ impl<'a> Program<'a> {
             });
         }
         let text = &text[..text.len() - reader.0.len()];
+        let mut sender = None;
+        if !reader.0.is_empty() && !is_block && token_life_ms.is_some() {
+            (sender, reader.0) =
+                postcard::take_from_bytes(reader.0).ok().map(|(it, rest)| (Some(it), rest))?;
+        }
         let whole = reader.0.is_empty() && (is_block || calls.len() == 1);
         whole.then_some(Program {
             is_block,
@@ -201,6 +220,7 @@ impl<'a> Program<'a> {
             watches,
             text,
             calls,
+            sender,
         })
     }
 }
@@ -267,12 +287,13 @@ impl Glance<'_> {
 
 /// The source of a user's program's first script. Only a block with one is decoded.
 pub fn first_script(bytes: &[u8]) -> Option<&[u8]> {
+    let has_source = |spec: &Spec| spec.is_script() && !spec.calls_function();
     Header::read(&mut Reader(bytes)).filter(|header| header.has(option::HAS_SCRIPT))?;
     if let Some((spec, mut args)) = only_call(bytes) {
-        return args.bytes().filter(|_| spec.is_script());
+        return args.bytes().filter(|_| has_source(spec));
     }
     Program::decode(bytes)?.calls.iter().find_map(|call| match call {
-        Call::Run(spec, args) if spec.is_script() => args.first().copied(),
+        Call::Run(spec, args) if has_source(spec) => args.first().copied(),
         _ => None,
     })
 }

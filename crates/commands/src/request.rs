@@ -10,6 +10,7 @@ use crate::keyspace::Slot;
 use crate::keyspace::timer::Timer;
 use crate::lua::{Interpreter, Invocation};
 use crate::meter::{Meter, cost};
+use crate::missing_code::{NO_SCRIPT, Refusals};
 use crate::op::check_script_size;
 use crate::ops::{Answer, Scope, large, lending, undeclared};
 use crate::program::{Args, Call, Program, malformed};
@@ -34,13 +35,29 @@ pub fn run<'a>(
         let Some(slot) = scope.slots.last().filter(|slot| slot.key.is_token()) else {
             return malformed().encode();
         };
-        let fingerprint = token::fingerprint_for(slot, program);
+        let fingerprint = token::fingerprint_for(slot, program, &lua.functions.current);
         if let Some(reply) =
             token::earlier_reply(slot, &fingerprint, || token::old_fingerprint(program))
         {
             return reply;
         }
-        token = Some((fingerprint, Timer { life_ms, id: program.moment.now_ms }));
+        let timer = Timer { life_ms, id: program.moment.now_ms };
+        if let Some(sender) = program.sender {
+            let refusals = Refusals::kept_by(slot).unwrap_or_default();
+            if let Some(Reply::Error(error)) = missing_code(&program.calls[0], lua) {
+                let (mark, refusals) = refusals.add(sender, program.moment.now_ms, &error);
+                token::keep_reply(
+                    scope.slots.last_mut().expect("it is there"),
+                    mark,
+                    &refusals,
+                    timer,
+                );
+                return Reply::Error(error).encode();
+            } else if let Some(refusal) = refusals.answer_to(sender) {
+                return refusal.encode();
+            }
+        }
+        token = Some((fingerprint, timer));
     }
 
     scope.meter.set_knows_jobs(program.knows_jobs);
@@ -61,6 +78,16 @@ pub fn run<'a>(
         token::keep_reply(slot, &fingerprint, &reply, timer);
     }
     published::attach(&scope.published, program.release >= Release::V0_5, reply)
+}
+
+/// The error of a call that has no code to run.
+fn missing_code(call: &Call, lua: &Interpreter) -> Option<Reply> {
+    let Call::Run(spec, args) = call else { return None };
+    match spec.verb {
+        Verb::EvalSha | Verb::EvalShaRo => Some(Reply::error(NO_SCRIPT)),
+        Verb::FCall | Verb::FCallRo => lua.functions.current.called_by(spec, args).err(),
+        _ => None,
+    }
 }
 
 /// An error here undoes the whole request.
@@ -173,7 +200,13 @@ fn eval<'a>(
     before_built: &mut dyn FnMut(&Scope<'_, 'a>, usize) -> Result<(), Reply>,
 ) -> Answer {
     if matches!(spec.verb, Verb::EvalSha | Verb::EvalShaRo) {
-        return Err(Reply::error("NOSCRIPT No matching script. Please use EVAL."));
+        return Err(Reply::error(NO_SCRIPT));
+    }
+    if spec.calls_function() {
+        let function = lua.functions.current.called_by(spec, args)?.clone();
+        let verb = if function.writes { Verb::Eval } else { Verb::EvalRo };
+        let args = [&[&function.script[..]], &args[1..], &[&function.name[..]]].concat();
+        return eval(program, scope, lua, (verb.spec(), &args), declared, before_built);
     }
     check_script_size(args[0])?;
     let (keys, argv) = args[2..].split_at(spec.key_indexes(args)?.len());

@@ -207,6 +207,8 @@ commands! {
     BZMPop "bzmpop" -5 true TimedListed;
     Publish "publish" 3 true None;
     SPublish "spublish" 3 true None;
+    FCall "fcall" -3 true Counted;
+    FCallRo "fcall_ro" -3 false Counted;
 }
 
 impl Verb {
@@ -288,6 +290,8 @@ impl Spec {
             self.verb,
             Verb::Eval
                 | Verb::EvalRo
+                | Verb::FCall
+                | Verb::FCallRo
                 | Verb::SPop
                 | Verb::SRandMember
                 | Verb::ZRandMember

@@ -11,12 +11,14 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::functions::{Callables, pasted};
 use crate::header::Release;
 use crate::key::{SLOTS, Space, shard_of_slot, slot_of_tag};
 use crate::keyspace::timer::Timer;
 use crate::keyspace::{Header, Slot, Value, layout};
+use crate::missing_code::Refusals;
 use crate::op::hash_of_call;
 use crate::program::{Call, Program};
 use crate::wire::{Put, Reader};
@@ -209,9 +211,11 @@ fn text_fingerprint(program: &Program) -> [u8; 8] {
 
 /// The fingerprint to look for in `token`. A block's token from a backup of commit b542b10 has that
 /// of the block's text. A lone FCALL's may have been made under another version than its repeat.
-pub(crate) fn fingerprint_for(token: &Slot, program: &Program) -> [u8; 8] {
+pub(crate) fn fingerprint_for(token: &Slot, program: &Program, callables: &Callables) -> [u8; 8] {
     let Value::String(kept) = &token.header.value else { return fingerprint(program) };
-    let mut others = [text_fingerprint(program)].into_iter().chain(call_fingerprint(program));
+    let pasted = || pasted::text_of(program, callables).map(|text| xxh3_64(&text).to_le_bytes());
+    let others = [text_fingerprint(program)].into_iter().chain(call_fingerprint(program));
+    let mut others = others.chain(std::iter::once_with(pasted).flatten());
     others.find(|other| kept.starts_with(other)).unwrap_or_else(|| fingerprint(program))
 }
 
@@ -234,13 +238,20 @@ pub(crate) fn earlier_reply(
         Value::String(kept) if kept.starts_with(fingerprint) => {
             Some(kept.slice(fingerprint.len()..))
         }
+        _ if !is_spent(token) => None,
         _ => Some(Reply::error(REUSED).encode()),
     }
 }
 
+pub(crate) fn is_spent(token: &Slot) -> bool {
+    token.exists() && Refusals::kept_by(token).is_none()
+}
+
 pub(crate) fn keep_reply(token: &mut Slot, fingerprint: &[u8], reply: &[u8], timer: Timer) {
     token.header.value = Value::String(scratch::concat(fingerprint, reply));
-    (token.header.timer, token.header.expire_at_ms) = (Some(timer), None);
+    // The timer of a refusal must not end this one.
+    let id = token.header.timer.map_or(timer.id, |it| timer.id.max(it.id.saturating_add(1)));
+    (token.header.timer, token.header.expire_at_ms) = (Some(Timer { id, ..timer }), None);
     token.changed = true;
 }
 
@@ -257,7 +268,7 @@ pub(crate) fn refuse(token: &mut Slot, mut body: Reader) -> Option<Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::functions::failing_call;
+    use crate::functions::pasted::failing_call;
     use crate::{Command, Once, Op};
 
     /// A repeat that had another would be refused, though its first send has run.

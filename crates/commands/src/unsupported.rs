@@ -17,7 +17,6 @@ const FEATURES: &[(&str, &str)] = &[
         "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \
          georadiusbymember_ro geosearch geosearchstore",
     ),
-    ("functions; use EVAL", "fcall fcall_ro function"),
     ("a second database", "move swapdb"),
     ("Redis's serialized values", "dump migrate restore"),
 ];
@@ -38,10 +37,13 @@ const LACKED_BY_0_2: &[(Option<&str>, &str)] = &[(
     "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
 )];
 
+const LACKED_BY_0_5: &[(Option<&str>, &str)] =
+    &[(Some("functions; use EVAL"), "fcall fcall_ro function")];
+
 /// The commands that a gateway answers itself, and which a script therefore cannot call.
 const GATEWAY_COMMANDS: &str = "asking auth client cluster command dbsize discard exec feed \
-    flushall flushdb hello info keys multi once onetrip psubscribe pubsub punsubscribe quit \
-    randomkey readonly readwrite reset scan script select ssubscribe subscribe sunsubscribe \
+    flushall flushdb function hello info keys multi once onetrip psubscribe pubsub punsubscribe \
+    quit randomkey readonly readwrite reset scan script select ssubscribe subscribe sunsubscribe \
     unsubscribe unwatch watch";
 
 const QUOTED_BYTES: usize = 128;
@@ -80,7 +82,8 @@ pub fn unknown_command(argv: &[impl AsRef<[u8]>]) -> Reply {
 /// and so what its replay must. `None` for other commands.
 pub fn unknown_to_its_release(program: &Program, name: &[u8]) -> Option<Reply> {
     let lacked = LACKED_BY_0_1.iter().filter(|_| program.release < Release::V0_2);
-    let mut lacked = lacked.chain(LACKED_BY_0_2.iter().filter(|_| program.release < Release::V0_3));
+    let lacked = lacked.chain(LACKED_BY_0_2.iter().filter(|_| program.release < Release::V0_3));
+    let mut lacked = lacked.chain(LACKED_BY_0_5.iter().filter(|_| program.release < Release::V0_6));
     lacked.find(|(_, names)| is_among(names, name)).map(|&(feature, _)| unknown_call(name, feature))
 }
 

@@ -39,7 +39,8 @@ fn random_commands_agree() {
     // replies cannot be foreseen.
     let unforeseeable =
         ["time", "spop", "srandmember", "zrandmember", "sscan", "zscan", "hrandfield", "hscan"];
-    let is_compared = |name: &str| !unforeseeable.contains(&name) && !name.starts_with("eval");
+    let runs_lua = |name: &str| name.starts_with("eval") || name.starts_with("fcall");
+    let is_compared = |name: &str| !unforeseeable.contains(&name) && !runs_lua(name);
     let specs: Vec<_> = COMMANDS
         .iter()
         .filter(|spec| is_compared(spec.name) && !spec.flags().contains(&"blocking"))

@@ -3,6 +3,7 @@
 mod common;
 
 use common::Shard;
+use onetrip_commands::functions::pasted::Pasted;
 use onetrip_commands::functions::{Function, Libraries, Library};
 use onetrip_commands::restore::{ClosedTag, Gate, GateState, Survey};
 use onetrip_commands::{Command, GARBAGE_INDEX, Once, Reply, Scan, limits};
@@ -66,13 +67,13 @@ fn a_rollback_restores_its_libraries_and_keeps_those_that_do_not_clash() {
             let function = Function { name: function.into(), description: None, flags: Vec::new() };
             all.add(name, Library { source: "".into(), functions: vec![function] }, false).unwrap();
         }
-        assert_eq!(shard.submit(&all.store(&Reply::Nil).unwrap()), Reply::OK);
+        assert_eq!(shard.submit(&Pasted::default().store(&all).unwrap()), Reply::OK);
         shard
     };
     let mut shard = shard_with(&[("shop", "sell"), ("store", "buy"), ("auction", "bid")]);
     roll_back(&mut shard, &shard_with(&[("shop", "buy")]));
     let mut expected = shard_with(&[("shop", "buy"), ("auction", "bid")]);
-    assert_eq!(shard.submit(&Libraries::fetch()), expected.submit(&Libraries::fetch()));
+    assert_eq!(shard.submit(&Pasted::fetch()), expected.submit(&Pasted::fetch()));
 }
 
 #[test]

@@ -90,6 +90,7 @@ impl Gateway {
     /// Starts accepting connections, and spreads them over the pool's threads.
     pub fn serve(&self, listener: std::net::TcpListener, pool: &IoPool) -> io::Result<()> {
         onetrip_transport::prepare_listener(&listener)?;
+        pool.spawn(crate::pasted::move_once_finalized(Arc::downgrade(&self.0)));
         pool.spawn(accept_all(self.0.clone(), listener, pool.clone()));
         Ok(())
     }

@@ -16,6 +16,7 @@
 //! - `room`: bounds what scans and polls gather.
 //! - `roster` and `command_counts`: who is connected, and what they send.
 //! - `tracking`, `libraries` and `watch_turns`: clients' caches, functions, and fair WATCH loops.
+//! - `pasted`: functions until the upgrade from 0.5.0 is finalized.
 //! - `flush`: FLUSHDB.
 //! - `settling` and `earlier_releases`: how its own commands run once in a repeated batch.
 //! - `arrival`: how long a command may have waited in its socket.
@@ -40,6 +41,7 @@ mod lease;
 mod libraries;
 mod limiters;
 mod members;
+mod pasted;
 mod refusal;
 mod replies;
 mod resp;
@@ -60,7 +62,7 @@ pub use directory::{Directory, RedisAddress};
 pub use fair_semaphore::FairSemaphore;
 pub use gateway::Gateway;
 pub use lease::Lease;
-pub use libraries::LibrariesCopies;
+pub use pasted::LibrariesCopies;
 pub use refusal::PORT_IS_FULL;
 pub use scripts::Scripts;
 pub use shared::{Admin, Limits, Memory};

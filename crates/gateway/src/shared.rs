@@ -20,7 +20,7 @@ use crate::earlier_releases::EarlierReleases;
 use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
 use crate::lease::Lease;
-use crate::libraries::LibrariesCopies;
+use crate::pasted::LibrariesCopies;
 use crate::roster::Roster;
 use crate::scripts::Scripts;
 use crate::tracking::Tracking;

@@ -10,6 +10,7 @@ pub mod deadline;
 pub mod direct_acks;
 pub mod forwarding;
 pub mod freezes;
+pub mod functions;
 pub mod local_reads;
 pub mod restarts;
 pub mod reverts;
@@ -26,6 +27,7 @@ pub fn all_checks() -> Vec<check::Check> {
         deadline::checks(),
         forwarding::checks(),
         freezes::checks(),
+        functions::checks(),
         local_reads::checks(),
         tokens::checks(),
         transaction::checks(),

@@ -63,3 +63,8 @@ fn a_frozen_leader_is_safe_and_needs_each_of_its_rules() {
 fn a_reverted_voter_is_harmless_and_needs_each_of_its_rules() {
     assert_quick_ones_pass(reverts::checks());
 }
+
+#[test]
+fn changes_of_functions_are_safe_and_need_each_of_their_rules() {
+    assert_quick_ones_pass(onetrip_model::functions::checks());
+}

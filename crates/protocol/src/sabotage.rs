@@ -231,6 +231,12 @@ breaks! {
     ReplayBeneathShardLock,
     /// A read without locks takes no notice that a flush has locked a shard since its peek.
     SnapshotMissesShardLock,
+    /// A function is called in a locked shard, if its request names no user's key there.
+    CallIgnoresShardLock,
+    /// In a cluster of one shard, a call may be fast behind an uncommitted change of functions.
+    FastBehindSwitch,
+    /// A replica under a lease runs a function whose change is not committed.
+    LocalReadIgnoresSwitch,
     /// A new leader shuts a restore's gate before it has replayed the backlog.
     GateBeforeReplay,
     /// A write takes the fast path though the opening of a restore's gate is uncommitted.

@@ -26,7 +26,7 @@ stats! {
     Events SimulatedMs
     FastWrites OrderedWrites FastReads OrderedReads TryAgains Unknowns
     Scripts Flushes Transactions EarlyLocks GaveWay Unassisted ReadsWithoutLocks Staged
-    StagedVerified StagedLost WritesBeneathLocks StalledReplays
+    FunctionChanges StagedVerified StagedLost WritesBeneathLocks StalledReplays
     OnceRepeats LateSendsRefused TokensFoundInUse TokensUsedAgain WatchesFailed
     Crashes GracefulStops ClientDeaths DisksWiped LastBootstrapNodesWiped DisksRolledBack
     RollBacksHidden OldDisksFoundOut DisksTrusted MapChanges Ambushes

@@ -31,6 +31,9 @@ pub struct Hardships {
     /// In place of the players' operations, each key is written once, and all shards are flushed
     /// now and then. It is only asked for.
     pub flushes_of_all: bool,
+    /// Most operations call a function too, and the functions are changed now and then. It is only
+    /// asked for.
+    pub functions: bool,
     /// Half the operations within one tag go through scripts that build their keys' names. It too
     /// is only asked for.
     pub built_keys: bool,
@@ -57,6 +60,7 @@ impl Hardships {
             deep_queues: draw(0.5, 0.5),
             flushes: false,
             flushes_of_all: false,
+            functions: false,
             built_keys: false,
             outlasted_tokens: false,
             local_reads: false,

@@ -27,6 +27,9 @@ pub enum KeyKind {
     /// A ledger kept in a hash, with a field for each position.
     Hash,
     Lease,
+    /// The ledger of the changes of functions, which is no key. A function returns it, as of the
+    /// change that loaded its code.
+    Functions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

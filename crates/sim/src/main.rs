@@ -36,6 +36,9 @@ struct Arguments {
     /// Flushes all shards among trades of fresh keys, in place of the usual workload.
     #[arg(long, global = true, conflicts_with_all = ["flushes", "assorted", "finalized"])]
     flushes_of_all: bool,
+    /// Has most operations call a function too, and changes the functions now and then.
+    #[arg(long, global = true, conflicts_with_all = ["assorted", "finalized"])]
+    functions: bool,
     /// Has scripts build the names of keys, in half the operations that stay within one tag.
     #[arg(long, global = true, conflicts_with = "assorted")]
     built_keys: bool,
@@ -140,6 +143,7 @@ fn main() -> ExitCode {
         assorted,
         lists,
         jobs,
+        functions: arguments.functions,
         finalized: arguments.finalized,
         local_reads,
         ..Options::default()

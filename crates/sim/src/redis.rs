@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::functions::{Current, Function, Libraries, Library};
+use onetrip_commands::missing_code::is_refusal;
 use onetrip_commands::transaction::ShardLock;
 use onetrip_commands::{Command, Key, Moment, Once, Op, Reply, Scan, ScanPage, Watch};
 
@@ -24,6 +26,9 @@ pub enum Token {
     /// never repeated.
     Shared,
 }
+
+/// The name of the one function, and of its library.
+const FUNCTION: &str = "changes";
 
 /// Answers as APPEND does.
 const APPEND_TO_HASH: &str = "local n = redis.call('HLEN', KEYS[1]) \
@@ -70,6 +75,13 @@ pub enum Form {
         shards: u16,
         sender: u64,
     },
+    /// Reads the functions' ledger as FUNCTION LIST does.
+    Listing,
+    /// Appends to that ledger, if it has `position` entries.
+    Switch {
+        command: Command,
+        position: usize,
+    },
 }
 
 pub fn command(
@@ -111,6 +123,8 @@ pub fn command(
         }
         Form::Flush { shards } => Ok(Flush::command(FLUSHED_SHARD, *shards)),
         Form::FlushOfAll { shards, sender } => Ok(ShardLock::flush_all(*shards, *sender)),
+        Form::Listing => Ok(Current::fetch()),
+        Form::Switch { command, .. } => Ok(command.clone()),
         Form::Scan => Ok(Scan { limit: 100, ..Scan::default() }.command()),
         Form::Mget => Command::single(
             &op(&["MGET"].into_iter().chain(names()).collect::<Vec<_>>()),
@@ -119,6 +133,27 @@ pub fn command(
         ),
     };
     command.expect("the workload stays within the limits")
+}
+
+/// The form of the operation that appends to the functions' ledger, and what must be sent first.
+pub fn change_of_functions(
+    current: &Current,
+    operation: OpId,
+    shards: u16,
+) -> (Form, Vec<Command>) {
+    let before = ledger_in(current);
+    let ledger = format!("{}{operation:0WIDTH$}", before.escape_ascii());
+    let code = format!("redis.register_function('{FUNCTION}', function() return '{ledger}' end)");
+    let (description, flags) = (Some(ledger.into()), vec!["no-writes".into()]);
+    let functions = vec![Function { name: FUNCTION.into(), description, flags }];
+    let next = Libraries([(FUNCTION.into(), Library { source: code.into(), functions })].into());
+    let change = current.replacement(&next, shards, operation as u64).expect("it is small");
+    (Form::Switch { command: change.switch, position: before.len() / WIDTH }, change.offers)
+}
+
+fn ledger_in(current: &Current) -> Bytes {
+    let library = current.libraries.0.get(FUNCTION);
+    library.and_then(|it| it.functions[0].description.clone()).unwrap_or_default()
 }
 
 fn step_op(history: &History, step: Step, value: &str) -> Op {
@@ -141,6 +176,7 @@ fn built_op(history: &History, step: Step, value: &str) -> Op {
 fn step_as(history: &History, step: Step, value: &str, op: impl Fn(&[&str]) -> Op) -> Op {
     let key = &*history.keys[step.key].name;
     match (history.keys[step.key].kind, step.action) {
+        (KeyKind::Functions, _) => op(&["FCALL_RO", FUNCTION, "0"]),
         (KeyKind::Hash, Action::Read) => op(&["HGETALL", key]),
         (KeyKind::Hash, Action::Length) => op(&["HLEN", key]),
         (KeyKind::Hash, Action::Append) => op(&["EVAL", APPEND_TO_HASH, "1", key, value]),
@@ -176,6 +212,13 @@ pub fn read_reply(
         (Form::Flush { .. } | Form::FlushOfAll { .. }, reply) => {
             return (*reply == Reply::OK).then(|| vec![Seen::Cleared; steps.len()]);
         }
+        (Form::Listing, reply) => {
+            let ledger = Reply::Bulk(ledger_in(&Current::from_reply(reply.clone()).ok()?));
+            return seen(KeyKind::Text, Action::Read, &ledger).map(|it| vec![it]);
+        }
+        (&Form::Switch { position, .. }, reply) => {
+            return (*reply == Reply::OK).then(|| vec![Seen::AppendedAt(position)]);
+        }
         (Form::Scan, Reply::Bulk(page)) => {
             let page: ScanPage = onetrip_protocol::codec::decode(page).ok()?;
             return page.keys.is_empty().then(|| vec![Seen::Holder(None)]);
@@ -198,6 +241,7 @@ fn seen(kind: KeyKind, action: Action, reply: &Reply) -> Option<Seen> {
     Some(match (kind, action, reply) {
         (KeyKind::Lease, _, Reply::Nil) => Seen::Holder(None),
         (KeyKind::Lease, _, Reply::Bulk(value)) => Seen::Holder(Some(number(value)?)),
+        (KeyKind::Functions, _, error) if is_refusal(error) => Seen::Ledger(Vec::new()),
         (_, Action::Read, Reply::Nil) => Seen::Ledger(Vec::new()),
         (_, Action::Read, Reply::Bulk(text)) => {
             Seen::Ledger(text.chunks(WIDTH).map(number).collect::<Option<_>>()?)

@@ -25,6 +25,7 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
         Stat::AbortsExpired,
         Stat::DecisionsTooOld,
         Stat::Flushes,
+        Stat::FunctionChanges,
         Stat::LocalReads,
         Stat::Freezes,
     ];
@@ -84,6 +85,13 @@ fn harsh_schedules_keep_every_promise() {
 fn flushes_of_all_shards_leave_no_part_of_a_trade() {
     let options = Options { flushes_of_all: true, ..Options::default() };
     assert!(run_all(0..150, options).total(Stat::Flushes) > 300);
+    run_all(150..200, Options { local_reads: true, ..options });
+}
+
+#[test]
+fn no_call_runs_old_code_after_the_new() {
+    let options = Options { functions: true, ..Options::default() };
+    assert!(run_all(0..150, options).total(Stat::FunctionChanges) > 300);
     run_all(150..200, Options { local_reads: true, ..options });
 }
 

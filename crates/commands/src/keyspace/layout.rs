@@ -17,6 +17,7 @@ pub const FLUSH: u8 = 0x26;
 pub const FLUSH_MARKS: u8 = 0x27;
 pub const GARBAGE_INDEX: u8 = 0x28;
 pub const KEY_COUNT: u8 = 0x29;
+pub const LIBRARIES: u8 = 0x2c;
 pub const TOLD_TIME: u8 = 0x2d;
 pub const GATE: u8 = 0x2e;
 pub const NOTES: u8 = 0x2f;

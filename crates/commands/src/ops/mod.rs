@@ -269,7 +269,7 @@ impl<'s, 'a> Scope<'s, 'a> {
                 let parts = [time_ms / 1000, time_ms % 1000 * 1000];
                 return Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()));
             }
-            Eval | EvalSha | EvalRo | EvalShaRo => {
+            Eval | EvalSha | EvalRo | EvalShaRo | FCall | FCallRo => {
                 return Err(Reply::error("ERR This Redis command is not allowed from script"));
             }
             Publish | SPublish => return self.publish(Publication::new(spec, args[0], args[1])?),

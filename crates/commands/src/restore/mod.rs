@@ -14,7 +14,8 @@ pub use self::closed_tag::ClosedTag;
 pub(crate) use self::gate::run;
 pub use self::gate::{Contents, GATE_CELL, Gate, GateState, Inspection, RESTORING};
 pub use self::listing::Listing;
-use crate::functions::Libraries;
+use crate::functions::pasted::Pasted;
+use crate::functions::{EDITION_CELL, Edition, Libraries};
 use crate::keyspace::{Header, Slot, Value, layout};
 use crate::token::{self, TokenId};
 use crate::transaction::{AttemptId, Receipt, ShardLock, Step, StepReply, is_record};
@@ -62,13 +63,22 @@ pub fn shard_of(cell: &[u8], shards: u16) -> Option<u16> {
 pub struct Survey {
     /// How many keys a user would see in each slot, apart from the unsettled.
     settled_keys: BTreeMap<u16, u64>,
-    has_libraries: bool,
+    libraries: FoundLibraries,
     told_times: BTreeMap<Cell, u64>,
     /// Keys that are locked or claimed, and the transactions' records.
     unsettled: BTreeSet<Key>,
     /// All the cells of those keys.
     cells: Loose,
     attempts: BTreeMap<AttemptId, Vec<Key>>,
+}
+
+/// A change that was caught halfway has taken effect if any shard has its edition, since the
+/// decision gives its own shard that.
+#[derive(Default)]
+struct FoundLibraries {
+    latest: Edition,
+    contents: BTreeMap<Cell, Bytes>,
+    pasted: Option<Libraries>,
 }
 
 impl Survey {
@@ -83,10 +93,17 @@ impl Survey {
         if cell.first() == Some(&layout::TOLD_TIME) {
             self.note_told_time(cell.into(), u64::from_be_bytes(value.try_into().ok()?));
         }
+        if cell == EDITION_CELL {
+            self.libraries.latest = self.libraries.latest.max(Edition::decode(value)?);
+        } else if cell.first() == Some(&layout::LIBRARIES) {
+            self.libraries.contents.insert(cell.to_vec(), Bytes::copy_from_slice(value));
+        }
         let Some(key) = key_of(cell) else { return Some(()) };
         if is_header(cell) {
-            self.has_libraries |= Libraries::are_in(&key);
             let header = Header::decode(&Bytes::copy_from_slice(value))?;
+            if let (true, Value::String(stored)) = (Pasted::is_key(&key), &header.value) {
+                self.libraries.pasted = Some(Pasted::decode(stored.clone())?.libraries);
+            }
             for attempt in header.holder.iter().chain(&header.claimant) {
                 self.attempts.entry(attempt.clone()).or_default().push(key.clone());
             }
@@ -111,7 +128,9 @@ impl Survey {
         for (slot, keys) in other.settled_keys {
             *self.settled_keys.entry(slot).or_default() += keys;
         }
-        self.has_libraries |= other.has_libraries;
+        self.libraries.latest = self.libraries.latest.max(other.libraries.latest);
+        self.libraries.contents.extend(other.libraries.contents);
+        self.libraries.pasted = self.libraries.pasted.take().or(other.libraries.pasted);
         other.told_times.into_iter().for_each(|(cell, ms)| self.note_told_time(cell, ms));
         self.unsettled.extend(other.unsettled);
         self.cells.0.extend(other.cells.0);
@@ -160,10 +179,12 @@ impl Survey {
         let keys = self.settled_keys.values().sum::<u64>()
             + self.unsettled.iter().filter(visible).count() as u64;
         self.cells.0.retain(|cell, _| key_of(cell).is_some_and(|key| !is_record(&key)));
+        let FoundLibraries { latest, contents, pasted } = self.libraries;
         Some(Plan {
             keys,
             transactions,
-            has_libraries: self.has_libraries,
+            has_pasted_libraries: pasted.is_some(),
+            libraries: latest.libraries(&contents)?.over(pasted.unwrap_or_default()),
             told_times: self
                 .told_times
                 .into_iter()
@@ -181,7 +202,10 @@ pub struct Plan {
     pub keys: u64,
     /// How many were caught halfway.
     pub transactions: u64,
-    pub has_libraries: bool,
+    /// Every shard needs them, under version 0.6.
+    pub libraries: Libraries,
+    /// They are among the cells to be copied, which only an earlier version takes them from.
+    pub has_pasted_libraries: bool,
     /// The cells that keep TIME from going back. Keys share them, so every shard needs them all.
     /// Only version 0.5 takes them.
     pub told_times: Vec<(Cell, [u8; 8])>,

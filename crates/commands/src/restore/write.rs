@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use super::{is_header, key_of};
 use crate::changes::Note;
-use crate::functions::Libraries;
+use crate::functions::pasted::Pasted;
+use crate::functions::{EDITION_CELL, Edition};
 use crate::key::Space;
 use crate::keyspace::{Header, Slot, Value, garbage, layout};
 use crate::token::{self, TokenId};
@@ -25,6 +26,12 @@ pub fn effects(mut cells: Reader, shard: &dyn Cells) -> Option<Effects> {
         } else if cell.first() == Some(&layout::TOLD_TIME) && value.len() == size_of::<u64>() {
             // Times sort as their bytes do.
             Some(value).filter(|restored| shard.get(cell).as_ref() < Some(restored))
+        } else if cell == EDITION_CELL {
+            // A restore that broke off may have left a later one in some shards.
+            effects.extend(Edition::decode(&value)?.switch(shard));
+            None
+        } else if cell.first() == Some(&layout::LIBRARIES) {
+            Some(value)
         } else if let key = key_of(cell)?
             && is_header(cell)
         {
@@ -52,8 +59,8 @@ fn header(
         && let Header { value: Value::String(kept), expire_at_ms, .. } =
             Slot::load(key, shard).header
     {
-        if let (true, Value::String(restored)) = (Libraries::are_in(key), &header.value) {
-            let value = Value::String(Libraries::restore_over(restored, &kept)?);
+        if let (true, Value::String(restored)) = (Pasted::is_key(key), &header.value) {
+            let value = Value::String(Pasted::restore_over(restored, &kept)?);
             return Some(Header { value, ..header }.encode());
         }
         // Gateways count on a script that is still here to last as long as they were told.

@@ -134,6 +134,12 @@ impl Carried {
         carry(header, fields, whole)
     }
 
+    /// A function that a peek shows. It takes the place of a header.
+    pub(super) fn of_function(key: &Key, shown: Option<Bytes>) -> Carried {
+        let (key, fields, told_ms, gone_by_ms) = (key.clone(), Fields::new(), None, None);
+        Carried { key, header: shown, fields, whole: true, told_ms, gone_by_ms, waiters: 0 }
+    }
+
     pub(super) fn with_times(self, slot: &Slot, wanted: &Wanted, date: &Date) -> Carried {
         let told_ms = wanted.has_times().then(|| date.floor_ms([(&self.key, 0)]));
         let gone_by_ms =

@@ -18,6 +18,7 @@ use super::{
     lock, require,
 };
 use crate::awaited::{AwaitedSlot, Overtaken};
+use crate::functions::Edition;
 use crate::header::Release;
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
@@ -149,6 +150,13 @@ impl<'a> Run<'a> {
         let (replies, missing) =
             self.run_requests(requests, &mut slots, &stand_ins, Some(id), lua)?;
 
+        // The next change of functions may be decided before this one's release comes here.
+        if let Some(lock) = slots.first().filter(|slot| ShardLock::is_key(slot.key))
+            && let Some(edition) = ShardLock::edition_in(&lock.header)
+        {
+            self.effects.extend(edition.switch(self.cells));
+        }
+
         let is_staged = !receipts.is_empty();
         require(!is_staged || !is_too_long(id, own_keys))?;
         self.enter_record(id, own_keys, is_staged)?;
@@ -208,9 +216,8 @@ impl<'a> Run<'a> {
             };
             let indexes: Vec<_> = request.keys.iter().map(index_of).collect::<Result<_, _>>()?;
             require(indexes.is_sorted_by(|left, right| left < right))?;
-            if ShardLock::is_flush_all(request) {
-                indexes.into_iter().for_each(|index| slots[index].changed = true);
-                replies.push(Reply::OK.encode());
+            if ShardLock::is_needed_by(request) {
+                replies.push(self.change_all_shards(request, slots, decision)?.encode());
                 continue;
             }
             if let (true, Some(id), &[index]) = (is_watch(request), decision, &indexes[..]) {
@@ -222,6 +229,10 @@ impl<'a> Run<'a> {
                 continue;
             }
             let program = Program::decode(&request.program).ok_or(Stop::Malformed)?;
+            // A read without locks has peeked at its functions.
+            if decision.is_some() && program.functions().next().is_some() {
+                lua.functions.load(self.cells);
+            }
             // An earlier request may have left a value that is already past its time. Only its
             // leader can expire it, so the rest must wait for another attempt.
             let mut ends_ms = indexes.iter().filter_map(|&index| slots[index].expire_at_ms());
@@ -242,6 +253,7 @@ impl<'a> Run<'a> {
             let has_built_a_key = trial.unnamed_key.is_some();
             if has_built_a_key && decision.is_some() && program.release >= Release::V0_5 {
                 let rest = &requests[replies.len()..requests.len().min(STEP_BATCH)];
+                lua.functions.load(self.cells);
                 let built = built_keys::foresee(rest, slots, stand_ins, self.date.now_ms, lua);
                 missing = Some(built).filter(|it| !it.keys_built_by(0).is_empty());
             }
@@ -265,6 +277,28 @@ impl<'a> Run<'a> {
         }
         missing.iter_mut().for_each(Wanted::trim);
         Ok((replies, missing))
+    }
+
+    /// Runs a request that has locked every shard. The `slots` are its keys.
+    fn change_all_shards(
+        &self,
+        request: &Command,
+        slots: &mut [Slot],
+        decision: Option<&AttemptId>,
+    ) -> Result<Reply, Stop> {
+        require(slots.len() == request.keys.len())?;
+        if let Some(edition) = Edition::switched_to_by(request) {
+            require(
+                decision.map(|id| id.0.tag()) == ShardLock::deciding_key(request).map(Key::tag),
+            )?;
+            if slots[0].changed || !edition.is_next_in(self.cells) {
+                return Ok(Reply::Nil);
+            }
+            let value = Value::String(edition.encode().into());
+            slots.iter_mut().for_each(|slot| slot.header.value = value.clone());
+        }
+        slots.iter_mut().for_each(|slot| slot.changed = true);
+        Ok(Reply::OK)
     }
 
     pub(super) fn resolve(&mut self) -> Result<StepReply, Stop> {

@@ -1,12 +1,12 @@
 //! What a leader must know of a step before or after it runs. Most of it can be told without
 //! decoding the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{AttemptId, ShardLock, Step};
 use crate::program::kind;
 use crate::wire::Reader;
-use crate::{Command, Key, limits};
+use crate::{Command, Key, functions, limits};
 
 /// The first byte of each encoded [`Step`], which is its place in that enum.
 mod tag {
@@ -154,6 +154,14 @@ pub fn keys_by_shard(requests: &[Command], shards: u16) -> Option<BTreeMap<u16, 
         keys.sort_unstable();
         keys.dedup();
     }
+    Some(parts)
+}
+
+/// The same for a read without locks, with the keys that stand for its functions.
+pub fn keys_to_peek(requests: &[Command], shards: u16) -> Option<BTreeMap<u16, Vec<Key>>> {
+    let mut parts = keys_by_shard(requests, shards)?;
+    let called = BTreeSet::from_iter(requests.iter().flat_map(functions::keys_called_by));
+    parts.values_mut().next()?.extend(called);
     Some(parts)
 }
 

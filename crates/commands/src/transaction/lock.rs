@@ -14,7 +14,7 @@ use super::{
 use crate::keyspace::{Header, Slot};
 use crate::lua::Interpreter;
 use crate::meter::Meter;
-use crate::{Key, flush, limits};
+use crate::{Key, limits};
 
 /// Claims the key for `id`, unless an older attempt has, and keeps in `oldest` the oldest in the
 /// way.
@@ -84,7 +84,9 @@ impl Run<'_> {
         self.enter_keys(id, self.keys)?;
         slots.into_iter().for_each(|slot| slot.flush(&mut self.effects));
         if is_whole_shard && blocker.is_none() {
-            self.note_flush();
+            if ShardLock::is_for_flush(&self.keys[0]) {
+                self.note_flush();
+            }
             self.effects.push(ShardLock::effect(&self.keys[0], true, self.cells));
         }
         Ok(blocker.map_or(StepReply::Granted(carried), StepReply::Blocked))
@@ -134,7 +136,11 @@ impl Run<'_> {
             if slot.header.holder.take_if(|holder| holder == id).is_some() {
                 if ShardLock::is_key(key) {
                     self.effects.push(ShardLock::effect(key, false, self.cells));
-                    self.effects.extend(update.iter().flat_map(|_| flush::begin(self.cells)));
+                    self.effects.extend(
+                        update.iter().flat_map(|(header, _)| {
+                            ShardLock::effects_of_change(header, self.cells)
+                        }),
+                    );
                 } else if let Some((header, edits)) = update {
                     slot.adopt(header, edits);
                 }

@@ -47,7 +47,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::beneath::{Beneath, without_locks};
 pub use self::carried::{Carried, Change};
-pub use self::heading::{Heading, keys_by_shard};
+pub use self::heading::{Heading, keys_by_shard, keys_to_peek};
 pub use self::horizon::HORIZON_CELL;
 pub use self::ledger::{Unfinished, is_ledger, longest_life_ms};
 pub use self::missed::Tries;
@@ -342,7 +342,7 @@ pub fn hash_for_repeats(request: &Command) -> u64 {
 /// Whether [`Step::Decide`] can run it.
 pub fn can_run(request: &Command) -> bool {
     matches!(request.program.first(), Some(&(kind::SINGLE | kind::BLOCK)))
-        || ShardLock::is_flush_all(request)
+        || ShardLock::is_needed_by(request)
 }
 
 /// A decision can run a WATCH too, but not one of release 0.4.0.

@@ -10,6 +10,7 @@ use super::{
     AttemptId, Carried, Change, Receipt, Run, StepReply, Stop, Wanted, is_record, require,
 };
 use crate::date::Date;
+use crate::functions::{self, Callables};
 use crate::keyspace::{Header, Slot};
 use crate::lua::Interpreter;
 use crate::meter::Meter;
@@ -85,6 +86,10 @@ impl Run<'_> {
     pub(super) fn peek(&self, wanted: &Wanted, lua: &mut Interpreter) -> Result<StepReply, Stop> {
         let (mut seen, mut bytes, meter) = (Seen::default(), 0, Meter::default());
         seen.date_ms = self.date.now_ms;
+        if self.keys.iter().any(functions::is_key) {
+            lua.functions.load(self.cells);
+        }
+        let callables = lua.functions.current.clone();
         let mut rehearser = Rehearser::new(wanted, self.cells, lua);
         for key in self.keys {
             if is_record(key) {
@@ -102,6 +107,10 @@ impl Run<'_> {
                 };
                 seen.receipts.extend(receipts);
                 seen.commits.extend(write_back.into_iter().map(|change| (id.clone(), change)));
+            } else if functions::is_key(key) {
+                let value = Carried::of_function(key, callables.shown_for(key));
+                bytes += value.size();
+                seen.values.push(value);
             } else {
                 let slot = Slot::load(key, self.cells);
                 if slot.header.is_overdue(self.date.now_ms) {
@@ -130,7 +139,11 @@ impl Run<'_> {
         lua: &mut Interpreter,
     ) -> Result<StepReply, Stop> {
         require(requests.iter().all(|request| request.read_only))?;
-        let stand_ins = seen.iter().flat_map(|shard| &shard.values).map(StandIn::new);
+        let (shown, values): (Vec<_>, Vec<_>) =
+            seen.iter().flat_map(|shard| &shard.values).partition(|it| functions::is_key(&it.key));
+        let shown = shown.into_iter().filter_map(|it| it.header.clone());
+        lua.functions.current = Callables::from_shown(shown).into();
+        let stand_ins = values.into_iter().map(StandIn::new);
         let stand_ins: Vec<_> = stand_ins.collect::<Option<_>>().ok_or(Stop::Malformed)?;
         let mut slots: Vec<_> = stand_ins.iter().map(StandIn::slot).collect();
         slots.sort_by_key(|slot| slot.key);

@@ -55,7 +55,10 @@ impl Wanted {
                 continue;
             }
             wanted.parts.add(Parts::Values);
-            if spec.verb == Verb::Time || spec.is_script() && calls_time(args[0]) {
+            // Nothing is known of a function. The times cost a write little, but a read its locks.
+            if matches!(spec.verb, Verb::Time | Verb::FCall)
+                || spec.is_script() && calls_time(args[0])
+            {
                 wanted.add_times();
             }
             if spec.is_for_one_collection() {

@@ -363,7 +363,7 @@ impl Session {
     pub(super) fn token_for(&self, ops: &[Op], place: usize) -> Option<Once> {
         let batch = self.batch.as_ref().expect("only called in a batch");
         let is_last = batch.place > batch.count || batch.place == place && !batch.goes_on();
-        let may_have_written = batch.age.is_some() && ops.iter().any(Op::is_function_call);
+        let may_have_written = batch.age.is_some() && ops.iter().any(Op::is_pasted_call);
         let needs_one =
             ops.iter().any(Op::writes) || (!is_last || may_have_written) && self.may_write();
         needs_one.then(|| self.once_at(&batch.token, place))

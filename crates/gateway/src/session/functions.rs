@@ -1,23 +1,26 @@
 //! FUNCTION and FCALL.
 
 use bytes::Bytes;
-use onetrip_commands::functions::{Function, Libraries, Library, check_key_count, failing_call};
+use onetrip_commands::functions::pasted::Stage;
+use onetrip_commands::functions::{self, Function, Libraries, Library, check_key_count};
 use onetrip_commands::{Once, Op, Reply, glob, is_option, limits};
-use onetrip_driver::{Completion, Sent, Uptime};
+use onetrip_driver::Sent;
+use onetrip_protocol::version::Version;
 use onetrip_transport::Access;
 
-use super::block::Missing;
+use super::pasted_calls::unwrap_refusal;
 use super::state::{Handled, Session};
 use super::verbs::{unknown_subcommand, wrong_arity};
-use crate::libraries::{LibrariesCopy, change, outlast_earlier_calls};
-use crate::replies::{Purpose, reply_of};
+use crate::libraries::{self, Edit};
+use crate::pasted;
+use crate::replies::reply_of;
 use crate::settling::in_doubt;
 
 /// An FCALL or an FCALL_RO.
 pub struct Call {
     /// The first is the function's name.
     pub args: Vec<Bytes>,
-    is_read_only: bool,
+    pub is_read_only: bool,
 }
 
 impl Session {
@@ -35,157 +38,66 @@ impl Session {
             checked => checked?,
         }
         let call = Call { args, is_read_only };
+        let run = move |session: &mut Session, once| match session.shared.libraries.stage() {
+            Stage::Unmoved | Stage::Sealed => session.call_by_copy(call, once),
+            Stage::Copied | Stage::Moved => session.call_by_name(&call, once),
+        };
         if self.block.is_some() {
-            let stand_in = self.failing(&call, "")?;
-            self.block.as_mut().expect("it is in a block").note_missing(Missing::Library(call));
-            return self.start(stand_in, None);
+            return run(self, None);
         }
         // Release 0.3.0 had no FCALL, and so gave the commands behind it other tokens.
         if self.may_have_met_earlier_release() {
             return Err(in_doubt());
         }
         match once {
-            Some(_) => self.unless_refused(|session| session.run_call(call, once)),
-            None => self.run_call(call, None),
+            Some(_) => self.unless_refused(|session| run(session, once)),
+            None => run(self, None),
         }
     }
 
-    fn run_call(&mut self, call: Call, once: Option<Once>) -> Handled {
-        self.with_libraries(self.current_libraries([&call]), move |session, copy| {
-            let op = copy.libraries.call(&call.args, call.is_read_only, copy.in_use.clone());
-            match (op, once) {
-                (Err(Reply::Error(error)), Some(once)) => session.refuse_call(&call, &once, &error),
-                (Err(_), None) if session.batch.is_some() => {
-                    session.start(session.script_in_place_of(&call, &copy)?, None)
-                }
-                (op, once) => session.start(op?, once),
-            }
-        })
+    /// The op for a call whose function the shard looks up.
+    pub(super) fn op_of(&self, call: &Call) -> Result<Op, Reply> {
+        let mut op = functions::call(&call.args, call.is_read_only)?;
+        if !self.may_write() {
+            op.demote_call();
+        }
+        Ok(op)
     }
 
-    /// Answers a call under ONCE that cannot run, and leaves its token unspent, so that it can be
-    /// sent again once its library is loaded. But an earlier send may have found other libraries.
-    /// So we wait until that would have run, and give its reply if it has.
-    fn refuse_call(&mut self, call: &Call, once: &Once, error: &str) -> Handled {
-        self.time_of_sending(true)?;
-        let op = self.failing(call, error)?;
-        let request = self.single_of(&op, Some(once))?;
-        let refusal = self.keep_refusal(&op, Reply::error(error));
-        let question = request.command.is_own_token_used().expect("it is under ONCE");
-        let (recipient, ticket) =
-            self.replies.expect(Purpose::Answer, self.version, &request.command);
-        let (repeat, recipient) = self.attend_to(request, recipient, ticket);
-        let (shared, client) = (self.shared.clone(), self.client_of_user());
-        let first_send_is_overdue = self.outlast_first_send();
-        let answer = async move {
-            let is_used = |done: &Completion| Reply::decode(&done.reply) != Reply::Int(0);
-            let mut found = client.submit(question.clone()).await?;
-            if !is_used(&found) {
-                tokio::join!(outlast_earlier_calls(&shared), first_send_is_overdue);
-                found = client.submit(question).await?;
-            }
-            if is_used(&found) {
-                return client.submit_sent_at(repeat, Sent::own_work()).await;
-            }
-            Ok(Completion { reply: refusal.await?.encode(), ..found })
-        };
-        tokio::spawn(async move { recipient.complete(ticket, answer.await) });
-        Ok(())
-    }
-
-    /// A call that cannot run becomes a script too. An earlier send may have found other libraries,
-    /// so only the token can say what the answer is.
-    pub(super) fn script_in_place_of(
-        &self,
-        call: &Call,
-        copy: &LibrariesCopy,
-    ) -> Result<Op, Reply> {
-        match copy.libraries.call(&call.args, call.is_read_only, copy.in_use.clone()) {
-            Err(Reply::Error(error)) => self.failing(call, &error),
-            op => op,
+    /// The answer if a function that may write is called by a user who may not.
+    pub(super) fn refusal_of_demoted_call(&self) -> Reply {
+        const TEXT: &str = "NOPERM this user has no permissions to run 'write' commands";
+        match self.batch.as_ref().is_some_and(|batch| batch.age.is_some()) {
+            true => Reply::error(format!("UNKNOWN an earlier send may have run, but now: {TEXT}")),
+            false => Reply::error(TEXT),
         }
     }
 
-    fn failing(&self, call: &Call, error: &str) -> Result<Op, Reply> {
-        failing_call(&call.args, !call.is_read_only && self.may_write(), error)
-    }
-
-    /// The node's copy, if that is current and has these calls' functions or has just been fetched.
-    pub(super) fn current_libraries<'a>(
-        &self,
-        calls: impl IntoIterator<Item = &'a Call>,
-    ) -> Option<LibrariesCopy> {
-        let copy = self.shared.libraries.current(&self.shared.client)?;
-        let is_known = |call: &Call| copy.libraries.has_function(&call.args[0]);
-        (self.look_ups.has_libraries || calls.into_iter().all(is_known)).then_some(copy)
-    }
-
-    /// Goes on with the `current` copy, or else with a new one.
-    pub(super) fn with_libraries(
-        &mut self,
-        current: Option<LibrariesCopy>,
-        then: impl FnOnce(&mut Session, LibrariesCopy) -> Handled + Send + 'static,
-    ) -> Handled {
-        if self.replies.first_ticket() < self.changes_libraries_until {
-            return self.after_earlier(async {}, |session, ()| session.fetch_libraries(then));
+    pub(super) fn call_by_name(&mut self, call: &Call, once: Option<Once>) -> Handled {
+        let mut op = self.op_of(call)?;
+        if once.is_some() {
+            op.set_sender(self.sender()?);
         }
-        match current {
-            Some(copy) => then(self, copy),
-            None => self.fetch_libraries(then),
-        }
+        self.start(op, once)
     }
 
-    fn fetch_libraries(
-        &mut self,
-        then: impl FnOnce(&mut Session, LibrariesCopy) -> Handled + Send + 'static,
-    ) -> Handled {
-        let (copies, client) = (self.shared.libraries.clone(), self.client_of_user());
-        self.look_up(
-            |sent| copies.fetch(client, sent),
-            |session, copy| {
-                session.look_ups.has_libraries = true;
-                then(session, copy)
-            },
-        )
-    }
-
-    /// Only the answer to a change waits for other nodes' calls, so that the commands behind it
-    /// keep their deadlines. It waits even if nothing has changed, since it may be a repeat.
+    /// Answers `success` once the edit that `prepare` gives has been applied.
     fn change_libraries(
         &mut self,
+        sent: Sent,
         success: Reply,
-        change: impl Future<Output = Result<Result<(), Reply>, Reply>> + Send + 'static,
+        prepare: impl Future<Output = Result<Edit, Reply>> + Send + 'static,
     ) -> Handled {
-        // A refusal is wrapped, since a bare error would be answered at once.
-        let change = async {
-            Ok(change.await?.map_or_else(|refusal| Reply::Array(vec![refusal]), |()| success))
-        };
-        self.in_turn(change, |session, reply| {
-            let reply = match reply {
-                Reply::Array(mut refusal) => refusal.remove(0),
-                success => success,
-            };
-            let purpose = Purpose::Withheld(Some(Box::new(reply)));
-            let signal = session.replies.expect_signal(purpose, session.version);
-            session.changes_libraries_until = session.replies.next_ticket();
-            session.changed_libraries_at = Some(Uptime::now());
-            let shared = session.shared.clone();
-            let place = session.batch.is_some().then(|| session.place(Sent::own_work()));
-            tokio::spawn(async move {
-                let wait = outlast_earlier_calls(&shared);
-                if let Some(place) = place {
-                    return place.share_wait(wait, || signal.give()).await;
-                }
-                wait.await;
-                signal.give();
-            });
-            Ok(())
-        })?;
-        // Right behind another change, all earlier commands have taken effect already.
-        if self.changes_libraries_until == self.replies.next_ticket() {
-            self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = false);
+        if !self.shared.client.version().has(Version::V0_6) {
+            return self.change_pasted_libraries(sent, success, prepare);
         }
-        Ok(())
+        let (shared, client) = (self.shared.clone(), self.client_of_user());
+        let change = async move {
+            let edit = prepare.await?;
+            pasted::finish_move(&shared).await.map_err(libraries::unchanged)?;
+            libraries::change(&client, sent, &edit).await.map(|()| success)
+        };
+        self.in_turn(change, |session, reply| session.answer(unwrap_refusal(reply)))
     }
 
     pub(super) fn function(&mut self, args: Vec<Bytes>) -> Handled {
@@ -201,20 +113,12 @@ impl Session {
             {
                 let ((name, listing), source) = (Library::inspect(source)?, source.clone());
                 let may_replace = !options.is_empty();
-                self.change_libraries(Reply::bulk(&name), async move {
-                    let library = Library::new(
-                        &source,
-                        reply_of(client.submit_sent_at(listing, sent).await),
-                    )?;
-                    let add = |all: &mut Libraries| all.add(&name, library.clone(), may_replace);
-                    match change(&client, sent, add).await? {
-                        // Programs meet "already exists" at every start, and it need not wait. A
-                        // node whose copy lacks a function fetches another.
-                        Err(Reply::Error(text)) if text.starts_with("ERR Library ") => {
-                            Err(Reply::Error(text))
-                        }
-                        result => Ok(result),
-                    }
+                self.change_libraries(sent, Reply::bulk(&name), async move {
+                    let listed = reply_of(client.submit_sent_at(listing, sent).await);
+                    let library = Library::new(&source, listed)?;
+                    let add =
+                        move |all: &mut Libraries| all.add(&name, library.clone(), may_replace);
+                    Ok(Box::new(add) as Edit)
                 })
             }
             (b"DELETE", [name]) => {
@@ -225,7 +129,7 @@ impl Session {
                         .map(drop)
                         .ok_or_else(|| Reply::error("ERR Library not found"))
                 };
-                self.change_libraries(Reply::OK, async move { change(&client, sent, delete).await })
+                self.change_libraries(sent, Reply::OK, async { Ok(Box::new(delete) as Edit) })
             }
             (b"FLUSH", modes @ ([] | [_]))
                 if modes.iter().all(|it| is_option(it, "sync") || is_option(it, "async")) =>
@@ -235,7 +139,7 @@ impl Session {
                     all.0.clear();
                     Ok(())
                 };
-                self.change_libraries(Reply::OK, async move { change(&client, sent, clear).await })
+                self.change_libraries(sent, Reply::OK, async move { Ok(Box::new(clear) as Edit) })
             }
             _ => Err(unknown_subcommand("FUNCTION", &args[0], "LOAD, DELETE, FLUSH and LIST")),
         }
@@ -253,9 +157,12 @@ impl Session {
             }
         }
         limits::check("the pattern's size in bytes", pattern.len(), limits::KEY_BYTES)?;
-        let fetch = self.shared.libraries.clone().fetch(self.client_of_user(), Sent::own_work());
+        let (pasted, client) = (self.fetch_pasted_libraries(), self.client_of_user());
         self.answer_in_turn(async move {
-            let all = fetch.await?.libraries;
+            let all = match pasted.await? {
+                Some(all) => all,
+                None => libraries::fetch(&client, Sent::own_work()).await?.libraries,
+            };
             let wanted = all
                 .0
                 .iter()

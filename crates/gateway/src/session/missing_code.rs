@@ -1,8 +1,10 @@
-//! A batch's command under the application's own ONCE, whose script or function is missing.
+//! A command under the application's own ONCE, whose script or function is missing.
 //!
 //! That error spends no token, so that the application can supply the code and send the command
-//! again. But a repeat of the batch must not run it, behind commands that were sent after it. So
-//! the batch [settles](crate::settling) the error under a token of its own.
+//! again. But no other send that is under way may then run it. As a rule the token's shard
+//! [sees to that](onetrip_commands::missing_code). For a batch's EVALSHA, and for all calls until
+//! the upgrade from 0.5.0 is finalized, the batch [settles](crate::settling) the error under a
+//! token of its own.
 //!
 //! Two sends may be under way at once, and only one may find a script. So they first settle whether
 //! the script is known to the batch. If it is, no send refuses a call of it. If not, each call
@@ -12,11 +14,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use onetrip_commands::{Op, Reply};
-use onetrip_driver::{Error, Sent};
+use onetrip_commands::missing_code::{MARGIN_MS, NO_SCRIPT, Sender, is_refusal};
+use onetrip_commands::{Command, Op, Reply, token};
+use onetrip_driver::{Client, Completion, Error, Sent};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 
+use super::batch::not_begun;
 use super::state::{Handled, Session};
 use crate::scripts::Sha;
 use crate::settling::{Place, in_doubt};
@@ -27,7 +31,7 @@ const REFUSAL: &str = "refusal";
 const ASKED_AT_ONCE: usize = 512;
 /// A send forgets what it has learned of scripts beyond so many, and settles it again.
 const REMEMBERED_SCRIPTS: usize = 256;
-/// For so much longer than its repeat may a first send have been on its way to a node.
+/// For so much longer than its repeat may an earlier send have been on its way to a node.
 const LONGER_WAY: Duration = Duration::from_secs(1);
 /// What a send that has the script offers, for the script and in place of a refusal.
 const RUNS: Reply = Reply::Int(1);
@@ -83,6 +87,10 @@ impl Session {
         &mut self,
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
+        // The command that has failed may be the one that supplies its code.
+        if self.batch.as_ref().is_some_and(|batch| batch.has_failed) {
+            return Err(not_begun());
+        }
         let Some(batch) = self.batch.as_mut().filter(|batch| batch.age.is_some()) else {
             return then(self);
         };
@@ -110,11 +118,7 @@ impl Session {
     ) -> Handled {
         let Some(batch) = &self.batch else { return then(self) };
         let may_be_refused = batch.refusals.by_script.get(&sha).copied();
-        let is_older_than_batch = (self.shared.scripts.stored_by(sha).zip(self.arrived_after))
-            .is_some_and(|(stored, arrived)| {
-                stored < arrived && arrived - stored > batch.age.unwrap_or_default()
-            });
-        if is_older_than_batch || may_be_refused == Some(false) {
+        if self.was_stored_before_first_send(sha) || may_be_refused == Some(false) {
             return then(self);
         }
         let sent = self.time_of_sending(false)?;
@@ -134,12 +138,30 @@ impl Session {
         })
     }
 
-    /// Ends once the first send of a repeated batch is past its deadline. That send may lie in a
-    /// paused node, and find a function that has been loaded since.
-    pub(super) fn outlast_first_send(&self) -> Sleep {
-        let age = self.batch.as_ref().and_then(|batch| batch.age);
+    /// If so, no send of the command that is being handled can miss that script.
+    pub(super) fn was_stored_before_first_send(&self, sha: Sha) -> bool {
+        let age = self.batch.as_ref().and_then(|batch| batch.age).unwrap_or_default();
+        (self.shared.scripts.stored_by(sha).zip(self.arrived_after))
+            .is_some_and(|(stored, arrived)| stored < arrived && arrived - stored > age)
+    }
+
+    /// That of the command that is being handled.
+    pub(super) fn sender(&mut self) -> Result<Sender, Error> {
+        if let Some(batch) = &self.batch {
+            return Ok(Sender::of_batch(&batch.token));
+        }
+        self.arrival_of_write()?;
+        let date_ms = self.shared.client.date_ms();
+        let waited = self.arrived_after.map(|it| it.elapsed()).unwrap_or_default();
+        Ok(Sender::ArrivedAfter(date_ms.saturating_sub(waited.as_millis() as u64)))
+    }
+
+    /// Ends once the earlier sends of a repeated batch are past their deadlines. Any of them may
+    /// lie in a paused node, and find a function that has been loaded since.
+    pub(super) fn outlast_earlier_sends(&self) -> Sleep {
+        let is_repeat = self.batch.as_ref().is_some_and(|batch| batch.age.is_some());
         let timeout = self.shared.admin.longest_request_timeout();
-        sleep(age.map_or(Duration::ZERO, |age| (timeout + LONGER_WAY).saturating_sub(age)))
+        sleep(if is_repeat { timeout + LONGER_WAY } else { Duration::ZERO })
     }
 
     /// Gives the answer to `op`, once its batch, if it has one, has kept that.
@@ -170,6 +192,40 @@ impl Session {
             );
             let (_, settled) = both.map_err(unkept)?;
             if settled == RUNS { Err(taken) } else { Ok(settled) }
+        }
+    }
+}
+
+/// What becomes of the reply to a call under ONCE outside a batch, whose code may be missing.
+pub(super) struct LoneCall {
+    /// The script that this send has not found.
+    missing: Option<Sha>,
+}
+
+impl LoneCall {
+    pub fn of(op: &Op) -> Option<LoneCall> {
+        matches!(op.sender(), Some(Sender::ArrivedAfter(_)))
+            .then(|| LoneCall { missing: Sha::called_by(op) })
+    }
+
+    /// Whether this reply must go through [`LoneCall::refuse`].
+    pub fn is_refused_by(&self, reply: &Reply) -> bool {
+        is_refusal(reply) || self.missing.is_some() && *reply == Reply::error(token::REUSED)
+    }
+
+    pub async fn refuse(self, client: Client, done: Completion) -> Result<Completion, Error> {
+        let Some(sha) = self.missing.filter(|_| !is_refusal(&Reply::decode(&done.reply))) else {
+            // The other margin is for what a node does not know of the next send's arrival.
+            sleep(Duration::from_millis(2 * MARGIN_MS)).await;
+            return Ok(done);
+        };
+        // Without the script, its token cannot tell whether it was spent on this call.
+        let script = client.submit_sent_at(Command::fetch_script(sha.as_bytes()), Sent::own_work());
+        match Reply::decode(&script.await?.reply) {
+            Reply::Nil => Ok(Completion { reply: Reply::error(NO_SCRIPT).encode(), ..done }),
+            _ => {
+                Err(Error::Unknown("another send under this ONCE token may have found the script"))
+            }
         }
     }
 }

@@ -26,6 +26,7 @@ mod inspecting;
 mod kept;
 mod long_replies;
 mod missing_code;
+mod pasted_calls;
 mod publishing;
 mod pubsub;
 mod refusing;
@@ -62,7 +63,7 @@ use self::verbs::{InBlock, Role, Verb, wrong_arity};
 use crate::command_counts::CommandNumber;
 use crate::replies::Purpose;
 use crate::resp::{Parsed, ProtocolError};
-use crate::{flush, libraries, scan};
+use crate::{flush, pasted, scan};
 
 /// How many `ONETRIP STATUS` commands one user has under way at most.
 const WRITERS_POLLS: usize = 256;
@@ -163,7 +164,7 @@ impl Session {
         if let Some(changed_at) =
             self.changed_libraries_at.take_if(|_| verb != Some(Verb::Function))
         {
-            let wait = libraries::outlast_earlier_copies(changed_at);
+            let wait = pasted::outlast_earlier_copies(changed_at);
             return self.after(wait, |session, ()| session.admit(words));
         }
         self.check_subscriber_may_run(verb, &words[0])?;
@@ -207,7 +208,8 @@ impl Session {
         let is_queued = self.block.is_some() && about.in_block == InBlock::Queued;
         let queued_words = is_queued.then(|| words.clone());
         let role = about.role(&words[1..]);
-        self.writes_outside_stream = matches!(verb, Verb::FlushDb | Verb::FlushAll | Verb::GiveUp);
+        self.writes_outside_stream =
+            matches!(verb, Verb::FlushDb | Verb::FlushAll | Verb::GiveUp | Verb::Function);
         if matches!(role, Role::Read | Role::Effect) {
             self.note_words(&words);
         }
@@ -427,7 +429,8 @@ impl Session {
 
     /// Starts a command on data, as soon as its script is at hand if it has one.
     fn start(&mut self, op: Op, once: Option<Once>) -> Handled {
-        op.number().inspect(|&number| self.count(CommandNumber(number)));
+        // A call has been counted as a verb.
+        op.number().filter(|_| !op.calls_function()).inspect(|&it| self.count(CommandNumber(it)));
         self.block.iter_mut().for_each(|block| block.note_keys(&op));
         if op.writes() {
             self.require(Access::ReadWrite, "write")?;
@@ -444,7 +447,7 @@ impl Session {
                 None => self.find_script(op, None),
             };
         }
-        if let Some(source) = op.script_source().filter(|_| !op.is_function_call()) {
+        if let Some(source) = op.script_source().filter(|_| !op.is_pasted_call()) {
             self.keep_script(source)?;
         }
         self.run(op, once)

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::restore::Gate;
-use onetrip_commands::{Command, Once, Op, Reply, Watch, token};
+use onetrip_commands::{Command, Once, Op, Reply, Watch, functions, token};
 use onetrip_driver::{Error, Outcome, Recipient, Sent, Uptime, moment};
 use parking_lot::Mutex;
 
+use super::missing_code::LoneCall;
 use super::state::Session;
 use crate::replies::{Purpose, invites_repeat};
 
@@ -27,12 +28,15 @@ pub(super) struct Request {
     marks_own_error: bool,
     /// For a lone FCALL, the life of its token. One of version 0.4 covers the library's text too.
     call_token_life: Option<Duration>,
+    lone_call: Option<LoneCall>,
+    /// It has the FCALL of a user who may not write.
+    has_demoted_call: bool,
     /// It only reads, and runs no script.
     is_plain_read: bool,
 }
 
 fn is_plain_read(op: &Op) -> bool {
-    !op.writes() && !op.is_script() && !op.is_function_call()
+    !op.writes() && !op.is_script()
 }
 
 impl Session {
@@ -40,21 +44,24 @@ impl Session {
         let release = self.shared.client.version().release();
         let single = |op: &Op| Command::single(op, once, moment()).map(|it| it.under(release));
         let command = match single(op) {
-            Err(error) if op.is_function_call() => {
+            Err(error) if op.is_pasted_call() => {
                 single(&op.by_hash())?.refused_with(&error).ok_or(error)?
             }
             command => command?,
         };
         let libraries_in_use = Vec::from_iter(op.libraries_in_use());
         let marks_own_error = self.batch.is_some() && op.is_script();
-        let call_token_life =
-            once.filter(|_| op.is_function_call()).map(|once| Duration::from_millis(once.ttl_ms));
+        let call_token_life = once
+            .filter(|_| op.is_pasted_call() || op.calls_function())
+            .map(|once| Duration::from_millis(once.ttl_ms));
         Ok(Request {
             command,
             second_try: None,
             libraries_in_use,
             marks_own_error,
             call_token_life,
+            lone_call: LoneCall::of(op),
+            has_demoted_call: op.is_demoted_call(),
             is_plain_read: is_plain_read(op),
         })
     }
@@ -104,6 +111,8 @@ impl Session {
             libraries_in_use: ops.iter().filter_map(Op::libraries_in_use).collect(),
             marks_own_error: false,
             call_token_life: None,
+            lone_call: None,
+            has_demoted_call: ops.iter().any(Op::is_demoted_call),
             is_plain_read: ops.iter().all(is_plain_read),
         })
     }
@@ -161,12 +170,22 @@ impl Session {
         let read_sent = (self.latest_deadline(&request).filter(|_| request.command.read_only))
             .map(|deadline| Sent::after(self.now).until(Some(deadline)));
         let Request {
-            command, second_try, libraries_in_use, marks_own_error, call_token_life, ..
+            command,
+            second_try,
+            libraries_in_use,
+            marks_own_error,
+            call_token_life,
+            lone_call,
+            has_demoted_call,
+            ..
         } = request;
+        let no_permission = has_demoted_call.then(|| self.refusal_of_demoted_call());
         if second_try.is_none()
             && libraries_in_use.is_empty()
             && !marks_own_error
             && call_token_life.is_none()
+            && lone_call.is_none()
+            && no_permission.is_none()
         {
             return (command, recipient);
         }
@@ -193,6 +212,19 @@ impl Session {
                     recipient.complete(ticket, outcome);
                 });
                 return;
+            }
+            if let (Some(call), Ok(done)) = (lone_call, &outcome)
+                && call.is_refused_by(&Reply::decode(&done.reply))
+            {
+                let refusal = call.refuse(client, done.clone());
+                thread.spawn(async move { recipient.complete(ticket, refusal.await) });
+                return;
+            }
+            if let (Some(refusal), Ok(done)) = (no_permission, &mut outcome)
+                && functions::refuses_writer(&Reply::decode(&done.reply))
+            {
+                done.reply = refusal.encode();
+                return recipient.complete(ticket, outcome);
             }
             match (&mut outcome, second_try) {
                 (Ok(done), Some(ask)) if is_reused(&done.reply) => {

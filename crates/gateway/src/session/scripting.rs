@@ -5,8 +5,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use onetrip_commands::missing_code::NO_SCRIPT;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
 use onetrip_driver::{Client, Outcome, Recipient, Sent, UserId};
+use onetrip_protocol::version::Version;
 use onetrip_transport::Access;
 use tokio::sync::mpsc;
 
@@ -123,7 +125,13 @@ impl Session {
         })
     }
 
-    fn run_script(&mut self, op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
+    fn run_script(&mut self, mut op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
+        if let (Some(_), None, Some(sha)) = (&once, &self.batch, Sha::called_by(&op))
+            && !self.was_stored_before_first_send(sha)
+            && self.shared.client.version().has(Version::V0_6)
+        {
+            op.set_sender(self.sender()?);
+        }
         match (&once, &source, Sha::called_by(&op)) {
             (Some(_), Some(_), Some(sha)) => {
                 self.exclude_refusal(sha, |session| session.send_script(op, once, source))
@@ -139,9 +147,8 @@ impl Session {
             (Some(source), None) => op.supply_script(source),
             // Not sent, or a ONCE token would be spent on this error, and the caller's EVAL
             // refused. In a batch it is sent, or a repeat could run it after the caller's EVAL.
-            (None, None) if !is_grouped => {
-                let refusal = Reply::error("NOSCRIPT No matching script. Please use EVAL.");
-                let refusal = self.keep_refusal(&op, refusal);
+            (None, None) if !is_grouped && op.sender().is_none() => {
+                let refusal = self.keep_refusal(&op, Reply::error(NO_SCRIPT));
                 let answer = self.replies.expect_signal(Purpose::Answer, self.version);
                 tokio::spawn(async {
                     answer.give_reply(&refusal.await.unwrap_or_else(Reply::from))

@@ -9,7 +9,7 @@ use super::batch::{SKIPPED, not_begun};
 use super::block::{Block, Missing, Watches};
 use super::state::{Handled, Session, too_large};
 use super::verbs::Role;
-use crate::libraries::LibrariesCopy;
+use crate::pasted::LibrariesCopy;
 use crate::replies::Purpose;
 
 impl Session {

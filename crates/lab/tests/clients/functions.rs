@@ -205,37 +205,8 @@ fn errors_name_their_function_and_a_listing_ignores_case() {
     ]);
 }
 
-/// The lab cannot hold back a dead node's data alone, so this goes by the time of the answer.
 #[test]
-fn a_change_outlasts_the_calls_of_a_nodes_last_run() {
-    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
-    let mut admin = Wire::open(&cluster.node(0).resp);
-    load_version(&mut admin, "old");
-    let (nodes, crash) = (vec![cluster.node(2).name], std::time::Instant::now());
-    cluster.fault(Fault::Kill { nodes: nodes.clone() }).unwrap();
-    cluster.fault(Fault::Start { nodes, env: Default::default() }).unwrap();
-    Wire::open(&cluster.node(2).resp).insist(&["GET", "log"]);
-    load_version(&mut admin, "new");
-    assert!(crash.elapsed().as_millis() >= 8_700, "a call may be within its deadline");
-}
-
-/// After the restart, a wait of its own would take a whole timeout, which no package allows a send.
-#[test]
-fn a_repeat_of_a_change_does_not_wait_again() {
-    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 240_000));
-    let mut admin = Wire::open(&cluster.node(0).resp);
-    admin.expect(&[("BATCH t 1", "+OK"), ("FUNCTION FLUSH", "+OK")]);
-    admin.until(&["ONCEUSED", "t:1:waited", "t"], |reply| reply == ":1");
-    let nodes = vec![cluster.node(0).name];
-    cluster.fault(Fault::Kill { nodes: nodes.clone() }).unwrap();
-    cluster.fault(Fault::Start { nodes, env: Default::default() }).unwrap();
-    let mut admin = Wire::open(&cluster.node(0).resp);
-    admin.insist(&["SET", "is", "up"]);
-    admin.expect(&[("BATCH t 1 AGAIN 15000 0", "+OK"), ("FUNCTION FLUSH", "+OK")]);
-}
-
-#[test]
-fn a_call_that_is_held_up_for_longer_than_a_change_waits_is_refused() {
+fn a_call_that_is_held_up_beyond_a_change_does_not_run_the_old_code() {
     let cluster = Cluster::start("three-regions", |it| {
         it.set("leader_regions", "us-east").set("request_timeout_ms", 12_000)
     });
@@ -243,15 +214,13 @@ fn a_call_that_is_held_up_for_longer_than_a_change_waits_is_refused() {
     load_version(&mut admin, "old");
     game.insist(&["FCALL", "note", "1", "other"]);
     cut_off(&cluster, 2);
-    std::thread::scope(|scope| {
-        scope.spawn(|| load_version(&mut admin, "new"));
-        // The copy of the libraries still starts this call, whose own timeout ends much later.
-        std::thread::sleep(std::time::Duration::from_millis(1_200));
-        game.write(b"FCALL note 1 log\r\n").unwrap();
-    });
+    game.write(b"FCALL note 1 log\r\n").unwrap();
+    load_version(&mut admin, "new");
+    let before = admin.insist(&["GET", "log"]);
     cluster.fault(Fault::Heal).unwrap();
     game.read().unwrap();
-    assert_eq!(admin.insist(&["GET", "log"]), "$-1");
+    let after = admin.insist(&["GET", "log"]);
+    assert!(before == "$-1" && ["$-1", "$new "].contains(&&*after), "{before}, then {after}");
 }
 
 #[test]
@@ -322,12 +291,16 @@ fn a_pipeline_does_not_look_missing_code_up_for_each_call() {
         page.lines().filter(is_count).map(number).sum()
     };
     let by_hash = format!("EVALSHA {} 0", "0".repeat(40));
-    for (call, refusal) in [(&*by_hash, "-NOSCRIPT"), ("FCALL missing 0", "-ERR Function not")] {
+    for (call, refusal, reads) in [
+        // The node looks again whenever it has read more input.
+        (&*by_hash, "-NOSCRIPT", 1..50),
+        // Each is a read itself, which waits for no other.
+        ("FCALL missing 0", "-ERR Function not", 200..250),
+    ] {
         let before = count_reads();
         Wire::open(&cluster.node(0).resp).expect(&[(call, refusal); 200]);
-        // The node looks again whenever it has read more input.
-        let reads = count_reads() - before;
-        assert!((1..50).contains(&reads), "{reads} reads for {call}");
+        let counted = count_reads() - before;
+        assert!(reads.contains(&counted), "{counted} reads for {call}");
     }
 }
 
@@ -338,7 +311,7 @@ fn no_function_runs_once_its_library_was_not_found() {
     for header in [&[][..], &["BATCH t 1"]] {
         load_version(&mut first, "old");
         game.expect(&[("FCALL note 1 log", ":")]);
-        // Both race for the deletion, which leaves the node's copy of the libraries as it is.
+        // Both race for the deletion.
         first.write(b"FUNCTION DELETE notes\r\n").unwrap();
         std::thread::sleep(std::time::Duration::from_millis(200));
         let replies = second.pipeline(&[header, &["FUNCTION DELETE notes"]].concat());

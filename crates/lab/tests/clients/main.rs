@@ -14,6 +14,7 @@ mod fan_out;
 mod functions;
 mod gateway;
 mod held_sends;
+mod libraries;
 mod library;
 mod long_requests;
 mod monitoring;

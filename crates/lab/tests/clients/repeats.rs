@@ -130,15 +130,21 @@ fn a_block_whose_script_cannot_be_looked_up_gets_no_final_error() {
     let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 2000));
     let mut wire = Wire::open(&cluster.node(0).resp);
     cluster.fault(Fault::Pause { nodes: [1, 2].map(|at| cluster.node(at).name).into() }).unwrap();
-    for call in [&format!("EVALSHA {} 1 gold", sha1_hex(b"")), "FCALL pay 1 gold"] {
-        wire.expect(&[("MULTI", "+OK"), (call, ""), ("ONCE t EXEC", "-TRYAGAIN")]);
-    }
-    // If each waited for a timeout of its own, these would take ten minutes.
-    let began = std::time::Instant::now();
-    wire.write("FCALL pay 1 gold\r\n".repeat(300).as_bytes()).unwrap();
-    for _ in 0..300 {
-        assert!(wire.read().unwrap().text.starts_with("-TRYAGAIN"));
-        assert!(began.elapsed().as_secs() < 60);
+    let by_hash = format!("EVALSHA {} 1 gold", sha1_hex(b""));
+    // A function needs no look-up, so its call is sent as any write is.
+    let passing = ["-TRYAGAIN", "-UNKNOWN"];
+    for (call, count, errors) in
+        [(&*by_hash, 100, &passing[..1]), ("FCALL pay 1 gold", 300, &passing)]
+    {
+        let is_passing = |reply: &str| errors.iter().any(|error| reply.starts_with(error));
+        assert!(is_passing(&wire.pipeline(&["MULTI", call, "ONCE t EXEC"])[2].text), "{call}");
+        // If each waited for a timeout of its own, these would take minutes.
+        let began = std::time::Instant::now();
+        wire.write(format!("{call}\r\n").repeat(count).as_bytes()).unwrap();
+        for _ in 0..count {
+            assert!(is_passing(&wire.read().unwrap().text), "{call}");
+            assert!(began.elapsed().as_secs() < 60);
+        }
     }
 }
 

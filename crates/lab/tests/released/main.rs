@@ -7,6 +7,7 @@
 mod common;
 mod expected;
 mod finalizing;
+mod functions;
 mod nodes;
 
 use std::fs;

@@ -123,7 +123,9 @@ impl<T> Coordinator<T> {
             return;
         }
         // A script may name another field in each try, after a busy key that is not locked.
-        let stubborn = job.stubborn_key().or_else(|| self.home_in_turn(job));
+        let stubborn = ShardLock::deciding_key(&job.command)
+            .or_else(|| job.stubborn_key())
+            .or_else(|| self.home_in_turn(job));
         let is_home_certain = stubborn.is_some();
         let hottest = &stubborn.unwrap_or_else(|| self.home_key(&job.command.keys)).clone();
         let batch = Batch { serial: self.next_serial, home: hottest.shard(self.shards), first: id };
@@ -360,9 +362,12 @@ impl<T> Coordinator<T> {
         // batch after batch.
         let can_lock_meanwhile =
             |key: &Key| key.shard(self.shards) == batch.home && !job.has_started;
-        let is_flush = |id: JobId| ShardLock::is_flush_all(&self.queue[id].command);
+        let shard_locks = |id: JobId| {
+            let command = &self.queue[id].command;
+            ShardLock::is_needed_by(command).then_some(&command.keys)
+        };
         (can_run(&job.command) || is_watch(&job.command))
-            && is_flush(id) == is_flush(batch.first)
+            && shard_locks(id) == shard_locks(batch.first)
             && !self.is_too_late(cx, id)
             && !self.stands_aside(id)
             && job.unstamped_since_us.is_none()

@@ -115,6 +115,9 @@ pub enum Request {
     PrepareFinalized,
     /// Answers [`room::Rooms`]. It may also have the nodes give back the space of deleted data.
     Rooms { compacts: bool },
+    /// Answers the first shard's libraries of functions, even if its gate is shut. It needs version
+    /// 0.6.
+    Libraries,
 }
 
 /// The program of 0.4.0 would empty the cluster, and only then find that it cannot read its status.
@@ -171,6 +174,7 @@ pub async fn answer(
             codec::encode(&load::begin(server, sent, file, replaces).await?)
         }
         Request::Restore { id, chunks } => codec::encode(&load::write(server, id, chunks).await?),
+        Request::Libraries => codec::encode(&load::libraries(server).await?),
         Request::Owners => codec::encode(&load::owners(server).await?),
         Request::NoteWritten { id, bits } => codec::encode(&load::note(server, id, &bits).await?),
         Request::FinishRestore { id, file } => {

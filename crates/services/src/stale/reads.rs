@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::transaction::{LastPeek, Seen, Step, StepReply, Wanted, keys_by_shard};
+use onetrip_commands::transaction::{LastPeek, Seen, Step, StepReply, Wanted, keys_to_peek};
 use onetrip_commands::{Command, Key, Placement, limits};
 use onetrip_driver::Uptime;
 use onetrip_protocol::ids::{Index, ShardId};
@@ -112,7 +112,7 @@ impl StaleReads {
     async fn read_several(self: &Arc<Self>, command: Command, max_age: Duration) -> Option<Bytes> {
         let (mut wanted, date_ms) = (Wanted::guess_freely(&command), command.clock_ms());
         let requests = vec![command];
-        let keys = keys_by_shard(&requests, self.shards.len() as u16)?;
+        let keys = keys_to_peek(&requests, self.shards.len() as u16)?;
         for _ in 0..MAX_ROUNDS {
             let seen = self.peek(&keys, &wanted, date_ms, max_age).await?;
             let step = Step::Evaluate { requests: requests.clone(), seen, at: LastPeek::default() };

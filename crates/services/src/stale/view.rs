@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::functions::EDITION_CELL;
 use onetrip_commands::restore::GateState;
 use onetrip_commands::{Cells, Executor, Key, Outcome, Version, expiry_date_ms, key_of_cell};
 use onetrip_protocol::entry;
@@ -40,6 +41,9 @@ impl View {
     pub fn new(checkpoint: Checkpoint, last: Option<&View>) -> View {
         let Checkpoint { entry, expired_by_ms, cells, entries } = checkpoint;
         let mut changes = Vec::new();
+        // A change of functions counts as one of every key.
+        let changes_functions = |data: &Bytes| entry::effects(data).any(|it| it.0 == EDITION_CELL);
+        let entries = entries.filter(|entries| !entries.iter().any(changes_functions));
         if let Some((entries, last)) = entries.zip(last) {
             let cells = entries.iter().flat_map(|data| entry::effects(data));
             let mut key_hashes =

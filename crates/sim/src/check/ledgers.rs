@@ -209,10 +209,9 @@ impl Checker<'_> {
             if send.acknowledgement().is_none() && !(alone && self.applied[send.operation]) {
                 continue;
             }
-            for step in operation
-                .steps
-                .iter()
-                .filter(|step| self.history.keys[step.key].kind != KeyKind::Lease)
+            let is_ordered = |kind| matches!(kind, KeyKind::Text | KeyKind::Hash);
+            for step in
+                operation.steps.iter().filter(|it| is_ordered(self.history.keys[it.key].kind))
             {
                 let key = Key::user(self.history.keys[step.key].name.as_bytes());
                 let earlier = earlier.entry((send.stream, key.tag().to_vec())).or_default();

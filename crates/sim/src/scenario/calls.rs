@@ -27,6 +27,8 @@ pub struct Calls {
     log_ends: BTreeMap<usize, (Moment, Option<Index>)>,
     /// By ticket, the one right answer to a plain Redis command.
     expected: BTreeMap<usize, Reply>,
+    /// By gateway, the line of its last change of functions, and what that calls the new code.
+    loads: BTreeMap<usize, (String, String)>,
 }
 
 /// The key that a story's name stands for. Neighbouring letters have slots in the same range, but
@@ -70,6 +72,11 @@ impl Calls {
             let ticket = self.recorder.ask_log_end(world, Caller { gateway, stream: 0 });
             self.log_ends.insert(ticket, (self.recorder.history.next_moment(), None));
             return;
+        }
+        if verb == "load" {
+            self.loads.insert(gateway, (words.line.into(), words.word().into()));
+            self.lines.push(words.line.into());
+            return self.recorder.change_functions(world, gateway);
         }
         if verb == "redis" {
             let argv = Vec::from_iter(words.by_ref().take_while(|&word| word != "gives"));
@@ -122,7 +129,10 @@ impl Calls {
                 if ["lease", "set"].contains(&verb) { KeyKind::Lease } else { KeyKind::Text };
             let names = words.by_ref().filter(|word| !["to", "in"].contains(word));
             let steps = names
-                .map(|name| Step { key: self.key(&placed(name, world.map.shards()), kind), action })
+                .map(|name| match name {
+                    "code" => self.recorder.call(),
+                    _ => Step { key: self.key(&placed(name, world.map.shards()), kind), action },
+                })
                 .collect();
             self.recorder.add_operation(
                 steps,
@@ -158,7 +168,16 @@ impl Calls {
         ticket: usize,
         result: &Result<Completion, Failure>,
     ) -> Result<String, Violation> {
+        let prepares_change = self.recorder.prepares_change(ticket);
+        let operations = self.recorder.history.operations.len();
         self.recorder.record(world, ticket, result)?;
+        if prepares_change && result.is_ok() {
+            let (line, code) = &self.loads[&self.recorder.calls[ticket].caller.gateway];
+            self.lines.resize(self.recorder.calls.len(), line.clone());
+            let added = operations..self.recorder.history.operations.len();
+            self.values.extend(added.map(|switch| (switch, code.clone())));
+            return Ok(String::new());
+        }
         if let (Some(expected), Ok(done)) = (self.expected.get(&ticket), result) {
             let (line, reply) = (&self.lines[ticket], Reply::decode(&done.reply));
             return match reply == *expected {
@@ -190,7 +209,11 @@ impl Calls {
             return Err(Promise::Atomic.broken("a write was shown during a backup's pause"));
         }
         let seen = seen.map(|seen| self.describe(seen)).collect::<Vec<_>>().join(", ");
-        let seen = if send.was_refused() { "the token is in use".into() } else { seen };
+        let seen = match result {
+            Ok(done) if Reply::decode(&done.reply) == Reply::Nil => "another came first".into(),
+            _ if send.was_refused() => "the token is in use".into(),
+            _ => seen,
+        };
         let answer = match result {
             Ok(done) if done.reply == Gate::refusal() => "TRYAGAIN the gate is shut".into(),
             Err(Failure::TryAgain(RESTORING)) => "TRYAGAIN the gate is shut".into(),

@@ -396,7 +396,9 @@ impl<'a> Stage<'a> {
                 match notice {
                     Notice::Answered(ticket, result) => {
                         let line = self.calls.answer(&mut self.world, ticket, &result)?;
-                        self.print(line);
+                        if !line.is_empty() {
+                            self.print(line);
+                        }
                     }
                     Notice::Exited(node) => {
                         self.print(format!("n{node} exits"));

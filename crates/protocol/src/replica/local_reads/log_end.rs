@@ -11,6 +11,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use onetrip_commands::flush::{FLUSH_CELL, Flush};
+use onetrip_commands::functions::EDITION_CELL;
 use onetrip_commands::restore::{GATE_CELL, GateState};
 use onetrip_commands::transaction::SHARD_LOCK_CELL;
 use onetrip_commands::{Cells, Key, VisitOrPause, expiry_date_ms, inline_header_cell, split_cell};
@@ -112,7 +113,9 @@ impl LogEnd {
         while !rest.is_empty() {
             let offset = (effects.len() - rest.len()) as u32;
             let (cell, _) = entry::take_effect(&mut rest);
-            if cell == FLUSH_CELL || cell == SHARD_LOCK_CELL || cell == GATE_CELL {
+            if [FLUSH_CELL, SHARD_LOCK_CELL, GATE_CELL].contains(&cell)
+                || cell == EDITION_CELL && !broken(Break::LocalReadIgnoresSwitch)
+            {
                 (self.all_keys_changed_at, self.is_open) = (entry.index, None);
             } else if !is_committed && let Some((header, _)) = split_cell(cell) {
                 self.changes.insert(self.hasher.hash_one(header), (entry.index, offset));

@@ -30,7 +30,7 @@ impl<T> Coordinator<T> {
                 && job.command.keys.len() <= MAX_KEYS
         };
         self.settings.leaders_assist
-            && !attempt.is_flush
+            && !attempt.locks_shards
             && attempt.locked_parts().next().is_some()
             && attempt.jobs.iter().all(suits)
     }

@@ -26,7 +26,7 @@ pub fn life_ms(settings: &ClientSettings, is_early: bool) -> u64 {
 impl Attempt {
     /// Call this before any step is sent. No write is replayed behind the lock on a whole shard.
     pub(super) fn state_life(&mut self, life_ms: u64) {
-        if !self.is_flush && self.locked_parts().next().is_some() {
+        if !self.locks_shards && self.locked_parts().next().is_some() {
             self.id = self.id.with_life(life_ms);
         }
     }

@@ -34,9 +34,9 @@ pub struct Attempt {
     id: AttemptId,
     /// The shard that decides.
     pub home: ShardId,
-    /// Its jobs are flushes. It locks its home too, so that all shards wait out their other locks
-    /// at the same time, and its decision waits for nothing.
-    is_flush: bool,
+    /// Its jobs lock whole shards. It locks its home too, so that all shards wait out their other
+    /// locks at the same time, and its decision waits for nothing.
+    locks_shards: bool,
     /// A leader refuses other locks while a flush's lock waits, so that has a deadline.
     lock_deadline_us: u64,
     /// In the order in which they run.
@@ -117,7 +117,7 @@ impl Attempt {
         Attempt {
             id,
             home,
-            is_flush: false,
+            locks_shards: false,
             lock_deadline_us: NEVER_US,
             jobs: Vec::new(),
             stream: 0,
@@ -156,7 +156,7 @@ impl Attempt {
     }
 
     fn locks(&self, shard: ShardId) -> bool {
-        shard != self.home || self.is_flush
+        shard != self.home || self.locks_shards
     }
 
     /// Whether the step that it has under way in that shard is its decision.
@@ -218,8 +218,9 @@ impl<T> Coordinator<T> {
         if attempt.jobs.iter().all(|&job| self.queue[job].command.read_only) {
             attempt.id = attempt.id.for_reading();
         }
-        if ShardLock::is_flush_all(&self.queue[attempt.jobs[0]].command) {
-            (attempt.is_flush, attempt.lock_deadline_us) = (true, self.deadline_us(&attempt.jobs));
+        if ShardLock::is_needed_by(&self.queue[attempt.jobs[0]].command) {
+            (attempt.locks_shards, attempt.lock_deadline_us) =
+                (true, self.deadline_us(&attempt.jobs));
         }
         for (&shard, part) in &mut attempt.parts {
             let requests = attempt.jobs.iter().map(|&job| &self.queue[job].command);

@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use onetrip_commands::functions::Current;
 use onetrip_commands::restore::{Contents, Gate, GateState, Inspection};
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Client, Sent};
@@ -100,6 +101,12 @@ pub async fn write(server: &Server, restore: u64, chunks: Vec<(ShardId, Bytes)>)
         Err(_) if gates.states().await?.contains(&GateState::Done { restore }) => Ok(()),
         outcome => outcome,
     }
+}
+
+pub async fn libraries(server: &Server) -> Result<Current> {
+    let replies = Gates::of(server)?.runner.run_all(vec![Current::fetch_behind_gate()]).await?;
+    let current = replies.into_iter().next().map(Current::from_reply);
+    current.and_then(Result::ok).context("the libraries of functions cannot be read")
 }
 
 /// By shard: the Redis address of its node in this region, where its cells are best sent.

@@ -111,8 +111,12 @@ pub fn run(args: Args) -> Result<()> {
     load(&target, &ready, replace, backup.checksum, |restore| {
         needs.wait_for_room(&target);
         settings::follow_backup(&target, &backup.summary, &change)?;
-        writing::write(&target, restore, &backup)?;
-        if backup.plan.has_libraries && ready.first_gate != GateState::Awaiting {
+        let version = active_version(&target)?;
+        writing::write(&target, restore, &backup, version)?;
+        if version < Version::V0_6
+            && backup.plan.has_pasted_libraries
+            && ready.first_gate != GateState::Awaiting
+        {
             std::thread::sleep(LIBRARIES_RENEWED_AFTER);
         }
         Ok(())

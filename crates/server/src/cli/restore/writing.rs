@@ -6,8 +6,12 @@ use std::sync::OnceLock;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use indicatif::HumanBytes;
+use onetrip_commands::functions::Current;
+use onetrip_commands::functions::pasted::Pasted;
 use onetrip_commands::restore::shard_of;
+use onetrip_commands::{Cell, header_cell};
 use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::version::Version;
 use parking_lot::{Condvar, Mutex};
 use serde::de::DeserializeOwned;
 
@@ -35,7 +39,8 @@ const MOST_REQUESTS: usize = 256;
 /// What one request holds.
 type Chunks = Vec<(ShardId, Bytes)>;
 
-pub fn write(target: &Target, id: u64, backup: &Checked) -> Result<()> {
+/// `version` is the cluster's.
+pub fn write(target: &Target, id: u64, backup: &Checked, version: Version) -> Result<()> {
     let owners: Vec<Option<String>> = keep_trying(target, &Request::Owners)?;
     let earlier: Bytes = keep_trying(target, &Request::NoteWritten { id, bits: Bytes::new() })?;
     let mut bits = earlier.to_vec();
@@ -75,11 +80,19 @@ pub fn write(target: &Target, id: u64, backup: &Checked) -> Result<()> {
         outcome
     };
 
+    let shards_have_libraries = version >= Version::V0_6;
+    let left_out = shards_have_libraries.then(|| header_cell(&Pasted::key()));
     let (left, bits) = (Mutex::new(left.into_iter()), Mutex::new(bits));
     let write_a_part = || {
         let Some((number, part)) = backup.read_next(&left)? else { return Ok(false) };
         let mut requests = Requests::new(&nodes, &send);
-        backup.copy((number, &part), &mut |name, value| requests.add(name, value))?;
+        backup.copy(
+            (number, &part),
+            &mut |name, value| match left_out.as_deref() == Some(name) {
+                true => Ok(()),
+                false => requests.add(name, value),
+            },
+        )?;
         requests.finish()?;
         bits.lock()[number / 8] |= 1 << (number % 8);
         Ok(true)
@@ -94,11 +107,12 @@ pub fn write(target: &Target, id: u64, backup: &Checked) -> Result<()> {
     let outcome = with_chore(note, || repeat_on(threads.min(MOST_REQUESTS), write_a_part));
     outcome.inspect_err(|_| note())?;
 
-    let chunks = Vec::from_iter(backup.plan.told_times.chunks(TIMES_A_CHUNK).map(|times| {
-        let mut chunk = Chunk::default();
-        times.iter().for_each(|(name, value)| chunk.push(name, value));
-        Bytes::from(chunk.bytes)
-    }));
+    let times = backup.plan.told_times.chunks(TIMES_A_CHUNK);
+    let mut chunks = Vec::from_iter(times.map(chunk_of));
+    if shards_have_libraries {
+        let current: Current = keep_trying(target, &Request::Libraries)?;
+        chunks.push(chunk_of(&current.restored_cells(&backup.plan.libraries)));
+    }
     let for_all_shards = |chunk| (0..owners.len() as ShardId).zip(std::iter::repeat(chunk));
     let left = Mutex::new(chunks.into_iter().flat_map(for_all_shards));
     repeat_on(threads.min(MOST_REQUESTS), || {
@@ -109,6 +123,12 @@ pub fn write(target: &Target, id: u64, backup: &Checked) -> Result<()> {
     backup.plan.settled_cells.iter().try_for_each(|(name, value)| requests.add(name, value))?;
     bar.finish_and_clear();
     requests.finish()
+}
+
+fn chunk_of(cells: &[(Cell, impl AsRef<[u8]>)]) -> Bytes {
+    let mut chunk = Chunk::default();
+    cells.iter().for_each(|(name, value)| chunk.push(name, value.as_ref()));
+    chunk.bytes.into()
 }
 
 /// Rides out elections and restarts. The requests of a restore may all be repeated.
@@ -178,7 +198,7 @@ impl<'a> Requests<'a> {
 mod tests {
     use std::cell::Cell;
 
-    use onetrip_commands::{Key, header_cell};
+    use onetrip_commands::Key;
 
     use super::*;
     use crate::shards::chunks;

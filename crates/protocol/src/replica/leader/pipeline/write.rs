@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use onetrip_commands::flush::Flush;
+use onetrip_commands::functions::Edition;
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, ShardLock, Step};
 use onetrip_commands::{Key, Reply, deletes_a_key, tag_of_cell, token};
@@ -223,6 +224,11 @@ impl Pipeline<'_, '_> {
         let is_global = Shard::is_read_everywhere(self.core, executed.keys);
         let is_at_home = was_at_home || came_home;
         let effects = (is_at_home || is_global).then(|| offset..self.shard.tail.effects_offset());
+        // In a cluster of one shard, a change of functions locks and releases it in one step.
+        if Edition::switched_to_by(&request.command).is_some() && !broken(Break::FastBehindSwitch) {
+            self.flusher.note_shard_lock(self.cx, self.shard, index);
+            self.shard.late_reads.note_all_keys(index);
+        }
         if ShardLock::is_step(&request.command) {
             self.flusher.note_shard_lock(self.cx, self.shard, index);
         }

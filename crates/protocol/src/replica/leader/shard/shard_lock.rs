@@ -1,9 +1,10 @@
-//! The leader's part in the [lock on a whole shard](ShardLock), by which FLUSHDB takes effect in
-//! all shards at one instant. The lock is granted by the rules for a [flush](super::flush). Then:
+//! The leader's part in the [lock on a whole shard](ShardLock), by which FLUSHDB or a change of
+//! functions takes effect in all shards at one instant. The lock is granted by the rules for a
+//! [flush](super::flush). Then:
 //!
-//! - Nothing sees or changes a user's key, since the flush may be decided at any moment. Plain
-//!   commands and peeks wait for the release. Other transactions' steps give way, because the flush
-//!   may be waiting for their locks in another shard.
+//! - Nothing sees or changes a user's key, or calls a function, since the decision may come at any
+//!   moment. Plain commands and peeks wait for the release. Other transactions' steps give way,
+//!   because the holder may be waiting for their locks in another shard.
 //! - Every key counts as changed for a read without locks that has peeked at it.
 //! - Until the release is committed, nothing takes the fast path. So a write that a new leader
 //!   finds in the witnesses while its log has the lock was never complete, and is not replayed.
@@ -34,7 +35,11 @@ impl LockState {
 
     /// The key whose release `command` must wait for, if any.
     pub fn in_the_way_of(&self, command: &Command) -> Option<&Key> {
-        self.held.as_ref().filter(|_| ShardLock::excludes(command))
+        let is_let_by = || {
+            broken(Break::CallIgnoresShardLock)
+                && command.keys.iter().all(|it| it.user_name().is_none())
+        };
+        self.held.as_ref().filter(|_| ShardLock::excludes(command) && !is_let_by())
     }
 
     /// Whether the shard is free, and will be for any later leader too.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use onetrip_commands::transaction::{LastPeek, Seen, Step, Wanted, keys_by_shard};
+use onetrip_commands::transaction::{LastPeek, Seen, Step, Wanted, keys_to_peek};
 use onetrip_commands::{Command, Key, limits};
 
 use crate::codec;
@@ -77,7 +77,7 @@ impl Reading {
         step: Step,
     ) -> Option<Reading> {
         let Step::Read { requests, wanted, busiest } = step else { return None };
-        let keys = keys_by_shard(&requests, shards).filter(|keys| keys.contains_key(&busiest))?;
+        let keys = keys_to_peek(&requests, shards).filter(|keys| keys.contains_key(&busiest))?;
         let wanted_bytes = codec::encode(&wanted).len();
         let parts = keys.into_iter().map(|(shard, keys)| (shard, Part { keys, ..Part::default() }));
         let until_us = round_deadline_us(settings, now);

@@ -1,5 +1,9 @@
 //! Sends operations through the gateways, and keeps the [`History`] of their answers.
 
+mod functions;
+
+use std::collections::BTreeMap;
+
 use onetrip_commands::restore::{Gate, GateState};
 use onetrip_commands::{Command, Key, Moment, Reply, log_end};
 use onetrip_protocol::client::{Completion, Failure};
@@ -44,6 +48,8 @@ pub struct Recorder {
     manners: Vec<Manner>,
     /// The acknowledged operations that took a shared token.
     takers: Vec<OpId>,
+    /// The changes of functions that have yet to switch, by the tickets that they wait for.
+    changes: BTreeMap<usize, functions::Change>,
     /// How long the next sends ask for their own tokens to be kept, unless it is as the setup says.
     pub own_token_ms: Option<u64>,
 }
@@ -180,10 +186,12 @@ impl Recorder {
         result: &Result<Completion, Failure>,
     ) -> Result<(), Violation> {
         self.calls[ticket].is_answered = true;
+        self.go_on_changing(world, ticket, result);
         let Some(send) = self.calls[ticket].send else { return Ok(()) };
         let operation = self.history.sends[send].operation;
         let outcome = match result {
             Ok(completion) if completion.reply == Gate::refusal() => Outcome::TryAgain,
+            Ok(completion) if self.has_lost_switch(operation, completion) => Outcome::TryAgain,
             Ok(completion) if self.is_refused_by_token(operation, completion) => {
                 world.env.coverage.count(Stat::TokensFoundInUse);
                 Outcome::TryAgain

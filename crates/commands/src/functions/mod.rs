@@ -1,21 +1,32 @@
 //! The libraries of FUNCTION and FCALL.
 //!
-//! All libraries are the value of one hidden key. Shards know nothing else of them: a gateway turns
-//! FCALL into the EVAL of a script that registers the library's functions and then calls one.
+//! Every shard has all the libraries, and a call carries only its function's name. It runs as a
+//! script that registers the library's functions and then calls one.
+//!
+//! Invariant: the libraries change only while every shard is
+//! [locked](crate::transaction::ShardLock), and no call runs in a locked shard. So all calls before
+//! a change run the old code, all after it run the new, and a replay finds the code of its first
+//! run.
+
+mod calling;
+mod edition;
+pub mod pasted;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::command::script_key;
+#[cfg(test)]
+pub(crate) use self::calling::Callable;
+pub(crate) use self::calling::{Callables, Functions, is_key, is_looked_up_by, keys_called_by};
+pub(crate) use self::edition::run;
+pub use self::edition::{Current, EDITION_CELL, Edition, Replacement};
+use crate::op::Form;
 use crate::{Command, Op, Reply, limits, shebang};
 
-/// What all libraries may take together. Each gateway that calls a function fetches them often.
+/// What all libraries may take together. Each shard stores them, and a change sends them to all.
 const ALL_BYTES: usize = 512 << 10;
-const KEY_NAME: &[u8] = b"functions";
 
 /// The start of every call's script. It is one line, and ends on the library's first.
 pub(crate) const BEFORE: &str = "local registered = {} local redis = setmetatable({register_function = \
@@ -88,6 +99,10 @@ impl Library {
 }
 
 impl Function {
+    fn writes(&self) -> bool {
+        !self.flags.iter().any(|flag| flag == shebang::FLAGS[0])
+    }
+
     fn already_exists(&self) -> Reply {
         Reply::error(format!("ERR Function {} already exists", self.name))
     }
@@ -114,47 +129,27 @@ impl Function {
 }
 
 impl Libraries {
-    /// A read whose reply is for [`Libraries::from_reply`].
-    pub fn fetch() -> Command {
-        Command::fetch(script_key(KEY_NAME))
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail")
     }
 
-    pub fn from_reply(reply: Reply) -> Result<Libraries, Reply> {
-        match reply {
-            Reply::Nil => Ok(Libraries::default()),
-            Reply::Bulk(stored) => {
-                postcard::from_bytes(&stored).map_err(|_| crate::program::malformed())
-            }
-            error => Err(error),
-        }
-    }
-
-    /// Stores these, unless the stored ones are no longer those that were `fetched`. It answers OK
-    /// if it did.
-    pub fn store(&self, fetched: &Reply) -> Result<Command, Reply> {
-        let stored = postcard::to_stdvec(self).expect("writing to memory cannot fail");
-        let expected = if let Reply::Bulk(earlier) = fetched { Some(&earlier[..]) } else { None };
+    fn encode_in_place_of(&self, earlier: &Libraries) -> Result<Vec<u8>, Reply> {
+        let encoded = self.encode();
         // A restore may have left too many, and it must be possible to delete them one by one.
-        if expected.is_none_or(|earlier| stored.len() > earlier.len()) {
-            limits::check("the size in bytes of all libraries", stored.len(), ALL_BYTES)?;
+        if encoded.len() > earlier.encode().len() {
+            limits::check("the size in bytes of all libraries", encoded.len(), ALL_BYTES)?;
         }
-        Ok(Command::swap(script_key(KEY_NAME), expected, &stored))
+        Ok(encoded)
     }
 
-    pub(crate) fn are_in(key: &crate::Key) -> bool {
-        key.name() == KEY_NAME && *key == script_key(KEY_NAME)
-    }
-
-    /// A backup's libraries, and those of the cluster's that share no name of a library or a
-    /// function with them. All are as they are stored. `None` if they are malformed.
-    pub(crate) fn restore_over(restored: &[u8], kept: &[u8]) -> Option<Bytes> {
-        let mut all: Libraries = postcard::from_bytes(restored).ok()?;
-        for (name, library) in postcard::from_bytes::<Libraries>(kept).ok()?.0 {
-            if !all.0.contains_key(&name) {
-                _ = all.add(&name, library, false);
+    /// These, and those of the `others` that share no name of a library or a function with them.
+    pub fn over(mut self, others: Libraries) -> Libraries {
+        for (name, library) in others.0 {
+            if !self.0.contains_key(&name) {
+                _ = self.add(&name, library, false);
             }
         }
-        postcard::to_stdvec(&all).ok().map(Bytes::from)
+        self
     }
 
     pub fn add(&mut self, name: &str, library: Library, may_replace: bool) -> Result<(), Reply> {
@@ -183,26 +178,26 @@ impl Libraries {
     pub fn has_function(&self, name: &[u8]) -> bool {
         self.find(name).is_some()
     }
+}
 
-    /// What to run for FCALL, or FCALL_RO, with these [checked](check_key_count) arguments.
-    /// The op keeps `in_use` alive.
-    pub fn call(
-        &self,
-        args: &[Bytes],
-        is_read_only: bool,
-        in_use: Arc<Duration>,
-    ) -> Result<Op, Reply> {
-        let (library, function) =
-            self.find(&args[0]).ok_or_else(|| Reply::error("ERR Function not found"))?;
-        let writes = !function.flags.iter().any(|flag| flag == shebang::FLAGS[0]);
-        if writes && is_read_only {
-            return Err(shebang::write_flag_in_read());
-        }
-        let mut op =
-            eval(script(&library.source, THEN_CALL), writes, args, function.name.clone().into())?;
-        op.1.libraries = Some(in_use);
-        Ok(op)
-    }
+pub(crate) fn not_found() -> Reply {
+    Reply::error("ERR Function not found")
+}
+
+/// Whether a call that may not write, alone or in a block, was refused a function that may.
+pub fn refuses_writer(reply: &Reply) -> bool {
+    let replies = if let Reply::Array(items) = reply { items } else { std::slice::from_ref(reply) };
+    replies.contains(&shebang::write_flag_in_read())
+}
+
+/// The FCALL, or FCALL_RO, with these [checked](check_key_count) arguments. It needs version 0.6.
+pub fn call(args: &[Bytes], is_read_only: bool) -> Result<Op, Reply> {
+    let verb = Bytes::from_static(if is_read_only { b"FCALL_RO" } else { b"FCALL" });
+    Ok(match Op::parse([&[verb], args].concat())? {
+        // It must have the hash that a pasted call has.
+        Op(Form::Constant(error, _), _) => Op::constant(args, error),
+        op => op,
+    })
 }
 
 /// Keeps a call from taking its function's name, which is put last, for a key.
@@ -212,13 +207,6 @@ pub fn check_key_count(args: &[Bytes]) -> Result<(), Reply> {
         true => Err(Reply::error("ERR Number of keys can't be greater than number of args")),
         false => Ok(()),
     }
-}
-
-/// Holds the place and the keys of a call that [`Libraries::call`] has refused, and answers with
-/// that `error`. A ONCE token does not tell it from the call.
-pub fn failing_call(args: &[Bytes], writes: bool, error: &str) -> Result<Op, Reply> {
-    let then = format!("end return redis.error_reply({error:?})");
-    eval(script(b"", &then), writes, args, args[0].clone())
 }
 
 /// If these are the arguments of a call's EVAL, words the error that it raised as Redis does.
@@ -231,16 +219,6 @@ pub(crate) fn error_of_call(args: &[&[u8]], error: &Reply) -> Option<Reply> {
         let name = String::from_utf8_lossy(name);
         Reply::error(format!("{text} script: {name}, on @user_function:{line}"))
     })
-}
-
-fn eval(script: Bytes, writes: bool, args: &[Bytes], name: Bytes) -> Result<Op, Reply> {
-    let start = [if writes { "EVAL" } else { "EVAL_RO" }.into(), script];
-    let mut op = Op::parse([&start, &args[1..], &[name]].concat())?;
-    if !op.is_script() {
-        // Its number of keys is malformed, and its hash would cover the library.
-        op.1.sent_as = Some(Box::new(Op::constant(args, Reply::Nil)));
-    }
-    Ok(op)
 }
 
 #[cfg(test)]
@@ -259,6 +237,9 @@ mod tests {
             Libraries([("old".into(), Library { source: Bytes::new(), functions })].into());
         for name in names {
             assert_eq!(stored.find(name.as_bytes()).unwrap().1.name, name);
+            let (callables, call) = (Callables::from_iter(stored.callables()), [name.as_bytes()]);
+            let fcall = crate::Spec::named(b"fcall").unwrap();
+            assert_eq!(callables.called_by(fcall, &call).unwrap().name, name);
         }
     }
 }
