@@ -22,10 +22,11 @@ pub(super) enum Arrival {
     ColdRead,
     NewPlayerWrite,
     NewPlayerRead,
+    Login,
 }
 
 pub(super) struct Arrivals {
-    kinds: [Arrival; 10],
+    kinds: [Arrival; 11],
     weights: WeightedIndex<f64>,
     /// At the peak of each kind. At other times some of the arrivals are skipped.
     per_second: f64,
@@ -61,6 +62,7 @@ impl Arrivals {
             (Arrival::ColdRead, regulars * load.reads_per_write * cold),
             (Arrival::NewPlayerWrite, new_players * (1.0 - follow_up)),
             (Arrival::NewPlayerRead, new_players * load.reads_per_write),
+            (Arrival::Login, load.logins_per_s()),
         ];
         Arrivals {
             kinds: rates.map(|(kind, _)| kind),
@@ -91,7 +93,7 @@ impl Arrivals {
     fn share_of_peak(&self, kind: Arrival, at: Instant) -> f64 {
         let (shape, second) = (&self.shape, (at - self.warmup_start).as_secs_f64() - self.warmup_s);
         match kind {
-            Arrival::HotWrite | Arrival::HotRead => 1.0,
+            Arrival::HotWrite | Arrival::HotRead | Arrival::Login => 1.0,
             Arrival::NewPlayerWrite | Arrival::NewPlayerRead => {
                 shape.new_players_at(second) / shape.most_new_players()
             }

@@ -9,10 +9,10 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
 use super::plan::Plan;
-use super::player::PlayerId;
+use super::player::{PLAYED_KEYS, PlayerId};
 use super::recorder::Recorder;
 use super::tally::Tally;
-use super::workload::{self, Commands, GuildOp};
+use super::workload::{self, Commands, GuildOp, PlayerOp};
 use crate::resp::{self, Client, Frame, Value};
 use crate::{process, progress};
 
@@ -232,8 +232,8 @@ pub(super) fn audit(
             .filter(|recorder| recorder.population.region == lane.region)
             .flat_map(known);
         let encode = |&(_, _, id): &(_, _, PlayerId), out: &mut Vec<u8>| {
-            resp::encode(out, &["MGET", &id.wallet(), &id.session()]);
-            resp::encode(out, &["HGETALL", &id.inventory()]);
+            commands.player(out, None, id, PlayerOp::GetStrings { keys: PLAYED_KEYS });
+            commands.player(out, None, id, PlayerOp::GetInventory);
         };
         pipeline(
             &lane.addresses,

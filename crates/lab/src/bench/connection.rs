@@ -27,8 +27,9 @@ pub(super) struct Connection<R> {
     writable: bool,
     unsent: Vec<u8>,
     unparsed: Vec<u8>,
-    /// Each with the time at which it was queued.
-    in_flight: VecDeque<(Instant, R)>,
+    /// Each with the time at which it was queued, and whether its preface is still unanswered.
+    in_flight: VecDeque<(Instant, R, bool)>,
+    next_has_preface: bool,
     /// When the last reply came that was no error.
     last_served: Option<Instant>,
 }
@@ -55,6 +56,7 @@ impl<R> Connection<R> {
             unsent,
             unparsed,
             in_flight,
+            next_has_preface: false,
             last_served: None,
         }
     }
@@ -86,13 +88,19 @@ impl<R> Connection<R> {
     pub fn waiting(&self, now: Instant) -> Duration {
         self.in_flight
             .front()
-            .map_or(Duration::ZERO, |(queued, _)| now.saturating_duration_since(*queued))
+            .map_or(Duration::ZERO, |(queued, ..)| now.saturating_duration_since(*queued))
+    }
+
+    /// Queues a command that goes ahead of the next request. If it fails, so does that request.
+    pub fn push_preface(&mut self, words: &[&[u8]]) {
+        resp::encode(&mut self.unsent, words);
+        self.next_has_preface = true;
     }
 
     /// Queues a request, whose one command `encode` appends.
     pub fn push(&mut self, now: Instant, request: R, encode: impl FnOnce(&R, &mut Vec<u8>)) {
         encode(&request, &mut self.unsent);
-        self.in_flight.push_back((now, request));
+        self.in_flight.push_back((now, request, std::mem::take(&mut self.next_has_preface)));
     }
 
     pub fn flush(&mut self, registry: &Registry) -> io::Result<()> {
@@ -152,10 +160,13 @@ impl<R> Connection<R> {
                     }
                     return Err(io::Error::other(format!("cannot log in: {reply}")));
                 }
+                if self.in_flight.front_mut().is_some_and(|it| std::mem::take(&mut it.2)) {
+                    continue;
+                }
                 let unasked = || {
                     io::Error::new(ErrorKind::InvalidData, format!("a reply to nothing: {reply}"))
                 };
-                let (sent, request) = self.in_flight.pop_front().ok_or_else(unasked)?;
+                let (sent, request, _) = self.in_flight.pop_front().ok_or_else(unasked)?;
                 let unhindered = self.last_served.map_or(sent, |served| served.max(sent));
                 if !matches!(reply, Frame::Error(_)) {
                     self.last_served = Some(now);
@@ -170,6 +181,6 @@ impl<R> Connection<R> {
     /// Hangs up. Returns the unanswered requests, and whether the server may have seen them.
     pub fn close(&mut self) -> (Vec<R>, bool) {
         let old = std::mem::replace(self, Connection::new(self.address, self.token));
-        (old.in_flight.into_iter().map(|(_, request)| request).collect(), old.used)
+        (old.in_flight.into_iter().map(|(_, request, _)| request).collect(), old.used)
     }
 }

@@ -57,6 +57,10 @@ pub struct Load {
     /// Gives up a write that fails, instead of repeating it (through another region if need be)
     #[arg(long = "no-retry", action = clap::ArgAction::SetFalse)]
     pub retry: bool,
+    /// Sends every request in a BATCH of its own, as our packages do, in place of ONCE
+    #[arg(long, conflicts_with = "once")]
+    #[serde(default)]
+    pub batch: bool,
     /// Which node of its region a request goes to
     #[arg(long, value_enum, default_value_t = Routing::Any)]
     pub routing: Routing,
@@ -153,6 +157,10 @@ impl Load {
 
     pub fn player_count(&self) -> u32 {
         self.players.unwrap_or(self.rate.saturating_mul(7))
+    }
+
+    pub(super) fn logins_per_s(&self) -> f64 {
+        self.shape.stay.map_or(0.0, |stay| f64::from(self.player_count()) / f64::from(stay))
     }
 
     pub(super) fn validate(&self) -> Result<()> {

@@ -34,6 +34,8 @@ pub(super) struct Population {
     cold: Range<u32>,
     /// They follow those, and are created by the run itself.
     new_players: Range<u32>,
+    /// That of the whole region's residents and cold players, if it has any of those.
+    scattering: Option<Scattering>,
     resident_space: u32,
     /// For the players that are never preloaded.
     run_space: u32,
@@ -76,6 +78,8 @@ impl Population {
             .find(|(numbers, ..)| numbers.contains(&player))
             .expect("the player is ours");
         let index = indexes.start + (player - numbers.start) as u32;
+        let scattering = self.scattering.filter(|it| index < it.all && !visitor);
+        let index = scattering.map_or(index, |it| it.place(index));
         PlayerId { space, region: self.region as u8, visitor, index }
     }
 
@@ -91,6 +95,29 @@ impl Population {
             new_players,
             ..*self
         }
+    }
+}
+
+/// Permutes the numbers below `all`. Active players who lay together in the store would share its
+/// blocks and files, which would flatter its caches and compaction.
+#[derive(Clone, Copy, Debug)]
+struct Scattering {
+    all: u32,
+    stride: u32,
+}
+
+impl Scattering {
+    fn new(all: u32) -> Scattering {
+        fn gcd(a: u32, b: u32) -> u32 {
+            if b == 0 { a } else { gcd(b, a % b) }
+        }
+        // Steps of the golden ratio spread any first few evenly.
+        let mut strides = (f64::from(all) * 0.618_033_988_75) as u32..;
+        Scattering { all, stride: strides.find(|&it| gcd(it, all) == 1).expect("all - 1 is one") }
+    }
+
+    fn place(self, index: u32) -> u32 {
+        (u64::from(index) * u64::from(self.stride) % u64::from(self.all)) as u32
     }
 }
 
@@ -152,6 +179,7 @@ impl Plan {
                 share: share_of_load,
                 residents,
                 visitors,
+                scattering: (!cold.is_empty()).then(|| Scattering::new(cold.end)),
                 cold,
                 new_players,
                 resident_space,
@@ -169,7 +197,7 @@ impl Plan {
             "too few players for so many threads"
         );
         let has_enough = |population: &Population| {
-            (load.shape.cold() == 0.0 || population.cold.len() >= of as usize)
+            (load.shape.cold_players == 0 || population.cold.len() >= of as usize)
                 && (load.shape.most_new_players() == 0.0
                     || population.new_players.len() >= of as usize)
         };
@@ -273,4 +301,22 @@ fn requests_per_second(load: &Load) -> f64 {
         * (1.0 + load.reads_per_write + load.uneven.pair_reads)
         + f64::from(load.hot_rate)
         + f64::from(load.hot_read_rate)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_players_are_spread_over_all_and_no_two_meet() {
+        for all in [1_000, 65_536, 600_000] {
+            let scattering = Scattering::new(all);
+            let mut places = Vec::from_iter((0..all).map(|index| scattering.place(index)));
+            let active = &places[..all as usize / 10];
+            let in_first_half = active.iter().filter(|&&place| place < all / 2).count();
+            assert!(in_first_half.abs_diff(active.len() / 2) < active.len() / 10, "{all}");
+            places.sort_unstable();
+            assert!(places.into_iter().eq(0..all));
+        }
+    }
 }

@@ -7,6 +7,8 @@ use super::options::Values;
 pub(super) const STARTING_GOLD: i64 = 1_000_000_000;
 pub(super) const RECORD_BYTES: usize = 750;
 pub(super) const ITEM_BYTES: usize = 200;
+/// A wallet, a session and an inventory. A player's other keys are *saves*, which no run changes.
+pub(super) const PLAYED_KEYS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct PlayerId {
@@ -43,6 +45,11 @@ impl PlayerId {
     /// A hash: the field `gear`, and one field for each item bought.
     pub fn inventory(&self) -> String {
         self.key("inventory")
+    }
+
+    /// The numbers of its saves, if preloaded players have so many `keys`. A visitor is never one.
+    pub fn saves(&self, keys: u32) -> std::ops::Range<u32> {
+        PLAYED_KEYS..if self.visitor { PLAYED_KEYS } else { keys }
     }
 
     pub fn save_key(&self, number: u32) -> String {

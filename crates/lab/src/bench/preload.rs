@@ -9,13 +9,10 @@ use anyhow::{Result, ensure};
 use super::bulk::{self, Lane};
 use super::options::{Load, Part, Share, Values};
 use super::plan::Plan;
-use super::player::PlayerId;
+use super::player::{PLAYED_KEYS, PlayerId};
 use crate::cluster::Cluster;
 use crate::progress;
 use crate::resp::{self, Frame};
-
-/// A wallet, a session and an inventory. A player's other keys are *saves*, which no run changes.
-const PLAYED_KEYS: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct PreloadArgs {

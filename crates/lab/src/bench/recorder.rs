@@ -95,6 +95,7 @@ enum End {
 /// What has befallen a request's earlier sends.
 #[derive(Clone, Copy, Default)]
 pub(super) struct History {
+    pub failures: u16,
     /// One got TRYAGAIN or UNKNOWN.
     pub refused: bool,
     /// One met a broken connection, or found none.
@@ -237,6 +238,7 @@ impl Recorder {
             self.ledger.detach(player, request.first_sent);
         }
         let (before, history) = (request.history, &mut request.history);
+        history.failures = history.failures.saturating_add(1);
         history.refused |= matches!(failure, Failure::TryAgain | Failure::Unknown);
         history.lost |= matches!(failure, Failure::Lost | Failure::Unsent);
         history.in_doubt |= matches!(failure, Failure::Unknown | Failure::Lost);

@@ -42,6 +42,8 @@ impl Series {
             Series::Reads => "reads",
             Series::SignUps => "sign-ups",
             Series::ColdWrites => "cold players' writes",
+            Series::LoginStrings => "logins' strings",
+            Series::Logins => "logins",
             Series::ColdReads => "cold players' reads",
             Series::GuildWrites => "guild writes",
             Series::HotWrites => "hot-key writes",

@@ -6,6 +6,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::player::PLAYED_KEYS;
+
 /// Whole seconds of the timed run, from `from` up to but not including `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
@@ -52,13 +54,22 @@ pub struct Shape {
     pub influx: Option<Span>,
     #[arg(long, value_name = "N", default_value_t = 3.0)]
     pub influx_factor: f64,
-    /// Players beyond --players who are hardly ever active. With --preloaded, `preload` must have
-    /// made both kinds
+    /// Idle players beyond --players, among whom those are scattered. With --preloaded, `preload`
+    /// must have made both kinds
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub cold_players: u32,
     /// The share of writes and of reads that go to one of those, drawn evenly
     #[arg(long, value_name = "SHARE", default_value_t = 0.01)]
     pub cold_share: f64,
+    /// Active players leave after this long on average, and cold ones log in to replace them
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    #[serde(default)]
+    pub stay: Option<u32>,
+    /// The --keys that `preload` was given. A login reads them all
+    #[arg(long, value_name = "N", default_value_t = PLAYED_KEYS, requires = "preloaded")]
+    #[arg(value_parser = clap::value_parser!(u32).range(3..=1000))]
+    #[serde(default)]
+    pub keys: u32,
 }
 
 impl Shape {
@@ -69,6 +80,10 @@ impl Shape {
             "--surge-factor and --influx-factor must be between 1 and 100"
         );
         ensure!((0.0..=0.5).contains(&self.cold_share), "--cold-share must be between 0 and 0.5");
+        ensure!(
+            self.stay.is_none() || self.cold_players > 0,
+            "--stay needs --cold-players, from whom the logins come"
+        );
         Ok(())
     }
 

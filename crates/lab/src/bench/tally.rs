@@ -55,6 +55,9 @@ pub enum Series {
     GuildWrites,
     HotWrites,
     HotReads,
+    /// The two reads of a login. The second is sent behind the first, and so times the whole.
+    LoginStrings,
+    Logins,
 }
 
 impl Series {
@@ -80,8 +83,9 @@ impl Series {
     }
 
     pub fn is_write(self) -> bool {
-        !Series::Reads.includes(self)
-            && !matches!(self, Series::HotReads | Series::PairReads | Series::ColdReads)
+        use Series::*;
+        !Reads.includes(self)
+            && !matches!(self, HotReads | PairReads | ColdReads | LoginStrings | Logins)
     }
 
     /// Whether it is what a player does in the reference workload.

@@ -92,6 +92,11 @@ pub(super) enum PlayerOp {
     GetWallet,
     GetSession,
     GetGear,
+    /// The wallet, the session and the saves of a player who has so many keys.
+    GetStrings {
+        keys: u32,
+    },
+    GetInventory,
 }
 
 impl PlayerOp {
@@ -124,7 +129,8 @@ impl PlayerOp {
     }
 
     pub fn is_write(self) -> bool {
-        !matches!(self, PlayerOp::GetWallet | PlayerOp::GetSession | PlayerOp::GetGear)
+        use PlayerOp::*;
+        !matches!(self, GetWallet | GetSession | GetGear | GetStrings { .. } | GetInventory)
     }
 }
 
@@ -225,6 +231,12 @@ impl Commands {
             PlayerOp::GetWallet => emit(&[b"GET", id.wallet().as_bytes()]),
             PlayerOp::GetSession => emit(&[b"GET", id.session().as_bytes()]),
             PlayerOp::GetGear => emit(&[b"HGET", id.inventory().as_bytes(), b"gear"]),
+            PlayerOp::GetStrings { keys } => {
+                let saves = id.saves(keys).map(|number| id.save_key(number));
+                let words = ["MGET".into(), id.wallet(), id.session()].into_iter().chain(saves);
+                resp::encode(out, &Vec::from_iter(words));
+            }
+            PlayerOp::GetInventory => emit(&[b"HGETALL", id.inventory().as_bytes()]),
         }
     }
 

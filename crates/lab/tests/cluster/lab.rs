@@ -134,6 +134,33 @@ fn new_and_cold_players_are_answered_rightly_when_leaders_die_under_them() {
 }
 
 #[test]
+fn logins_in_batches_are_checked_against_what_was_preloaded() {
+    let lab = TestCluster::on("three-regions");
+    let cluster = lab.cluster().unwrap();
+    let file = cluster.lab.as_ref().unwrap().join("cluster.json");
+    let mut preload = std::process::Command::new(env!("CARGO_BIN_EXE_onetrip-lab"));
+    preload.args("preload --name old --players 1500 --keys 6 --cluster".split(' ')).arg(file);
+    assert!(preload.output().unwrap().status.success());
+
+    let mut load = Load { warmup: 0, batch: true, players: Some(1000), ..Load::reference(200, 3) };
+    (load.preloaded, load.shape.cold_players) = (Some("old".into()), 500);
+    (load.shape.stay, load.shape.keys) = (Some(20), 6);
+    let victim = lab.leaders().remove(0);
+    let (outcome, ()) = bench::run(&cluster, &load, &Share::default(), |window| {
+        window.sleep_until(1.5);
+        lab.fault(Fault::kill([victim]))
+    })
+    .unwrap();
+    Report::new(&outcome).verdict().unwrap();
+    assert!(outcome.count(None, |kind| kind == Series::Logins) > 0);
+
+    (load.shape.keys, load.seconds) = (7, 2);
+    let (outcome, ()) = bench::run(&cluster, &load, &Share::default(), |_| Ok(())).unwrap();
+    let error = Report::new(&outcome).verdict().unwrap_err().to_string();
+    assert!(error.contains("save:6 is not as it was loaded"), "{error}");
+}
+
+#[test]
 fn uneven_traffic_is_answered_rightly_when_leaders_die_under_it() {
     let lab = TestCluster::on("three-regions");
     let uneven = bench::UnevenShares { lobbies: 0.3, ..Workload::Uneven.uneven_shares().unwrap() };

@@ -1,5 +1,6 @@
 //! One population's players at play: turns arrivals into requests, and sees each through.
 
+mod logins;
 mod new_players;
 mod routing;
 
@@ -25,8 +26,9 @@ use crate::bench::workload::{self, Commands, GuildOp, HOT_GUILD, PlayerOp};
 
 /// A gateway answers UNKNOWN well before this, so a connection this silent is dead.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
-/// A failed write waits for half its age before it is repeated, within these bounds.
-const REPEAT_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
+/// As in our packages, a failed write is repeated at once, and then after pauses that double from
+/// the first of these to the second. Each is shortened at random by up to half.
+const REPEAT_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
 /// The most arrivals, and the most repeats, that one pass sends.
 const BURST: usize = 256;
 const MOVES: [Series; 3] = [Series::Move1, Series::Move2, Series::Move3];
@@ -61,6 +63,8 @@ pub(super) struct PlayerGroup {
     /// The active players, busiest first. A visitor who moves in takes the rank of one who logs
     /// off.
     ranks: Vec<u32>,
+    /// Those who may log in.
+    idle: Vec<u32>,
     next_visitor: usize,
     new_players: NewPlayers,
     /// By when each is to be sent, and its token.
@@ -106,6 +110,7 @@ impl PlayerGroup {
             rng: SmallRng::from_os_rng(),
             players: vec![Player::default(); population.len()],
             ranks: (0..residents as u32).collect(),
+            idle: population.cold_numbers().map(|player| player as u32).collect(),
             next_visitor: residents,
             new_players: NewPlayers::new(population.new_player_numbers()),
             repeats: BTreeMap::new(),
@@ -197,6 +202,7 @@ impl PlayerGroup {
                     self.read(joined, Series::StayingReads, due, now);
                 }
             }
+            Arrival::Login => self.log_in(due, now),
             Arrival::GuildWrite => {
                 let guild = workload::draw_guild(&mut self.rng);
                 self.visit_bank(guild, Series::GuildWrites, due, now);
@@ -293,7 +299,9 @@ impl PlayerGroup {
             );
             let player = &mut self.players[player];
             player.in_flight += 1;
-            if let Some(index) = connection.filter(|_| series.is_routine()) {
+            if let Some(index) =
+                connection.filter(|_| series.is_routine() || series == Series::LoginStrings)
+            {
                 player.connection = index as u32;
             }
         }
@@ -342,9 +350,11 @@ impl PlayerGroup {
 
     fn finish(&mut self, request: Request, outcome: Result<(), Failure>, now: Instant) {
         if let Err(failure) = outcome {
-            let then = now
-                + (now.saturating_duration_since(request.due) / 2)
-                    .clamp(REPEAT_AFTER[0], REPEAT_AFTER[1]);
+            let pause =
+                request.history.failures.checked_sub(2).map_or(Duration::ZERO, |doublings| {
+                    (REPEAT_AFTER[0] * (1 << doublings.min(8))).min(REPEAT_AFTER[1])
+                });
+            let then = now + pause.mul_f64(self.rng.random_range(0.5..=1.0));
             if let Some(token) = request.token.filter(|_| self.may_repeat(&request, then)) {
                 self.repeats.insert((then, token), request);
                 return;

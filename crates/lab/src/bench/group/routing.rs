@@ -50,8 +50,8 @@ impl PlayerGroup {
         let Op::Player(index, _) = request.op else { return None };
         let player = self.players[index];
         let by_player = self.load.routing == Routing::Player && player.in_flight > 0;
-        let follows =
-            request.series == Series::Pipelined || by_player && request.series.is_routine();
+        let follows = matches!(request.series, Series::Pipelined | Series::Logins)
+            || by_player && request.series.is_routine();
         Some(player.connection as usize).filter(|&last| {
             follows && !request.is_repeat() && !self.gateways.connections[last].is_idle()
         })
@@ -63,18 +63,26 @@ impl PlayerGroup {
             let tally = self.recorder.tally.regions.entry(self.recorder.population.region);
             tally.or_default().sent_elsewhere.insert(request.series);
         }
-        self.gateways.connections[index].push(now, request, |request, out| match request.op {
+        let token = request.token.filter(|_| !self.load.batch);
+        let connection = &mut self.gateways.connections[index];
+        if self.load.batch {
+            let batch = request.token.unwrap_or_else(|| self.rng.random()).to_le_bytes();
+            let age_ms = now.saturating_duration_since(request.due).as_millis().to_string();
+            let words: [&[u8]; 6] = [b"BATCH", &batch, b"1", b"AGAIN", age_ms.as_bytes(), b"0"];
+            connection.push_preface(&words[..if request.is_repeat() { 6 } else { 3 }]);
+        }
+        connection.push(now, request, |request, out| match request.op {
             Op::Player(player, op) => {
-                let (id, token) = (self.recorder.population.id(player), request.token);
+                let id = self.recorder.population.id(player);
                 match request.extras.partner {
                     Some(partner) => self.commands.pair(out, token, [id, partner.id], op),
                     None => self.commands.player(out, token, id, op),
                 }
             }
             Op::SignUp(player) => {
-                self.commands.create(out, request.token, self.recorder.population.id(player))
+                self.commands.create(out, token, self.recorder.population.id(player))
             }
-            Op::Guild(op) => self.commands.guild(out, request.token, op),
+            Op::Guild(op) => self.commands.guild(out, token, op),
         });
         self.unflushed.push(index);
     }

@@ -11,7 +11,7 @@ mod tests;
 
 use foldhash::HashMap;
 
-use super::player::{ITEM_BYTES, PlayerId, RECORD_BYTES, STARTING_GOLD, Salt, Stamp};
+use super::player::{ITEM_BYTES, PLAYED_KEYS, PlayerId, RECORD_BYTES, STARTING_GOLD, Salt, Stamp};
 use super::workload::PlayerOp;
 use crate::resp::Frame;
 use recent::{Entry, Recent};
@@ -127,6 +127,11 @@ impl Ledger {
             }
             PlayerOp::GetGear => version_of(self.run, id, Salt::Gear, reply)
                 .and_then(|version| recent.observe_record(account, &request, Salt::Gear, version)),
+            PlayerOp::GetStrings { keys } => {
+                observe_strings(self.run, id, keys, (account, recent), &request, reply)
+            }
+            PlayerOp::GetInventory => open_inventory(self.run, id, reply)
+                .and_then(|(gear, _)| recent.observe_record(account, &request, Salt::Gear, gear)),
             PlayerOp::TryLogin => shape(matches!(reply, Frame::Nil)),
             PlayerOp::SetSession { .. } => shape(reply.is_ok()),
             PlayerOp::SetGear { .. } => shape(matches!(reply, Frame::Int(0))),
@@ -166,48 +171,69 @@ impl Ledger {
         id: PlayerId,
         replies: &[Frame<B>],
     ) -> Verdict {
-        let [Frame::Array(strings), Frame::Array(fields)] = replies else {
-            return Err("not two arrays".into());
-        };
-        let [wallet, session] = &strings[..] else {
-            return Err("MGET of two keys gave another count".into());
-        };
+        let [strings, inventory] = replies else { return Err("not two replies".into()) };
         let (mut account, mut recent) =
             (self.accounts[player], self.recent.get(&player).cloned().unwrap_or_default());
         let read = Entry::new(PlayerOp::GetWallet, self.clock + 1, None, None);
-        recent.observe_gold(&mut account, &read, wallet)?;
-        let version = version_of(self.run, id, Salt::Session, session)?;
-        recent.observe_record(&account, &read, Salt::Session, version)?;
-
-        let (mut gear, mut items, mut item_versions) = (&Frame::Nil, 0, 0u32);
-        for pair in fields.chunks_exact(2) {
-            if pair[0].bytes() == Some(b"gear") {
-                gear = &pair[1];
-                continue;
-            }
-            let stamp =
-                pair[1].bytes().and_then(|bytes| id.stamp_of::<ITEM_BYTES>(bytes, Salt::Item));
-            let stamp =
-                stamp.filter(|stamp| pair[0].bytes() == Some(stamp.item_field().as_bytes()));
-            let stamp = stamp.ok_or_else(|| format!("the item {} is damaged", pair[0]))?;
-            if stamp.run == self.run && !recent.has_purchase(stamp.version) {
-                items += 1;
-                item_versions = item_versions.wrapping_add(stamp.version);
-            }
-        }
+        observe_strings(self.run, id, PLAYED_KEYS, (&mut account, &mut recent), &read, strings)?;
+        let (gear, mut bought) = open_inventory(self.run, id, inventory)?;
+        bought.retain(|&version| !recent.has_purchase(version));
+        let items = bought.len() as u32;
+        let item_versions = bought.into_iter().fold(0, u32::wrapping_add);
         if (items, item_versions) != (account.items, account.item_versions) {
             return Err(format!(
                 "the inventory's {items} items are not the {} that were bought",
                 account.items
             ));
         }
-        recent.observe_record(
-            &account,
-            &read,
-            Salt::Gear,
-            version_of(self.run, id, Salt::Gear, gear)?,
-        )
+        recent.observe_record(&account, &read, Salt::Gear, gear)
     }
+}
+
+/// Checks the reply to [`PlayerOp::GetStrings`].
+fn observe_strings<B: AsRef<[u8]>>(
+    run: u32,
+    id: PlayerId,
+    keys: u32,
+    (account, recent): (&mut Account, &mut Recent),
+    read: &Entry,
+    reply: &Frame<B>,
+) -> Verdict {
+    let values = reply.items().filter(|values| values.len() == 2 + id.saves(keys).len());
+    let Some([wallet, session, saves @ ..]) = values else {
+        return Err(format!("the strings were {reply}"));
+    };
+    recent.observe_gold(account, read, wallet)?;
+    let version = version_of(run, id, Salt::Session, session)?;
+    recent.observe_record(account, read, Salt::Session, version)?;
+    for (version, save) in id.saves(keys).zip(saves) {
+        let stamp = save.bytes().and_then(|bytes| id.stamp_of::<RECORD_BYTES>(bytes, Salt::Save));
+        if stamp != Some(Stamp { run: id.space, version }) {
+            return Err(format!("{} is not as it was loaded", id.save_key(version)));
+        }
+    }
+    Ok(())
+}
+
+/// The version of an inventory's gear, and those of the items that this run has bought.
+fn open_inventory<B: AsRef<[u8]>>(
+    run: u32,
+    id: PlayerId,
+    reply: &Frame<B>,
+) -> Result<(u32, Vec<u32>), String> {
+    let fields = reply.items().ok_or_else(|| format!("the inventory was {reply}"))?;
+    let (mut gear, mut bought) = (&Frame::Nil, Vec::new());
+    for pair in fields.chunks_exact(2) {
+        if pair[0].bytes() == Some(b"gear") {
+            gear = &pair[1];
+            continue;
+        }
+        let stamp = pair[1].bytes().and_then(|bytes| id.stamp_of::<ITEM_BYTES>(bytes, Salt::Item));
+        let stamp = stamp.filter(|stamp| pair[0].bytes() == Some(stamp.item_field().as_bytes()));
+        let stamp = stamp.ok_or_else(|| format!("the item {} is damaged", pair[0]))?;
+        bought.extend((stamp.run == run).then_some(stamp.version));
+    }
+    Ok((version_of(run, id, Salt::Gear, gear)?, bought))
 }
 
 /// Which of this run's writes a session or gear came from. 0 if it is from before them.
