@@ -183,6 +183,7 @@ repository.
 - [following-the-guide](following-the-guide.md): the guides and examples, tried as they are written.
 - [readers](readers.md): what two newcomers could and could not learn from the documents.
 - [load-generator](load-generator.md): a load generator that checks every answer.
+- [honest-workload](honest-workload.md): scattered players, logins, quick repeats, and drivers for trials.
 - [delay-proxy](delay-proxy.md): wide-area delays on one machine, without root.
 
 ## Measurements
