@@ -33,12 +33,6 @@ impl TestCluster {
             &cluster.nodes.iter().find(|node| node.pid.is_some()).context("no node runs")?.resp,
         )
     }
-
-    /// Has all running nodes share these cores.
-    pub fn confine_nodes(&self, cores: &[usize]) -> Result<()> {
-        let nodes = self.lab.cluster()?.nodes;
-        nodes.iter().filter_map(|node| node.pid).try_for_each(|pid| process::confine(pid, cores))
-    }
 }
 
 pub(super) struct Harness<'a> {
@@ -93,7 +87,7 @@ impl<'a> Harness<'a> {
 
     /// Starts a fresh cluster. The user's `--set` wins over `settings`.
     pub fn start_cluster(&self, settings: &[&str]) -> Result<TestCluster> {
-        self.cluster_of_size(self.args.nodes_per_region, settings)
+        self.cluster_with(settings, |options| options)
     }
 
     pub fn cluster_of_size(
@@ -101,10 +95,18 @@ impl<'a> Harness<'a> {
         nodes_per_region: Option<u16>,
         settings: &[&str],
     ) -> Result<TestCluster> {
+        self.cluster_with(settings, |options| UpOptions { nodes_per_region, ..options })
+    }
+
+    pub fn cluster_with(
+        &self,
+        settings: &[&str],
+        adjust: impl FnOnce(UpOptions) -> UpOptions,
+    ) -> Result<TestCluster> {
         let dir = self.scratch()?;
         let options = UpOptions {
             topology: self.topology_file.clone(),
-            nodes_per_region,
+            nodes_per_region: self.args.nodes_per_region,
             server: self.args.server.clone(),
             base_port: Some(self.args.base_port),
             set: settings
@@ -114,7 +116,7 @@ impl<'a> Harness<'a> {
                 .collect(),
             ..UpOptions::new(dir.path())
         };
-        Ok(TestCluster { lab: Lab::start(&options)?, _dir: dir })
+        Ok(TestCluster { lab: Lab::start(&adjust(options))?, _dir: dir })
     }
 
     pub fn bench(

@@ -14,9 +14,9 @@ mod latency;
 mod leaderboard;
 mod links;
 mod network;
+mod overload;
 mod owners;
 mod plot;
-mod recovery;
 mod saturation;
 mod scaling;
 mod stall;
@@ -91,10 +91,8 @@ enum Name {
     ReplaceNode,
     /// The release in --server is upgraded node by node, taken back, upgraded again and finalized
     Upgrade,
-    /// Twice the load that the cluster can take
+    /// Surges and failures near the best rate, which is found first unless --rate gives it
     Overload,
-    /// How soon refusals end after a surge, a failover, sick leaders and a restart of all nodes
-    Recovery,
     /// The rate held by one, two and four nodes a region, each on one core
     Scaling,
     /// Uncontended trades between two players in different shards
@@ -141,9 +139,9 @@ pub struct Args {
     /// For lossy-links: only these shares of packets
     #[arg(long, value_name = "PERCENT[,PERCENT]", value_delimiter = ',', value_parser = percent)]
     loss: Vec<f64>,
-    /// For overload: keeps the generator on this many cores, and the nodes off them
-    #[arg(long, value_name = "N")]
-    generator_cores: Option<usize>,
+    /// For overload: only these
+    #[arg(long, value_name = "NAME[,NAME]", value_delimiter = ',')]
+    story: Vec<overload::Name>,
     /// The `onetrip` that the nodes begin with [default: the one beside this program]
     #[arg(long, value_name = "PROGRAM", value_parser = process::program_at)]
     server: Option<PathBuf>,
@@ -201,8 +199,7 @@ impl Args {
                 Name::AddNode => growth::add_node,
                 Name::ReplaceNode => growth::replace_node,
                 Name::Upgrade => upgrade::upgrade,
-                Name::Overload => saturation::overload,
-                Name::Recovery => recovery::recovery,
+                Name::Overload => overload::overload,
                 Name::Scaling => scaling::scaling,
                 Name::Trades => transactions::trades,
                 Name::Deposits => transactions::deposits,
