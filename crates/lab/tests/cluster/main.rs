@@ -21,6 +21,7 @@ mod files;
 mod flushing;
 mod full_disks;
 mod gray_failures;
+mod guides;
 mod harness;
 mod lab;
 mod late_commands;
