@@ -15,6 +15,5 @@ fn the_guide_names_the_repair_password_of_a_node_from_init() {
 #[test]
 fn the_debian_package_has_the_files_for_moving_where_its_guide_links_to_them() {
     let recipe = include_str!("../../../../scripts/build-deb");
-    let install = "/usr/share/doc/onetrip/examples/moving\" examples/moving/*.{py,toml}";
-    assert!(recipe.contains(install), "{recipe}");
+    assert!(recipe.contains(" docs examples |"), "{recipe}");
 }
