@@ -122,7 +122,7 @@ fn strike(
     during: Span,
     cores: &[usize],
 ) -> Result<()> {
-    window.sleep_until(f64::from(during.from) - 1.0);
+    window.sleep_until(during.from.saturating_sub(1).into());
     let mut nodes = cluster.status()?.nodes;
     nodes.sort_by_key(|node| std::cmp::Reverse(node.leads));
     let (all, leader) = (Vec::from_iter(nodes.iter().map(|it| &it.name)), [&nodes[0].name]);
