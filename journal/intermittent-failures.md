@@ -282,7 +282,7 @@ rounds without a failure.** Six rounds, three at once, had all passed shortly be
 
 One of the first five was [T885](bugs/T885-a-test-asks-before-the-http-port-is-open.md). The other
 four stall the log and expect writes to go on. In the same second the leaders of all four clusters
-found their real disks stalled, and then handed off. That is [H25](../README.md#known-issues), as
+found their real disks stalled, and then handed off. That is [H25](../docs/known-issues.md), as
 [foreseen above](#g-a-change-of-witnesses-closed-the-fast-path-for-a-whole-stall).
 
 In the last four rounds the nodes logged that they were stalled or slow for about seven minutes, and

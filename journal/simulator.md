@@ -276,7 +276,7 @@ All used `--forgetful`, and a quarter of each was harsh and restless. None lost 
 
 | Commit | Schedules | Failed |
 |---|---|---|
-| 153d971 | 50,000 | 26202478, which is [H755](../README.md#known-issues) |
+| 153d971 | 50,000 | 26202478, which is [H755](../docs/known-issues.md) |
 | 4c08433 | 60,000 | None |
 | 9c18509 | 200,000 | 28050890 (H865, since fixed), 28204951 (H755) and 28231848 (H875) |
 | 5e7d773 | 60,000 | 29034602, as above |

@@ -63,7 +63,7 @@ fn a_crash_while_a_node_is_stopped_does_not_wait_for_a_silent_region() {
     assert_serves_after_a_cut_and_a_stop("crash n0\nstart n0 n1");
 }
 
-/// A known issue. Both machines are just as they would be if no time had passed.
+/// It breaks an assumption of the promises. Both machines are just as if no time had passed.
 #[test]
 #[should_panic(expected = "it is shown")]
 fn a_majority_that_is_frozen_together_shows_no_expired_key() {
