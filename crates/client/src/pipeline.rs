@@ -187,7 +187,7 @@ struct Once {
 fn parse<W: AsRef<[u8]>>(commands: &[&[W]]) -> Result<Vec<Op>, Error> {
     let bytes = commands.iter().copied().flatten().map(|word| word.as_ref().len()).sum();
     let ops = limits::check("the request's size in bytes", bytes, limits::REQUEST_BYTES);
-    let ops = ops.and_then(|()| commands.iter().map(|command| Op::parse(as_op(command))).collect());
+    let ops = ops.and_then(|()| commands.iter().map(|command| op_of(command)).collect());
     ops.map_err(|error| match error {
         Reply::Error(why) => Error::Invalid(why),
         other => unreachable!("{other:?} is no error"),
@@ -196,18 +196,11 @@ fn parse<W: AsRef<[u8]>>(commands: &[&[W]]) -> Result<Vec<Op>, Error> {
 
 /// A script's source does not tell, since it may put a command's name together.
 fn may_publish<W: AsRef<[u8]>>(command: &[W]) -> bool {
-    Op::parse(as_op(command)).is_ok_and(|op| op.publishes() || op.is_script())
+    op_of(command).is_ok_and(|op| op.publishes() || op.is_script())
 }
 
-/// Only a node can look a function up. Its call has its keys where a script's has.
-fn as_op<W: AsRef<[u8]>>(command: &[W]) -> Vec<Bytes> {
-    let mut words = Vec::from_iter(command.iter().map(|it| Bytes::copy_from_slice(it.as_ref())));
-    for (call, script) in [("fcall", "evalsha"), ("fcall_ro", "evalsha_ro")] {
-        if words.len() > 2 && is_option(&words[0], call) {
-            words[0] = script.into();
-        }
-    }
-    words
+fn op_of<W: AsRef<[u8]>>(command: &[W]) -> Result<Op, Reply> {
+    Op::parse(command.iter().map(|word| Bytes::copy_from_slice(word.as_ref())).collect())
 }
 
 fn write<W: AsRef<[u8]>>(once: Option<&Once>, commands: &[&[W]], is_block: bool) -> Bytes {
