@@ -43,9 +43,9 @@ fn keys_of(words: &[Bytes]) -> Reply {
     };
     let keys: Vec<Reply> = match (Verb::named(&words[0]), Spec::named(&words[0])) {
         (Some(Verb::Watch), _) => words[1..].iter().map(Reply::bulk).collect(),
-        (Some(_), _) => Vec::new(),
+        (Some(_), None) => Vec::new(),
         (None, None) => return Reply::error("ERR Invalid command specified"),
-        (None, Some(_)) => match Op::parse(words.to_vec()) {
+        (_, Some(_)) => match Op::parse(words.to_vec()) {
             Ok(op) => op.keys().take(most).map(Reply::bulk).collect(),
             Err(_) => return Reply::error("ERR Invalid number of arguments specified for command"),
         },
