@@ -49,8 +49,9 @@ impl Sender {
 
 /// Whether the reply says that a call's code is missing, or may not be called so.
 pub fn is_refusal(reply: &Reply) -> bool {
-    [Reply::error(NO_SCRIPT), crate::functions::not_found(), shebang::write_flag_in_read()]
-        .contains(reply)
+    reply.is_error()
+        && [Reply::error(NO_SCRIPT), crate::functions::not_found(), shebang::write_flag_in_read()]
+            .contains(reply)
 }
 
 impl Refusals {

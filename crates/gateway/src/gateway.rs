@@ -58,6 +58,7 @@ impl Gateway {
             client: services.client.clone(),
             earlier_releases: EarlierReleases::new(admin.clone()),
             libraries: admin.libraries(),
+            change_of_libraries: Default::default(),
             scripts: admin.scripts(),
             services,
             budget: Budget::new(limits.buffer_bytes),

@@ -5,6 +5,7 @@ use onetrip_commands::functions::{Current, Libraries};
 use onetrip_driver::{Client, Sent};
 
 use crate::replies::{invites_repeat, reply_of};
+use crate::shared::Shared;
 
 /// So much of a change's offers is under way at a time.
 const OFFERED_BYTES: usize = 16 << 20;
@@ -18,12 +19,26 @@ pub async fn fetch(client: &Client, sent: Sent) -> Result<Current, Reply> {
 }
 
 /// Applies `edit` at one instant in all shards. If that changes nothing, it only reads.
-pub async fn change(client: &Client, sent: Sent, edit: &Edit) -> Result<(), Reply> {
+pub async fn change(
+    shared: &Shared,
+    client: &Client,
+    sent: Sent,
+    edit: &Edit,
+) -> Result<(), Reply> {
     loop {
         client.check_deadline(sent)?;
         let current = fetch(client, sent).await.map_err(unchanged)?;
         let mut next = current.libraries.clone();
         edit(&mut next)?;
+        if next == current.libraries {
+            return Ok(());
+        }
+        // Only one change of an edition can win, and each would lock every shard. Those that have
+        // waited read again side by side, since a fleet that starts loads the same library.
+        let Ok(_turn) = shared.change_of_libraries.try_lock() else {
+            drop(shared.change_of_libraries.lock().await);
+            continue;
+        };
         if replace(client, sent, &current, &next).await? {
             return Ok(());
         }
@@ -37,9 +52,6 @@ pub async fn replace(
     current: &Current,
     next: &Libraries,
 ) -> Result<bool, Reply> {
-    if *next == current.libraries {
-        return Ok(true);
-    }
     let change = current.replacement(next, client.map().shards(), rand::random())?;
     // A shard that does not serve ends the change here, before it has locked any other.
     for offers in change.offers.chunks(OFFERED_BYTES.div_ceil(change.offers[0].program.len())) {

@@ -139,6 +139,8 @@ pub(crate) struct Shared {
     pub directory: Arc<Directory>,
     pub scripts: Arc<Scripts>,
     pub libraries: Arc<LibrariesCopies>,
+    /// Held while this node changes the libraries.
+    pub change_of_libraries: tokio::sync::Mutex<()>,
     pub earlier_releases: EarlierReleases,
     pub roster: Roster,
     pub command_counts: CommandCounts,

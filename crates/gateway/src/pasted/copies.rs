@@ -192,7 +192,7 @@ pub async fn change(
         // This node has yet to hear that the upgrade is finalized.
         if before.stage > Stage::Unmoved {
             super::finish_move(shared).await.map_err(libraries::unchanged)?;
-            return libraries::change(client, sent, edit).await.map(Ok);
+            return libraries::change(shared, client, sent, edit).await.map(Ok);
         }
         let mut after = before.libraries.clone();
         if let refusal @ Err(_) = edit(&mut after) {

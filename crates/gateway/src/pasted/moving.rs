@@ -69,7 +69,8 @@ pub async fn finish_move(shared: &Arc<Shared>) -> Result<(), Reply> {
                 let current = libraries::fetch(client, Sent::own_work()).await?;
                 let next = current.libraries.clone().over(pasted.libraries.clone());
                 if fetch(shared).await?.stage != Stage::Sealed
-                    || !libraries::replace(client, Sent::own_work(), &current, &next).await?
+                    || next != current.libraries
+                        && !libraries::replace(client, Sent::own_work(), &current, &next).await?
                 {
                     continue;
                 }

@@ -95,7 +95,7 @@ impl Session {
         let change = async move {
             let edit = prepare.await?;
             pasted::finish_move(&shared).await.map_err(libraries::unchanged)?;
-            libraries::change(&client, sent, &edit).await.map(|()| success)
+            libraries::change(&shared, &client, sent, &edit).await.map(|()| success)
         };
         self.in_turn(change, |session, reply| session.answer(unwrap_refusal(reply)))
     }
