@@ -186,8 +186,17 @@ pub(crate) fn not_found() -> Reply {
 
 /// Whether a call that may not write, alone or in a block, was refused a function that may.
 pub fn refuses_writer(reply: &Reply) -> bool {
+    has_error(reply, &shebang::write_flag_in_read())
+}
+
+/// Whether the request has a call that has not found its function, by its encoded reply.
+pub fn was_missed_by(request: &Command, reply: &Bytes) -> bool {
+    is_looked_up_by(request) && has_error(&Reply::decode(reply), &not_found())
+}
+
+fn has_error(reply: &Reply, error: &Reply) -> bool {
     let replies = if let Reply::Array(items) = reply { items } else { std::slice::from_ref(reply) };
-    replies.contains(&shebang::write_flag_in_read())
+    replies.contains(error)
 }
 
 /// The FCALL, or FCALL_RO, with these [checked](check_key_count) arguments. It needs version 0.6.

@@ -140,6 +140,26 @@ fn a_stale_call_is_answered_in_its_region_and_follows_its_connections_change() {
 }
 
 #[test]
+fn a_stale_call_finds_a_function_that_its_region_has_yet_to_hear_of() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
+    let [mut admin, mut wire] = [0, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    wire.expect(&[("READONLY 60000", "+OK")]);
+    for name in ["shop", "bank", "guild"] {
+        insist(&mut admin, &load(name, "new"));
+        assert_all_shards_run(&mut wire, name, "$new");
+    }
+}
+
+#[test]
+fn cluster_clients_are_told_the_keys_of_a_call() {
+    let cluster = Cluster::start("single-node", |options| options);
+    Wire::open(&cluster.node(0).resp).expect(&[
+        ("COMMAND GETKEYS FCALL pay 2 a b c", "*2"),
+        ("COMMAND GETKEYS ONCE t FCALL_RO pay 2 a b c", "*1"),
+    ]);
+}
+
+#[test]
 fn a_restore_brings_its_libraries_to_every_shard_and_keeps_those_that_do_not_clash() {
     let [old, new] =
         [7, 3].map(|shards| Cluster::start("single-node", |it| it.set("shards", shards)));

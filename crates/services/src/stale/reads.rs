@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::transaction::{LastPeek, Seen, Step, StepReply, Wanted, keys_to_peek};
-use onetrip_commands::{Command, Key, Placement, limits};
+use onetrip_commands::{Command, Key, Placement, functions, limits};
 use onetrip_driver::Uptime;
 use onetrip_protocol::ids::{Index, ShardId};
 use parking_lot::Mutex;
@@ -76,12 +76,15 @@ impl StaleReads {
         let command = command.dated(self.node.client.date_ms());
         let read = async {
             let Placement::Shard(shard) = command.placement(self.shards.len() as u16) else {
-                return Box::pin(self.read_several(command, max_age)).await;
+                return Box::pin(self.read_several(command.clone(), max_age)).await;
             };
             let through = self.mark(shard, max_age)?.index;
+            let command = command.clone();
             self.ask(StaleRead { shard, through, unchanged_after: None, command }).await
         };
         let reply = timeout(PATIENCE, read).await.ok().flatten();
+        // The region's data may be from before the function was loaded, or moved into the shards.
+        let reply = reply.filter(|reply| !functions::was_missed_by(&command, reply));
         self.counts[usize::from(reply.is_none())].fetch_add(1, Relaxed);
         reply
     }
