@@ -1,0 +1,119 @@
+//! Changes of the functions between their steps, and calls under ONCE whose code is missing.
+
+mod common;
+
+use common::{Shard, assert_error, op};
+use onetrip_commands::functions::{Current, Function, Libraries, Library, Replacement};
+use onetrip_commands::missing_code::{MARGIN_MS, Sender};
+use onetrip_commands::restore::Survey;
+use onetrip_commands::transaction::{AttemptId, Change, Step, StepReply, Wanted};
+use onetrip_commands::{Command, Key, Once, Reply};
+
+fn libraries(version: &str) -> Libraries {
+    let source = format!("redis.register_function('version', function() return '{version}' end)");
+    let functions = vec![Function { name: "version".into(), description: None, flags: Vec::new() }];
+    Libraries([("shop".into(), Library { source: source.into(), functions })].into())
+}
+
+/// Offers the next edition after the first shard's to all of them.
+fn offer(shards: &mut [Shard], version: &str, sender: u64) -> Command {
+    let (current, count) = (shards[0].submit(&Current::fetch()), shards.len() as u16);
+    let change =
+        Current::from_reply(current).unwrap().replacement(&libraries(version), count, sender);
+    let Replacement { offers, switch } = change.unwrap();
+    for offer in offers {
+        assert_eq!(shards[usize::from(offer.keys[0].shard(count))].submit(&offer), Reply::OK);
+    }
+    switch
+}
+
+fn take(shards: &mut [Shard; 2], step: Step, key: &Key) -> StepReply {
+    let reply = shards[usize::from(key.shard(2))].submit(&step.on(vec![key.clone()], 0));
+    StepReply::decode(&reply.encode()).unwrap()
+}
+
+struct Decided {
+    id: AttemptId,
+    reply: Reply,
+    changes: Vec<Change>,
+}
+
+fn decide(shards: &mut [Shard; 2], switch: &Command, serial: u64) -> Decided {
+    let (id, mut carried) = (AttemptId::new(switch.keys[0].tag(), 1, 2, serial), Vec::new());
+    for key in &switch.keys {
+        let (id, wanted) = (id.clone(), Wanted::default());
+        let (is_early, may_offer, spare_busy) = (false, false, false);
+        let lock = Step::Lock { id, is_early, may_offer, wanted, spare_busy, stamp_ms: None };
+        let StepReply::Granted(values) = take(shards, lock, key) else { panic!("it is free") };
+        carried.extend(values);
+    }
+    let requests = vec![switch.clone()];
+    let decision = Step::Decide { id: id.clone(), after: Vec::new(), requests, carried };
+    let StepReply::Committed(commit) = take(shards, decision, id.key()) else { panic!() };
+    Decided { id, reply: Reply::decode(&commit.replies[0]), changes: commit.write_back }
+}
+
+fn release(shards: &mut [Shard; 2], Decided { id, changes, .. }: &Decided, key: &Key) {
+    take(shards, Step::Release { id: id.clone(), changes: changes.clone() }, key);
+}
+
+fn restored(shards: &[Shard]) -> (Libraries, u64) {
+    let mut survey = Survey::default();
+    for (cell, value) in shards.iter().flat_map(|shard| &shard.cells) {
+        survey.note(cell, value).unwrap();
+    }
+    let plan = survey.settle().unwrap();
+    assert!(plan.settled_cells.is_empty());
+    (plan.libraries, plan.keys)
+}
+
+#[test]
+fn changes_leave_the_last_edition_alone_in_whichever_order_they_are_released() {
+    let shards = &mut [Shard::default(), Shard::default()];
+    shards[1].run("SET a kept");
+    let switches = [offer(shards, "first", 1), offer(shards, "loser", 2)];
+    assert_eq!(restored(shards), (Libraries::default(), 1));
+    let [first, loser] = [0, 1].map(|at| decide(shards, &switches[at], at as u64));
+    assert_eq!([&first.reply, &loser.reply], [&Reply::OK, &Reply::Nil]);
+    assert_eq!(restored(shards), (libraries("first"), 1));
+
+    release(shards, &first, &switches[0].keys[0]);
+    switches[1].keys.iter().for_each(|key| release(shards, &loser, key));
+    let switch = offer(shards, "second", 3);
+    let second = decide(shards, &switch, 3);
+    switch.keys.iter().for_each(|key| release(shards, &second, key));
+    release(shards, &first, &switches[0].keys[1]);
+    assert_eq!(restored(shards), (libraries("second"), 1));
+    for shard in shards {
+        assert_eq!(shard.run("FCALL version 0"), Reply::bulk("second"));
+        let is_library = |value: &[u8]| value.windows(8).any(|it| it == b"register");
+        assert_eq!(shard.cells.values().filter(|value| is_library(value)).count(), 1);
+    }
+}
+
+#[test]
+fn a_refusal_holds_for_the_sends_that_were_under_way_and_spends_no_token() {
+    let shards = &mut [Shard::default()];
+    let send = |shard: &mut Shard, sender| {
+        let (mut call, once) =
+            (op(&["FCALL", "version", "1", "a"]), Once::with_life("t".into(), 1000));
+        call.set_sender(sender);
+        shard.submit(&Command::single(&call, Some(&once), shard.moment()).unwrap())
+    };
+    let now_ms = shards[0].now_ms;
+    let [batch, other_batch, alone] =
+        [Sender::Batch(1), Sender::Batch(2), Sender::ArrivedAfter(now_ms)];
+    for sender in [batch, alone, other_batch] {
+        assert_error(send(&mut shards[0], sender), "Function not found");
+    }
+    let switch = offer(shards, "loaded", 1);
+    let [shard] = shards;
+    assert_eq!(shard.submit(&switch), Reply::OK);
+    assert_error(send(shard, batch), "Function not found");
+    assert_error(send(shard, other_batch), "Function not found");
+    assert_error(send(shard, alone), "TRYAGAIN");
+    let is_used = Command::is_token_used(b"t", b"a").unwrap();
+    assert_eq!(shard.submit(&is_used), Reply::Int(0));
+    assert_eq!(send(shard, Sender::ArrivedAfter(now_ms + MARGIN_MS)), Reply::bulk("loaded"));
+    assert_eq!(shard.submit(&is_used), Reply::Int(1));
+}
