@@ -2,11 +2,14 @@
 
 import contextlib
 import os
+import random
 import threading
 import time
 
 import lab
 from _disks import MIB, SmallDisks
+
+random.seed(1)
 
 NODE = "eu-1"
 
@@ -27,7 +30,7 @@ with SmallDisks("sudden-fill", {NODE: 100}, memory_mb=512, shards=4) as cluster:
     other_program = threading.Thread(target=fill_now_and_then, daemon=True)
     other_program.start()
     while time.time() < end and not cluster.ended():
-        conn.pipeline([("SET", os.urandom(2), os.urandom(400)) for _ in range(2000)])
+        conn.pipeline([("SET", random.randbytes(2), random.randbytes(400)) for _ in range(2000)])
     over.set()
     other_program.join()
     lab.verdict(cluster.ended(), cluster.why_ended() if cluster.ended() else "the node still runs")

@@ -7,6 +7,8 @@ import time
 import lab
 from _cluster import Cluster
 
+random.seed(1)
+
 KEYS, SECONDS = [f"player-{each}" for each in range(8)], 40
 TRADE = "redis.call('DECR', KEYS[1]); return redis.call('INCR', KEYS[2])"
 SETTINGS = {"shards": 10, "request_timeout_ms": 5000, "leader_regions": "us-east,us-west,eu,asia,sa"}

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import re
 import socket
 import subprocess
@@ -10,6 +11,8 @@ import time
 
 import lab
 from _disks import SmallDisks
+
+random.seed(1)
 
 BATCHES, KEYS_EACH = 280, 50
 # The tool's last word is an encoded `backup::Request`, whose first byte is 5 for `BeginRestore`.
@@ -46,7 +49,7 @@ def relay() -> None:
 with SmallDisks("rollback", {"local-1": 600}, "single-node", shards=4) as cluster:
     conn, backup = cluster.conn(), f"{cluster.dir}/backup"
     for batch in range(BATCHES):
-        if set(conn.pipeline([("SET", f"{batch}:{each}", os.urandom(20_000)) for each in range(KEYS_EACH)])) != {"OK"}:
+        if set(conn.pipeline([("SET", f"{batch}:{each}", random.randbytes(20_000)) for each in range(KEYS_EACH)])) != {"OK"}:
             lab.not_set_up("the data did not fit")
     if cluster.tool("backup", "--to", backup).returncode:
         lab.not_set_up("the first backup failed")

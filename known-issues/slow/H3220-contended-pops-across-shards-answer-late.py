@@ -8,6 +8,8 @@ import time
 import lab
 from _cluster import Cluster
 
+random.seed(1)
+
 WORKERS, TIMEOUT_S = 60, 1
 KEYS = [f"{'{all}' if lab.CONTROL else ''}queue-{number}" for number in range(5)]
 

@@ -1,6 +1,7 @@
 """A lab in which each node has a small disk of its own: a tmpfs, mounted where only this script can see it."""
 
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -8,6 +9,8 @@ import time
 import urllib.request
 
 import lab
+
+random.seed(1)
 
 MIB = 1 << 20
 
@@ -74,7 +77,7 @@ class SmallDisks(lab.Lab):
             os.write(self.fillers[node], bytes(min(excess, max(MIB, excess // 8))))
             time.sleep(0.05)
 
-    def fill_with_keys(self, value_bytes=20_000, value=os.urandom, at=0, seconds=100):
+    def fill_with_keys(self, value_bytes=20_000, value=random.randbytes, at=0, seconds=100):
         """Writes new keys at a modest rate until they have been refused for 3 s. Returns the names of those that
         were written."""
         conn, written, refused_since, number, end = self.conn(at), [], None, 0, time.time() + seconds

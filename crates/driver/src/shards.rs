@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use foldhash::quality::SeedableRandomState;
 use onetrip_commands::Command;
 use onetrip_protocol::assignment;
 use onetrip_protocol::calendar::{ClusterTime, SHORTEST_FREEZE_MS};
@@ -107,7 +108,7 @@ impl Shards {
             clock,
             stats: LiveStats::default(),
             live: Live::new(settings),
-            admission: Admission::new(map.shards(), refusals_bytes),
+            admission: Admission::new(map.shards(), refusals_bytes, SeedableRandomState::random()),
             full: FullShards::new(),
         });
         shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));

@@ -37,6 +37,7 @@ use crate::{
 pub struct Disk {
     dir: PathBuf,
     version: ActiveVersion,
+    seed: u64,
     log: Log,
     store: Arc<Store>,
     alarm: Arc<Alarm>,
@@ -135,6 +136,7 @@ impl Disk {
         Ok(Arc::new(Disk {
             dir: dir.into(),
             version: settings.version.clone(),
+            seed: settings.seed,
             log,
             store,
             alarm,
@@ -235,7 +237,7 @@ impl Disk {
         let raise = |error| self.alarm.raise(error);
         let saved = Saved {
             state: view.get(STATE_CELL),
-            tokens: SavedTokens::read(&view, rand::random()),
+            tokens: SavedTokens::read(&view, self.seed ^ u64::from(shard)),
             ..self.log.saved(shard, &record).map_err(raise)?
         };
         Ok(Some(SavedReplica {

@@ -37,6 +37,9 @@ pub struct DiskSettings {
     /// Whether a read that may not wait tries the files, for as long as the kernel has them in
     /// memory.
     pub tries_page_cache: bool,
+    /// Decides when flushes come, and how tokens are hashed. A node draws it at random, since users
+    /// must not know it, and its peers must not share it.
+    pub seed: u64,
     /// The size of the file system, if that is known.
     pub disk_bytes: u64,
 }
@@ -58,6 +61,7 @@ impl DiskSettings {
             open_files: (most_open_files / 2).min(1 << 30) as usize,
             spare_blob_files: (most_open_files / 16).min(1024),
             tries_page_cache: true,
+            seed: 0,
             disk_bytes: u64::MAX,
         }
     }

@@ -24,6 +24,7 @@ mod window;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use foldhash::quality::SeedableRandomState;
 use onetrip_protocol::client::Path;
 use onetrip_protocol::ids::{Now, ShardId};
 use parking_lot::Mutex;
@@ -51,15 +52,16 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// It takes up to `memory_bytes` to remember the commands that it has refused.
-    pub fn new(shards: u16, memory_bytes: usize) -> Admission {
+    /// It takes up to `memory_bytes` to remember the commands that it has refused. Names whose
+    /// hashes collide are mistaken for each other, so a node's `hasher` must be a random one.
+    pub fn new(shards: u16, memory_bytes: usize, hasher: SeedableRandomState) -> Admission {
         let slacks_us = (0..shards).map(|_| 0).chain([TRANSACTIONS_SLACK_US]);
         Admission {
             windows: slacks_us.map(|slack_us| Mutex::new(Window::new(slack_us))).collect(),
             is_any_limited: AtomicBool::new(false),
             signs: Mutex::default(),
             suspects: Mutex::default(),
-            first_refusals: FirstRefusals::new(memory_bytes),
+            first_refusals: FirstRefusals::new(memory_bytes, hasher),
         }
     }
 

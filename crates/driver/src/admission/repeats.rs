@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use foldhash::quality::RandomState;
+use foldhash::quality::SeedableRandomState;
 
 /// An entry has the time in these units in its low bits, and a part of the name's hash above.
 const UNIT_US: u64 = 125_000;
@@ -28,7 +28,7 @@ pub struct FirstRefusals {
     /// Made when it is first needed. Zero is no entry.
     entries: OnceLock<Box<[Bucket]>>,
     count: usize,
-    hasher: RandomState,
+    hasher: SeedableRandomState,
     now: AtomicU32,
 }
 
@@ -42,8 +42,8 @@ pub struct Entry<'a> {
 }
 
 impl FirstRefusals {
-    pub fn new(bytes: usize) -> FirstRefusals {
-        let (entries, hasher, now) = Default::default();
+    pub fn new(bytes: usize, hasher: SeedableRandomState) -> FirstRefusals {
+        let (entries, now) = Default::default();
         FirstRefusals { entries, count: (bytes / size_of::<Bucket>()).max(1), hasher, now }
     }
 

@@ -54,7 +54,7 @@ impl Queueing {
         let (out, back, queue) = Default::default();
         Queueing {
             now_ms: 0,
-            clients: [(); 5].map(|()| Admission::new(1, 16 << 20)),
+            clients: [(); 5].map(|()| Admission::new(1, 16 << 20, SeedableRandomState::fixed())),
             out,
             back,
             queue,

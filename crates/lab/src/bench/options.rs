@@ -1,10 +1,12 @@
 //! The flags of `bench`. Their defaults are the reference workload.
 
+use std::hash::BuildHasher;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
 
 use super::shape::Shape;
@@ -198,6 +200,10 @@ pub struct Share {
     /// The Unix time at which all generators of a run begin. Allow time to create the players
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<u64>,
+    /// Decides the players' names and what they do. A second run on one cluster needs another
+    /// [default: random]
+    #[arg(long, value_name = "N", default_value_t = rand::random(), hide_default_value = true)]
+    pub seed: u64,
     /// Connections for ordinary traffic to each region [default: by rate]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub connections: Option<u32>,
@@ -215,7 +221,17 @@ pub struct Share {
 impl Share {
     /// Names a run's data, in the same way for all generators that start together.
     pub(super) fn run(&self) -> u32 {
-        self.start_at.map_or_else(rand::random, |time| super::player::scramble(time) as u32)
+        super::player::scramble(self.start_at.unwrap_or(self.seed)) as u32
+    }
+
+    /// Differs between the generators of a run, even if they were given one seed.
+    pub(super) fn own_seed(&self) -> u64 {
+        FixedState::default().hash_one((self.seed, &self.regions, self.part))
+    }
+
+    /// The same share, of a run with new data.
+    pub(crate) fn reseeded(&self) -> Share {
+        Share { seed: rand::random(), ..self.clone() }
     }
 
     /// How long it is until `--start-at`, if that was given.
@@ -226,7 +242,7 @@ impl Share {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     /// From 0.
     pub index: u32,

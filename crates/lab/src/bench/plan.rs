@@ -1,10 +1,14 @@
 //! Who drives which players, through which gateways, at what rates.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
+use foldhash::quality::FixedState;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::options::{Load, Part, Routing, Share};
 use super::player::{PlayerId, scramble};
@@ -126,6 +130,7 @@ pub(super) struct Plan {
     pub load: Load,
     /// Makes this run's data differ from every other's.
     pub run: u32,
+    seed: u64,
     /// For each thread, one population for each region that this generator drives.
     pub threads: Vec<Vec<Population>>,
     /// By region.
@@ -141,6 +146,12 @@ pub(super) struct Plan {
 }
 
 impl Plan {
+    /// The generator for one `purpose` of this population.
+    pub fn rng(&self, purpose: &str, population: &Population) -> SmallRng {
+        let whose = (population.region, &population.residents, &population.visitors);
+        SmallRng::seed_from_u64(FixedState::with_seed(self.seed).hash_one((purpose, whose)))
+    }
+
     pub fn new(cluster: Cluster, load: Load, share: &Share) -> Result<Plan> {
         load.validate()?;
         let topology = &cluster.topology;
@@ -238,6 +249,7 @@ impl Plan {
             cluster,
             load,
             run,
+            seed: share.own_seed(),
             threads,
             gateways,
             slot_maps,

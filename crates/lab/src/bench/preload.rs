@@ -50,7 +50,8 @@ impl PreloadArgs {
             values: self.values,
             ..Load::reference(1, 1)
         };
-        let share = Share { regions: self.regions.clone(), part: self.part, ..Share::default() };
+        let share =
+            Share { regions: self.regions.clone(), part: self.part, ..Share::default() }.reseeded();
         let plan = Plan::new(Cluster::load(&self.cluster)?, load, &share)?;
         let began = Instant::now();
         let (players, verdict) = match self.check_every {

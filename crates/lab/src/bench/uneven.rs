@@ -7,9 +7,9 @@
 
 use std::time::{Duration, Instant};
 
+use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
 use super::group::PlayerGroup;
 use super::plan::{Plan, Population};
@@ -93,7 +93,7 @@ impl Uneven {
             region_count: plan.gateways.len(),
             trades: 0,
             last_trade: None,
-            rng: SmallRng::from_os_rng(),
+            rng: plan.rng("uneven", &populations[0]),
         })
     }
 

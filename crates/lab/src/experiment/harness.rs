@@ -158,7 +158,7 @@ impl<'a> Harness<'a> {
         meanwhile: impl FnOnce(Window) -> Result<T>,
     ) -> Result<(Outcome, T)> {
         eprintln!("-- {label}: {} writes/s for {} s", load.rate + load.hot_rate, load.seconds);
-        let result = bench::run(gateways, load, share, meanwhile);
+        let result = bench::run(gateways, load, &share.reseeded(), meanwhile);
         if let Some(node) =
             test_cluster.lab.cluster()?.nodes.iter().find(|node| node.state == NodeState::Exited)
         {

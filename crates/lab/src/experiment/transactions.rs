@@ -30,8 +30,12 @@ fn run<T: Send>(
     (load, options): (&Load, &Options),
     meanwhile: impl FnOnce(Window, &Economy) -> Result<T> + Send,
 ) -> Result<(Outcome, T)> {
-    let (outcome, side_result) =
-        market::run(&test_cluster.lab.cluster()?, load, options, meanwhile)?;
+    let (outcome, side_result) = market::run(
+        &test_cluster.lab.cluster()?,
+        load,
+        &Options { share: options.share.reseeded(), ..options.clone() },
+        meanwhile,
+    )?;
     outcome.floor.verdict()?;
     if options.snapshot_rate > 0 {
         harness

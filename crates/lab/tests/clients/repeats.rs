@@ -4,6 +4,7 @@ use onetrip_commands::sha1_hex;
 use onetrip_lab::Fault;
 
 use crate::Cluster;
+use crate::common::seeded::fresh_token;
 use crate::wire::Wire;
 
 fn single_node() -> (Cluster, Wire) {
@@ -473,7 +474,7 @@ fn with_a_large_library() -> (Cluster, Wire) {
 
 /// Sends the calls and the `rest` as one batch, and returns the replies to the latter.
 fn send_behind(wire: &mut Wire, calls: &[String], rest: &[&str]) -> Vec<String> {
-    let mut lines = vec![format!("BATCH {} {}", rand::random::<u64>(), calls.len() + rest.len())];
+    let mut lines = vec![format!("BATCH {} {}", fresh_token(), calls.len() + rest.len())];
     lines.extend(calls.iter().cloned().chain(rest.iter().map(|&it| it.into())));
     let mut replies = Vec::from_iter(wire.pipeline(&lines).into_iter().skip(1).map(|it| it.text));
     let last = replies.split_off(calls.len());

@@ -13,6 +13,7 @@ use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 use rand::prelude::*;
 
+use crate::common::seeded::fresh_token;
 use crate::harness::{TestCluster, eventually, outcome};
 
 fn consumer(cluster: &TestCluster, name: &str) -> Consumer {
@@ -271,7 +272,7 @@ fn write_much(cluster: &TestCluster, node: &str) -> usize {
     const WRITES: usize = 800;
     for number in 0..WRITES {
         let value = format!("{number:050000}");
-        let (token, key) = (rand::random::<u64>().to_string(), format!("key{}", number % 50));
+        let (token, key) = (fresh_token().to_string(), format!("key{}", number % 50));
         assert!(cluster.insist(node, &["ONCE", &token, "SET", &key, &value]).is_ok());
     }
     WRITES

@@ -9,9 +9,9 @@ use onetrip_client::Error;
 use onetrip_lab::process::spawn_tied;
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, Slowness, UpOptions};
-use rand::distr::{Alphanumeric, SampleString};
 use tempfile::TempDir;
 
+use crate::common::seeded::random_text;
 use crate::harness::{TestCluster, eventually, outcome, preload};
 use crate::membership::get;
 use crate::queues::block;
@@ -74,10 +74,6 @@ fn gauge(cluster: &TestCluster, node: &str, name: &str) -> f64 {
     let metrics = get(cluster, node, "/metrics");
     let lines = metrics.lines().filter(|line| line.starts_with(&format!("onetrip_{name}")));
     lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
-}
-
-fn random_text(bytes: usize) -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), bytes)
 }
 
 fn wait_for_full_shards(cluster: &TestCluster, node: &str) {

@@ -228,7 +228,7 @@ fn assert_served<const N: usize>(
         let mut clients = waiters.map(|(node, pop, _)| block(cluster, node, "q", pop));
         let (took, slowest_read) = with_slowest_read(cluster, || {
             let began = Instant::now();
-            race(&mut cluster.client(LEADER), rand::random());
+            race(&mut cluster.client(LEADER), crate::common::seeded::fresh_token());
             began.elapsed()
         });
         let is_void = took.as_millis() >= 1500 && slowest_read.as_millis() >= 500;

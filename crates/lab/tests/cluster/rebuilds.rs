@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use onetrip_lab::{Fault, UpOptions};
-use rand::distr::{Alphanumeric, SampleString};
 
+use crate::common::seeded::random_text;
 use crate::full_disks::small_disks_and;
 use crate::harness::{TestCluster, eventually, is_unsettled};
 use crate::load::Ending;
@@ -22,7 +22,7 @@ fn total(cluster: &TestCluster, node: &str, counter: &str) -> u64 {
 
 /// A value that links do not compress, so that their counters show who has sent it.
 fn random_value() -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), VALUE_BYTES)
+    random_text(VALUE_BYTES)
 }
 
 fn plain_value() -> String {
@@ -91,13 +91,12 @@ fn a_rebuild_of_expiring_keys_and_tokens_ends_though_little_log_is_kept() {
         let options = options.set("leader_regions", "us-east").set("election_timeout_ms", 5000);
         UpOptions { topology: Some("three-regions".into()), ..options.set("memory_mb", 256) }
     });
-    let text = |bytes| Alphanumeric.sample_string(&mut rand::rng(), bytes);
-    cluster.insist("us-east-1", &["SET", "save", &text(1000)]);
+    cluster.insist("us-east-1", &["SET", "save", &random_text(1000)]);
     let add_sessions_and_tokens = |count| {
         let mut client = cluster.client("us-east-1");
         for _ in 0..count {
-            client.send(&["SET", &format!("{{session}}{}", text(1000)), "1", "EX", "86400"]);
-            client.send(&["ONCE", &text(16), "GET", "save"]);
+            client.send(&["SET", &format!("{{session}}{}", random_text(1000)), "1", "EX", "86400"]);
+            client.send(&["ONCE", &random_text(16), "GET", "save"]);
         }
         (0..2 * count).for_each(|_| _ = client.receive().unwrap());
     };

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 use onetrip_lab::local::Claim;
 use onetrip_lab::process::spawn_tied;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::backup_folders::{Running, add_bulk, assert_has_bulk};
 use crate::harness::{TestCluster, eventually, outcome};
@@ -220,8 +222,9 @@ fn back_up_through_proxy(to: &str, is_slow: bool) {
         ..options.set("shards", 1)
     });
     let mut client = cluster.client(&cluster.names()[0]);
+    let mut rng = SmallRng::seed_from_u64(1);
     for key in [b"a", b"b"] {
-        let value = Vec::from_iter(rand::random_iter::<u8>().take(1_000_000));
+        let value = Vec::from_iter((&mut rng).random_iter::<u8>().take(1_000_000));
         assert!(client.call(&[&b"SET"[..], key, &value]).unwrap().is_ok());
     }
     let s3 = Seaweed::start(&cluster.dir().join("seaweed"));

@@ -1,5 +1,8 @@
 //! A lab in a temporary folder, which explains itself when its test fails.
 
+#[allow(dead_code, reason = "no test program uses all of it")]
+pub mod seeded;
+
 use std::fs::{self, File};
 use std::ops::Deref;
 use std::path::Path;

@@ -25,6 +25,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+random.seed(1)
+
 Command = list[str]
 Json = Any
 

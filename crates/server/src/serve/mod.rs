@@ -184,6 +184,7 @@ async fn start_node(
     }
     let mut resources = Resources::of_this_machine(&config);
     resources.disk.version = ActiveVersion::new(versions.active);
+    resources.disk.seed = rand::random();
     announce(&config, &resources);
     heap::fit_to(resources.memory_bytes);
     if resources.is_alone {

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::Index;
 use parking_lot::{Condvar, Mutex};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rust_rocksdb::FlushOptions;
 
 use super::database::Database;
@@ -35,6 +37,7 @@ pub type Watcher = Arc<dyn Fn(Progress) + Send + Sync>;
 /// and there is no need to follow RocksDB's sequence numbers.
 pub struct Flusher {
     unflushed: Mutex<Unflushed>,
+    seed: u64,
     due: Condvar,
     /// Held during a flush. Several at once would use up the write buffers, and stall all writes.
     /// It has the number of the last one that succeeded.
@@ -58,8 +61,8 @@ struct Unflushed {
 
 /// All replicas store the same bytes, so with one limit they would all flush, and slow down, at
 /// once.
-fn draw_limit(most_bytes: usize) -> usize {
-    rand::random_range(most_bytes / 2..=most_bytes)
+fn draw_limit(most_bytes: usize, seed: u64, flushes: u64) -> usize {
+    SmallRng::seed_from_u64(seed.wrapping_add(flushes)).random_range(most_bytes / 2..=most_bytes)
 }
 
 fn start_flush(db: &Database, waits: bool) -> Result<(), StorageError> {
@@ -79,9 +82,10 @@ impl Flusher {
         let most_bytes = settings.write_buffer_bytes();
         Flusher {
             unflushed: Mutex::new(Unflushed {
-                limit_bytes: draw_limit(most_bytes),
+                limit_bytes: draw_limit(most_bytes, settings.seed, 0),
                 ..Unflushed::default()
             }),
+            seed: settings.seed,
             due: Condvar::new(),
             flushed: Mutex::new(0),
             filled_at: Mutex::default(),
@@ -155,7 +159,8 @@ impl Flusher {
         }
         let (newest, number) = {
             let mut unflushed = self.unflushed.lock();
-            (unflushed.bytes, unflushed.limit_bytes) = (0, draw_limit(self.most_bytes));
+            let limit_bytes = draw_limit(self.most_bytes, self.seed, unflushed.flushes + 1);
+            (unflushed.bytes, unflushed.limit_bytes) = (0, limit_bytes);
             unflushed.flushes += 1;
             (mem::take(&mut unflushed.newest), unflushed.flushes)
         };

@@ -157,6 +157,9 @@ mod tests {
     use std::path::Path;
     use std::sync::Arc;
 
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
     use crate::alarm::Alarm;
     use crate::space::Space;
@@ -168,7 +171,8 @@ mod tests {
         let alarm = Arc::new(Alarm::new(dir.into(), Arc::new(|error| panic!("{error}"))));
         let store = Store::open(dir, false, &settings, alarm, Space::new(dir, &settings)).unwrap();
         let (rocks, keys) = (&store.db.rocks, (0..1024u32).map(u32::to_be_bytes));
-        let value = || Vec::from_iter(rand::random_iter::<u8>().take(16 << 10));
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut value = || Vec::from_iter((&mut rng).random_iter::<u8>().take(16 << 10));
         keys.clone().for_each(|key| rocks.put(key, value()).unwrap());
         rocks.flush().unwrap();
         keys.filter(|key| key[3] % 4 > 0).for_each(|key| rocks.delete(key).unwrap());

@@ -245,8 +245,9 @@ fn a_store_whose_newest_cells_are_overwritten_stays_near_its_size() {
     let disk = open(dir.path());
     let cells = found(&disk, 0);
     let mut index = 0;
+    let mut rng = SmallRng::seed_from_u64(1);
     let mut write = |numbers: std::ops::Range<u32>| {
-        let value = || Some((0..1000).map(|_| rand::random::<u8>()).collect());
+        let mut value = || Some((0..1000).map(|_| rng.next_u32() as u8).collect());
         let packs = numbers.map(|it| (cell(it * 7919 % CELLS).0.to_vec(), value())).collect();
         index += 1;
         disk.apply_batch(cells, ApplyBatch { packs, ..apply_batch(index) }, watch().0);

@@ -1,5 +1,6 @@
 //! The link between two nodes in different regions, and its spare connections.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -8,6 +9,8 @@ use std::time::{Duration, Instant};
 use onetrip_protocol::ids::NodeId;
 use onetrip_transport::*;
 use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -115,8 +118,9 @@ async fn eventually(mut holds: impl FnMut() -> bool) {
 
 /// Other bytes would be compressed, and so never fill a wire.
 fn incompressible(length: usize) -> Vec<u8> {
+    thread_local!(static RNG: RefCell<SmallRng> = RefCell::new(SmallRng::seed_from_u64(1)));
     let mut bytes = vec![0; length];
-    rand::fill(&mut bytes[..]);
+    RNG.with_borrow_mut(|rng| rng.fill_bytes(&mut bytes));
     bytes
 }
 

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use mio::Registry;
 use mio::event::Event;
+use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
 use self::new_players::{NewPlayers, Writer};
 use crate::bench::arrivals::{Arrival, Arrivals};
@@ -107,7 +107,7 @@ impl PlayerGroup {
             slot_maps: plan.slot_maps.clone(),
             has_local_reads: plan.has_local_reads,
             arrivals: Arrivals::new(load, population.share, !population.visitors.is_empty(), start),
-            rng: SmallRng::from_os_rng(),
+            rng: plan.rng("players", population),
             players: vec![Player::default(); population.len()],
             ranks: (0..residents as u32).collect(),
             idle: population.cold_numbers().map(|player| player as u32).collect(),

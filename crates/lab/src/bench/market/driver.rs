@@ -71,7 +71,7 @@ pub fn drive(
         }
     }
     let (share, shares) = (shares.iter().sum::<f64>(), WeightedIndex::new(shares)?);
-    let mut rng = rand::rngs::SmallRng::from_os_rng();
+    let mut rng = rand::rngs::SmallRng::seed_from_u64(options.share.own_seed());
     let homes: Vec<usize> = (0..economy.players()).map(|_| rng.sample(&shares)).collect();
     let times = vec![Default::default(); regions.len()];
     let outcome = Outcome {

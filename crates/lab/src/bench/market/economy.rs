@@ -1,7 +1,9 @@
 //! The players' keys, the scripts that move gold between them, and the sums that must hold.
 
 use anyhow::{Context, Result, bail, ensure};
-use rand::Rng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::{Options, Workload};
 use crate::resp::{Client, Frame};
@@ -79,7 +81,7 @@ impl Economy {
         let squad = options.squad.next_multiple_of(2) as usize;
         Economy {
             run: options.share.run(),
-            generator: rand::random(),
+            generator: options.share.own_seed() as u32,
             workload: options.workload,
             squads: (players as usize).div_ceil(squad),
             squad,
@@ -104,14 +106,13 @@ impl Economy {
     }
 
     pub(super) fn create(&self, client: &mut Client) -> Result<()> {
+        let mut rng = SmallRng::seed_from_u64(self.generator.into());
         let gold = STARTING_GOLD.to_string();
         let wallets =
             (0..self.players()).map(|player| words(["SET", &self.key(player, "wallet"), &gold]));
         let items =
             (0..self.players()).filter(|_| self.workload == Workload::Trades).map(|player| {
-                let item: String = (0..200)
-                    .map(|_| rand::rng().sample(rand::distr::Alphanumeric) as char)
-                    .collect();
+                let item: String = Alphanumeric.sample_string(&mut rng, 200);
                 words([
                     "HSET",
                     &self.key(player, "items"),
