@@ -297,9 +297,10 @@ fn a_bad_sector_is_damage_but_a_disk_that_fails_everywhere_keeps_its_data() {
     eventually("it stops", || (cluster.node("eu-1").state == NodeState::Exited).then_some(()));
     assert!(!disks::take_set_aside(&data));
 
-    let mut files = fs::read_dir(data.join("store")).unwrap().map(|it| it.unwrap().path());
-    let table = files.find(|file| file.extension() == Some("sst".as_ref())).unwrap();
-    spoil(table.to_str().unwrap());
+    // One that it has tried to read. A kill during a flush leaves a table that nothing reads.
+    let log = fs::read_to_string(cluster.node("eu-1").log).unwrap();
+    let table = log.split([' ', ':']).rfind(|word| word.ends_with(".sst")).expect(&log);
+    spoil(table);
     cluster.apply(Fault::start(["eu-1"]));
     cluster.assert_settles();
     assert!(disks::take_set_aside(&data));

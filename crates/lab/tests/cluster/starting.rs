@@ -29,6 +29,8 @@ fn refusal(output: Output) -> String {
 fn a_node_that_cannot_know_its_disk_waits_until_the_operator_does() {
     let cluster = TestCluster::start();
     cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "7"]);
+    // On a crowded machine kills land far apart, and the first to die would rightly be fenced.
+    cluster.apply(Fault::pause(["eu-1", "asia-1", "sa-1"]));
     cluster.apply(Fault::kill(["eu-1", "asia-1", "sa-1"]));
     cluster.apply(Fault::start(["eu-1"]));
     eventually("status says for whom it waits", || {
@@ -38,7 +40,8 @@ fn a_node_that_cannot_know_its_disk_waits_until_the_operator_does() {
     });
     cluster.assert_silent("us-east-1", "gold");
 
-    assert!(text(cluster.onetrip("us-east-1", &["trust-disks"]).unwrap()).ends_with(": eu-1\n"));
+    let said = text(cluster.onetrip("us-east-1", &["trust-disks"]).unwrap());
+    assert!(said.ends_with(": eu-1\n"), "{said}");
     assert_eq!(cluster.insist("us-east-1", &["INCRBY", "gold", "0"]).int(), Some(7));
 }
 
