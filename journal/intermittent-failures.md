@@ -405,3 +405,35 @@ copies.
 
 We changed no test. The same programs then passed two copies of all 320 cluster tests, at a load average of
 up to 270. So we put the failures down to the load, but did not trace them one by one.
+
+## A hasher that seeded itself
+
+`the_oldest_repeats_go_first` failed once with "1 old, 49385 young", and reads no clock. Its table of
+refusals keeps 16 bits of each name's hash beside the bucket, so two names can be taken for each other,
+and its hasher was seeded at random. We infer that one such collision was the cause: 150 other seeds
+all passed. In a node that only changes who is refused, and the seed must stay secret. So the table
+now takes its hasher from its caller.
+
+We then read every use of a generator. The store drew its flush limits and the seed of its index of
+tokens by itself, the load generator drew its players, and a dozen tests drew their data. All now take
+a seed. What is left in the product either draws an id that only has to be unique, compares whole keys
+or 64 bits of hash, or spreads out the work of real processes, whose timing no seed would fix.
+
+Clippy's `disallowed-methods` cannot tell a test from the code beside it, and would have needed about
+forty exceptions. `scripts/check-seeds` can, and it covers the other languages too.
+
+## Three nodes that did not die together
+
+`a_node_that_cannot_know_its_disk_waits_until_the_operator_does` failed in 4 of 32 runs, ten at a time
+on one core. We first suspected a node that had lost cluster time. But in each failure the leader saw
+eu-1 end 0.2 to 0.9 s before the other two, although the lab sends its signals in one loop. So it
+rightly barred eu-1, and `trust-disks` rightly said that some shards needed `--lost`. The test now
+pauses all three before it kills them, so that none answers after another has died.
+
+## A bad sector in a table that nothing reads
+
+`a_bad_sector_is_damage_but_a_disk_that_fails_everywhere_keeps_its_data` once found no data set aside.
+It spoiled whichever table the folder listed first. A slow run reaches the flush that comes after a
+minute, and a kill during that flush leaves a table that is in no manifest. We did not catch that in 16
+crowded runs, though some had two tables. With such a table planted and spoiled, the test fails in the
+same way. It now spoils the table that the node has named in its first failure.
