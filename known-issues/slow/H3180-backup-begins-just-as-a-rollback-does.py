@@ -49,7 +49,8 @@ def relay() -> None:
 with SmallDisks("rollback", {"local-1": 600}, "single-node", shards=4) as cluster:
     conn, backup = cluster.conn(), f"{cluster.dir}/backup"
     for batch in range(BATCHES):
-        if set(conn.pipeline([("SET", f"{batch}:{each}", random.randbytes(20_000)) for each in range(KEYS_EACH)])) != {"OK"}:
+        writes = [("SET", f"{batch}:{each}", random.randbytes(20_000)) for each in range(KEYS_EACH)]
+        if set(conn.pipeline(writes)) != {"OK"}:
             lab.not_set_up("the data did not fit")
     if cluster.tool("backup", "--to", backup).returncode:
         lab.not_set_up("the first backup failed")

@@ -7,6 +7,7 @@ use std::time::UNIX_EPOCH;
 
 use onetrip_lab::process::{binary, spawn_tied};
 use onetrip_lab::resp::Client;
+use onetrip_lab::status::Status;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::deployment::{Deployment, FIRST_NODES, fails, succeeds};
@@ -29,9 +30,18 @@ fn refusal(output: Output) -> String {
 fn a_node_that_cannot_know_its_disk_waits_until_the_operator_does() {
     let cluster = TestCluster::start();
     cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "7"]);
-    // On a crowded machine kills land far apart, and the first to die would rightly be fenced.
-    cluster.apply(Fault::pause(["eu-1", "asia-1", "sa-1"]));
-    cluster.apply(Fault::kill(["eu-1", "asia-1", "sa-1"]));
+    // On a crowded machine a leader may hear of one death long before the others, and fence that
+    // voter. So all three are missed before any of them hangs up.
+    let lost = ["eu-1", "asia-1", "sa-1"];
+    cluster.apply(Fault::pause(lost));
+    for node in ["us-east-1", "us-west-1"] {
+        eventually("it has lost its majority", || {
+            let status = Status::fetch(&cluster.node(node).resp).ok()?;
+            let is_led = status.shards.iter().any(|shard| shard.serving);
+            (!is_led && !lost.iter().any(|name| status.is_up(name))).then_some(())
+        });
+    }
+    cluster.apply(Fault::kill(lost));
     cluster.apply(Fault::start(["eu-1"]));
     eventually("status says for whom it waits", || {
         let status = text(cluster.onetrip("us-east-1", &["status"]).ok()?);
