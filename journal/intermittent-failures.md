@@ -425,10 +425,18 @@ forty exceptions. `scripts/check-seeds` can, and it covers the other languages t
 ## Three nodes that did not die together
 
 `a_node_that_cannot_know_its_disk_waits_until_the_operator_does` failed in 4 of 32 runs, ten at a time
-on one core. We first suspected a node that had lost cluster time. But in each failure the leader saw
-eu-1 end 0.2 to 0.9 s before the other two, although the lab sends its signals in one loop. So it
-rightly barred eu-1, and `trust-disks` rightly said that some shards needed `--lost`. The test now
-pauses all three before it kills them, so that none answers after another has died.
+on one core. In each failure the leader saw eu-1 end 0.2 to 0.9 s before the other two. It barred eu-1
+while they still seemed to work, and `trust-disks` then rightly said that some shards needed `--lost`.
+
+We guessed that the lab's signals landed far apart, and paused all three before killing them. It still
+failed in 8 of 81 runs, so it is the hang-ups that arrive far apart. The test now kills them only once
+the survivors have missed all three. The scenario `majority_that_dies_together_is_not_fenced` covers
+deaths 150 ms apart. A leader might also wait to hear from the others after the death, before it bars
+a voter. We have not tried that.
+
+That left another failure, which was the product's. A node repeats its question to a peer whose answer
+is late. The peer had stopped waiting at the first question, and so answered no to the second, and the
+tool said that no node had been waiting. A repeat now gets the first answer.
 
 ## A bad sector in a table that nothing reads
 

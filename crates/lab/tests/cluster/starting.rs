@@ -55,6 +55,28 @@ fn a_node_that_cannot_know_its_disk_waits_until_the_operator_does() {
     assert_eq!(cluster.insist("us-east-1", &["INCRBY", "gold", "0"]).int(), Some(7));
 }
 
+/// A node repeats its question to a peer whose answer is late.
+#[test]
+fn a_node_says_that_it_was_waiting_to_each_repeat_of_one_word_of_trust() {
+    let cluster = TestCluster::on("three-regions");
+    cluster.insist("eu-1", &["ONCE", "1", "SET", "gold", "7"]);
+    cluster.apply(Fault::pause(cluster.names()));
+    cluster.apply(Fault::kill(cluster.names()));
+    cluster.apply(Fault::start(["eu-1", "us-east-1"]));
+    let names_eu = |date_ms: &str| {
+        let reply = cluster.insist("eu-1", &["ONETRIP", "TRUST-DISKS", "DATE", date_ms]);
+        reply.bytes().is_some_and(|names| names.windows(4).any(|name| name == b"eu-1"))
+    };
+    let mut dates_ms = Vec::new();
+    eventually("the operator's word ends the wait", || {
+        let date_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis().to_string();
+        names_eu(&date_ms);
+        dates_ms.push(date_ms);
+        cluster.connect("eu-1").ok()?.call(&["GET", "gold"]).ok()?.int()
+    });
+    eventually("a repeat gets the first answer", || dates_ms.iter().find(|it| names_eu(it)));
+}
+
 #[test]
 fn a_minority_takes_the_date_that_the_operators_clock_bears_out() {
     let cluster = TestCluster::with(|options| {

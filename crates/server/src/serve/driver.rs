@@ -41,6 +41,8 @@ pub struct Driver {
     pub told: Arc<Mutex<Told>>,
     /// Asked for and not yet done.
     pub actions: Vec<Action>,
+    /// The date of the last `trust-disks` that found this node waiting.
+    pub trusted_at_ms: Option<u64>,
     pub clock: Arc<NodeClock>,
 }
 
@@ -149,7 +151,12 @@ impl Driver {
                 }
                 // The tool's next question is whether this node still waits.
                 self.publish();
-                _ = answer.try_send(was_waiting);
+                // The question is repeated if our answer is late, and must get the same one.
+                let is_repeat = date_ms.is_some() && date_ms == self.trusted_at_ms;
+                if was_waiting {
+                    self.trusted_at_ms = date_ms;
+                }
+                _ = answer.try_send(was_waiting || is_repeat);
             }
             Event::Stopped(answer) => {
                 self.leave_note(now_us);

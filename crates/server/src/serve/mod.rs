@@ -248,6 +248,7 @@ async fn start_node(
         server: server.clone(),
         folder,
         node_file,
+        trusted_at_ms: None,
         clock: node_clock::NodeClock::start(&server, fail_stop.clone()),
         fail_stop,
         node,
