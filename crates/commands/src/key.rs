@@ -83,6 +83,12 @@ impl Key {
         &self.as_bytes()[self.tag_range()]
     }
 
+    /// Whether it is a user's key with no `{tag}`, whose whole name stands in for one.
+    #[inline]
+    pub fn is_untagged(&self) -> bool {
+        self.user_name().is_some() && self.tag_range().start == 1
+    }
+
     /// The name that it was made of: a user's key, or what follows a hidden key's tag.
     pub fn name(&self) -> &[u8] {
         self.user_name().unwrap_or_else(|| &self.as_bytes()[self.tag_range().end..])

@@ -213,6 +213,7 @@ impl Shards {
         let submission = Submission {
             shard,
             stream: stream.0,
+            link: None,
             command,
             sent_us: self.clock.signed_us(sent.time()),
             latest_deadline_us: self.latest_deadline_us(sent),
@@ -242,6 +243,7 @@ impl Shards {
                 submission.token.slept_us = time.now.slept_us;
                 dispatcher.submit(time, submission);
             }
+            dispatcher.start_chains(time);
         });
     }
 

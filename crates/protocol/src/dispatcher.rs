@@ -18,7 +18,7 @@ use crate::client::{Completion, Failure, HeardAge};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
 use crate::node::ClusterMap;
 use crate::settings::{ClientSettings, LiveSettings};
-use crate::transaction::{self, Coordinator, LineCheck, Sessions, Token};
+use crate::transaction::{self, Coordinator, LineCheck, Link, Sessions, Token};
 use crate::worker::{News, Order, Route};
 
 /// A caller's command.
@@ -27,6 +27,9 @@ pub struct Submission<T> {
     pub shard: Option<ShardId>,
     /// The connection that sent it.
     pub stream: u64,
+    /// Set if it is part of a chain, whose commands must be submitted in a row and have keys.
+    /// [`Dispatcher::start_chains`] must follow.
+    pub link: Option<Link>,
     /// What to run.
     pub command: Command,
     /// The earliest time at which the application may have sent it. It is negative if that was
@@ -134,10 +137,17 @@ impl<T> Dispatcher<T> {
         }
     }
 
+    /// Starts the chains that have been submitted.
+    pub fn start_chains(&mut self, time: ClusterTime) {
+        let now = self.advance(time);
+        self.coordinator.start_chains(now, &mut self.shards);
+    }
+
     /// `now` has the cluster's date. Only the coordinator can count the time for which a command
     /// was held.
     fn send(&mut self, now: Now, held_since_us: Option<u64>, submission: Submission<T>) {
-        let Submission { shard, stream, command, sent_us, latest_deadline_us, token } = submission;
+        let Submission { shard, stream, link, command, sent_us, latest_deadline_us, token } =
+            submission;
         let deadline_us = self.settings.deadline_us(sent_us).min(latest_deadline_us);
         let (mut command, count) = (command.dated(now.wall_ms), self.shards.known.len() as u16);
         command.allow_jobs();
@@ -147,7 +157,8 @@ impl<T> Dispatcher<T> {
                 coordinator.submit_to_shard(now, since_us, (shard, stream), command, token, shards)
             }
             (Some(shard), None)
-                if !coordinator.is_ahead_of(stream, &command)
+                if link.is_none()
+                    && !coordinator.is_ahead_of(stream, &command)
                     && transaction::stamp(&mut command, sent_us, count, shards) =>
             {
                 let command = (command, deadline_us);
@@ -156,7 +167,7 @@ impl<T> Dispatcher<T> {
             }
             _ => {
                 let times = (sent_us, held_since_us.unwrap_or(now.mono_us), deadline_us);
-                coordinator.submit_sent_at(now, times, stream, command, token, shards)
+                coordinator.submit_sent_at(now, times, (stream, link), command, token, shards)
             }
         }
     }
@@ -192,6 +203,7 @@ impl<T> Dispatcher<T> {
                 false => self.shards.out.done.push((submission.token, Err(Failure::DATE_UNKNOWN))),
             }
         }
+        self.start_chains(time);
     }
 
     /// Lets `change` say anew where each shard's requests go.
@@ -281,6 +293,7 @@ mod tests {
         let submission = Submission {
             shard: Some(0),
             stream: 0,
+            link: None,
             command: Command::parse(&["GET", "ann"], Default::default()).unwrap(),
             sent_us: 0,
             latest_deadline_us: u64::MAX,

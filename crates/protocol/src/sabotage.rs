@@ -122,6 +122,10 @@ breaks! {
     CompleteBeforeFollowed,
     /// A connection's commands stay in order only if they share a key, and not just a tag.
     OrderByKeyAlone,
+    /// A chain goes on while one of its commands is under way as a plain one.
+    ChainPassesPlainCommand,
+    /// A chain's command runs though the one that it depends on has failed.
+    ChainGoesOnAfterFailure,
     /// A forwarded request is fast behind an uncommitted write that only its origin follows.
     FastBehindOtherCopy,
     /// A new leader replays a write ahead of one on another key that it follows.

@@ -37,6 +37,8 @@ pub struct Hardships {
     /// Half the operations within one tag go through scripts that build their keys' names. It too
     /// is only asked for.
     pub built_keys: bool,
+    /// Some pipelines must keep their order across tags.
+    pub chains: bool,
     /// Tokens last only a little longer than their repeats go on, and some sends are held back
     /// beyond that. The schedule draws it by itself.
     pub outlasted_tokens: bool,
@@ -62,6 +64,7 @@ impl Hardships {
             flushes_of_all: false,
             functions: false,
             built_keys: false,
+            chains: false,
             outlasted_tokens: false,
             local_reads: false,
         }

@@ -7,6 +7,8 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
+use onetrip_protocol::transaction::Link;
+
 /// A position in [`History::operations`], and the value that the operation writes.
 pub type OpId = usize;
 /// A position in [`History::keys`].
@@ -98,6 +100,8 @@ pub struct Send {
     pub operation: OpId,
     /// Names a connection. Its sends on one tag must take effect in order.
     pub stream: u64,
+    /// How it is tied to the send before it, if it is part of a chain.
+    pub link: Option<Link>,
     pub at: Moment,
     /// From the true time of the send until its deadline, in microseconds. That is never, unless
     /// monotonic clocks run at the right speed.
@@ -151,7 +155,7 @@ impl History {
     ) -> usize {
         let at = self.next_moment();
         self.operations[operation].sends.push(self.sends.len());
-        self.sends.push(Send { operation, stream, at, valid_us, answer: None });
+        self.sends.push(Send { operation, stream, link: None, at, valid_us, answer: None });
         self.sends.len() - 1
     }
 

@@ -42,6 +42,9 @@ struct Arguments {
     /// Has scripts build the names of keys, in half the operations that stay within one tag.
     #[arg(long, global = true, conflicts_with = "assorted")]
     built_keys: bool,
+    /// Adds chains, in which commands keep their order though they share no tag.
+    #[arg(long, global = true, conflicts_with_all = ["assorted", "flushes_of_all", "finalized"])]
+    chains: bool,
     /// Lets every schedule's crashes leave old copies of disks behind, not only some schedules'.
     #[arg(long, global = true)]
     forgetful: bool,
@@ -124,6 +127,7 @@ fn main() -> ExitCode {
         flushes,
         flushes_of_all,
         built_keys,
+        chains,
         forgetful,
         meddling,
         assorted,
@@ -138,6 +142,7 @@ fn main() -> ExitCode {
         flushes,
         flushes_of_all,
         built_keys,
+        chains,
         forgetful,
         meddling,
         assorted,

@@ -32,6 +32,7 @@ pub(super) fn foresee(
     // The slots borrow their keys from here.
     let names = vec![OnceCell::new(); KEYS_OF_A_BATCH];
     let (mut names, mut slots) = (names.iter(), slots.to_vec());
+    let stand_ins = Vec::from_iter(stand_ins);
     let (mut wanted, mut steps) = (Wanted::default(), 0);
     for (position, request) in requests.iter().enumerate() {
         let Some(program) = Program::decode(&request.program) else { continue };
@@ -43,7 +44,7 @@ pub(super) fn foresee(
                 break;
             }
             let originals = Vec::from_iter(indexes.iter().map(|&index| &slots[index]));
-            let mut trial = Trial::new(&program, &originals, stand_ins, &date, lua);
+            let mut trial = Trial::new(&program, &originals, &stand_ins, &date, lua);
             let (_, copies) = trial.run_once();
             steps += trial.steps + super::decide::steps_of_copying(request, &copies);
             let Some(key) = trial.unnamed_key else {

@@ -4,7 +4,7 @@
 //! its locks before it has one. So at the commit, all that was carried is still locked and still
 //! current.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::stand_in::StandIn;
 use super::trial::Trial;
 use super::{
-    AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, ShardLock, StepReply, Stop,
-    Wanted, built_keys, earliest_stamp_ms, encode, hash, horizon, is_record, is_too_long, is_watch,
-    lock, require,
+    AttemptId, Carried, Change, Commit, Receipt, Run, STEP_BATCH, STEP_REQUESTS, STEP_WORK,
+    ShardLock, StepReply, Stop, Wanted, built_keys, can_run, earliest_stamp_ms, encode, hash,
+    horizon, is_question, is_record, is_too_long, is_watch, lock, require,
 };
 use crate::awaited::{AwaitedSlot, Overtaken};
 use crate::functions::Edition;
@@ -24,7 +24,7 @@ use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
 use crate::program::Program;
-use crate::{Command, Key, Reply, Version, blocking, executor, late, limits};
+use crate::{Command, Key, Reply, Version, blocking, executor, late, limits, token, usage};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
@@ -147,8 +147,11 @@ impl<'a> Run<'a> {
         }
         slots.sort_by_key(|slot| slot.key);
         require(slots.is_sorted_by(|left, right| left.key < right.key))?;
-        let (replies, missing) =
+        let (replies, mut missing) =
             self.run_requests(requests, &mut slots, &stand_ins, Some(id), lua)?;
+        if let Some(missing) = missing.as_mut().filter(|_| id.is_for_pipelines()) {
+            self.look_ahead(&requests[replies.len()..], &slots, &stand_ins, missing, lua);
+        }
 
         // The next change of functions may be decided before this one's release comes here.
         if let Some(lock) = slots.first().filter(|slot| ShardLock::is_key(slot.key))
@@ -193,6 +196,38 @@ impl<'a> Run<'a> {
         Ok(reply)
     }
 
+    /// Replaces what the first of `rest` is `missing` by what all of them are, unless it has built
+    /// a key.
+    fn look_ahead(
+        &self,
+        rest: &[Command],
+        slots: &[Slot],
+        stand_ins: &[StandIn],
+        missing: &mut Wanted,
+        lua: &mut Interpreter,
+    ) {
+        if !missing.keys_built_by(0).is_empty() {
+            return;
+        }
+        let end = rest.iter().position(|it| !can_run(it)).unwrap_or(rest.len());
+        let overtaken = self.overtaken.take();
+        let run = self.run_requests(&rest[..end], &mut slots.to_vec(), stand_ins, None, lua);
+        self.overtaken.set(overtaken);
+        if let Ok((_, Some(all))) = run {
+            *missing = all;
+        }
+    }
+
+    /// `None` if it asks for the size of a value whose cells are not at hand as they now are.
+    fn answer_question(&self, slot: &Slot, stand_in: Option<&StandIn>) -> Option<Reply> {
+        if slot.key.is_token() {
+            return Some(Reply::Int(token::is_spent(slot).into()));
+        }
+        let has_cells = !slot.changed && stand_in.is_none_or(|it| it.carried.whole);
+        let cells = stand_in.map_or(self.cells, |stand_in| stand_in);
+        (has_cells || !slot.header.value.has_cells()).then(|| usage::answer(slot, cells))
+    }
+
     /// Stops before the first request that lacks something, or when the batch has done enough for
     /// one step.
     ///
@@ -207,8 +242,9 @@ impl<'a> Run<'a> {
         lua: &mut Interpreter,
     ) -> Result<(Vec<Bytes>, Option<Wanted>), Stop> {
         let (mut replies, mut missing, mut steps, mut bytes) = (Vec::new(), None, 0, 0);
-        for request in requests.iter().take(STEP_BATCH) {
-            if steps > limits::STEPS / 8 || bytes > BATCH_BYTES {
+        let by_key = BTreeMap::from_iter(stand_ins.iter().map(|it| (it.carried.key(), it)));
+        for request in requests.iter().take(STEP_REQUESTS) {
+            if steps > STEP_WORK || bytes > BATCH_BYTES {
                 break;
             }
             let index_of = |key| {
@@ -228,6 +264,14 @@ impl<'a> Run<'a> {
                 slots[index].changed = true;
                 continue;
             }
+            if let (true, &[index]) = (is_question(request), &indexes[..]) {
+                require(decision.is_some_and(AttemptId::is_for_pipelines))?;
+                let stand_in = by_key.get(slots[index].key).copied();
+                let Some(reply) = self.answer_question(&slots[index], stand_in) else { break };
+                steps += cost::SEEK;
+                replies.push(reply.encode());
+                continue;
+            }
             let program = Program::decode(&request.program).ok_or(Stop::Malformed)?;
             // A read without locks has peeked at its functions.
             if decision.is_some() && program.functions().next().is_some() {
@@ -243,7 +287,12 @@ impl<'a> Run<'a> {
             }
 
             let originals: Vec<_> = indexes.iter().map(|&index| &slots[index]).collect();
-            let mut trial = Trial::new(&program, &originals, stand_ins, self.date, lua);
+            // Release 0.5.0 looks at all of them, which takes more steps if one lacks something.
+            let looked_at = match decision.is_none_or(AttemptId::is_for_pipelines) {
+                true => request.keys.iter().filter_map(|key| by_key.get(key).copied()).collect(),
+                false => Vec::from_iter(stand_ins),
+            };
+            let mut trial = Trial::new(&program, &originals, &looked_at, self.date, lua);
             let waiters = |key: &_| self.waiters(key);
             trial.awaited = AwaitedSlot::among(originals.iter().copied(), &program, waiters);
             let (reply, copies) = trial.run(&request.program, &mut missing);
@@ -251,8 +300,17 @@ impl<'a> Run<'a> {
             // A request that builds a key is within one shard, and was here only to stay behind
             // others. Once they are done, its client sends it as a plain command.
             let has_built_a_key = trial.unnamed_key.is_some();
+            // Only a plain command gets a job. One across shards has none either way.
+            if trial.wants_job && decision.is_some_and(AttemptId::is_for_pipelines) {
+                break;
+            }
             if has_built_a_key && decision.is_some() && program.release >= Release::V0_5 {
-                let rest = &requests[replies.len()..requests.len().min(STEP_BATCH)];
+                let first = if decision.is_some_and(AttemptId::is_for_pipelines) {
+                    replies.len()
+                } else {
+                    0
+                };
+                let rest = &requests[replies.len()..requests.len().min(first + STEP_BATCH)];
                 lua.functions.load(self.cells);
                 let built = built_keys::foresee(rest, slots, stand_ins, self.date.now_ms, lua);
                 missing = Some(built).filter(|it| !it.keys_built_by(0).is_empty());

@@ -65,8 +65,12 @@ use crate::program::kind;
 use crate::wire::{Put, Reader};
 use crate::{Cells, Command, Effects, Key, Outcome, Reply, late, limits, shard_of_tag};
 
-/// The most requests that one step runs, and the most records that one forgets.
+/// The most records that one step forgets, and the most requests that one of release 0.5.0 runs.
 pub const STEP_BATCH: usize = 256;
+/// The most requests that one step runs.
+pub const STEP_REQUESTS: usize = 2048;
+/// No further request of a step is begun once those before it have done this much work.
+pub const STEP_WORK: usize = limits::STEPS / 8;
 
 /// An attempt's birth, client and serial.
 const ATTEMPT_NAME_BYTES: usize = 6 + 8 + 6;
@@ -77,6 +81,8 @@ const ONLY_READS: (usize, u8) = (6 + 8, 0x80);
 const LIFE: (usize, u8) = (6 + 8, 0x7f);
 /// The longest life that an id can state.
 const LONGEST_LIFE_MS: u64 = (LIFE.1 as u64).pow(2);
+/// The highest bit of the next byte, which says that it is [for pipelines](AttemptId::for_pipelines).
+const FOR_PIPELINES: (usize, u8) = (6 + 8 + 1, 0x80);
 
 /// One attempt at a transaction, and the hidden key of its record. It is never used for another
 /// attempt.
@@ -98,14 +104,33 @@ impl AttemptId {
     /// The id to use instead if all the attempt's requests only read. No step under it changes a
     /// value, so to a read without locks it is as if the attempt did not exist.
     pub fn for_reading(&self) -> AttemptId {
-        let (mut name, (at, bit)) = (self.name().to_vec(), ONLY_READS);
-        name[at] |= bit;
-        AttemptId(Key::hidden(Space::Decision, self.0.tag(), &name))
+        self.with(ONLY_READS)
     }
 
     /// Whether it is such an id.
     pub fn only_reads(&self) -> bool {
-        let (at, bit) = ONLY_READS;
+        self.has(ONLY_READS)
+    }
+
+    /// The id to use instead if the requests are together only to keep a connection's order. Their
+    /// decision then stops before one that could do more as a plain command. If one lacks data, it
+    /// also finds out what the later ones lack. It needs version 0.6.
+    pub fn for_pipelines(&self) -> AttemptId {
+        self.with(FOR_PIPELINES)
+    }
+
+    /// Whether it is such an id.
+    pub fn is_for_pipelines(&self) -> bool {
+        self.has(FOR_PIPELINES)
+    }
+
+    fn with(&self, (at, bit): (usize, u8)) -> AttemptId {
+        let mut name = self.name().to_vec();
+        name[at] |= bit;
+        AttemptId(Key::hidden(Space::Decision, self.0.tag(), &name))
+    }
+
+    fn has(&self, (at, bit): (usize, u8)) -> bool {
         self.is_well_formed() && self.name()[at] & bit != 0
     }
 
@@ -348,6 +373,11 @@ pub fn can_run(request: &Command) -> bool {
 /// A decision can run a WATCH too, but not one of release 0.4.0.
 pub fn is_watch(request: &Command) -> bool {
     request.program.first() == Some(&kind::WATCH)
+}
+
+/// A decision [for pipelines](AttemptId::for_pipelines) can answer ONCEUSED and MEMORY USAGE too.
+pub fn is_question(request: &Command) -> bool {
+    matches!(request.program.first(), Some(&(kind::TOKEN_USED | kind::USAGE)))
 }
 
 /// The earliest [stamp](crate::late) of those requests whose tokens are `here`.

@@ -35,7 +35,7 @@ fn steady_ms(sent_ms: u64, floor_ms: u64, date_ms: u64) -> u64 {
 pub struct Trial<'t, 'a, 'p> {
     program: &'t Program<'p>,
     originals: &'t [&'t Slot<'a>],
-    stand_ins: &'t [StandIn<'t>],
+    stand_ins: &'t [&'t StandIn<'t>],
     date: &'t Date<'t>,
     lua: &'t mut Interpreter,
     /// For [`Scope::awaited`].
@@ -47,6 +47,8 @@ pub struct Trial<'t, 'a, 'p> {
     has_caught_up: bool,
     /// A key that a script has built, and that the request does not name.
     pub unnamed_key: Option<Key>,
+    /// It is one command that is too large for a turn, and a [job](crate::job) could do it.
+    pub wants_job: bool,
     /// What all its runs have taken, and have written and answered.
     pub steps: usize,
     pub bytes: usize,
@@ -56,7 +58,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
     pub fn new(
         program: &'t Program<'p>,
         originals: &'t [&'t Slot<'a>],
-        stand_ins: &'t [StandIn<'t>],
+        stand_ins: &'t [&'t StandIn<'t>],
         date: &'t Date<'t>,
         lua: &'t mut Interpreter,
     ) -> Self {
@@ -72,6 +74,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             told_ms,
             has_caught_up: false,
             unnamed_key: None,
+            wants_job: false,
             steps,
             bytes,
         }
@@ -98,7 +101,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
             }
         }
         if self.unnamed_key.is_some() {
-            self.stand_ins.iter().for_each(StandIn::forget_misses);
+            self.stand_ins.iter().copied().for_each(StandIn::forget_misses);
             return outcome;
         }
         // By the steady time it may have taken another way, and asked only then.
@@ -123,10 +126,10 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
     /// does that names a field after the time.
     fn needs_move_with_time(&mut self, told_ms: u64) -> bool {
         let stand_ins = self.stand_ins;
-        let misses = || Vec::from_iter(stand_ins.iter().map(StandIn::misses));
+        let misses = || Vec::from_iter(stand_ins.iter().copied().map(StandIn::misses));
         let first = misses();
         first.iter().any(Option::is_some) && {
-            stand_ins.iter().for_each(StandIn::forget_misses);
+            stand_ins.iter().copied().for_each(StandIn::forget_misses);
             self.run_by(&Date::new(told_ms.saturating_add(LATER_MS), None));
             misses() != first
         }
@@ -145,7 +148,7 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
     }
 
     fn run_again_at(&mut self, time_ms: u64) -> (Bytes, Vec<Slot<'a>>) {
-        self.stand_ins.iter().for_each(StandIn::forget_misses);
+        self.stand_ins.iter().copied().for_each(StandIn::forget_misses);
         self.fixed_time_ms = Some(time_ms);
         self.run_once()
     }
@@ -165,10 +168,11 @@ impl<'t, 'a, 'p> Trial<'t, 'a, 'p> {
         if self.fixed_time_ms.is_some() {
             scope.moment.now_ms = date.steady_start_ms(scope.moment.now_ms);
         }
-        self.stand_ins.iter().for_each(StandIn::forget_calls);
+        self.stand_ins.iter().copied().for_each(StandIn::forget_calls);
         let undo = |copies: &mut [_]| copies.clone_from_slice(&originals());
         let reply = request::run(self.program, &mut scope, self.lua, undo);
         self.unnamed_key = self.unnamed_key.take().or(scope.unnamed.take());
+        self.wants_job = scope.deferral.was_too_large && scope.is_one_command;
         (self.told_ms, self.fixed_time_ms) = (scope.told_ms, scope.fixed_time_ms);
         self.has_caught_up = scope.has_caught_up || scope.has_put_off_a_span();
         self.steps += meter.steps().min(limits::STEPS) + meter.store_steps();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::missed::Missed;
 use super::rehearsal::Rehearsal;
 use crate::program::{Call, Program};
-use crate::table::Verb;
+use crate::table::{Spec, Verb};
 use crate::{Command, Key};
 
 /// Arguments are guessed to be field names only if there are few and they are short.
@@ -47,11 +47,14 @@ impl Parts {
 impl Wanted {
     pub fn guess(request: &Command) -> Wanted {
         let mut wanted = Wanted { parts: Parts::Headers, ..Wanted::default() };
+        if super::is_question(request) {
+            wanted.parts = Parts::Values;
+        }
         let Some(program) = Program::decode(&request.program) else { return wanted };
         wanted.rehearsals = Rehearsal::guess(&program, &request.program);
         for call in &program.calls {
             let Call::Run(spec, args) = call else { continue };
-            if ignores_values(spec.verb) {
+            if ignores_values(spec.verb) || spec.verb == Verb::Set && args.len() == 2 {
                 continue;
             }
             wanted.parts.add(Parts::Values);
@@ -61,7 +64,10 @@ impl Wanted {
             {
                 wanted.add_times();
             }
-            if spec.is_for_one_collection() {
+            if matches!(spec.verb, Verb::HGetAll | Verb::HKeys | Verb::HVals) {
+                wanted.whole.insert(Key::user(args[0]));
+            }
+            if spec.is_for_one_collection() || matches!(spec.verb, Verb::Set | Verb::SetEx) {
                 continue;
             }
             let after_keys = spec
@@ -80,16 +86,25 @@ impl Wanted {
     /// Also guesses the names that are spelled out in a script's calls. It is for reads without
     /// locks, which fall back on locks if they ask for too much.
     pub fn guess_freely(request: &Command) -> Wanted {
-        let mut wanted = Wanted::guess(request);
+        Wanted::guess(request).with_names_of(request, |spec| spec.verb == Verb::EvalRo)
+    }
+
+    /// Adds the names that are spelled out in the calls of the request's scripts. It is for
+    /// requests that would hold up many others if they lacked one.
+    pub fn with_names_in(self, request: &Command) -> Wanted {
+        self.with_names_of(request, Spec::is_script)
+    }
+
+    fn with_names_of(mut self, request: &Command, is_meant: fn(&Spec) -> bool) -> Wanted {
         for call in Program::decode(&request.program).iter().flat_map(|program| &program.calls) {
             if let Call::Run(spec, args) = call
-                && spec.verb == Verb::EvalRo
+                && is_meant(spec)
             {
                 let names = quoted_arguments(args[0]).take(GUESSES);
-                wanted.fields.extend(names.map(Bytes::copy_from_slice));
+                self.fields.extend(names.map(Bytes::copy_from_slice));
             }
         }
-        wanted
+        self
     }
 
     /// The same for another send of its one request, whose program has another moment and stamp.

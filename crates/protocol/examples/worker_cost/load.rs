@@ -132,6 +132,7 @@ impl Load {
         let (shard, sent_us) = (shard_of(&command, stream, self.shards), time.now.mono_us as i64);
         let region = REGION_ENDS.partition_point(|&end| end <= player % 100);
         self.due[region].push(Submission {
+            link: None,
             shard,
             stream,
             command,

@@ -242,6 +242,7 @@ impl Cleanup {
             (
                 Purpose::Forget
                 | Purpose::Attempt(_)
+                | Purpose::Chain(_)
                 | Purpose::Refusal(_)
                 | Purpose::Plain(_)
                 | Purpose::Survey(..),

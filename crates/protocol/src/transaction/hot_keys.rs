@@ -5,6 +5,7 @@
 //! every few seconds. That matters because the active player's own writes are the ones that a lock
 //! would hold up.
 
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
@@ -97,6 +98,10 @@ impl HotKeys {
     /// Of equals, the first. Counts are compared by their logarithms, so that clients tend to
     /// agree. `keys` must not be empty.
     pub fn hottest<'a>(&self, keys: &'a [Key]) -> &'a Key {
+        self.hottest_of(keys.iter())
+    }
+
+    pub fn hottest_of<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> &'a Key {
         let level = |key: &&Key| {
             let slot = self.uses(key);
             (
@@ -105,7 +110,7 @@ impl HotKeys {
                 slot.long_uses.max(1).ilog2(),
             )
         };
-        keys.iter().rev().max_by_key(level).expect("a request has keys")
+        keys.min_by_key(|key| Reverse(level(key))).expect("a request has keys")
     }
 
     pub fn note(&mut self, key: &Key) {

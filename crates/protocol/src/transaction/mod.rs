@@ -20,10 +20,13 @@
 //!   the oldest in time.
 //! - A stream's commands on one tag take effect in order. If that tag is on the home shard, each
 //!   decision follows the last without waiting for its answer, and is conditional on it.
+//! - Commands that must keep their order though they share no tag come as a `chain`, and share
+//!   attempts.
 //! - A command under ONCE waits here, even if it has one shard, until it can be
 //!   [stamped](onetrip_commands::late).
 
 mod attempt;
+mod chain;
 mod cleanup;
 mod crowds;
 mod hot_keys;
@@ -47,6 +50,8 @@ use onetrip_commands::transaction::StepReply;
 use onetrip_commands::{Command, Placement};
 
 use self::attempt::Attempt;
+use self::chain::Chains;
+pub use self::chain::Link;
 use self::cleanup::Cleanup;
 use self::hot_keys::HotKeys;
 pub use self::line_checks::LineCheck;
@@ -64,6 +69,12 @@ use crate::settings::{ClientSettings, LiveSettings};
 /// The coordinator serves all shards, so it may hold this many times what one shard's client may.
 const SHARDS_OF_ROOM: usize = 4;
 const NO_KEYS_IN_TIME: &str = "the transaction could not get its keys in time";
+
+/// How many times what one shard's client may hold the coordinator takes of chains. Their commands
+/// would otherwise have had the room of all the shards.
+pub fn rooms_for_chains(shards: u16) -> usize {
+    SHARDS_OF_ROOM.max(usize::from(shards) / 2)
+}
 
 /// The client's [`Sessions`], and its callers. No method may call back into the coordinator.
 pub trait Host<T> {
@@ -88,14 +99,6 @@ pub fn stamp<T>(command: &mut Command, sent_us: i64, shards: u16, host: &mut dyn
     stamp_ms.map(|stamp_ms| command.set_stamp(stamp_ms)).is_some()
 }
 
-/// A read changes nothing, whatever has become of its decision.
-fn failure_for(command: &Command, failure: Failure) -> Failure {
-    match failure {
-        Failure::Unknown(why) if command.read_only => Failure::TryAgain(why),
-        failure => failure,
-    }
-}
-
 /// Names a step that is under way.
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
@@ -108,6 +111,9 @@ pub struct Ticket {
 enum Purpose {
     /// A lock, or on the home shard the decision.
     Attempt(Serial),
+    /// The same for a [chain]. Its session does not refuse it for want of room, since one such step
+    /// may fill that, and the gateway slows chains down.
+    Chain(Serial),
     /// No step, but a caller's own command, which has been [passed on](passed_on).
     Plain(JobId),
     /// The question to the ONCE token of a job that cannot run.
@@ -136,6 +142,7 @@ pub struct Coordinator<T> {
     shards: u16,
     settings: ClientSettings,
     queue: Queue<T>,
+    chains: Chains,
     places: KeptPlaces,
     progress: KeptProgress,
     /// Until then the queue counts as longer than the timeout.
@@ -187,6 +194,7 @@ impl<T> Coordinator<T> {
             shards,
             settings,
             queue: Queue::default(),
+            chains: Chains::default(),
             places: KeptPlaces::default(),
             progress: KeptProgress::default(),
             too_long_until_us: 0,
@@ -231,23 +239,25 @@ impl<T> Coordinator<T> {
     ) {
         let sent_us = now.mono_us as i64;
         let times = (sent_us, now.mono_us, self.settings.deadline_us(sent_us));
-        self.submit_sent_at(now, times, stream, command, token, host);
+        self.submit_sent_at(now, times, (stream, None), command, token, host);
     }
 
     /// The same for a command that the application may have sent as early as `sent_us`. Its time
-    /// counts from `taken_us`, which is when the client got it.
+    /// counts from `taken_us`, which is when the client got it. With a link, it starts no sooner
+    /// than the next call of another kind, which may be [`Coordinator::start_chains`].
     pub fn submit_sent_at(
         &mut self,
         now: Now,
         (sent_us, taken_us, deadline_us): (i64, u64, u64),
-        stream: u64,
+        (stream, link): (u64, Option<Link>),
         mut command: Command,
         token: T,
         host: &mut dyn Host<T>,
     ) {
-        let (jobs, bytes) = self.queue.against(stream);
-        if jobs + self.cleanup.pending() >= SHARDS_OF_ROOM.saturating_mul(self.settings.max_pending)
-            || bytes >= SHARDS_OF_ROOM.saturating_mul(self.settings.max_pending_bytes)
+        let (jobs, bytes) = self.queue.against(stream, link.is_some());
+        let rooms = if link.is_some() { rooms_for_chains(self.shards) } else { SHARDS_OF_ROOM };
+        if jobs + self.cleanup.pending() >= rooms.saturating_mul(self.settings.max_pending)
+            || bytes >= rooms.saturating_mul(self.settings.max_pending_bytes)
         {
             return host.finish(token, Err(Failure::TryAgain("too many transactions are waiting")));
         }
@@ -258,12 +268,15 @@ impl<T> Coordinator<T> {
         let kept = self
             .places
             .take(&command)
-            .filter(|_| command.placement(self.shards) == Placement::Several);
+            .filter(|_| link.is_none() && command.placement(self.shards) == Placement::Several);
         let job = self.queue.push(Now { mono_us: taken_us, ..now }, kept, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
         self.queue[job].deadline_us = deadline_us;
         if is_stamped {
             self.progress.resume(&mut self.queue[job]);
+        }
+        if let Some(link) = link {
+            return self.link(job, link);
         }
         self.woken.insert(job);
         self.check_lines_of_new(cx, job);
@@ -285,10 +298,10 @@ impl<T> Coordinator<T> {
             self.silent_shards.remove(&ticket.shard);
         }
         if let Purpose::Plain(job) = ticket.purpose {
-            if let Some(PassedOn { token, .. }) = self.passed_on.remove(&job) {
-                cx.host.finish(token, result);
+            if let Some(passed_on) = self.passed_on.remove(&job) {
+                self.finish_passed_on(cx, job, passed_on, result);
             }
-            return;
+            return self.schedule(cx);
         }
         if let Purpose::Refusal(job) = ticket.purpose {
             self.finish(cx, job, result);
@@ -307,7 +320,9 @@ impl<T> Coordinator<T> {
             }
         });
         match ticket.purpose {
-            Purpose::Attempt(serial) => self.handle_step(cx, serial, ticket.shard, reply),
+            Purpose::Attempt(serial) | Purpose::Chain(serial) => {
+                self.handle_step(cx, serial, ticket.shard, reply)
+            }
             _ => self.cleanup.handle(cx, ticket, reply.ok().map(|(reply, _)| reply)),
         }
         self.schedule(cx);
@@ -356,30 +371,45 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// A read changes nothing, whatever has become of its decision. But a refusal would also say
+    /// that what depends on it has not run.
+    fn failure_for(&self, id: JobId, failure: Failure) -> Failure {
+        match failure {
+            Failure::Unknown(why)
+                if self.queue[id].command.read_only && !self.has_dependent(id) =>
+            {
+                Failure::TryAgain(why)
+            }
+            failure => failure,
+        }
+    }
+
     /// The job stays until its end is known, so that nothing behind it can overtake it.
     fn answer_early(&mut self, cx: &mut Context<T>, id: JobId, failure: Failure) {
         if let Some(token) = self.queue[id].token.take() {
             self.progress.keep(cx.now, &self.queue[id]);
-            cx.host.finish(token, Err(failure_for(&self.queue[id].command, failure)));
+            cx.host.finish(token, Err(self.failure_for(id, failure)));
         }
     }
 
     fn finish(&mut self, cx: &mut Context<T>, id: JobId, result: Result<Completion, Failure>) {
         self.queue.wake_neighbours(id, &mut self.woken);
+        let result = result.map_err(|failure| self.failure_for(id, failure));
         if result.is_err() && self.queue[id].token.is_some() {
             self.progress.keep(cx.now, &self.queue[id]);
         }
         let usable_us = self.usable_us(id);
-        let Job { command, born, open_checks, token, .. } = self.queue.remove(id);
+        let Job { command, born, open_checks, token, chained, .. } = self.queue.remove(id);
+        chained.inspect(|it| self.note_end_in_chain(it.chain, id, &result));
         if cx.now.mono_us >= born.mono_us + usable_us {
             self.too_long_until_us = cx.now.mono_us + self.settings.give_up_after_us;
         }
         // The answer to an open check would be taken for the repeat's.
-        if matches!(result, Err(Failure::TryAgain(_))) && open_checks == 0 {
+        if matches!(result, Err(Failure::TryAgain(_))) && open_checks == 0 && chained.is_none() {
             self.places.keep(cx.now, &command, Place { id, since: born });
         }
         if let Some(token) = token {
-            cx.host.finish(token, result.map_err(|failure| failure_for(&command, failure)));
+            cx.host.finish(token, result);
         }
     }
 }

@@ -9,17 +9,19 @@ use onetrip_commands::Command;
 
 use super::queue::JobId;
 use super::{Context, Coordinator, Host, LineCheck, Purpose, Ticket, Token};
-use crate::client::Failure;
+use crate::client::{Completion, Failure};
 use crate::deadline::is_ahead;
 use crate::ids::{Now, ShardId};
 use crate::sabotage::{Break, broken};
 
 /// A caller that waits for such a command.
 pub struct PassedOn<T> {
-    pub token: T,
+    token: T,
     born_us: u64,
     deadline_us: u64,
     read_only: bool,
+    /// The chain that waits for it.
+    chain: Option<JobId>,
 }
 
 impl<T> Coordinator<T> {
@@ -46,8 +48,9 @@ impl<T> Coordinator<T> {
         let job = self.queue.remove(id);
         let token = job.token.expect("a waiting job is unanswered");
         let (born_us, read_only) = (job.born.mono_us, job.command.read_only);
-        self.passed_on
-            .insert(id, PassedOn { token, born_us, deadline_us: job.deadline_us, read_only });
+        let (deadline_us, chain) = (job.deadline_us, job.chained.map(|it| it.chain));
+        chain.inspect(|&chain| self.chains.note_passed_on(chain, id));
+        self.passed_on.insert(id, PassedOn { token, born_us, deadline_us, read_only, chain });
         let ticket = Ticket { purpose: Purpose::Plain(id), shard };
         cx.host.submit(shard, job.stream, (job.command, job.deadline_us), Token::Step(ticket));
         for (shard, line) in followed.into_iter().filter(|_| !broken(Break::PassedOnIsNotWatched)) {
@@ -61,9 +64,20 @@ impl<T> Coordinator<T> {
             && oldest.get().born_us <= born_by_us
             && !is_ahead(oldest.get().deadline_us, cx.now)
         {
-            let PassedOn { token, read_only, .. } = oldest.remove();
-            let failure = if read_only { Failure::READ_TIMED_OUT } else { Failure::timed_out() };
-            cx.host.finish(token, Err(failure));
+            let (id, it) = oldest.remove_entry();
+            let failure = if it.read_only { Failure::READ_TIMED_OUT } else { Failure::timed_out() };
+            self.finish_passed_on(cx, id, it, Err(failure));
         }
+    }
+
+    pub(super) fn finish_passed_on(
+        &mut self,
+        cx: &mut Context<T>,
+        id: JobId,
+        PassedOn { token, chain, .. }: PassedOn<T>,
+        result: Result<Completion, Failure>,
+    ) {
+        chain.inspect(|&chain| self.note_end_in_chain(chain, id, &result));
+        cx.host.finish(token, result);
     }
 }

@@ -9,6 +9,7 @@ use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
 use super::Serial;
+use super::chain::Chained;
 use super::places::Place;
 use crate::client::UsersParts;
 use crate::deadline::NEVER_US;
@@ -73,6 +74,8 @@ pub struct Job<T> {
     pub must_lock: bool,
     /// It will never run, and waits only for its ONCE token to say what its answer is.
     pub is_refused: bool,
+    /// Set if it is in a [chain](super::chain).
+    pub chained: Option<Chained>,
 }
 
 impl<T> Job<T> {
@@ -125,6 +128,9 @@ pub struct Queue<T> {
     building: HashSet<Line>,
     bytes: usize,
     users: UsersParts,
+    /// The same for the jobs that are in no chain, since chains may hold far more.
+    unchained: (usize, usize),
+    unchained_users: UsersParts,
 }
 
 impl<T> Default for Queue<T> {
@@ -137,6 +143,8 @@ impl<T> Default for Queue<T> {
             building: HashSet::default(),
             bytes: 0,
             users: UsersParts::default(),
+            unchained: (0, 0),
+            unchained_users: UsersParts::default(),
         }
     }
 }
@@ -157,8 +165,29 @@ impl<T> Queue<T> {
     }
 
     /// The jobs and bytes that count against a new command of `stream`.
-    pub fn against(&self, stream: u64) -> (usize, usize) {
-        self.users.against(stream, (self.len(), self.bytes))
+    pub fn against(&self, stream: u64, is_chained: bool) -> (usize, usize) {
+        match is_chained {
+            true => self.users.against(stream, (self.len(), self.bytes)),
+            false => self.unchained_users.against(stream, self.unchained),
+        }
+    }
+
+    /// Puts a job that has just been pushed in a chain.
+    pub fn chain(&mut self, id: JobId, chained: Chained) {
+        self.count_unchained(id, false);
+        self[id].chained = Some(chained);
+    }
+
+    fn count_unchained(&mut self, id: JobId, is_added: bool) {
+        let Job { stream, command, chained: None, .. } = &self.jobs[&id] else { return };
+        let ((jobs, bytes), own_bytes) = (self.unchained, size(command));
+        if is_added {
+            self.unchained_users.add(*stream, own_bytes);
+            self.unchained = (jobs + 1, bytes + own_bytes);
+        } else {
+            self.unchained_users.remove(*stream, own_bytes);
+            self.unchained = (jobs - 1, bytes - own_bytes);
+        }
     }
 
     /// A `kept` place is not used if the job would pass an earlier command of its stream there.
@@ -207,8 +236,10 @@ impl<T> Queue<T> {
                 failed_reads: 0,
                 must_lock: false,
                 is_refused: false,
+                chained: None,
             },
         );
+        self.count_unchained(id, true);
         id
     }
 
@@ -217,6 +248,7 @@ impl<T> Queue<T> {
         if self[id].built_keys == built_keys {
             return;
         }
+        self.count_unchained(id, false);
         let mut job = self.jobs.remove(&id).expect("the job is queued");
         assert!(job.attempt.is_none(), "an attempt's keys do not change");
         self.unlist(id, job.stream, &job.command);
@@ -227,6 +259,7 @@ impl<T> Queue<T> {
         self.building.extend(Line::all(job.stream, &job.command.keys));
         self.list(id, job.stream, &job.command);
         self.jobs.insert(id, job);
+        self.count_unchained(id, true);
     }
 
     /// Counts a waiting job's size, and notes its use of its keys.
@@ -255,6 +288,7 @@ impl<T> Queue<T> {
 
     /// Its command is again as it was pushed.
     pub fn remove(&mut self, id: JobId) -> Job<T> {
+        self.count_unchained(id, false);
         let mut job = self.jobs.remove(&id).expect("the job is queued");
         self.unlist(id, job.stream, &job.command);
         for line in Line::all(job.stream, &job.command.keys) {
@@ -319,10 +353,27 @@ impl<T> Queue<T> {
             .filter_map(move |key| Some((key, self.before(job.stream, key, id)?)))
     }
 
-    /// The jobs that come just after this one in its lines.
+    /// The same jobs, and the one that comes just before it in its chain.
+    pub fn ahead_of(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        self.predecessors(id).map(|(_, earlier)| earlier).chain(self.ahead_in_chain(id))
+    }
+
+    pub fn ahead_in_chain(&self, id: JobId) -> Option<JobId> {
+        self.jobs.range(self[id].chained?.chain..id).next_back().map(|(&ahead, _)| ahead)
+    }
+
+    /// The jobs of that chain, from the number `from` on.
+    pub fn in_chain(&self, chain: JobId, from: JobId) -> impl Iterator<Item = (JobId, &Job<T>)> {
+        let later = self.jobs.range(from..).map(|(&id, job)| (id, job));
+        later.take_while(move |(_, job)| job.chained.is_some_and(|it| it.chain == chain))
+    }
+
+    /// The jobs that come just after this one in its lines and its chain.
     pub fn successors(&self, id: JobId) -> impl Iterator<Item = JobId> {
         let job = &self[id];
-        Line::all(job.stream, &job.command.keys).filter_map(move |it| self.by_line.after(it, id))
+        let in_chain = job.chained.and_then(|it| self.in_chain(it.chain, id + 1).next());
+        let lines = Line::all(job.stream, &job.command.keys);
+        lines.filter_map(move |it| self.by_line.after(it, id)).chain(in_chain.map(|it| it.0))
     }
 
     /// Adds to `woken` the jobs that may have been waiting for this one.

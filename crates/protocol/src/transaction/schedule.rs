@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use onetrip_commands::limits::REQUEST_KEYS;
-use onetrip_commands::transaction::{AttemptId, ShardLock, Wanted, can_run, is_watch};
+use onetrip_commands::transaction::{AttemptId, ShardLock, Wanted, can_run, is_question, is_watch};
 use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
@@ -37,21 +37,27 @@ const TRIES_AT_ONE_HOME: u8 = 8;
 
 /// An attempt as it is being put together.
 #[derive(Clone, Copy)]
-struct Batch {
-    serial: Serial,
-    home: ShardId,
-    first: JobId,
+pub(super) struct Batch {
+    pub serial: Serial,
+    pub home: ShardId,
+    pub first: JobId,
 }
 
 impl<T> Coordinator<T> {
     /// Moves each woken job on, oldest first.
     pub(super) fn schedule(&mut self, cx: &mut Context<T>) {
-        while let Some(id) = self.woken.pop_first() {
-            match self.queue.get(id).filter(|job| !job.is_refused).map(|job| job.attempt) {
-                Some(None) => self.try_start(cx, id),
-                Some(Some(serial)) => self.try_decide(cx, serial),
-                None => {}
+        loop {
+            while let Some(id) = self.woken.pop_first() {
+                let job = self.queue.get(id).filter(|job| !job.is_refused);
+                match job.map(|job| (job.attempt, job.chained)) {
+                    Some((Some(serial), _)) => self.try_decide(cx, serial),
+                    Some((None, Some(chained))) => _ = self.chains.woken.insert(chained.chain),
+                    Some((None, None)) => self.try_start(cx, id),
+                    None => {}
+                }
             }
+            let Some(chain) = self.chains.woken.pop_first() else { return };
+            self.advance_chain(cx, chain);
         }
     }
 
@@ -71,18 +77,26 @@ impl<T> Coordinator<T> {
         }
     }
 
-    fn try_start(&mut self, cx: &mut Context<T>, id: JobId) {
+    /// False if the job still waits for its stamp.
+    pub(super) fn stamp_job(&mut self, cx: &mut Context<T>, id: JobId) -> bool {
         let job = &mut self.queue[id];
-        if job.is_overdue(cx.now) {
-            return self.finish(cx, id, Err(Failure::OVERDUE));
-        }
         if let Some(sent_us) = job.unstamped_since_us {
             if !stamp(&mut job.command, sent_us, self.shards, cx.host) {
-                return;
+                return false;
             }
             // A guess names its request by a hash of the program, which has changed.
             (job.unstamped_since_us, job.wanted) = (None, Wanted::guess(&job.command));
             self.progress.resume(job);
+        }
+        true
+    }
+
+    pub(super) fn try_start(&mut self, cx: &mut Context<T>, id: JobId) {
+        if self.queue[id].is_overdue(cx.now) {
+            return self.finish(cx, id, Err(Failure::OVERDUE));
+        }
+        if !self.stamp_job(cx, id) {
+            return;
         }
         let job = &self.queue[id];
         // A command within one shard was here only to stay behind a transaction.
@@ -165,7 +179,7 @@ impl<T> Coordinator<T> {
     }
 
     /// Whether its decision would be refused, so that an attempt would only keep others waiting.
-    fn is_too_late(&self, cx: &Context<T>, id: JobId) -> bool {
+    pub(super) fn is_too_late(&self, cx: &Context<T>, id: JobId) -> bool {
         let mono_us = cx.now.mono_us + self.lead_for_leases_us(id);
         self.queue[id].is_overdue(Now { mono_us, ..cx.now })
     }
@@ -273,30 +287,39 @@ impl<T> Coordinator<T> {
                     continue;
                 }
             }
-            attempt.jobs.push(id);
-            attempt.is_first_try &= !self.queue[id].has_started;
             attempt.wanted.add(&self.queue[id].wanted);
-            self.queue.assign(id, Some(batch.serial));
-            self.queue.wake_neighbours(id, &mut self.woken);
+            let is_new = |key: &&Key| match key.shard(self.shards) == batch.home {
+                true => self.hot_keys.is_fought_over(key),
+                false => !self.queue.usage(key).lockers.contains(&batch.serial),
+            };
+            for key in self.queue[id].command.keys.iter().filter(is_new) {
+                candidates.extend(self.queue.usage(key).waiting.range(id + 1..).take(BATCH_JOBS));
+            }
+            self.enlist(batch, attempt, id);
             for next in self.next_in_line(id, batch.home) {
                 candidates.insert(next);
                 next_in_line.insert(next);
             }
-            for key in self.queue[id].command.keys.clone() {
-                let shard = key.shard(self.shards);
-                if shard != batch.home {
-                    let usage = self.queue.usage(&key);
-                    if usage.lockers.contains(&batch.serial) {
-                        continue;
-                    }
-                    candidates.extend(usage.waiting.range(id..).take(BATCH_JOBS));
-                    attempt.is_behind_own |= !usage.lockers.is_empty();
-                    self.queue.lockers(&key).push(batch.serial);
-                } else if self.hot_keys.is_fought_over(&key) {
-                    candidates.extend(self.queue.usage(&key).waiting.range(id..).take(BATCH_JOBS));
+        }
+    }
+
+    /// Puts a job that [may join](Self::may_join) the attempt in it, with its keys.
+    pub(super) fn enlist(&mut self, batch: Batch, attempt: &mut Attempt, id: JobId) {
+        attempt.jobs.push(id);
+        attempt.is_first_try &= !self.queue[id].has_started;
+        self.queue.assign(id, Some(batch.serial));
+        self.queue.wake_neighbours(id, &mut self.woken);
+        for key in self.queue[id].command.keys.clone() {
+            let shard = key.shard(self.shards);
+            if shard != batch.home {
+                let lockers = self.queue.lockers(&key);
+                if lockers.contains(&batch.serial) {
+                    continue;
                 }
-                attempt.add_key(shard, key);
+                attempt.is_behind_own |= !lockers.is_empty();
+                lockers.push(batch.serial);
             }
+            attempt.add_key(shard, key);
         }
     }
 
@@ -326,13 +349,14 @@ impl<T> Coordinator<T> {
         let hottest = self.hot_keys.hottest(&job.command.keys);
         !job.is_misfit
             && !job.is_refused
+            && job.chained.is_none()
             && (must_wait_anyway
                 || hottest.shard(self.shards) == batch.home
                 || self.hot_keys.is_fought_over(hottest)
                 || self.queue.usage(hottest).lockers.contains(&batch.serial))
     }
 
-    fn may_join(&self, cx: &Context<T>, id: JobId, batch: Batch) -> bool {
+    pub(super) fn may_join(&self, cx: &Context<T>, id: JobId, batch: Batch) -> bool {
         let job = &self.queue[id];
         let is_available = |key: &Key| match self.queue.usage(key) {
             usage if usage.lockers.contains(&batch.serial) => true,
@@ -366,7 +390,9 @@ impl<T> Coordinator<T> {
             let command = &self.queue[id].command;
             ShardLock::is_needed_by(command).then_some(&command.keys)
         };
-        (can_run(&job.command) || is_watch(&job.command))
+        (can_run(&job.command)
+            || is_watch(&job.command)
+            || is_question(&job.command) && job.chained.is_some())
             && shard_locks(id) == shard_locks(batch.first)
             && !self.is_too_late(cx, id)
             && !self.stands_aside(id)
@@ -380,7 +406,9 @@ impl<T> Coordinator<T> {
     pub(super) fn keys_behind_plain(&self, id: JobId) -> impl Iterator<Item = &Key> {
         let job = &self.queue[id];
         job.command.keys.iter().filter(|key| {
-            self.may_be_busy(Line::of(job.stream, key)) && !broken(Break::TransactionOvertakes)
+            (self.may_be_busy(Line::of(job.stream, key))
+                || self.chains.waits_for_plain(job.chained))
+                && !broken(Break::TransactionOvertakes)
         })
     }
 }

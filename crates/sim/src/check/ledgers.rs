@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 
 use onetrip_commands::Key;
+use onetrip_protocol::transaction::Link;
 
 use super::order::{Order, Reason};
 use super::{Promise, Violation};
-use crate::history::{Action, History, KeyKind, Moment, OpId, Seen, Step};
+use crate::history::{Action, History, KeyKind, Moment, OpId, Outcome, Seen, Step};
 
 const REAL_TIME: &str = "was answered before the sending of";
 const OVERDUE: &str = "was overdue before the sending of";
@@ -30,6 +31,7 @@ pub fn check(history: &History) -> Result<(), Violation> {
     }
     checker.require_real_time(REAL_TIME, |it| Some(history.acknowledged(it)?.0.at));
     checker.require_pipelines();
+    checker.require_chains()?;
     checker.check_order(Promise::Serializable)?;
     checker.require_real_time(OVERDUE, |it| history.deadline(it));
     checker.check_order(Promise::Deadline)
@@ -198,6 +200,31 @@ impl Checker<'_> {
                 self.order.require(latest, operation, reason);
             }
         }
+    }
+
+    /// A chain's sends are in a row.
+    fn require_chains(&mut self) -> Result<(), Violation> {
+        let (mut last_applied, mut refused) = (None, None);
+        for send in &self.history.sends {
+            let Some(link) = send.link else { continue };
+            last_applied.take_if(|_| link == Link::First);
+            refused.take_if(|_| link != Link::Dependent);
+            let (operation, outcome) = (send.operation, send.answer.as_ref().map(|it| &it.outcome));
+            if outcome == Some(&Outcome::TryAgain) {
+                refused = Some(operation);
+            } else if send.acknowledgement().is_some() || self.applied[operation] {
+                if let Some(refused) = refused {
+                    let [later, refused] = [operation, refused].map(|it| self.history.describe(it));
+                    return Err(Promise::Serializable.broken(format!(
+                        "{later} ran, but depends on {refused}, which was refused"
+                    )));
+                }
+                if let Some(before) = last_applied.replace(operation) {
+                    self.order.require(before, operation, "was chained before");
+                }
+            }
+        }
+        Ok(())
     }
 
     fn require_pipelines(&mut self) {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use onetrip_commands::restore::{Gate, GateState};
 use onetrip_commands::{Command, Key, Moment, Reply, log_end};
 use onetrip_protocol::client::{Completion, Failure};
+use onetrip_protocol::transaction::Link;
 
 use crate::check::{Promise, Violation};
 use crate::coverage::Stat;
@@ -99,6 +100,17 @@ impl Recorder {
 
     /// Returns its ticket.
     pub fn send(&mut self, world: &mut World, operation: OpId, caller: Caller) -> usize {
+        self.send_linked(world, operation, caller, None)
+    }
+
+    /// The same for one that may be part of a chain. [`World::start_chains`] must follow its last.
+    pub fn send_linked(
+        &mut self,
+        world: &mut World,
+        operation: OpId,
+        caller: Caller,
+        link: Option<Link>,
+    ) -> usize {
         let Manner { form, token, shared_token, first_sent_us } = &mut self.manners[operation];
         *first_sent_us = world.env.now_us.min(*first_sent_us);
         let command = redis::command(
@@ -116,6 +128,7 @@ impl Recorder {
         let timeout_us = world.gateways[caller.gateway].timeout_us;
         let deadline_us = world.env.setup.deadline_us(world.env.now_us, timeout_us);
         let send = self.history.record_send(operation, stream, world.env.now_us..=deadline_us);
+        self.history.sends[send].link = link;
         let Caller { gateway, stream } = caller;
         world.env.coverage.add(Stat::Scripts, matches!(form, Form::Script { .. }).into());
         let is_flush = matches!(form, Form::Flush { .. } | Form::FlushOfAll { .. });
@@ -175,7 +188,8 @@ impl Recorder {
             life: world.gateways[caller.gateway].life,
             is_answered: false,
         });
-        world.submit(caller.gateway, caller.stream, command, self.calls.len() - 1);
+        let link = send.and_then(|send| self.history.sends[send].link);
+        world.submit_linked(caller.gateway, (caller.stream, link), command, self.calls.len() - 1);
         self.calls.len() - 1
     }
 

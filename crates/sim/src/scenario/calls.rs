@@ -6,6 +6,7 @@ use onetrip_commands::restore::{ClosedTag, Gate, GateState, RESTORING};
 use onetrip_commands::{Command, Key, Reply, log_end, slot_of_tag};
 use onetrip_protocol::client::{Completion, Failure, Path};
 use onetrip_protocol::ids::Index;
+use onetrip_protocol::transaction::Link;
 
 use super::words::Words;
 use crate::check::{Promise, Violation};
@@ -90,6 +91,13 @@ impl Calls {
             self.expected.insert(ticket, expected);
             return self.lines.push(words.line.into());
         }
+        if verb == "start-chain" {
+            return world.start_chains(gateway);
+        }
+        let links =
+            [("first", Link::First), ("after", Link::After), ("dependent", Link::Dependent)];
+        let link = links.into_iter().find_map(|(word, link)| (verb == word).then_some(link));
+        verb = if link.is_some() { words.word() } else { verb };
         let stream = if verb == "aside" { 2 } else { 1 };
         verb = if verb == "aside" { words.word() } else { verb };
         let (once, shares_token) = (verb == "once", verb == "briefly");
@@ -151,7 +159,7 @@ impl Calls {
         }
         self.values.insert(operation, value.into());
         self.lines.push(words.line.into());
-        self.recorder.send(world, operation, Caller { gateway, stream });
+        self.recorder.send_linked(world, operation, Caller { gateway, stream }, link);
     }
 
     fn key(&mut self, name: &str, kind: KeyKind) -> KeyId {

@@ -6,7 +6,7 @@ use onetrip_protocol::dispatcher::{Dispatcher, Submission, shard_of};
 use onetrip_protocol::ids::{ClientId, NodeId, Region, ShardId};
 use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::TICK_US;
-use onetrip_protocol::transaction::Token;
+use onetrip_protocol::transaction::{Link, Token};
 use onetrip_protocol::version::ActiveVersion;
 use onetrip_protocol::worker::{News, Order, Worker};
 
@@ -160,7 +160,13 @@ impl Gateway {
         self.threads.iter().map(pending).sum::<usize>() + self.dispatcher.pending()
     }
 
-    pub fn submit(&mut self, env: &mut Env, stream: u64, command: Command, number: usize) {
+    pub fn submit(
+        &mut self,
+        env: &mut Env,
+        (stream, link): (u64, Option<Link>),
+        command: Command,
+        number: usize,
+    ) {
         let is_users = onetrip_commands::is_users_program(&command.program);
         let command = if is_users { command.under(self.version.release()) } else { command };
         let token = Ticket { number, is_write: !command.read_only };
@@ -169,8 +175,21 @@ impl Gateway {
         let sent_us = time.now.mono_us as i64;
         self.dispatcher.submit(
             time,
-            Submission { shard, stream, command, sent_us, latest_deadline_us: u64::MAX, token },
+            Submission {
+                shard,
+                stream,
+                link,
+                command,
+                sent_us,
+                latest_deadline_us: u64::MAX,
+                token,
+            },
         );
+        self.exchange(env);
+    }
+
+    pub fn start_chains(&mut self, env: &mut Env) {
+        self.dispatcher.start_chains(self.time(env));
         self.exchange(env);
     }
 
@@ -189,7 +208,8 @@ impl Gateway {
         // A real node resolves abandoned locks in the shards that it leads. Here the gateways share
         // them out.
         let (number, gateways, shards) = (self.number, env.setup.gateways.len(), env.setup.shards);
-        let resolves = |shard, _| shards > 1 && usize::from(shard) % gateways == number;
+        let has_transactions = shards > 1 || env.setup.hardships.chains;
+        let resolves = |shard, _| has_transactions && usize::from(shard) % gateways == number;
         self.dispatcher.tick(self.time(env), resolves);
         self.exchange(env);
     }

@@ -27,6 +27,7 @@ use onetrip_protocol::ids::{NodeId, Region, ReplicaId, ShardId, majority};
 use onetrip_protocol::node::{ClusterMap, LostData, MapChange};
 use onetrip_protocol::replica::Status;
 use onetrip_protocol::settings::TICK_US;
+use onetrip_protocol::transaction::Link;
 
 pub use self::agenda::Agenda;
 pub use self::clock::{Clock, EPOCH_MS};
@@ -157,7 +158,21 @@ impl<'a> World<'a> {
     }
 
     pub fn submit(&mut self, gateway: usize, stream: u64, command: Command, ticket: usize) {
-        self.gateways[gateway].submit(&mut self.env, stream, command, ticket);
+        self.submit_linked(gateway, (stream, None), command, ticket);
+    }
+
+    pub fn submit_linked(
+        &mut self,
+        gateway: usize,
+        place: (u64, Option<Link>),
+        command: Command,
+        ticket: usize,
+    ) {
+        self.gateways[gateway].submit(&mut self.env, place, command, ticket);
+    }
+
+    pub fn start_chains(&mut self, gateway: usize) {
+        self.gateways[gateway].start_chains(&mut self.env);
     }
 
     pub fn restart_gateway(&mut self, gateway: usize) {

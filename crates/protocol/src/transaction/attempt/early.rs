@@ -42,6 +42,7 @@ impl<T> Coordinator<T> {
         let is_cool = |key| self.hot_keys.is_cool(key) && self.queue.usage(key).waiting.is_empty();
         self.settings.leaders_stage
             && attempt.is_first_try
+            && attempt.jobs.last().is_some_and(|&last| !self.is_followed_in_chain(last))
             && attempt.parts.values().flat_map(|part| &part.keys).all(is_cool)
     }
 
@@ -78,6 +79,10 @@ impl<T> Coordinator<T> {
         if let Some(failure) = attempt.lock_failure {
             return self.fail_for_lock(cx, serial, failure);
         }
+        // It has only followed a part of its chain that stopped short.
+        if *reply == StepReply::OutOfOrder && attempt.id.is_for_pipelines() {
+            return self.withdraw(cx, serial);
+        }
         // A home that hears nothing of a lock suspects a failure, but ours may only have been
         // waiting for its turn. Taking the steps one by one would then hold up everybody else for a
         // second.
@@ -86,6 +91,10 @@ impl<T> Coordinator<T> {
             let job = &mut self.queue[job];
             job.command.keys.iter().for_each(|key| self.hot_keys.note_contention(key));
             *(if is_unassisted { &mut job.unassisted } else { &mut job.given_way }) += 1;
+        }
+        // They do not say whether that was for its size, and a smaller attempt does little harm.
+        if is_unassisted && self.attempts[&serial].jobs.len() > MAX_KEYS {
+            self.shorten_chains(&self.attempts[&serial].jobs.clone());
         }
         self.withdraw(cx, serial);
     }

@@ -74,6 +74,8 @@ pub struct Attempt {
 #[derive(Default)]
 struct Part {
     keys: Vec<Key>,
+    /// What to read of them, if that is known apart from the other shards' keys.
+    wanted: Option<Wanted>,
     /// Their values, once they are locked.
     carried: Option<Vec<Carried>>,
     /// The answer to an early lock, once it has come.
@@ -142,6 +144,28 @@ impl Attempt {
         self.parts.entry(shard).or_default().keys.push(key);
     }
 
+    /// Has that shard's lock read this too, and none of [`Attempt::wanted`]. The fields that
+    /// thousands of jobs name would be too many to look up in each hash.
+    pub fn want_in(&mut self, shard: ShardId, more: &Wanted) {
+        match &mut self.parts.entry(shard).or_default().wanted {
+            Some(wanted) => _ = wanted.add(more),
+            none => *none = Some(more.clone()),
+        }
+    }
+
+    /// Has each lock read this too, as far as it concerns that lock's keys.
+    pub fn want_in_each(&mut self, more: &Wanted) {
+        for Part { keys, wanted, .. } in self.parts.values_mut() {
+            wanted.iter_mut().for_each(|wanted| _ = wanted.add(&more.of_keys(keys)));
+        }
+    }
+
+    /// The tag that names its home, if a decision there may be sent behind its own.
+    pub fn tag_to_follow(&self) -> Option<&[u8]> {
+        let is_open = matches!(self.phase, Phase::Deciding { is_doomed: false, .. });
+        (is_open && !self.may_stage).then(|| self.id.key().tag())
+    }
+
     /// Whether it is the simplest kind of trade, and has met no trouble yet.
     pub fn is_simple(&self) -> bool {
         self.is_first_try && self.is_early && self.parts.len() == 2
@@ -179,19 +203,24 @@ impl Attempt {
         self.parts.values().flat_map(|part| part.carried.iter().flatten())
     }
 
+    fn purpose(&self, serial: Serial) -> Purpose {
+        if self.id.is_for_pipelines() { Purpose::Chain(serial) } else { Purpose::Attempt(serial) }
+    }
+
     fn send_lock<T>(&mut self, cx: &mut Context<T>, serial: Serial, shard: ShardId) {
+        let Part { keys, wanted, .. } = &self.parts[&shard];
         let step = Step::Lock {
             id: self.id.clone(),
             is_early: self.is_early,
             may_offer: self.may_stage,
-            wanted: self.wanted.of_keys(&self.parts[&shard].keys),
+            wanted: wanted.as_ref().unwrap_or(&self.wanted).of_keys(keys),
             spare_busy: self.doubts_home,
             stamp_ms: self.part(shard).stamp_ms.filter(|_| !broken(Break::LockIgnoresStamps)),
         };
         let part = self.part(shard);
         (part.is_touched, part.sent_us) = (true, cx.now.mono_us);
         let command = step.on(part.keys.clone(), cx.now.wall_ms);
-        cx.send_by(self.stream, Purpose::Attempt(serial), shard, (command, self.lock_deadline_us));
+        cx.send_by(self.stream, self.purpose(serial), shard, (command, self.lock_deadline_us));
     }
 }
 
@@ -263,9 +292,12 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn try_decide(&mut self, cx: &mut Context<T>, serial: Serial) {
-        if let Phase::Ready { .. } = self.attempts[&serial].phase
-            && let Some(followed) = self.decisions_to_follow(serial)
-        {
+        let Attempt { phase: Phase::Ready { .. }, jobs, .. } = &self.attempts[&serial] else {
+            return;
+        };
+        if jobs.iter().any(|&job| self.is_stopped(job)) {
+            self.withdraw(cx, serial);
+        } else if let Some(followed) = self.decisions_to_follow(serial) {
             self.decide(cx, serial, followed);
         }
     }
@@ -294,7 +326,7 @@ impl<T> Coordinator<T> {
             Step::Decide { id, after, requests, carried: attempt.carried().cloned().collect() }
         };
         let decision = (step.on(keys, cx.now.wall_ms), deadline_us.min(attempt.end_us()));
-        cx.send_by(attempt.stream, Purpose::Attempt(serial), home, decision);
+        cx.send_by(attempt.stream, attempt.purpose(serial), home, decision);
         attempt.part(home).sent_us = cx.now.mono_us;
         attempt.phase = Phase::Deciding { dependents: Vec::new(), is_doomed: false };
         self.woken.extend(attempt.jobs.iter().flat_map(|&job| self.queue.successors(job)));
@@ -311,7 +343,7 @@ impl<T> Coordinator<T> {
             return None;
         }
         let mut followed = Vec::new();
-        for (_, earlier) in attempt.jobs.iter().flat_map(|&job| self.queue.predecessors(job)) {
+        for earlier in attempt.jobs.iter().flat_map(|&job| self.queue.ahead_of(job)) {
             let ahead = self.queue[earlier].attempt?;
             let Attempt { home, phase, may_stage, .. } = &self.attempts[&ahead];
             match phase {
@@ -409,11 +441,13 @@ impl<T> Coordinator<T> {
         for (&job, reply) in ran.iter().zip(replies) {
             self.finish(cx, job, Ok(Completion { reply, path }));
         }
+        let has_learned = self.learn_from_stop(ran.len(), rest, missing.as_ref());
         if let (Some(later), Some(missing)) = (rest.get(1..), &missing) {
             later.iter().for_each(|&job| self.queue[job].wanted.share_times(missing));
         }
         match (rest, missing) {
             (_, Some(missing)) if self.learn_built_keys(rest, &missing) => self.requeue(cx, rest),
+            _ if has_learned => self.requeue(cx, rest),
             ([job, later @ ..], Some(missing)) if !self.widen(cx, *job, &missing) => {
                 self.refuse(cx, *job, &transaction::too_large());
                 self.requeue(cx, later);

@@ -58,7 +58,8 @@ impl<T> Coordinator<T> {
         let serial = self.next_serial;
         // The busiest shard is asked just once, so the others' leaders are the ones to be near.
         let job = &self.queue[first];
-        let busiest = self.hot_keys.hottest(&job.command.keys).shard(self.shards);
+        let hottest = || self.hot_keys.hottest(&job.command.keys).shard(self.shards);
+        let busiest = self.busiest_ahead_in_chain(first).unwrap_or_else(hottest);
         if self.reads_to_follow(cx, first, serial, busiest).is_none() {
             return;
         }
@@ -70,14 +71,19 @@ impl<T> Coordinator<T> {
         let mut attempt = Attempt::new(id, near.shard(self.shards), wanted, false, cx.now);
         let mut ahead = BTreeSet::new();
 
+        let most_jobs = job.chained.map_or(BATCH_JOBS, |it| self.most_reads_of(it.chain));
         let (mut candidates, mut keys, mut bytes) = (BTreeSet::from([first]), 0, 0);
         while let Some(id) = candidates.pop_first() {
             let job = &self.queue[id];
             (keys, bytes) = (keys + job.command.keys.len(), bytes + job.command.program.len());
             let fits =
-                attempt.jobs.len() < BATCH_JOBS && keys <= REQUEST_KEYS && bytes <= BATCH_BYTES;
-            let may_join =
-                || job.attempt.is_none() && self.reads_without_locks(id) && !job.is_refused;
+                attempt.jobs.len() < most_jobs && keys <= REQUEST_KEYS && bytes <= BATCH_BYTES;
+            let may_join = || {
+                job.attempt.is_none()
+                    && self.reads_without_locks(id)
+                    && !job.is_refused
+                    && !(job.chained.is_some() && self.needs_silent_shard(id))
+            };
             if (id == first || fits && may_join())
                 && let Some(serials) = self.reads_to_follow(cx, id, serial, busiest)
             {
@@ -100,12 +106,26 @@ impl<T> Coordinator<T> {
         let step = Step::Read { requests, wanted: attempt.wanted.clone(), busiest };
         cx.send_in(
             self.stream_for(&attempt.jobs),
-            Purpose::Attempt(serial),
+            if self.queue[first].chained.is_some() {
+                Purpose::Chain(serial)
+            } else {
+                Purpose::Attempt(serial)
+            },
             attempt.home,
             // Leaders favour the reads that have waited long.
             step.on(vec![attempt.id.key().clone()], self.queue[first].born.wall_ms),
         );
+        if self.queue[first].chained.is_some() {
+            self.unanswered_since_us.entry(attempt.home).or_insert(cx.now.mono_us);
+        }
         self.attempts.insert(serial, attempt);
+    }
+
+    /// The shard by whose instants a chain's reads can follow those ahead of them.
+    fn busiest_ahead_in_chain(&self, id: JobId) -> Option<ShardId> {
+        let ahead = self.queue[self.queue.ahead_in_chain(id)?].attempt?;
+        let Phase::Reading(reading) = &self.attempts[&ahead].phase else { return None };
+        Some(reading.busiest)
     }
 
     /// The other batches of reads that are just ahead of the job in its stream. `None` if it must
@@ -125,7 +145,7 @@ impl<T> Coordinator<T> {
             matches!(phase, Phase::Reading(it) if it.busiest == busiest)
                 && cx.now.mono_us >= began_us + SPACING_US
         };
-        let ahead = self.queue.predecessors(id).map(|(_, earlier)| self.queue[earlier].attempt);
+        let ahead = self.queue.ahead_of(id).map(|earlier| self.queue[earlier].attempt);
         let ahead = ahead.filter(|&it| it != Some(serial) && !broken(Break::SnapshotOvertakes));
         ahead.map(|attempt| attempt.filter(may_follow)).collect()
     }
@@ -217,6 +237,9 @@ impl<T> Coordinator<T> {
         match answer {
             Ok((StepReply::Evaluated { replies, missing, .. }, path)) => {
                 let (ran, rest) = jobs.split_at(replies.len().min(jobs.len()));
+                if missing.is_none() {
+                    self.learn_from_stop(ran.len(), rest, None);
+                }
                 for (&job, reply) in ran.iter().zip(replies) {
                     self.finish(cx, job, Ok(Completion { reply, path }));
                 }

@@ -177,6 +177,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn split_or_refuse(&mut self, cx: &mut Context<T>, serial: Serial) {
         let jobs = self.release(cx, serial);
+        if self.shorten_chains(&jobs) {
+            return self.requeue(cx, &jobs);
+        }
         if let [job] = jobs[..] {
             if self.queue[job].stubborn_key().is_some() {
                 // It was only the size that kept the leaders from assisting.

@@ -4,7 +4,7 @@
 //! turn at its other keys, until it timed out. So it ends if that costs anybody else. The jobs that
 //! need the shard then *stand aside* until it answers anything, as it will that attempt's release.
 
-use super::Phase;
+use super::{Attempt, Phase};
 use crate::ids::{Now, ShardId};
 use crate::transaction::queue::JobId;
 use crate::transaction::{Context, Coordinator, Serial};
@@ -21,12 +21,23 @@ impl<T> Coordinator<T> {
         let silent = self.unanswered_since_us.iter().filter(|(_, since_us)| is_long(**since_us));
         self.silent_shards = silent.map(|(&shard, _)| shard).collect();
         let locking = self.attempts.iter().filter(|(_, it)| matches!(it.phase, Phase::Locking));
+        // A chain's reads would all time out, though few need the leader that was to run them.
+        let is_stuck = |it: &Attempt| {
+            matches!(it.phase, Phase::Reading(_))
+                && self.silent_shards.contains(&it.home)
+                && self.queue[it.jobs[0]].chained.is_some()
+        };
+        let stuck = self.attempts.iter().filter(|it| is_stuck(it.1)).map(|it| *it.0);
         let waits = locking.filter_map(|(&serial, attempt)| {
             let mut awaited = attempt.locked_parts().filter(|(_, part)| part.carried.is_none());
             let (shard, _) = awaited.find(|(shard, _)| self.silent_shards.contains(shard))?;
             self.holds_up_others(serial, shard).then_some(serial)
         });
-        for serial in Vec::from_iter(waits) {
+        for serial in Vec::from_iter(waits.chain(stuck)) {
+            // Reads end with those that they follow.
+            if !self.attempts.contains_key(&serial) {
+                continue;
+            }
             // It was that shard's leader which could not assist.
             self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted = 0);
             self.withdraw(cx, serial);
@@ -47,6 +58,10 @@ impl<T> Coordinator<T> {
         since_us.is_some_and(|us| now.mono_us >= us.max(self.queue[id].arrived_us) + ASIDE_FOR_US)
     }
 
+    pub(in crate::transaction) fn needs_silent_shard(&self, id: JobId) -> bool {
+        self.silent_shards.iter().any(|&shard| self.needs(id, shard))
+    }
+
     /// Whether the job has a key in that shard.
     pub(super) fn needs(&self, id: JobId, shard: ShardId) -> bool {
         self.queue[id].command.keys.iter().any(|key| key.shard(self.shards) == shard)
@@ -55,7 +70,7 @@ impl<T> Coordinator<T> {
     /// Whether the job needs a silent shard, and shares a key with another job. It then joins no
     /// attempt, and keeps no other job waiting.
     pub(in crate::transaction) fn stands_aside(&self, id: JobId) -> bool {
-        self.silent_shards.iter().any(|&shard| self.needs(id, shard))
+        self.needs_silent_shard(id)
             && self.queue[id].command.keys.iter().any(|key| self.queue.usage(key).jobs > 1)
     }
 }

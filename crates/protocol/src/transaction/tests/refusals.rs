@@ -52,7 +52,14 @@ fn a_job_that_is_too_late_for_leases_locks_nothing() {
         let now = Now { mono_us: settings.give_up_after_us - left_us, ..Now::default() };
         let (mut coordinator, mut wire) = (Coordinator::new(0, SHARDS, settings), Wire::default());
         let command = Command::parse(&["DEL", "a", "b"], Moment::default()).unwrap();
-        coordinator.submit_sent_at(now, (0, 0, now.mono_us + left_us), 0, command, 0, &mut wire);
+        coordinator.submit_sent_at(
+            now,
+            (0, 0, now.mono_us + left_us),
+            (0, None),
+            command,
+            0,
+            &mut wire,
+        );
         wire.answer_checks(now, &mut coordinator);
         assert_eq!((!wire.sent.is_empty(), wire.finished.is_empty()), (starts, starts));
     }
