@@ -40,7 +40,7 @@ pub enum Slot {
     Item,
     /// A list.
     Queue(u8),
-    /// Stands for a lock that is freed after a trade. It always has the first wallet's tag.
+    /// Stands for a lock that is freed after a trade. It has the first wallet's tag, if any.
     WalletLock,
     /// The same for the diary.
     DiaryLock,
@@ -234,15 +234,30 @@ pub struct Keys {
     pub group: String,
     /// Whether each key but the locks has a hash tag of its own, so that the group spans shards.
     pub spread: bool,
+    /// Whether the keys have no tags instead, but for the diary and its lock.
+    #[serde(default)]
+    pub plain: bool,
 }
 
 impl Keys {
     pub fn name(&self, slot: Slot) -> String {
-        format!("{{{}}}:{slot:?}", self.tag(slot))
+        match self.is_untagged(slot) {
+            true => format!("{}:{slot:?}", self.group),
+            false => format!("{{{}}}:{slot:?}", self.tag(slot)),
+        }
     }
 
-    /// Whether the two have a tag in common, so that a pipeline must keep them in order.
-    pub fn share_a_tag(&self, first: &Op, second: &Op) -> bool {
+    fn is_untagged(&self, slot: Slot) -> bool {
+        self.plain && !matches!(slot, Slot::Diary | Slot::DiaryLock)
+    }
+
+    /// Whether a pipeline must keep the two in order.
+    pub fn are_ordered(&self, first: &Op, second: &Op) -> bool {
+        let has_untagged = |op: &Op| op.slots().into_iter().any(|slot| self.is_untagged(slot));
+        has_untagged(first) || has_untagged(second) || self.share_a_tag(first, second)
+    }
+
+    fn share_a_tag(&self, first: &Op, second: &Op) -> bool {
         let tags = Vec::from_iter(first.slots().into_iter().map(|slot| self.tag(slot)));
         second.slots().into_iter().any(|slot| tags.contains(&self.tag(slot)))
     }
@@ -254,7 +269,7 @@ impl Keys {
     fn tag(&self, slot: Slot) -> String {
         match slot {
             _ if !self.spread => self.group.clone(),
-            Slot::WalletLock => self.tag(Slot::Wallet(0)),
+            Slot::WalletLock if !self.plain => self.tag(Slot::Wallet(0)),
             Slot::DiaryLock => self.tag(Slot::Diary),
             _ => format!("{}:{slot:?}", self.group),
         }

@@ -168,7 +168,17 @@ impl Clients {
             earlier_group: None,
             rng: StdRng::from_rng(&mut rng),
         };
-        let others = [Laggard, Postman, Couriers, Savers, Workers, Friends, Friends];
+        let others = [
+            Laggard,
+            Postman,
+            Couriers,
+            Savers,
+            Workers,
+            Friends,
+            Friends,
+            PlainSavers,
+            PlainTraders,
+        ];
         let teams = mix.into_iter().cycle().take(teams).chain(others);
         let teams = teams.enumerate().map(team_state).collect();
         Clients { teams, background_rate, rng }
@@ -239,6 +249,7 @@ impl TeamState {
         let keys = Keys {
             group: format!("{}-{}", self.name, self.groups),
             spread: self.team.spans_shards(),
+            plain: matches!(self.team, Team::PlainSavers | Team::PlainTraders),
         };
         let active = ActiveGroup::new(Group { keys, requests: Vec::new() }, self.groups);
         thread::scope(|scope| {

@@ -40,6 +40,10 @@ pub enum Team {
     Workers,
     /// A player who trades across shards, and two elsewhere who look on with `READONLY ms`.
     Friends,
+    /// `Savers` whose keys have no tags, as in a program for plain Redis.
+    PlainSavers,
+    /// Three such programs in different regions, whose pipelines want the same keys.
+    PlainTraders,
 }
 
 impl Team {
@@ -48,6 +52,7 @@ impl Team {
             Team::Solo | Team::Laggard | Team::Postman => 1,
             Team::Spectated | Team::Merchant => 2,
             Team::Neighbours | Team::Couriers | Team::Savers | Team::Friends => 3,
+            Team::PlainSavers | Team::PlainTraders => 3,
             Team::Traders | Team::Workers => 4,
             Team::Rivals => 5,
             Team::Guild => 6,
@@ -65,6 +70,8 @@ impl Team {
                 | Team::Savers
                 | Team::Workers
                 | Team::Friends
+                | Team::PlainSavers
+                | Team::PlainTraders
         )
     }
 
@@ -84,7 +91,7 @@ impl Team {
         }
         let singles = [Slot::Counter, Slot::Diary, Slot::Lease, Slot::Item].map(Op::Get);
         let wholes = [Op::GetMany(self.wallets()), Op::GetMany(NOTES.into()), Op::Inventory];
-        let locks = SAVES.into_iter().filter(|_| self == Team::Savers);
+        let locks = SAVES.into_iter().filter(|_| matches!(self, Team::Savers | Team::PlainSavers));
         singles.into_iter().chain(wholes).chain(locks.map(|[lock, _]| Op::Get(lock))).collect()
     }
 
@@ -118,10 +125,32 @@ impl Team {
                 caller.think(200);
             }
             (Team::Savers, 0) => save_and_unlock(caller, active),
-            (Team::Savers, _) => {
+            (Team::PlainSavers, 0) => {
+                let [lock, saved] = SAVES[active.number % SAVES.len()];
+                let save = match saved {
+                    Slot::Diary => Op::Ponder(active.unique()),
+                    _ => barter(0, 1, active, &mut caller.rng),
+                };
+                let mut ops = vec![save, Op::Add(Slot::Counter, 1), Op::Add(lock, 1)];
+                ops.swap(1, caller.rng.random_range(1..=2));
+                caller.pipeline(active, ops);
+                caller.think(100);
+            }
+            (Team::PlainTraders, _) => {
+                let rng = &mut caller.rng;
+                let ops =
+                    (0..rng.random_range(1..=5)).map(|_| about(any(&TOPICS, rng), active, rng));
+                let ops = ops.collect();
+                caller.pipeline(active, ops);
+                caller.think(300);
+            }
+            (Team::Savers | Team::PlainSavers, _) => {
                 let [lock, saved] = SAVES[active.number % SAVES.len()];
                 let reads = match caller.rng.random() {
                     true => vec![Op::GetMany(vec![lock, saved])],
+                    false if self == Team::PlainSavers && caller.rng.random() => {
+                        vec![Op::Get(Slot::Counter), Op::Get(saved)]
+                    }
                     false => vec![Op::Get(lock), Op::Get(saved)],
                 };
                 caller.pipeline(active, reads);

@@ -25,11 +25,12 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// Plays until the round is over. It fails with a [`Violation`], or else is begun again.
 type Play = fn(&mut Player) -> Result<()>;
 
-pub const FEATURES: [(&str, Play); 4] = [
+pub const FEATURES: [(&str, Play); 5] = [
     ("batches", batches::play),
     ("calls of functions", functions::play),
     ("invalidations", caches::play),
     ("messages", messages::play),
+    ("looks at batches with no tags", batches::play_in_order),
 ];
 
 /// How many things of each feature were judged.

@@ -75,7 +75,7 @@ fn must_precede(keys: &Keys, first: &Request, second: &Request) -> bool {
         && first.pipeline.1 < second.pipeline.1
         && stayed(first)
         && stayed(second)
-        && keys.share_a_tag(&first.op, &second.op)
+        && keys.are_ordered(&first.op, &second.op)
 }
 
 #[derive(Debug)]
@@ -85,7 +85,7 @@ struct Step {
     span: Span,
     /// `None` for a write in doubt.
     answer: Option<Answer>,
-    /// The steps pipelined after this one on one of its tags.
+    /// The steps pipelined after this one that must stay behind it.
     /// For a write in doubt, also those that were sent after its deadline.
     later: Vec<usize>,
 }

@@ -31,7 +31,7 @@ fn history(requests: impl IntoIterator<Item = (Span, Op, Outcome)>) -> History {
         attempts: vec![attempt(span, outcome)],
     };
     let requests = requests.into_iter().enumerate().map(request).collect();
-    let group = Group { keys: Keys { group: "g".into(), spread: true }, requests };
+    let group = Group { keys: Keys { group: "g".into(), spread: true, plain: false }, requests };
     History { groups: vec![group], ..History::default() }
 }
 
@@ -155,6 +155,26 @@ fn a_pipeline_keeps_its_order_on_a_tag_and_on_nothing_else() {
     };
     assert_eq!(seen_without_the_trade(Slot::WalletLock), [PipelineOrder]);
     assert_eq!(seen_without_the_trade(Slot::Counter), []);
+}
+
+#[test]
+fn a_key_with_no_tag_keeps_its_place_among_all() {
+    let seen_without_the_first = |first, second, outcome| {
+        let mut history = history([
+            (ms(0, 10), Op::Add(first, 1), outcome),
+            (ms(0, 10), Op::Add(second, 1), int(1)),
+            (ms(1, 2), Op::Get(second), text("1")),
+            (ms(3, 4), Op::Get(first), Outcome::Answered(Answer::Nil)),
+            (ms(20, 21), Op::Get(first), text("1")),
+        ]);
+        history.groups[0].keys.plain = true;
+        broken(&history)
+    };
+    let (tagged, wallet, counter) = (Slot::DiaryLock, Slot::Wallet(0), Slot::Counter);
+    for (first, second) in [(wallet, counter), (tagged, counter), (counter, tagged)] {
+        assert_eq!(seen_without_the_first(first, second, int(1)), [PipelineOrder]);
+        assert_eq!(seen_without_the_first(first, second, UNKNOWN), [PipelineOrder]);
+    }
 }
 
 #[test]
@@ -370,8 +390,8 @@ fn a_run_that_showed_too_little_is_not_a_pass() {
         coverage.add(&history);
         coverage.shortfall(true).is_none()
     };
-    assert!(passes(NIL, ms(10, 20), [1; 4]));
-    assert!(!passes(NIL, ms(1000, 2000), [1; 4]));
-    assert!(!passes(NIL, ms(10, 20), [1, 1, 0, 1]));
-    assert!(!passes(REFUSED, ms(10, 20), [1; 4]));
+    assert!(passes(NIL, ms(10, 20), [1; 5]));
+    assert!(!passes(NIL, ms(1000, 2000), [1; 5]));
+    assert!(!passes(NIL, ms(10, 20), [1, 1, 0, 1, 1]));
+    assert!(!passes(REFUSED, ms(10, 20), [1; 5]));
 }
