@@ -434,7 +434,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A call that got `NOSCRIPT` in its repeat ran later from the first send. Found by an outside test of the core.
   [D3591](bugs/D3591-late-first-send-runs-after-noscript.md), `crates/lab/tests/clients/repeats.rs`
 - A plain Redis library repeats a write without a token. Found by trying such libraries.
-  [D3900](bugs/D3900-library-repeats-a-write.md), which is open.
+  [D3900](bugs/D3900-library-repeats-a-write.md), `crates/lab/tests/cluster/user_settings.rs`
 - A pop's element is lost with a reply that nobody reads. Listed by a review of the documents.
   [D3901](bugs/D3901-pops-reply-is-lost.md), which is open.
 - A package's pipeline of blocks takes a round trip for each. Listed by a review of the documents.

@@ -3,10 +3,10 @@
 import lab
 from _cluster import Cluster
 
-TURNS, WRITE, QUESTION = 150, ("INCR", "gold"), ("MEMORY", "USAGE", "gold")
+TURNS, WRITE, QUESTION = 150, ("INCR", "{ana}gold"), ("MEMORY", "USAGE", "{ana}gold")
 
 with Cluster("questions", leader_regions="us-east") as cluster:
-    cluster.must("eu-1", "SET", "gold", 1)
+    cluster.must("eu-1", "SET", "{ana}gold", 1)
     commands = [QUESTION] * TURNS + [WRITE] * TURNS if lab.CONTROL else [WRITE, QUESTION] * TURNS
     replies = cluster.conn("eu-1").pipeline([("BATCH", "t", len(commands)), *commands])
 errors = [reply for reply in replies if isinstance(reply, lab.Err)]

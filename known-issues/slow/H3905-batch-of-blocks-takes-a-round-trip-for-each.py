@@ -6,10 +6,10 @@ import time
 import lab
 from _cluster import Cluster
 
-COMMANDS = [("MULTI",), ("INCR", "gold"), ("EXEC",)] * 300
+COMMANDS = [("MULTI",), ("INCR", "{ana}gold"), ("EXEC",)] * 300
 
 with Cluster("blocks", leader_regions="us-east") as cluster:
-    cluster.must("eu-1", "SET", "gold", 0)
+    cluster.must("eu-1", "SET", "{ana}gold", 0)
     began = time.monotonic()
     replies = cluster.conn("eu-1", timeout=60).pipeline([("BATCH", "t", len(COMMANDS))] * (not lab.CONTROL) + COMMANDS)
     took_s = time.monotonic() - began

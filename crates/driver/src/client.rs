@@ -120,6 +120,11 @@ impl Client {
         self.max_pending
     }
 
+    /// How many shards the cluster has.
+    pub fn shards(&self) -> u16 {
+        self.shards.count()
+    }
+
     /// How long a command may take.
     pub fn request_timeout(&self) -> Duration {
         Duration::from_micros(self.shards.live.request_timeout_us.load(Ordering::Relaxed))

@@ -11,6 +11,7 @@ use std::time::Duration;
 use onetrip_commands::{Command, Key};
 use onetrip_protocol::dispatcher::{Submission, shard_of};
 use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::transaction::Link;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -94,9 +95,13 @@ impl Intake {
 
     /// As [`Client::submit_to`](crate::Client::submit_to), but it refuses the command if the
     /// cluster is short of capacity. If it takes the command, it returns the crowd in that shard.
+    ///
+    /// A command with a `link` counts as a transaction. All of its chain must be submitted on this
+    /// intake's thread, with no break between them.
     pub fn submit(
         &self,
         (stream, pace): (StreamId, Pace),
+        link: Option<Link>,
         command: Command,
         sent: Sent,
         recipient: Arc<dyn Recipient>,
@@ -106,7 +111,7 @@ impl Intake {
             recipient.complete(ticket, Err(refusal));
             return None;
         }
-        let shard = shard_of(&command, stream.0, self.shards.count());
+        let shard = shard_of(&command, stream.0, self.shards.count()).filter(|_| link.is_none());
         if pace != Pace::OnlySlowed && !self.admits(shard, stream, &command) {
             self.shards.note_refused(1);
             recipient.complete(ticket, Err(Intake::OVERLOADED));
@@ -115,7 +120,7 @@ impl Intake {
         let (submission, crowd) =
             self.shards.submission(shard, (stream, pace), command, sent, (recipient, ticket));
         let (batch, task) = &mut *self.gathered.lock();
-        batch.push(submission);
+        batch.push(Submission { link, ..submission });
         task.take().into_iter().for_each(Waker::wake);
         Some(crowd)
     }

@@ -29,6 +29,7 @@ pub use intake::{Intake, Pace};
 pub use onetrip_pacing::Uptime;
 pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;
+pub use onetrip_protocol::transaction::{Link, rooms_for_chains};
 pub use outcome::{Outcome, Pending, Recipient};
 pub use sent::Sent;
 pub use shards::{Outcomes, Waiter, Workers};

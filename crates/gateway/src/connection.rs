@@ -231,6 +231,7 @@ impl Connection {
         if is_out_of_time {
             self.session.give_up(cx);
         }
+        self.session.set_gathering(!starved && self.wants_commands());
         let flushed = self.write_replies(cx)?;
         if starved {
             self.session.note_break();

@@ -8,6 +8,7 @@
 //! - `users` and `lease`: who may log in, and for how long the node may rely on knowing that.
 //! - `connection`, `input` and `budget`: the socket and the bounds on its buffers.
 //! - `session`: what each command means, and a connection's state between commands.
+//! - `order` and `guards`: when each command is sent, so that they take effect in order.
 //! - `replies`: keeps replies in the order of their commands.
 //! - `directory`: the slot map that cluster clients are given.
 //! - `limiters` and `shedding`: how connections share a busy thread, and when input is refused.
@@ -35,12 +36,14 @@ mod error_counts;
 mod fair_semaphore;
 mod flush;
 mod gateway;
+mod guards;
 mod input;
 mod key_count;
 mod lease;
 mod libraries;
 mod limiters;
 mod members;
+mod order;
 mod pasted;
 mod refusal;
 mod replies;
@@ -68,5 +71,5 @@ pub use scripts::Scripts;
 pub use shared::{Admin, Limits, Memory};
 pub use starting::{Starting, serve_while_starting};
 pub use tracking::Tracking;
-pub use users::{UNKNOWN_LOGIN, Users};
+pub use users::{DEFAULT_USER, Order, Tokens, UNKNOWN_LOGIN, UserSettings, Users};
 pub use watch_turns::{WatchClaim, WatchTurns};

@@ -1,10 +1,13 @@
 //! The commands of a batch that run as one block, while they wait for its reply.
 
 use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use onetrip_commands::Op;
 use onetrip_driver::Uptime;
+
+use crate::guards::Guards;
 
 pub struct Members {
     /// Those that have no reply yet, each with its place in the batch.
@@ -17,6 +20,12 @@ pub struct Members {
     /// The token of the block that had them all.
     pub token: Bytes,
     pub arrived_after: Option<Uptime>,
+    /// An earlier send of the batch may have used the tokens.
+    pub is_repeat: bool,
+    /// That block has failed, so the one under way is a part of it.
+    pub is_divided: bool,
+    /// Set if this is one member of a group that runs one by one.
+    pub guards: Option<Arc<Guards>>,
 }
 
 impl Members {

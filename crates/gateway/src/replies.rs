@@ -79,6 +79,16 @@ impl Signal {
     }
 }
 
+/// Wakes the connection, from any thread.
+pub struct Alarm(Arc<Inbox>);
+
+impl Alarm {
+    pub fn ring(&self) {
+        let waker = self.0.state.lock().as_mut().and_then(|(_, waker)| waker.take());
+        waker.into_iter().for_each(|waker| self.0.thread.wake(waker));
+    }
+}
+
 pub struct Confirmation {
     pub kind: TopicKind,
     /// Otherwise the subscriptions have ended.
@@ -291,6 +301,18 @@ impl Replies {
 
     pub fn next_ticket(&self) -> u64 {
         self.first_ticket + self.slots.len() as u64
+    }
+
+    /// Those of the group whose reply is to have this ticket.
+    pub fn members_at(&self, ticket: u64) -> Option<&Members> {
+        match &self.slots[(ticket - self.first_ticket) as usize].purpose {
+            Purpose::Group(members) => Some(members),
+            _ => None,
+        }
+    }
+
+    pub fn alarm(&self) -> Alarm {
+        Alarm(self.inbox.clone())
     }
 
     pub fn thread(&self) -> &IoThread {

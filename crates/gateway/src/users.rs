@@ -1,5 +1,6 @@
 //! Who may log in. The node replaces the list whenever the cluster's changes.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -8,6 +9,7 @@ use std::time::Instant;
 use onetrip_driver::UserId;
 use onetrip_transport::{Access, LogLimiter, PasswordHash, User};
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::FairSemaphore;
@@ -24,6 +26,61 @@ pub(crate) const REPAIR_USER: &str = "@node";
 /// What a failed login is told, after `TRYAGAIN`, by a node that may have missed a change of users.
 pub const UNKNOWN_LOGIN: &str = "the user name or password is wrong, or too new for this node, \
                                  which has not heard from a majority of regions lately";
+
+/// As in Redis, this is who a connection is if the cluster has no users.
+pub const DEFAULT_USER: &str = "default";
+
+/// How one user's commands are treated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UserSettings {
+    /// Which of a connection's commands take effect in order.
+    pub order: Order,
+    /// Whether a write needs a token.
+    pub tokens: Tokens,
+}
+
+/// See [`UserSettings::order`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    /// As below, and a command with a key that has no tag keeps its place among all the others.
+    #[default]
+    Connection,
+    /// Those that share a tag, or a key that has none.
+    Tag,
+}
+
+/// See [`UserSettings::tokens`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tokens {
+    /// It does not.
+    #[default]
+    Optional,
+    /// A write outside `ONCE` and `BATCH` is refused.
+    Required,
+}
+
+impl Order {
+    /// Every value.
+    pub const ALL: [Order; 2] = [Order::Connection, Order::Tag];
+
+    /// What users call it.
+    pub fn name(self) -> &'static str {
+        ["connection", "tag"][self as usize]
+    }
+}
+
+impl Tokens {
+    /// Every value.
+    pub const ALL: [Tokens; 2] = [Tokens::Optional, Tokens::Required];
+
+    /// What users call it.
+    pub fn name(self) -> &'static str {
+        ["optional", "required"][self as usize]
+    }
+}
 
 /// The users of one node's Redis port. Until the first [`Users::replace`], nobody gets in.
 #[derive(Default)]
@@ -43,6 +100,9 @@ pub(crate) struct Login {
     /// These two are shared by the passwords of one user.
     id: UserId,
     pub account: Arc<Account>,
+    /// Its user's settings. Each command reads them, and they change under open connections.
+    orders_by_tag: AtomicBool,
+    requires_tokens: AtomicBool,
     is_revoked: AtomicBool,
     revocation: Notify,
 }
@@ -50,8 +110,13 @@ pub(crate) struct Login {
 impl Users {
     /// Ends the connections of every password that is no longer listed. A user with two passwords
     /// is listed twice. With no users, everybody is an admin if the port `may_be_open`, and
-    /// otherwise nobody gets in.
-    pub fn replace(&self, users: &[User], may_be_open: bool) {
+    /// otherwise nobody gets in. The `settings` are by the users' names.
+    pub fn replace(
+        &self,
+        users: &[User],
+        settings: &BTreeMap<String, UserSettings>,
+        may_be_open: bool,
+    ) {
         let mut logins = self.logins.write();
         let mut old = std::mem::take(&mut *logins);
         let open = (users.is_empty() && may_be_open).then_some(None);
@@ -60,6 +125,10 @@ impl Users {
                 Some(at) => old.swap_remove(at),
                 None => Arc::new(Login::new(user, old.iter().chain(&*logins))),
             };
+            let own = settings.get(login.name().unwrap_or(DEFAULT_USER));
+            let UserSettings { order, tokens } = own.copied().unwrap_or_default();
+            login.orders_by_tag.store(order == Order::Tag, Ordering::SeqCst);
+            login.requires_tokens.store(tokens == Tokens::Required, Ordering::SeqCst);
             logins.push(login);
         }
         for login in old {
@@ -126,6 +195,8 @@ impl Login {
             account: same.map_or_else(|| Account::new(may_write), |other| other.account.clone()),
             user,
             known: OnceLock::new(),
+            orders_by_tag: AtomicBool::new(false),
+            requires_tokens: AtomicBool::new(false),
             is_revoked: AtomicBool::new(false),
             revocation: Notify::new(),
         }
@@ -137,6 +208,14 @@ impl Login {
 
     pub fn access(&self) -> Access {
         self.user.as_ref().map_or(Access::Admin, |user| user.access)
+    }
+
+    pub fn settings(&self) -> UserSettings {
+        let index = |flag: &AtomicBool| usize::from(flag.load(Ordering::SeqCst));
+        UserSettings {
+            order: Order::ALL[index(&self.orders_by_tag)],
+            tokens: Tokens::ALL[index(&self.requires_tokens)],
+        }
     }
 
     pub fn may_write(&self) -> bool {
@@ -208,7 +287,7 @@ mod tests {
         let long = "x".repeat(100);
         let digest = ring::digest::digest(&ring::digest::SHA256, long.as_bytes());
         for (password, alias) in [("secret", &b"secret\0"[..]), (&long, digest.as_ref())] {
-            users.replace(&[user(password)], true);
+            users.replace(&[user(password)], &BTreeMap::new(), true);
             assert!(log_in(&users, alias).await.is_none());
             assert!(log_in(&users, password.as_bytes()).await.is_some());
         }
@@ -217,7 +296,7 @@ mod tests {
     #[tokio::test]
     async fn guesses_from_another_address_do_not_hold_up_a_first_login() {
         let (users, mut logins) = (Arc::new(Users::default()), tokio::task::JoinSet::new());
-        users.replace(&[user("secret")], true);
+        users.replace(&[user("secret")], &BTreeMap::new(), true);
         for (password, host) in [("guess", 2); 8].into_iter().chain([("secret", 3)]) {
             let (users, from) = (users.clone(), ([127, 0, 0, host], 1).into());
             logins.spawn(async move { users.log_in(b"u", password.as_bytes(), from).await });
@@ -228,14 +307,14 @@ mod tests {
     #[tokio::test]
     async fn only_the_ways_in_that_have_gone_are_revoked() {
         let (users, both) = (Users::default(), [user("old"), user("new")]);
-        users.replace(&[], false);
+        users.replace(&[], &BTreeMap::new(), false);
         assert!(users.anonymous().is_none() && log_in(&users, b"any").await.is_none());
-        users.replace(&[], true);
+        users.replace(&[], &BTreeMap::new(), true);
         let anonymous = users.anonymous().unwrap();
 
-        users.replace(&both, true);
+        users.replace(&both, &BTreeMap::new(), true);
         let (old, new) = (log_in(&users, b"old").await, log_in(&users, b"new").await);
-        users.replace(&both[1..], true);
+        users.replace(&both[1..], &BTreeMap::new(), true);
         let revoked = [anonymous, old.unwrap(), new.unwrap()].map(|login| login.is_revoked());
         assert_eq!(revoked, [true, true, false]);
     }

@@ -81,7 +81,7 @@ const ONLY_READS: (usize, u8) = (6 + 8, 0x80);
 const LIFE: (usize, u8) = (6 + 8, 0x7f);
 /// The longest life that an id can state.
 const LONGEST_LIFE_MS: u64 = (LIFE.1 as u64).pow(2);
-/// The highest bit of the next byte, which says that it is [for pipelines](AttemptId::for_pipelines).
+/// The highest bit of the next byte says that it is [for pipelines](AttemptId::for_pipelines).
 const FOR_PIPELINES: (usize, u8) = (6 + 8 + 1, 0x80);
 
 /// One attempt at a transaction, and the hidden key of its record. It is never used for another

@@ -22,6 +22,7 @@ impl Session {
     /// Answers with an error all that is under way, since the node is about to exit.
     pub fn give_up(&mut self, cx: &Context) {
         self.replies.give_up(cx, SHUTTING_DOWN);
+        self.planner.clear();
         // One that has yet to start gets its turn first.
         if self.suspended.take_if(|suspended| !suspended.behind_earlier).is_some() {
             self.finish(Err(Reply::error(format!("UNKNOWN {SHUTTING_DOWN}"))));
@@ -35,6 +36,7 @@ impl Session {
         self.popping.take().inspect(|popping| popping.note_last_input(input));
         (self.suspended, self.subscriber, self.caching) = (None, None, None);
         (self.closing, self.has_lease, self.is_detached) = (true, false, true);
+        self.is_gathering = false;
         self.shared.roster.leave(&self.card);
     }
 
@@ -70,6 +72,7 @@ impl Session {
         self.write_messages(cx, output, end_bytes);
         loop {
             self.send_unsent();
+            self.send_held();
             self.write_invalidations(may_get_data, output);
             let is_withheld = !may_get_data && self.replies.is_next_of_shard();
             if is_withheld && self.await_lease(cx) || self.await_subscribers(cx) {
@@ -168,6 +171,9 @@ impl Session {
             answer.iter().for_each(|answer| self.note_end_of_attempt(ticket, answer));
             if let Some(Reply::Error(error)) = &answer {
                 self.shared.errors.note(error, 1);
+            }
+            if answer.as_ref().is_some_and(invites_repeat) {
+                self.planner.note_failure(ticket);
             }
             if let Some(batch) = &mut self.batch {
                 batch.note_reply(answer.as_ref());

@@ -4,17 +4,20 @@
 //! behind it runs, repeating the first would leave 1. So the commands run in [`Groups`]. One that
 //! cannot join the group of its tags waits for all earlier replies, and after a failure nothing
 //! more begins. The packages in `clients/` then need to know nothing of commands or keys.
+//!
+//! From its first key with no tag on, a batch is [ordered](crate::order). It forms the same groups,
+//! but their members are sent [one by one](crate::guards), each only if all before it have run.
 
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Once, Op, Reply, is_option, limits, parse_integer};
-use onetrip_driver::{Sent, Uptime};
+use onetrip_commands::{Key, Once, Op, Reply, is_option, limits, parse_integer};
+use onetrip_driver::{Error, Sent, Uptime};
 
 use super::block::{Watches, lost_watch};
-use super::groups::Groups;
+use super::groups::{Group, Groups};
 use super::missing_code::Refusals;
 use super::publishing::Permission;
 use super::state::{Handled, Session};
@@ -140,8 +143,11 @@ impl Batch {
     }
 }
 
+pub(super) const BATCH_HAS_FAILED: Error =
+    Error::TryAgain("another command of this batch has failed");
+
 pub(super) fn not_begun() -> Reply {
-    Reply::error("TRYAGAIN another command of this batch has failed")
+    BATCH_HAS_FAILED.into()
 }
 
 impl Session {
@@ -193,11 +199,13 @@ impl Session {
             self.send_round();
             return self.gather(op, once);
         }
+        self.note_ops_to_order(std::slice::from_ref(&op));
+        let batch = self.batch.as_mut().expect("only called in a batch");
         if batch.groups.is_under_way(&op) {
             return self.after_earlier(async {}, |session, ()| session.gather(op, once));
         }
         if once.is_some() {
-            batch.groups.note_sent(std::slice::from_ref(&op));
+            batch.groups.note_submitted(std::slice::from_ref(&op));
             let request = self.single_of(&op, once.as_ref())?;
             self.submit_request(request, Purpose::Answer);
             return Ok(());
@@ -209,13 +217,19 @@ impl Session {
         Ok(())
     }
 
+    /// Call before asking whether they must wait for their tags.
+    pub(super) fn note_ops_to_order(&mut self, ops: &[Op]) {
+        let mut keys = ops.iter().flat_map(Op::keys);
+        self.note_keys_to_order(|| keys.any(|name| Key::user(name).is_untagged()));
+    }
+
     /// Makes the application's own MULTI block a group by itself, and gives its token.
     pub(super) fn enter_block(&mut self, ops: &[Op], watches: &mut Watches) -> Option<Once> {
         if self.batch.as_ref().is_some_and(|batch| batch.lost_watch == Some(watches.round)) {
             watches.marked = vec![lost_watch(ops)];
         }
         let batch = self.batch.as_mut()?;
-        batch.groups.note_sent(ops);
+        batch.groups.note_submitted(ops);
         // The block reads its watched keys, and its repeat must not find a later write there.
         watches.keys.iter().for_each(|key| batch.groups.hold_back_tag_of(key));
         let place = batch.place;
@@ -295,34 +309,19 @@ impl Session {
             return;
         };
         let (held_bytes, answered) = (batch.groups.held_bytes(), batch.answered);
-        let round = batch.groups.take_round();
+        let (round, is_repeat) = (batch.groups.take_round(), batch.age.is_some());
         let arrived_after = std::mem::replace(&mut self.arrived_after, batch.arrived_after);
         let first = round[0].places[0];
         let count = round.iter().map(|group| group.ops.len()).sum();
         let writes = round.iter().flat_map(|group| &group.ops).any(Op::writes);
-        // Each with its first unanswered place, and the place of its reply.
-        let mut parts = Vec::new();
-        for group in round {
-            let Some(&needed) = group.places.iter().find(|&&place| place > answered) else {
-                continue;
-            };
-            let once = self.token_for(&group.ops, group.places[0]);
-            match once {
-                // Only a block's token is blind to whether the script of an EVALSHA is known.
-                Some(once) if group.ops.len() > 1 || group.ops[0].is_script() => {
-                    parts.push((needed, group.places[0], Part::Block(group, once)));
-                }
-                once => {
-                    let has_failed = (group.ops.len() > 1).then(Arc::default);
-                    let ops = group.ops.into_iter().zip(group.places);
-                    for (op, place) in ops.filter(|&(_, place)| place > answered) {
-                        let purpose =
-                            has_failed.clone().map_or(Purpose::Answer, Purpose::OrderedRead);
-                        parts.push((place, place, Part::Single(op, once.clone(), purpose)));
-                    }
-                }
-            }
-        }
+        let is_whole_batch = round.len() == 1 && count == batch.count;
+        let is_one_by_one = batch.groups.is_ordered && !is_whole_batch;
+        let with_token = |group: Group| (self.token_for(&group.ops, group.places[0]), group);
+        let round = Vec::from_iter(round.into_iter().map(with_token));
+        let mut parts = match is_one_by_one {
+            true => self.parts_one_by_one(round, answered),
+            false => Part::of_groups(round, answered),
+        };
         // Every repeat must get further.
         parts.sort_by_key(|&(needed, ..)| needed);
         let mut by_place = Vec::from_iter((0..count).map(|_| None));
@@ -336,7 +335,7 @@ impl Session {
             let ticket = self.replies.next_ticket();
             match entry {
                 Some((Some(request), part)) => {
-                    let purpose = part.into_purpose(answered, self.arrived_after);
+                    let purpose = part.into_purpose((answered, is_repeat), self.arrived_after);
                     match request {
                         Ok(request) => self.submit_request(request, purpose),
                         Err(error) => self.replies.push_for(purpose, error, self.version),

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_commands::Command;
-use onetrip_driver::{Crowd, Pace, Uptime};
+use onetrip_driver::{Crowd, Pace, Uptime, rooms_for_chains};
 
 use super::state::Session;
 
@@ -62,7 +62,38 @@ impl Session {
     /// slowed down before it, or anybody else, is refused.
     pub(super) fn has_room(&self) -> bool {
         let most_commands = if self.is_logged_in() { usize::MAX } else { COMMANDS_BEFORE_LOGIN };
-        self.replies.len() < self.bulk.depth.unwrap_or(most_commands) && !self.holds_part(2)
+        match self.planner.held(self.replies.first_ticket()) {
+            None => {
+                self.replies.len() < self.bulk.depth.unwrap_or(most_commands) && !self.holds_part(2)
+            }
+            Some(held) => !self.planner.has_due() && self.has_room_to_hold(held),
+        }
+    }
+
+    /// Commands that were held, and go by their tags, are slowed down as they would have been.
+    pub(super) fn has_room_to_release(&self) -> bool {
+        let Some(ticket) = self.planner.first_held().filter(|_| self.planner.has_due()) else {
+            return true;
+        };
+        // They come all at once, so the first load must not take the others' shares.
+        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
+        let by_bytes = max_pending_bytes * self.replies.len() / self.replies.likely_bytes().max(1);
+        let share = max_pending.min(by_bytes) / 2 / self.bulk_loads().max(1);
+        let depth = self.bulk.depth.map_or(share, |depth| depth.min(share)).max(1);
+        ticket - self.replies.first_ticket() < depth as u64
+    }
+
+    /// The next chain gathers while the last is under way, and takes no room until it is sent. A
+    /// quarter of the room for chains is shared among the bulk loads.
+    fn has_room_to_hold(&self, held: usize) -> bool {
+        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
+        let quarter = rooms_for_chains(self.shared.client.shards()) / 4;
+        let share = |room: usize| (room / 2).min(room * quarter / self.bulk_loads().max(1));
+        let (all, all_bytes) = (self.replies.len(), self.replies.likely_bytes());
+        held < share(max_pending)
+            && all_bytes / all.max(1) * held < share(max_pending_bytes)
+            && all < 2 * max_pending
+            && all_bytes < 2 * max_pending_bytes
     }
 
     /// Whether its commands would take this part of one shard's room.
@@ -134,8 +165,9 @@ impl Session {
         if !(is_crowded && self.is_bulk_load()) {
             return;
         }
-        let (own, loads) = (self.replies.len(), self.bulk_loads());
-        let by_bytes = bytes * own / self.replies.likely_bytes().max(1) / loads;
+        let held = self.planner.held(self.replies.first_ticket()).unwrap_or(0);
+        let (own, loads) = (self.replies.len() - held, self.bulk_loads());
+        let by_bytes = bytes * self.replies.len() / self.replies.likely_bytes().max(1) / loads;
         let mut share = places / loads;
         // A newcomer grows into its share only as the others give theirs up.
         if crowd.commands >= max_pending / 4 * 3 || crowd.bytes >= max_pending_bytes / 4 * 3 {

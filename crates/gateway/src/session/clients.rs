@@ -11,6 +11,7 @@ use super::state::Session;
 use super::verbs::unknown_subcommand;
 use crate::resp::Version;
 use crate::roster::Card;
+use crate::users::DEFAULT_USER;
 
 type Filter = Box<dyn Fn(&Card) -> bool>;
 
@@ -28,7 +29,7 @@ impl Session {
     pub(super) fn update_card(&self) {
         let mut details = self.card.details.lock();
         details.name = self.name.clone();
-        details.user = self.login.as_ref().map(|login| login.name().unwrap_or("default").into());
+        details.user = self.login.as_ref().map(|login| login.name().unwrap_or(DEFAULT_USER).into());
         details.is_resp3 = self.version == Version::Resp3;
     }
 
@@ -63,11 +64,13 @@ impl Session {
                 }
             }
             (b"KILL", options @ [_, ..]) => self.kill_clients(options).map(Reply::Int),
+            (b"ORDER", [order]) => self.set_order(order),
             (b"CACHING", [answer]) => self.make_exception(answer),
             (b"TRACKINGINFO", []) => Ok(self.tracking_info()),
             (b"GETREDIR", []) => Ok(self.redirection()),
             _ => {
-                let supported = "ID, GETNAME, SETNAME, SETINFO, INFO, LIST, KILL and TRACKING";
+                let supported =
+                    "ID, GETNAME, SETNAME, SETINFO, INFO, LIST, KILL, ORDER and TRACKING";
                 return Err(unknown_subcommand("CLIENT", &args[0], supported));
             }
         };

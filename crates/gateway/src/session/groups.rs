@@ -38,6 +38,10 @@ pub struct Groups {
     owners: HashMap<u64, usize>,
     /// The tags of earlier rounds, which may still be under way.
     sent: HashSet<u64>,
+    /// From now on, each request of the batch runs only behind all those before it.
+    pub is_ordered: bool,
+    /// The tags of such requests, which hold no op back.
+    sent_in_order: HashSet<u64>,
     /// No op with one of these tags may be sent until all earlier commands have been answered.
     held_back: HashSet<u64>,
     /// The same for every read and script, since a WATCH may be meant to guard what they find.
@@ -66,16 +70,18 @@ impl Groups {
     pub fn is_under_way(&self, op: &Op) -> bool {
         self.holds_back_reads && (!op.writes() || op.is_script())
             || self.has_too_many_tags()
+            || self.is_ordered && !self.sent.is_empty()
             || tags(op).any(|tag| self.sent.contains(&tag) || self.held_back.contains(&tag))
     }
 
     /// The same for a verb's read of this key.
     pub fn is_key_under_way(&self, name: &[u8]) -> bool {
-        self.has_too_many_tags() || self.sent.contains(&tag(name))
+        self.has_too_many_tags()
+            || [&self.sent, &self.sent_in_order].iter().any(|it| it.contains(&tag(name)))
     }
 
     fn has_too_many_tags(&self) -> bool {
-        self.sent.len() + self.held_back.len() > TAGS_UNDER_WAY
+        self.sent.len() + self.sent_in_order.len() + self.held_back.len() > TAGS_UNDER_WAY
     }
 
     pub fn hold_back_tag_of(&mut self, name: &[u8]) {
@@ -105,19 +111,27 @@ impl Groups {
 
     /// Ends the round. Its groups are in the order of their first commands.
     pub fn take_round(&mut self) -> Vec<Group> {
-        self.sent.extend(self.owners.drain().map(|(tag, _)| tag));
+        let sent = if self.is_ordered { &mut self.sent_in_order } else { &mut self.sent };
+        sent.extend(self.owners.drain().map(|(tag, _)| tag));
         (self.commands, self.bytes, self.memory_bytes) = (0, 0, 0);
         self.sources.clear();
         std::mem::take(&mut self.round)
     }
 
     /// For the application's own block or ONCE command, which is sent as it is.
+    pub fn note_submitted(&mut self, ops: &[Op]) {
+        let sent = if self.is_ordered { &mut self.sent_in_order } else { &mut self.sent };
+        sent.extend(ops.iter().flat_map(tags));
+    }
+
+    /// For ops whose answer is under way outside the connection's stream.
     pub fn note_sent(&mut self, ops: &[Op]) {
         self.sent.extend(ops.iter().flat_map(tags));
     }
 
     pub fn note_all_answered(&mut self) {
         self.sent.clear();
+        self.sent_in_order.clear();
         self.held_back.clear();
         self.holds_back_reads = false;
     }
@@ -127,7 +141,8 @@ impl Groups {
     }
 
     pub fn held_bytes(&self) -> usize {
-        let tags = self.owners.len() + self.sent.len() + self.held_back.len();
+        let tags =
+            self.owners.len() + self.sent.len() + self.sent_in_order.len() + self.held_back.len();
         self.memory_bytes + tags * TAG_MEMORY_BYTES
     }
 }

@@ -154,7 +154,7 @@ impl Session {
         self.login = self.shared.users.anonymous();
         self.update_card();
         self.watches.take();
-        (self.subscriber, self.caching) = (None, None);
+        (self.subscriber, self.caching, self.own_order) = (None, None, None);
         self.read_write();
         Reply::Status(Bytes::from_static(b"RESET"))
     }

@@ -11,6 +11,7 @@ use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
 use crate::key_count;
 use crate::shared::Shared;
+use crate::users::Order;
 
 /// An INFO that does not name the keyspace makes do with a count of this age. Libraries send one as
 /// they connect.
@@ -32,11 +33,12 @@ impl Session {
         let [counts_keys, times_commands] =
             ["keyspace", "commandstats"].map(|it| shows(&wanted, it));
         if !counts_keys && !times_commands {
-            return self.answer(info(&self.shared, &wanted, &[]));
+            return self.answer(info(&self.shared, self.order(), &wanted, &[]));
         }
         let is_incidental = wanted.is_empty() || names(&wanted, "default");
         let max_age = if is_incidental { INCIDENTAL_COUNT_AGE } else { Duration::ZERO };
         let (shared, reports) = (self.shared.clone(), self.poll(self.shared.admin.activity()));
+        let order = self.order();
         self.answer_in_turn(async move {
             let count = async {
                 if counts_keys {
@@ -45,7 +47,7 @@ impl Session {
             };
             let time = async { if times_commands { reports.await.ok() } else { None } };
             let ((), reports) = tokio::join!(count, time);
-            Ok(info(&shared, &wanted, &reports.unwrap_or_default()))
+            Ok(info(&shared, order, &wanted, &reports.unwrap_or_default()))
         })
     }
 }
@@ -64,7 +66,7 @@ fn command_stats(shared: &Shared, reports: &[Report]) -> Vec<String> {
 }
 
 /// It shows the latest count of the keys, however old.
-pub fn info(shared: &Shared, wanted: &[Bytes], reports: &[Report]) -> Reply {
+pub fn info(shared: &Shared, order: Order, wanted: &[Bytes], reports: &[Report]) -> Reply {
     let (gateway, client, map) = (shared.stats(), shared.client.stats(), shared.client.map());
     let (memory, key_count, errors) =
         (shared.admin.memory(), shared.key_count.latest(), shared.errors.totals());
@@ -94,6 +96,8 @@ pub fn info(shared: &Shared, wanted: &[Bytes], reports: &[Report]) -> Reply {
         line("local_reads", &client.local_reads.count()),
         line("stale_reads_in_region", &in_region),
         line("stale_reads_by_leader", &by_leader),
+        line("order", &order.name()),
+        line("commands_in_transactions", &client.across_shards),
         line("pending_commands", &client.pending),
     ];
     let mut keyspace = Vec::new();

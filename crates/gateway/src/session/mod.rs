@@ -26,6 +26,7 @@ mod inspecting;
 mod kept;
 mod long_replies;
 mod missing_code;
+mod ordering;
 mod pasted_calls;
 mod publishing;
 mod pubsub;
@@ -36,6 +37,7 @@ mod scripting;
 mod sent;
 mod stale_reads;
 mod state;
+mod tokens;
 mod transaction;
 mod unsent;
 mod verbs;
@@ -287,7 +289,7 @@ impl Session {
             Verb::Select => handshake::select(&args[0]),
             Verb::Client => self.client(&args)?,
             Verb::Command => describe::command(&args)?,
-            Verb::Info => info::info(&self.shared, &args, &[]),
+            Verb::Info => info::info(&self.shared, self.order(), &args, &[]),
             Verb::Cluster => cluster::cluster(&self.shared, &args)?,
             Verb::ReadOnlyMode => self.read_only(&args)?,
             Verb::ReadWriteMode => self.read_write(),
@@ -381,6 +383,7 @@ impl Session {
     }
 
     fn flush(&mut self, args: &[Bytes]) -> Handled {
+        self.check_token(self.batch.is_some())?;
         let (is_sync, sent) = (flush::is_sync(args)?, self.arrival_of_write()?);
         self.in_turn(flush::flush(self.shared.clone(), sent), move |session, reply| {
             if !is_sync {

@@ -4,6 +4,9 @@
 //! tags. So it is not tried while one of those is unanswered, and afterwards it takes only data
 //! that is newer than that answer. And if one follows while the read is unanswered, the read is
 //! first sent again in the stream, so that it cannot see a later write.
+//!
+//! An [ordered](crate::order) command counts as having every tag. A chain of reads is answered as
+//! of one instant, so that none of them sees an earlier state than the one before it.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
@@ -16,6 +19,7 @@ use onetrip_driver::{Completion, Path, Recipient, Sent, Uptime};
 use parking_lot::Mutex;
 
 use super::batch::Batch;
+use super::ordering::{Outgoing, submit_chain};
 use super::state::Session;
 use super::verbs::wrong_arity;
 
@@ -32,6 +36,8 @@ pub(super) struct StaleMode {
     first_known: u64,
     /// All of those, and the commands on the tags that are not in `tags`, were answered by then.
     others_answered: Option<Uptime>,
+    /// When any command in the stream was last answered.
+    last_answered: Option<Uptime>,
     /// The commands in the stream whose answers have yet to be noted: one more than the ticket
     /// of each, and its tag if that is known.
     unanswered: VecDeque<(u64, Option<u64>)>,
@@ -39,6 +45,10 @@ pub(super) struct StaleMode {
     tags: HashMap<u64, Tag>,
     prune_at_len: usize,
 }
+
+/// Which data may answer a read: it is no older than this age, and than this time.
+#[derive(Clone, Copy)]
+pub(super) struct Tolerance(Duration, Option<Uptime>);
 
 #[derive(Default)]
 struct Tag {
@@ -62,6 +72,7 @@ impl StaleMode {
     pub fn note_answered(&mut self, first_unanswered: u64) {
         while let Some((_, tag)) = self.unanswered.pop_front_if(|it| it.0 <= first_unanswered) {
             let now = Some(Uptime::now());
+            self.last_answered = now;
             match tag.and_then(|tag| self.tags.get_mut(&tag)) {
                 Some(tag) => tag.answered = now,
                 None => self.others_answered = now,
@@ -126,42 +137,47 @@ impl Session {
         Reply::OK
     }
 
-    /// Sends a command of a connection that has been in the mode.
-    pub(super) fn send_in_stale_mode(
-        &mut self,
-        command: Command,
-        sent: Sent,
-        (recipient, ticket): (Arc<dyn Recipient>, u64),
-    ) {
-        let mode = self.stale_mode.as_mut().expect("only called in the mode");
-        let (tags, first_unanswered) = (mode.tags_of(&command), self.replies.first_ticket());
-        mode.note_answered(first_unanswered);
-        mode.prune(first_unanswered);
-        let is_free = |tag| mode.tags.get(tag).is_none_or(|it| it.stream_end <= first_unanswered);
-        let may_be_stale = !mode.max_age.is_zero()
-            && mode.first_known <= first_unanswered
+    /// `None` unless the command that is being handled is a read that may be stale.
+    pub(super) fn tolerance_of(&self, command: &Command) -> Option<Tolerance> {
+        let max_age = self.stale_mode.as_ref()?.max_age;
+        let may_be_stale = !max_age.is_zero()
+            && command.read_only
+            && transaction::can_run(command)
             // An EXEC would not notice that what was read after its WATCH was older than that.
             && self.watches.keys.is_empty()
             && !command.has_watches()
             // The read could miss a write whose invalidation has gone by.
             && self.caching.is_none();
-        let is_plain_read = command.read_only && transaction::can_run(&command) && !tags.is_empty();
-        if may_be_stale && is_plain_read && tags.iter().all(is_free) {
+        // A package may have sent the beginning of its pipeline on a connection that broke.
+        let resumed = |batch: &Batch| if batch.age.is_some() { self.now } else { self.card.since };
+        may_be_stale.then(|| Tolerance(max_age, self.batch.as_deref().map(resumed)))
+    }
+
+    /// Sends a command of a connection that has been in the mode.
+    pub(super) fn send_in_stale_mode(&mut self, it: Outgoing, sent: Sent) {
+        let Outgoing { command, recipient, ticket, is_ordered, tolerance, .. } = it;
+        let mode = self.stale_mode.as_mut().expect("only called in the mode");
+        let (tags, first_unanswered) = (mode.tags_of(&command), self.replies.first_ticket());
+        mode.note_answered(first_unanswered);
+        mode.prune(first_unanswered);
+        let is_free = |tag| mode.tags.get(tag).is_none_or(|it| it.stream_end <= first_unanswered);
+        if let Some(Tolerance(max_age, since)) = tolerance
+            && mode.first_known <= first_unanswered
+            && tags.iter().all(is_free)
+        {
             let unanswered = Arc::new(Mutex::new(Some((command.clone(), recipient, ticket))));
-            // A package may have sent the beginning of its pipeline on a connection that broke.
-            let resumed =
-                |batch: &Batch| if batch.age.is_some() { self.now } else { self.card.since };
-            let mut since = mode.others_answered.max(self.batch.as_deref().map(resumed));
+            let mut since =
+                since.max(if is_ordered { mode.last_answered } else { mode.others_answered });
             for tag in tags {
                 let Tag { reads, answered, .. } = mode.tags.entry(tag).or_default();
                 since = since.max(*answered);
                 reads.drain(..reads.partition_point(|&(ticket, _)| ticket < first_unanswered));
                 reads.push((ticket, unanswered.clone()));
             }
-            let max_age = mode.max_age;
-            return self.read_nearby(command, (max_age, since), unanswered);
+            return self.read_nearby(command, Tolerance(max_age, since), unanswered);
         }
         let mut earlier = Vec::new();
+        mode.unanswered.extend(is_ordered.then_some((ticket + 1, None)));
         for tag in tags {
             mode.unanswered.push_back((ticket + 1, Some(tag)));
             let tag = mode.tags.entry(tag).or_default();
@@ -179,12 +195,13 @@ impl Session {
     fn read_nearby(
         &self,
         command: Command,
-        (max_age, since): (Duration, Option<Uptime>),
+        Tolerance(max_age, since): Tolerance,
         unanswered: Arc<Unanswered>,
     ) {
         let (reads, client) = (self.shared.services.stale_reads.clone(), self.client_of_user());
         tokio::spawn(async move {
-            let outcome = match reads.read(command.clone(), max_age, since).await {
+            let replies = reads.read(vec![command.clone()], max_age, since).await;
+            let outcome = match replies.and_then(|mut replies| replies.pop()) {
                 Some(reply) => Ok(Completion { reply, path: Path::Fast }),
                 None if unanswered.lock().is_none() => return,
                 None => client.submit(command).await,
@@ -193,5 +210,36 @@ impl Session {
                 recipient.complete(ticket, outcome);
             }
         });
+    }
+
+    /// Gives a chain back, unless it has only reads that may be stale. All before it is answered.
+    pub(super) fn unless_read_nearby(
+        &mut self,
+        chain: Vec<(Outgoing, bool)>,
+    ) -> Option<Vec<(Outgoing, bool)>> {
+        let Some(mode) = &mut self.stale_mode else { return Some(chain) };
+        mode.note_answered(self.replies.first_ticket());
+        let strictest = Tolerance(Duration::MAX, mode.last_answered);
+        let tolerance = chain.iter().try_fold(strictest, |Tolerance(max_age, since), (it, _)| {
+            let own = it.tolerance.filter(|_| it.sent.is_ok())?;
+            Some(Tolerance(max_age.min(own.0), since.max(own.1)))
+        });
+        let Some(Tolerance(max_age, since)) = tolerance else {
+            mode.unanswered.extend(chain.last().map(|(it, _)| (it.ticket + 1, None)));
+            return Some(chain);
+        };
+        let (reads, intake) = (self.shared.services.stale_reads.clone(), self.intake.clone());
+        let sender = (self.stream(), self.pace());
+        self.replies.thread().spawn(async move {
+            let commands = chain.iter().map(|(it, _)| it.command.clone()).collect();
+            let Some(replies) = reads.read(commands, max_age, since).await else {
+                submit_chain(&intake, sender, chain);
+                return;
+            };
+            for ((it, _), reply) in chain.into_iter().zip(replies) {
+                it.recipient.complete(it.ticket, Ok(Completion { reply, path: Path::Fast }));
+            }
+        });
+        None
     }
 }

@@ -19,6 +19,7 @@ use super::blocking::Popping;
 use super::bulk::Bulk;
 use super::caching::Caching;
 use super::kept::Kept;
+use super::ordering::Outgoing;
 use super::publishing::MessageTurns;
 use super::pubsub::{Publisher, Subscriber};
 use super::scripting::LookUps;
@@ -28,11 +29,12 @@ use super::watching::WatchLoop;
 use crate::budget::Account;
 use crate::command_counts::{CommandNumber, ThreadCounts};
 use crate::limiters::Limiters;
+use crate::order::Planner;
 use crate::replies::{Purpose, Replies};
 use crate::resp::{Parsed, RequestLimit, Version, reuse_words};
 use crate::roster::Card;
 use crate::shared::Shared;
-use crate::users::Login;
+use crate::users::{Login, Order};
 
 pub(super) const SHUTTING_DOWN: &str = "this node is shutting down; use another";
 
@@ -61,6 +63,11 @@ pub struct Session {
     pub(super) stream: Option<StreamId>,
     pub(super) intake: Arc<Intake>,
     pub(super) replies: Replies,
+    pub(super) planner: Planner<Outgoing>,
+    /// More commands are at hand, so those that the planner holds wait for them.
+    pub(super) is_gathering: bool,
+    /// Set by `CLIENT ORDER`, in place of its user's.
+    pub(super) own_order: Option<Order>,
     pub(super) bulk: Bulk,
     pub(super) version: Version,
     /// `None` until it has logged in.
@@ -134,6 +141,9 @@ impl Session {
             stream: None,
             intake: limiters.intake.clone(),
             replies: Replies::new(limiters.thread.clone()),
+            planner: Planner::default(),
+            is_gathering: false,
+            own_order: None,
             bulk: Bulk::default(),
             version: Version::Resp2,
             has_lease: false,
@@ -252,6 +262,7 @@ impl Session {
             return self.queue(op);
         }
         if op.blocks() {
+            self.check_token(once.is_some() || self.batch.is_some())?;
             self.writes_outside_stream = true;
             return self.pop_or_wait(op, once);
         }
@@ -283,17 +294,16 @@ impl Session {
         latest_deadline: Option<Uptime>,
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
+        let sent = self.time_of_sending(command.read_only).map(|sent| sent.until(latest_deadline));
+        let outgoing = Outgoing::new(command, sent, (recipient, ticket));
+        if let Err(refusal) = self.check_token_of(&outgoing.command) {
+            return outgoing.answer(&refusal);
+        }
         if let Some(caching) = &mut self.caching {
             let is_last = ticket + 1 == self.replies.next_ticket();
-            caching.note_request(&command, ticket, self.batch.as_deref(), is_last);
+            caching.note_request(&outgoing.command, ticket, self.batch.as_deref(), is_last);
         }
-        match self.time_of_sending(command.read_only).map(|sent| sent.until(latest_deadline)) {
-            Err(refusal) => recipient.complete(ticket, Err(refusal)),
-            Ok(sent) if self.stale_mode.is_some() => {
-                self.send_in_stale_mode(command, sent, (recipient, ticket))
-            }
-            Ok(sent) => self.send_in_stream(command, sent, (recipient, ticket)),
-        }
+        self.send_in_turn(outgoing);
     }
 
     pub(super) fn send_in_stream(
@@ -308,7 +318,7 @@ impl Session {
             return recipient.complete(ticket, Err(Error::TryAgain("the shard did not answer")));
         }
         let (sender, is_read) = ((self.stream(), self.pace()), command.read_only);
-        if let Some(crowd) = self.intake.submit(sender, command, sent, recipient, ticket) {
+        if let Some(crowd) = self.intake.submit(sender, None, command, sent, recipient, ticket) {
             self.note_crowd(crowd, is_read);
         }
     }

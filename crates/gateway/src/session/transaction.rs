@@ -31,6 +31,7 @@ impl Session {
 
     pub(super) fn exec(&mut self, once: Option<Once>) -> Handled {
         let block = self.block.take().ok_or_else(|| Reply::error("ERR EXEC without MULTI"))?;
+        self.note_ops_to_order(&block.ops);
         let is_behind_its_tags = self.batch.as_ref().is_some_and(|batch| {
             block.ops.iter().any(|op| batch.groups.is_under_way(op))
                 || self.watches.keys.iter().any(|key| batch.groups.is_key_under_way(key))

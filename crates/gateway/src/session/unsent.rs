@@ -5,6 +5,7 @@
 //! are made once the first of them is next to be answered. No further command is taken meanwhile.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 
 use onetrip_commands::{Key, Once, Op, Reply, limits};
 use onetrip_driver::{Client, Uptime};
@@ -13,6 +14,7 @@ use tokio::sync::oneshot;
 use super::groups::{Group, long_source_bytes};
 use super::requests::Request;
 use super::state::Session;
+use crate::guards::Guards;
 use crate::members::Members;
 use crate::replies::Purpose;
 
@@ -30,7 +32,7 @@ pub(super) struct Volley {
 impl Volley {
     pub fn add(&mut self, part: &Part, client: &Client) {
         let ops = match part {
-            Part::Block(group, _) => &group.ops[..],
+            Part::Block(group, ..) => &group.ops[..],
             Part::Single(op, ..) => std::slice::from_ref(op),
         };
         let bytes = ops.iter().map(long_source_bytes).sum::<usize>().min(limits::REQUEST_BYTES);
@@ -47,7 +49,7 @@ impl Volley {
 
 /// What becomes one request of a round.
 pub(super) enum Part {
-    Block(Group, Once),
+    Block(Group, Once, Option<Arc<Guards>>),
     Single(Op, Option<Once>, Purpose),
 }
 
@@ -62,14 +64,51 @@ pub(super) struct Unsent {
 }
 
 impl Part {
-    pub fn into_purpose(self, answered: usize, arrived_after: Option<Uptime>) -> Purpose {
+    /// The parts of these groups, each with its first place behind `answered`, and the place of
+    /// its reply.
+    pub fn of_groups(
+        round: Vec<(Option<Once>, Group)>,
+        answered: usize,
+    ) -> Vec<(usize, usize, Part)> {
+        let mut parts = Vec::new();
+        for (once, group) in round {
+            let Some(&needed) = group.places.iter().find(|&&place| place > answered) else {
+                continue;
+            };
+            match once {
+                // Only a block's token is blind to whether the script of an EVALSHA is known.
+                Some(once) if group.ops.len() > 1 || group.ops[0].is_script() => {
+                    parts.push((needed, group.places[0], Part::Block(group, once, None)));
+                }
+                once => {
+                    let has_failed = (group.ops.len() > 1).then(Arc::default);
+                    let ops = group.ops.into_iter().zip(group.places);
+                    for (op, place) in ops.filter(|&(_, place)| place > answered) {
+                        let purpose =
+                            has_failed.clone().map_or(Purpose::Answer, Purpose::OrderedRead);
+                        parts.push((place, place, Part::Single(op, once.clone(), purpose)));
+                    }
+                }
+            }
+        }
+        parts
+    }
+
+    pub fn into_purpose(
+        self,
+        (answered, is_repeat): (usize, bool),
+        arrived_after: Option<Uptime>,
+    ) -> Purpose {
         match self {
-            Part::Block(Group { ops, places }, once) => Purpose::Group(Box::new(Members {
+            Part::Block(Group { ops, places }, once, guards) => Purpose::Group(Box::new(Members {
                 blocks: vec![ops.len()],
                 answered,
                 waiting: places.into_iter().zip(ops).collect(),
                 token: once.token,
                 arrived_after,
+                is_repeat,
+                is_divided: false,
+                guards,
             })),
             Part::Single(.., purpose) => purpose,
         }
@@ -79,7 +118,7 @@ impl Part {
 impl Session {
     pub(super) fn request_of(&self, part: &Part) -> Result<Request, Reply> {
         match part {
-            Part::Block(group, once) => self.group_of(&group.ops, once),
+            Part::Block(group, once, _) => self.group_of(&group.ops, once),
             Part::Single(op, once, _) => self.single_of(op, once.as_ref()),
         }
     }
@@ -108,11 +147,11 @@ impl Session {
             && let Some(batch) = &mut self.batch
             && let Some((ticket, arrived_after, part)) = batch.unsent.parts.pop_front()
         {
-            let answered = batch.answered;
+            let progress = (batch.answered, batch.age.is_some());
             volley.add(&part, &self.shared.client);
             self.arrived_after = arrived_after;
             let request = self.request_of(&part);
-            let purpose = part.into_purpose(answered, arrived_after);
+            let purpose = part.into_purpose(progress, arrived_after);
             self.submit_at((ticket - first_ticket) as usize, request, purpose);
         }
         self.arrived_after = own_arrival;

@@ -6,7 +6,8 @@ use onetrip_lab::{Fault, UpOptions};
 use crate::Cluster;
 use crate::wire::Wire;
 
-/// A script that is taken for its leader's refusal, since it answers in the very same words.
+/// A script that is taken for its leader's refusal, since it answers in the very same words. That
+/// works only outside a transaction, so not among other commands whose keys have no tags.
 pub fn refused() -> String {
     format!("\"return redis.error_reply('TRYAGAIN {}')\"", onetrip_protocol::deadline::REFUSAL)
 }
@@ -48,13 +49,13 @@ fn nothing_runs_behind_a_failed_command_of_its_tags_until_the_repeat() {
     let mut wire = open(&cluster, 0);
     wire.expect(&[
         ("BATCH t 4", "+OK"),
-        ("SET other 1", "+OK"),
+        ("SET {other} 1", "+OK"),
         (&format!("ONCE refused EVAL {} 1 {{a}}save", refused()), "-TRYAGAIN"),
         ("SET {a}unlocked 1", "-TRYAGAIN"),
         ("DBSIZE", "-TRYAGAIN"),
         ("GET {a}unlocked", "$-1"),
         ("BATCH t 4 AGAIN 50 1", "+OK"),
-        ("SET other 1", "+SKIPPED"),
+        ("SET {other} 1", "+SKIPPED"),
         ("ONCE accepted SET {a}save 1", "+OK"),
         ("SET {a}unlocked 1", "+OK"),
         ("DBSIZE", ":3"),
@@ -69,7 +70,7 @@ fn a_read_is_not_answered_ahead_of_a_failed_read_of_its_tag() {
         ("GET {a}gold", "$-1"),
         (&format!("EVAL_RO {} 1 {{a}}version", refused()), "-TRYAGAIN"),
         ("GET {a}save", "-TRYAGAIN"),
-        ("GET other", "$-1"),
+        ("GET {other}", "$-1"),
     ]);
 }
 
@@ -251,14 +252,20 @@ fn a_write_to_a_watched_key_does_not_overtake_a_block_that_is_left_to_the_repeat
     let nodes = Vec::from_iter(["us-east-2", "us-west-2", "eu-2"].map(String::from));
     cluster.fault(Fault::Pause { nodes }).unwrap();
     let reads = Vec::from_iter((0..40).map(|key| format!("GET {key}")));
+    // Otherwise every command would wait for all before it anyway.
+    let by_tag = || {
+        let mut wire = Wire::open(address);
+        wire.expect(&[("CLIENT ORDER TAG", "+OK")]);
+        wire
+    };
     let pairs = (0..20).find_map(|_| {
-        let replies = Wire::open(address).pipeline(&reads);
+        let replies = by_tag().pipeline(&reads);
         let (served, stopped): (Vec<_>, Vec<_>) =
             (0..reads.len()).partition(|&key| replies[key].text == "$-1");
         Some(Vec::from_iter(served.into_iter().zip(stopped))).filter(|pairs| !pairs.is_empty())
     });
     let begin = |(served, stopped)| {
-        let mut wire = Wire::open(address);
+        let mut wire = by_tag();
         // The batch keeps its mark in the shard of its token.
         wire.write(format!("BATCH {served} 5\r\nWATCH {served}\r\n").as_bytes()).unwrap();
         wire.write(format!("MULTI\r\nINCR {stopped}\r\nEXEC\r\n").as_bytes()).unwrap();

@@ -266,7 +266,7 @@ fn readers_who_fill_a_shards_queue_have_no_writer_refused() {
     let is_full = || {
         let (mut reader, mut scripts) = (log_in("AUTH reader reads"), Vec::new());
         for number in 0..40 {
-            let key = format!("{}:{number}", readers.len());
+            let key = format!("{{{}:{number}}}", readers.len());
             encode(&mut scripts, &["EVAL_RO", "while true do end", "1", &key, &padding]);
         }
         reader.write(&scripts)?;

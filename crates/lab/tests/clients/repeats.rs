@@ -261,6 +261,7 @@ fn other_players_writes_keep_their_deadlines_between_messages_and_kept_reads() {
 fn a_repeat_publishes_just_the_messages_behind_a_failure() {
     let (cluster, mut wire) = single_node();
     let mut subscriber = subscribe(&cluster);
+    wire.expect(&[("CLIENT ORDER TAG", "+OK")]);
     let failing = format!("ONCE refused EVAL {} 1 b", crate::batch::refused());
     for (again, write, messages) in [
         ("", &failing[..], "a"),
@@ -277,6 +278,7 @@ fn a_repeat_publishes_just_the_messages_behind_a_failure() {
 #[test]
 fn a_watch_that_is_left_to_the_repeat_fails_only_the_blocks_behind_it() {
     let (_cluster, mut wire) = single_node();
+    wire.expect(&[("CLIENT ORDER TAG", "+OK")]);
     let failing = format!("ONCE refused EVAL {} 1 n", crate::batch::refused());
     for (header, write, reply) in
         [("BATCH t 6", &failing[..], "-TRYAGAIN"), ("BATCH t 6 AGAIN 5 0", "ONCE t INCR n", "*1")]

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::map::{Asked, update_as_asked};
 use super::seeding;
-use super::users::{self, UserChange};
+use super::users::{self, SettingsChange, UserChange};
 use crate::config::{ClusterConfig, Stated, Values};
 use crate::node::{Answer, Question, Server, ask_each};
 
@@ -63,6 +63,11 @@ pub enum Change {
         #[serde(default)]
         without: Vec<String>,
     },
+    /// With `new_user`, that user is added in the same step.
+    UserSettings {
+        change: SettingsChange,
+        new_user: Option<User>,
+    },
 }
 
 impl Change {
@@ -75,6 +80,12 @@ impl Change {
         let map = server.client().expect("a node with a map has one").map();
         let (values, now) = match self {
             Change::User(change) => return change.apply(&mut config.users, is_repeat),
+            Change::UserSettings { change, new_user } => {
+                if let Some(user) = new_user {
+                    UserChange::Add(user.clone()).apply(&mut config.users, is_repeat)?;
+                }
+                return change.apply(config);
+            }
             Change::Set { key, value, now } => {
                 ensure!(!now || key == "once_ttl_s", "--now is only for `once_ttl_s`");
                 (Values::from_iter([(key.clone(), config.settings.parse(key, value)?)]), *now)
@@ -86,6 +97,9 @@ impl Change {
                 // A batch that a release before 0.5.0 has run may be repeated here.
                 let served_until_ms = former.finalized_by_ms.map(|ms| ms.min(date_ms(server)));
                 config.finalized_by_ms = config.finalized_by_ms.max(served_until_ms);
+                for (name, &settings) in &former.user_settings {
+                    config.user_settings.entry(name.clone()).or_insert(settings);
+                }
                 let (own, former) = (&config.settings, &former.settings);
                 let longest = [
                     ("once_ttl_s", own.once_ttl_s.max(former.once_ttl_s)),
@@ -182,6 +196,7 @@ async fn prepare(
         let before = config.users.clone();
         seeds.values().try_for_each(|seed| revoke_as_before(config, seed))?;
         change.apply(config, server, is_repeat)?;
+        users::drop_unused_settings(config);
         users::check_admin_is_left(&before, &config.users)?;
         match before == config.users {
             true => Ok(()),

@@ -58,7 +58,7 @@ pub use starting::Unformed;
 pub use status::VoterStatus;
 pub use status::{ClusterStatus, NodeStatus, ShardStatus, floor_us};
 pub use top::Top;
-pub use users::{Listed as ListedUser, UserChange};
+pub use users::{Listed as ListedUser, SettingsChange, UserChange};
 
 use crate::config::{Versions, check_address, check_name};
 use crate::feed::Feed;
@@ -225,7 +225,9 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
             let progress = |answer| if let Answer::Hashing(chunks) = answer { chunks } else { 0 };
             json(&answers.map(progress).sum::<u64>())
         }
-        ("USER", ["LIST"]) => json(&users::list(&cluster_config::read(server).await?.users)),
+        ("USER", ["LIST"]) => {
+            json(&users::list_with_settings(&cluster_config::read(server).await?))
+        }
         ("CONFIG", ["GET"]) => json(&cluster_config::read(server).await?.settings),
         ("USER" | "CONFIG", ["CHANGE", change]) => {
             json(&cluster_config::change(server, sent, change).await?)

@@ -4,10 +4,12 @@
 //! so changes nothing.
 
 use anyhow::{Context, bail, ensure};
+use onetrip_gateway::{DEFAULT_USER, Order, Tokens, UserSettings};
+use onetrip_protocol::version::Version;
 use onetrip_transport::{Access, PasswordHash, User};
 use serde::{Deserialize, Serialize};
 
-use crate::config::check_name;
+use crate::config::{ClusterConfig, check_name};
 
 /// The list travels in heartbeats, whenever a node needs the map.
 const MOST_USERS: usize = 256;
@@ -29,12 +31,64 @@ pub enum UserChange {
     },
 }
 
+/// Changes those of a user's settings that it names.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SettingsChange {
+    pub name: String,
+    pub order: Option<Order>,
+    pub tokens: Option<Tokens>,
+}
+
+impl SettingsChange {
+    pub fn apply(&self, config: &mut ClusterConfig) -> anyhow::Result<()> {
+        ensure!(
+            config.versions.active >= Version::V0_6,
+            "users have settings only once the upgrade is finalized; run `onetrip upgrade --finalize`"
+        );
+        if config.users.is_empty() {
+            ensure!(
+                self.name == DEFAULT_USER,
+                "there are no users, so every connection has the settings of the name {DEFAULT_USER}; change those"
+            );
+        } else {
+            newest(&config.users, &self.name)?;
+        }
+        let UserSettings { order, tokens } =
+            config.user_settings.entry(self.name.clone()).or_default();
+        (*order, *tokens) = (self.order.unwrap_or(*order), self.tokens.unwrap_or(*tokens));
+        Ok(())
+    }
+}
+
+/// Drops the settings of users that have gone, which a later user of that name must not inherit.
+pub fn drop_unused_settings(ClusterConfig { users, user_settings, .. }: &mut ClusterConfig) {
+    user_settings.retain(|name, _| {
+        users.iter().any(|user| user.name == *name) || users.is_empty() && name == DEFAULT_USER
+    });
+}
+
 /// One line of `onetrip user list`.
 #[derive(Serialize, Deserialize)]
 pub struct Listed {
     pub name: String,
     pub access: Access,
+    /// Zero for [`DEFAULT_USER`] in a cluster that has no users.
     pub passwords: usize,
+    #[serde(default)]
+    pub settings: UserSettings,
+}
+
+/// What `onetrip user list` shows. A cluster with no users has a line only if it has settings.
+pub fn list_with_settings(config: &ClusterConfig) -> Vec<Listed> {
+    let mut listed = list(&config.users);
+    if listed.is_empty() && config.user_settings.contains_key(DEFAULT_USER) {
+        let (name, settings) = (DEFAULT_USER.into(), UserSettings::default());
+        listed.push(Listed { name, access: Access::Admin, passwords: 0, settings });
+    }
+    for user in &mut listed {
+        user.settings = config.user_settings.get(&user.name).copied().unwrap_or_default();
+    }
+    listed
 }
 
 pub fn list(users: &[User]) -> Vec<Listed> {
@@ -44,6 +98,7 @@ pub fn list(users: &[User]) -> Vec<Listed> {
         name: same[0].name.clone(),
         access: same[0].access,
         passwords: same.len(),
+        settings: UserSettings::default(),
     };
     users.chunk_by(|a, b| a.name == b.name).map(listed).collect()
 }

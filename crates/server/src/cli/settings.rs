@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use onetrip_gateway::{Order, Tokens};
 use onetrip_protocol::codec;
 use onetrip_transport::{Access, Dialer, User};
 use serde_json::Value;
@@ -12,7 +13,9 @@ use super::changing::Attempt;
 use super::choosing::{KEEP_TRYING, for_up_to, keep_trying};
 use super::connection::Target;
 use super::password::hash_of_input;
-use crate::admin::{Change, ChangeRequest, ListedUser, UNKNOWN_SUBCOMMAND, UserChange};
+use crate::admin::{
+    Change, ChangeRequest, ListedUser, SettingsChange, UNKNOWN_SUBCOMMAND, UserChange,
+};
 use crate::backup::file::Summary;
 use crate::config::{ClusterConfig, ClusterSettings, Config, Versions};
 use crate::node::NodeCall;
@@ -30,13 +33,23 @@ pub struct UserArgs {
 
 #[derive(clap::Subcommand)]
 enum UserAction {
-    /// Lists the users, and what each may do
+    /// Lists the users, with what each may do and its settings
     List,
     /// Adds a user, whose password is read from standard input
     Add {
         name: String,
         #[arg(long, value_parser = ACCESS_NAMES.map(|(name, _)| name))]
         access: String,
+        #[command(flatten)]
+        settings: SettingsArgs,
+    },
+    /// Changes a user's settings, for its open connections too. If the cluster has no users, the
+    /// name "default" stands for everybody
+    #[command(group = clap::ArgGroup::new("any").args(["order", "tokens"]).required(true).multiple(true))]
+    Set {
+        name: String,
+        #[command(flatten)]
+        settings: SettingsArgs,
     },
     /// Removes a user, and ends its connections
     Remove { name: String },
@@ -50,6 +63,27 @@ enum UserAction {
         #[arg(long, conflicts_with = "keep_old")]
         drop_old: bool,
     },
+}
+
+#[derive(clap::Args)]
+struct SettingsArgs {
+    /// With "connection", the default, a command with a key that has no {tag} keeps its place among
+    /// all of its connection's. With "tag", only commands that share a tag or a key keep their
+    /// order, which is quicker
+    #[arg(long, value_parser = Order::ALL.map(Order::name))]
+    order: Option<String>,
+    /// With "required", a write outside ONCE and BATCH is refused, since a library's repeat of it
+    /// could be applied twice. The default is "optional"
+    #[arg(long, value_parser = Tokens::ALL.map(Tokens::name))]
+    tokens: Option<String>,
+}
+
+impl SettingsArgs {
+    fn of_user(self, name: String) -> SettingsChange {
+        let order = Order::ALL.into_iter().find(|it| Some(it.name()) == self.order.as_deref());
+        let tokens = Tokens::ALL.into_iter().find(|it| Some(it.name()) == self.tokens.as_deref());
+        SettingsChange { name, order, tokens }
+    }
 }
 
 #[derive(clap::Args)]
@@ -92,37 +126,50 @@ struct Haste {
 pub fn user(UserArgs { action, target }: UserArgs) -> anyhow::Result<()> {
     let (done, change) = match action {
         UserAction::List => return list_users(&target),
-        UserAction::Add { name, access } => {
+        UserAction::Add { name, access, settings } => {
             let access = ACCESS_NAMES.iter().find(|it| it.0 == access).expect("clap checked it").1;
-            let password_hash = hash_of_input()?;
-            (format!("added {name}"), UserChange::Add(User { name, access, password_hash }))
+            let user = User { name: name.clone(), access, password_hash: hash_of_input()? };
+            let change = match settings.of_user(name.clone()) {
+                SettingsChange { order: None, tokens: None, .. } => {
+                    Change::User(UserChange::Add(user))
+                }
+                change => Change::UserSettings { change, new_user: Some(user) },
+            };
+            (format!("added {name}"), change)
+        }
+        UserAction::Set { name, settings } => {
+            let done = format!("{name} has the new settings");
+            (done, Change::UserSettings { change: settings.of_user(name), new_user: None })
         }
         UserAction::Remove { name } => {
-            (format!("removed {name}, and ended its connections"), UserChange::Remove { name })
+            let done = format!("removed {name}, and ended its connections");
+            (done, Change::User(UserChange::Remove { name }))
         }
         UserAction::Password { name, drop_old: true, .. } => {
-            (format!("only the newest password of {name} is valid"), UserChange::DropOld { name })
+            let done = format!("only the newest password of {name} is valid");
+            (done, Change::User(UserChange::DropOld { name }))
         }
         UserAction::Password { name, keep_old, .. } => {
             let old = if keep_old { "is valid until --drop-old" } else { "is revoked" };
             let done = format!("{name} has the new password, and the old one {old}");
-            (done, UserChange::Password { name, hash: hash_of_input()?, keep_old })
+            (done, Change::User(UserChange::Password { name, hash: hash_of_input()?, keep_old }))
         }
     };
-    report(&done, ask(&target, "USER", &Change::User(change))?);
+    report(&done, ask(&target, "USER", &change)?);
     Ok(())
 }
 
 fn list_users(target: &Target) -> anyhow::Result<()> {
     let users: Vec<ListedUser> = target.ask(|node| node.administer(&["USER", "LIST"]))?;
-    if users.is_empty() {
+    if users.iter().all(|user| user.passwords == 0) {
         eprintln!("there are no users, so no password is asked, and everybody is an admin");
     }
     let width = users.iter().map(|user| user.name.len()).max().unwrap_or(0);
-    for ListedUser { name, access, passwords } in users {
+    for ListedUser { name, access, passwords, settings } in users {
         let access = ACCESS_NAMES.iter().find(|it| it.1 == access).map_or("?", |it| it.0);
         let note = if passwords > 1 { "  (two passwords)" } else { "" };
-        println!("{name:width$}  {access}{note}");
+        let (order, tokens) = (settings.order.name(), settings.tokens.name());
+        println!("{name:width$}  {access:10}  order={order:10}  tokens={tokens}{note}");
     }
     Ok(())
 }

@@ -5,9 +5,10 @@
 //! file only gives the first values.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
+use onetrip_gateway::UserSettings;
 use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::lease::LEAST_REQUEST_TIMEOUT_US;
 use onetrip_protocol::node::{ClusterMap, ConfigText};
@@ -53,6 +54,9 @@ pub struct ClusterConfig {
     pub settings: ClusterSettings,
     /// A user with two passwords is listed twice, with the older first.
     pub users: Vec<User>,
+    /// By name, for the users that have been given any. It needs version 0.6.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub user_settings: BTreeMap<String, UserSettings>,
     /// Every password that a config file has given the cluster. Those files outlive a revocation,
     /// and may one day begin the cluster that this one is restored into.
     pub from_files: Vec<PasswordHash>,

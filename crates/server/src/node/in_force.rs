@@ -31,7 +31,7 @@ pub struct InForce {
 impl InForce {
     pub fn new(config: &Config) -> InForce {
         let (users, seed) = (Arc::<Users>::default(), config.seed());
-        users.replace(&seed.users, config.exposed_address().is_none());
+        users.replace(&seed.users, &seed.user_settings, config.exposed_address().is_none());
         let (lease, is_unused, live, raised_timeout, last_removal) = Default::default();
         InForce {
             users,
@@ -61,7 +61,11 @@ impl Server {
             *self.in_force.last_removal.lock() = Some(Instant::now());
         }
         if let Some(config) = ClusterConfig::decode(&map.config) {
-            self.in_force.users.replace(&config.users, self.config.exposed_address().is_none());
+            self.in_force.users.replace(
+                &config.users,
+                &config.user_settings,
+                self.config.exposed_address().is_none(),
+            );
             // Nothing can have arrived under the values of the node's own config.
             if let Some(from_ms) = config.timeout_raised_since(&self.cluster_config())
                 && self.client().is_some()

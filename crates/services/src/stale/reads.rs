@@ -62,31 +62,35 @@ impl StaleReads {
         }
     }
 
-    /// Runs a user's command that only reads, on committed data that has every write which was
-    /// complete `max_age` ago, or by `since`. Gives its encoded reply, or `None` if the leader must
-    /// be asked.
+    /// Runs a user's commands that only read, as of one instant. That has every write which was
+    /// complete `max_age` ago, or by `since`, and only committed data. Gives their encoded replies,
+    /// or `None` if the leaders must be asked.
     pub async fn read(
         self: Arc<Self>,
-        command: Command,
+        commands: Vec<Command>,
         max_age: Duration,
         since: Option<Uptime>,
-    ) -> Option<Bytes> {
+    ) -> Option<Vec<Bytes>> {
         self.expect(max_age);
         let max_age = since.map_or(max_age, |since| max_age.min(since.elapsed()));
-        let command = command.dated(self.node.client.date_ms());
+        let (count, date_ms) = (commands.len(), self.node.client.date_ms());
+        let commands = Vec::from_iter(commands.into_iter().map(|it| it.dated(date_ms)));
         let read = async {
-            let Placement::Shard(shard) = command.placement(self.shards.len() as u16) else {
-                return Box::pin(self.read_several(command.clone(), max_age)).await;
+            let placement = commands[0].placement(self.shards.len() as u16);
+            let (1, Placement::Shard(shard)) = (count, placement) else {
+                return Box::pin(self.read_several(commands.clone(), max_age)).await;
             };
-            let through = self.mark(shard, max_age)?.index;
-            let command = command.clone();
-            self.ask(StaleRead { shard, through, unchanged_after: None, command }).await
+            let (through, command) = (self.mark(shard, max_age)?.index, commands[0].clone());
+            let reply = self.ask(StaleRead { shard, through, unchanged_after: None, command });
+            Some(vec![reply.await?])
         };
-        let reply = timeout(PATIENCE, read).await.ok().flatten();
+        let replies = timeout(PATIENCE, read).await.ok().flatten().filter(|it| it.len() == count);
         // The region's data may be from before the function was loaded, or moved into the shards.
-        let reply = reply.filter(|reply| !functions::was_missed_by(&command, reply));
-        self.counts[usize::from(reply.is_none())].fetch_add(1, Relaxed);
-        reply
+        let was_missed =
+            |(command, reply): (&Command, &Bytes)| functions::was_missed_by(command, reply);
+        let replies = replies.filter(|replies| !commands.iter().zip(replies).any(was_missed));
+        self.counts[usize::from(replies.is_none())].fetch_add(count as u64, Relaxed);
+        replies
     }
 
     /// How many reads were answered in this region, and how many were left to leaders.
@@ -111,10 +115,14 @@ impl StaleReads {
         }
     }
 
-    /// Peeks at each shard, and runs the command on what was seen, as a leader would.
-    async fn read_several(self: &Arc<Self>, command: Command, max_age: Duration) -> Option<Bytes> {
-        let (mut wanted, date_ms) = (Wanted::guess_freely(&command), command.clock_ms());
-        let requests = vec![command];
+    /// Peeks at each shard, and runs the commands on what was seen, as a leader would.
+    async fn read_several(
+        self: &Arc<Self>,
+        requests: Vec<Command>,
+        max_age: Duration,
+    ) -> Option<Vec<Bytes>> {
+        let (mut wanted, date_ms) = (Wanted::guess_freely(&requests[0]), requests[0].clock_ms());
+        requests[1..].iter().for_each(|request| _ = wanted.add(&Wanted::guess_freely(request)));
         let keys = keys_to_peek(&requests, self.shards.len() as u16)?;
         for _ in 0..MAX_ROUNDS {
             let seen = self.peek(&keys, &wanted, date_ms, max_age).await?;
@@ -123,7 +131,7 @@ impl StaleReads {
                 view::execute(&step.on(Vec::new(), date_ms), &BTreeMap::new(), date_ms, executor)
             };
             match StepReply::decode(&self.checkpoints.reply_by(evaluate).await?)? {
-                StepReply::Evaluated { missing: None, mut replies, .. } => return replies.pop(),
+                StepReply::Evaluated { missing: None, replies, .. } => return Some(replies),
                 StepReply::Evaluated { missing: Some(more), .. } if wanted.add(&more) => {}
                 _ => break,
             }
