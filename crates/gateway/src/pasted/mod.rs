@@ -11,4 +11,4 @@ mod moving;
 pub use self::copies::{
     LibrariesCopies, LibrariesCopy, change, outlast_earlier_calls, outlast_earlier_copies,
 };
-pub use self::moving::{fetch_copy, finish_move, move_once_finalized};
+pub use self::moving::{fetch_copy, finish_move, has_nothing_to_move, move_once_finalized};

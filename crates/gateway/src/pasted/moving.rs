@@ -40,6 +40,11 @@ pub async fn move_once_finalized(gateway: Weak<Shared>) {
     }
 }
 
+/// If so, the key says nothing of the libraries, since a restore writes them only to the shards.
+pub fn has_nothing_to_move(pasted: &Pasted, client: &Client) -> bool {
+    pasted.was_never_stored() && client.version().has(Version::V0_6)
+}
+
 /// A new copy for a call. In a finalized cluster without any library, the call need not go by it.
 pub async fn fetch_copy(
     shared: Arc<Shared>,
@@ -47,12 +52,13 @@ pub async fn fetch_copy(
     sent: Sent,
 ) -> Result<LibrariesCopy, Reply> {
     let copy = shared.libraries.clone().fetch(client.clone(), sent).await?;
-    if !(copy.pasted.was_never_stored() && client.version().has(Version::V0_6)) {
+    if !has_nothing_to_move(&copy.pasted, &client) {
         return Ok(copy);
     }
-    // The next copy shows what became of this.
-    _ = shared.client.submit_sent_at(copy.pasted.advance_to(Stage::Moved), sent).await;
-    shared.libraries.clone().fetch(client, sent).await
+    let advance = shared.client.submit_sent_at(copy.pasted.advance_to(Stage::Moved), sent);
+    let advanced = reply_of(advance.await);
+    let copy = shared.libraries.clone().fetch(client, sent).await?;
+    if copy.pasted.was_never_stored() { Err(advanced) } else { Ok(copy) }
 }
 
 /// Call only once the cluster is finalized. The shards' libraries may be changed from then on.

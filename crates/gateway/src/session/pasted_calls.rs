@@ -177,8 +177,10 @@ impl Session {
             if copies.stage() >= Stage::Copied {
                 return Ok(None);
             }
-            let pasted = copies.fetch(client, Sent::own_work()).await?.pasted;
-            Ok((pasted.stage < Stage::Copied).then(|| pasted.libraries.clone()))
+            let pasted = copies.fetch(client.clone(), Sent::own_work()).await?.pasted;
+            let serves =
+                pasted.stage < Stage::Copied && !pasted::has_nothing_to_move(&pasted, &client);
+            Ok(serves.then(|| pasted.libraries.clone()))
         }
     }
 }

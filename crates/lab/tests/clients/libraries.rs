@@ -178,6 +178,17 @@ fn a_restore_brings_its_libraries_to_every_shard_and_keeps_those_that_do_not_cla
 }
 
 #[test]
+fn a_new_cluster_lists_the_restored_libraries_before_any_is_called() {
+    let [old, new] = [(); 2].map(|()| Cluster::start("single-node", |options| options));
+    assert_eq!(insist(&mut Wire::open(&old.node(0).resp), &load("shop", "saved")), "$shop");
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("backup");
+    tool(&old, &["backup", "--to", file.to_str().unwrap()]);
+    tool(&new, &["restore", "--from", file.to_str().unwrap()]);
+    assert_eq!(Wire::open(&new.node(0).resp).insist(&["FUNCTION", "LIST"]), "*1");
+}
+
+#[test]
 fn a_call_is_not_refused_ahead_of_the_load_that_its_batch_has_yet_to_repeat() {
     let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 2000));
     let mut wire = Wire::open(&cluster.node(0).resp);
