@@ -189,6 +189,24 @@ fn a_new_cluster_lists_the_restored_libraries_before_any_is_called() {
 }
 
 #[test]
+fn top_shows_a_slow_function() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    let library =
+        "#!lua name=slow\nredis.register_function('spin', function() while true do end end)";
+    wire.insist(&["FUNCTION", "LOAD", "REPLACE", library]);
+    let began = std::time::Instant::now();
+    loop {
+        wire.expect(&[("FCALL spin 1 a", "-")]);
+        let top = cluster.onetrip(&cluster.node(0).name, &["top"]).unwrap();
+        if String::from_utf8_lossy(&top.stdout).contains("FCALL spin") {
+            break;
+        }
+        assert!(began.elapsed().as_secs() < 60, "{top:?}");
+    }
+}
+
+#[test]
 fn a_call_is_not_refused_ahead_of_the_load_that_its_batch_has_yet_to_repeat() {
     let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 2000));
     let mut wire = Wire::open(&cluster.node(0).resp);
