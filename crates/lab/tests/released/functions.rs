@@ -72,6 +72,22 @@ fn the_libraries_of_an_earlier_releases_backup_are_restored() {
     }
 }
 
+#[test]
+fn a_restore_right_after_the_finalizing_brings_its_code_with_its_keys() {
+    let nodes = cluster_of_0_5();
+    let backup = format!("{}/saved/", nodes.dir().display());
+    let succeeds = |args: &[&str]| assert!(nodes.onetrip(args).status.success(), "{args:?}");
+    succeeds(&["config", "set", "request_timeout_ms", "3000"]);
+    load(&mut nodes.session(0), "saved");
+    succeeds(&["backup", "--to", &backup]);
+    load(&mut nodes.session(0), "later");
+    succeeds(&["upgrade", "--finalize"]);
+    succeeds(&["restore", "--replace", "--from", &backup]);
+    for node in 0..3 {
+        assert_eq!(nodes.session(node).call(&["FCALL", "note", "1", "n"]), "saved");
+    }
+}
+
 /// Nothing can hold back a dead node's data alone, so this goes by the time of the answer.
 #[test]
 fn before_finalizing_a_change_outlasts_the_calls_of_a_nodes_last_run() {
