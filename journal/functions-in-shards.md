@@ -51,6 +51,29 @@ no leader at all. So such a read peeks at its function along with its keys.
 Each thread keeps the last edition decoded. A call reads one cell of 24 bytes, and costs the same steps as
 its pasted script did.
 
+## The cost
+
+Five regions on one machine, with the leaders in us-east, where a write takes 94 ms. Each change was made
+three times with a library of 2 kB, beside eight writers in us-east. Others took about 90% of the six cores,
+but these times are mostly the links'. All are in milliseconds.
+
+| | 0.5.0, 32 shards | Now | 0.5.0, 256 shards | Now |
+|---|---|---|---|---|
+| A call from us-east, median | 93 | 94 | 92 | 95 |
+| A call from asia, median | 154 | 153 | 153 | 152 |
+| One from asia after 2.5 s without any | 305 | 155 | 304 | 151 |
+| A change from us-east | 2,537 to 2,539 | 832 to 934 | 2,536 to 2,980 | 851 to 955 |
+| A change from asia | 2,718 to 2,721 | 812 to 831 | 2,717 to 2,721 | 819 to 840 |
+| A change of 250 kB from us-east | 2,552 to 2,557 | 1,055 to 1,217 | 2,545 to 2,552 | 2,231 to 2,400 |
+| An unchanged load from us-east | 2,446 | 371 | 2,444 | 364 |
+| The slowest write during each change | 96 to 107 | 412 to 513 | 102 to 544 | 419 to 520 |
+
+So the pause is 0.3 to 0.4 s, and grows neither with the shards nor with the library. Only one change of an
+edition can win, so a node tries one at a time.
+
+A gateway no longer knows which functions have `no-writes`, so every `FCALL` is a write. Nor can it guess
+from a library's text which fields a read across shards will need, so that may take one more try.
+
 ## The move
 
 Nodes hear of the finalizing at different times, so the old key says how far the move has got, in a byte
@@ -60,13 +83,23 @@ same cells to every shard. If each shard merged them itself, a restore that brok
 another would leave the shards different.
 
 We missed that the token of a lone call of 0.4.0 covers its library's text. The test of that release's backup
-found it, and a shard now works out that fingerprint too if no other fits.
+found it, and a shard now works out that fingerprint too if no other fits. We also missed that a stale read
+can meet a shard as it was before the move. A stale call that finds no function now goes to the leader.
+
+At first every new cluster marked the old key as moved at its start. That write showed among the users' in
+`onetrip status`, so it now waits until functions are first used.
+
+In a rolling upgrade from the real 0.5.0, with one node taken back and forward again, six callers under
+`ONCE` got no wrong count and no final error. Their slowest call during the finalizing took 0.7 s, and a
+change right behind it 3.7 s.
 
 ## Missing code
 
 `Function not found` and `NOSCRIPT` spend no token, so an earlier send in a paused node could run once the
 code had been loaded. That was [a lead](bugs/D3591-late-first-send-runs-after-noscript.md) for a batch's
-earlier repeat of `FCALL`. It also held for both commands outside a batch. A batch's `EVALSHA` was safe.
+earlier repeat of `FCALL`. On 0.5.0 we showed it at once for an `EVALSHA` outside a batch, and a batch's
+`EVALSHA` was safe. For `FCALL` the code allowed it for about a second, between the answer and the send's
+deadline, and our two tries missed that.
 
 - **Spending the token** is simplest, but programs load the code and repeat under the same token.
 - **Waiting a whole timeout before the answer** needs no clock. But go-redis gives up after 3 s, so its
