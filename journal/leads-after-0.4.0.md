@@ -45,6 +45,10 @@ suspected, and where the checks of the fixes fall short.
   margin. A peer that gains a second during one silence restarts the node. Both lie beyond what is assumed.
 - **A failed `BITFIELD OVERFLOW FAIL` aborts a watch** of a missing key. It creates the key, here as in Redis, so
   the abort is right. It is among the listed differences.
+- **Seed 300258 with `--forgetful`** once left a shard without a leader. That schedule fences a voter after one
+  election timeout in place of 30 s. The leader fenced one whose disk had just recovered, as its own links to
+  both followers failed, and the other then needed that vote. It is the known wait for a region that is fenced
+  early, and no answer was wrong.
 
 ## What 0.4.0 did, and this release does not
 

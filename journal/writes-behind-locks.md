@@ -56,8 +56,23 @@ commands with over 64 keys, and the fallback. In a quiet market with `--unassist
 up to 11 ms, and p99 by up to 49 ms.
 
 A longer life for those attempts would not help, since their locks would move every shard's cutoff just
-as far. They do get 2 s at least, because five eighths of the shortest timeouts is too little for their
-round trips. With a timeout under 3.2 s, their locks therefore close the fast path for a moment.
+as far.
+
+Five eighths of a short timeout is too little for an attempt that waits. We first gave more only to those
+that take their steps one by one. With a timeout of 1 s, half of the contended trades on real processes then
+failed, where 0.5.0 failed one in forty. So a repeated attempt, or one that locks a busy key, also gets 2 s if
+the timeout allows. With a timeout under 3.2 s, its locks can close the fast path for a moment. These are the
+failures in 16 runs of `--example contention` with the timeout changed, of 3,000 to 4,900 sends:
+
+| Who gets 2 s | 1 s, 4 clients | 1.5 s, 4 clients | 2 s, 10 clients |
+|---|---|---|---|
+| No life at all, as in 0.5.0 | 496 | 20 | 302 |
+| Only those that go step by step | 1,698 | 264 | 1,507 |
+| Also repeats, and those on a key where one has given way | 1,293 | 130 | 849 |
+| **Also repeats, and those that lock a busy key** | 708 | 36 | 391 |
+| Also repeats, and those with any busy key, which includes every deposit into a bank | 559 | 27 | 271 |
+
+At 3 s none of the variants that we ran there failed more than once.
 
 With `local_reads`, a leader refuses a write 1.6 s before its deadline, so the life includes that.
 

@@ -9,18 +9,25 @@ use super::Attempt;
 use crate::deadline::NEVER_US;
 use crate::remote_clock::less_drift_us;
 use crate::sabotage::{Break, broken};
-use crate::settings::ClientSettings;
+use crate::transaction::Coordinator;
 
-/// An attempt that takes its steps one by one gets this long, if the timeout allows. That is about
-/// what a lock resolver gives it.
-const LEAST_STEPWISE_US: u64 = 2_000_000;
+/// An attempt that may have to wait gets this long, if the timeout allows. That is about what a
+/// lock resolver gives it.
+const LEAST_FOR_WAITING_US: u64 = 2_000_000;
 
-/// The life that an attempt asks for. A cutoff is usually five eighths of the timeout ahead
-/// or more, so that much costs plain writes nothing.
-pub fn life_ms(settings: &ClientSettings, is_early: bool) -> u64 {
-    let (timeout_us, lead_us) = (settings.give_up_after_us, settings.lead_for_leases_us());
-    let least_us = if is_early { 0 } else { LEAST_STEPWISE_US.min(timeout_us - lead_us) };
-    (lead_us + least_us.max((timeout_us - lead_us) / 8 * 5)) / 1000
+impl<T> Coordinator<T> {
+    /// The life that an attempt asks for. A cutoff is usually five eighths of the timeout ahead or
+    /// more, so that much costs plain writes nothing. But of a short timeout it is too little for
+    /// a turn at contended keys, or for steps that are taken one by one.
+    pub(super) fn life_ms(&self, attempt: &Attempt, is_early: bool) -> u64 {
+        let lead_us = self.settings.lead_for_leases_us();
+        let usable_us = self.settings.give_up_after_us - lead_us;
+        let (usual_us, least_us) = (usable_us / 8 * 5, LEAST_FOR_WAITING_US.min(usable_us));
+        let mut locked = attempt.locked_parts().flat_map(|(_, part)| &part.keys);
+        let may_wait = least_us > usual_us
+            && (!is_early || !attempt.is_first_try || locked.any(|it| !self.hot_keys.is_cool(it)));
+        (lead_us + if may_wait { least_us } else { usual_us }) / 1000
+    }
 }
 
 impl Attempt {

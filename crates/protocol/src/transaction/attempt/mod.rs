@@ -259,7 +259,7 @@ impl<T> Coordinator<T> {
         self.attempts.insert(serial, attempt);
         let early = self.decisions_to_follow(serial).filter(|_| self.may_decide_early(serial));
         let may_stage = early.as_ref().is_some_and(Vec::is_empty) && self.may_stage(serial);
-        let life_ms = life::life_ms(&self.settings, early.is_some());
+        let life_ms = self.life_ms(&self.attempts[&serial], early.is_some());
         let attempt = self.attempt(serial);
         (attempt.is_early, attempt.may_stage) = (early.is_some(), may_stage);
         attempt.state_life(life_ms);

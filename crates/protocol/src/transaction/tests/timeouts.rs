@@ -1,6 +1,6 @@
 //! What callers are told, and when, if no shard answers.
 
-use onetrip_commands::transaction::StepReply;
+use onetrip_commands::transaction::{Step, StepReply};
 use onetrip_commands::{Command, Moment};
 
 use super::{SHARDS, Wire};
@@ -54,4 +54,20 @@ fn no_write_is_given_up_before_its_deadline_when_the_timeout_is_lowered() {
         tick(&mut coordinator, &mut wire, TIMEOUT_US);
         assert!(matches!(wire.finished[..], [(0, Err(Failure::Unknown(_)))]), "{words:?}");
     }
+}
+
+/// The cutoff for a long life would take plain writes off the fast path.
+#[test]
+fn only_an_attempt_that_may_wait_asks_for_most_of_a_short_timeout() {
+    let life_ms = |give_up_after_us, is_busy| {
+        let settings = ClientSettings { give_up_after_us, ..ClientSettings::default() };
+        let (mut coordinator, mut wire) = (Coordinator::new(0, SHARDS, settings), Wire::default());
+        let trade = Command::parse(&["DEL", "a", "b"], Moment::default()).unwrap();
+        trade.keys.iter().filter(|_| is_busy).for_each(|key| coordinator.hot_keys.note_busy(key));
+        coordinator.submit(Now::default(), 0, trade, 0, &mut wire);
+        wire.answer_checks(Now::default(), &mut coordinator);
+        Step::heading(&wire.sent[0].1).unwrap().id.life_ms()
+    };
+    assert_eq!([life_ms(1_000_000, false), life_ms(1_000_000, true)], [625, 961]);
+    assert_eq!([life_ms(TIMEOUT_US, false), life_ms(TIMEOUT_US, true)], [6_241; 2]);
 }
