@@ -71,6 +71,13 @@ but these times are mostly the links'. All are in milliseconds.
 So the pause is 0.3 to 0.4 s, and grows neither with the shards nor with the library. Only one change of an
 edition can win, so a node tries one at a time.
 
+When the leaders' node was also the changer's, and was killed or paused in the middle of a change, writes
+stopped for 1.7 to 2.2 s. If only the changer's node dies, its locks last as long as a flush's.
+
+The fault check changes its functions without a break, which would now keep the shards locked for much of
+the time. So it rests for the 2 s that a change used to take. Nor does it stall the log during a change,
+since it must see writes complete in a stall.
+
 A gateway no longer knows which functions have `no-writes`, so every `FCALL` is a write. Nor can it guess
 from a library's text which fields a read across shards will need, so that may take one more try.
 

@@ -27,6 +27,9 @@ const GROUP_DOUBTS: usize = 4;
 /// What the clients know of the cluster and of the round.
 pub struct World {
     pub clock: Clock,
+    /// Held during a change of functions. A stall of the log that began then would keep every shard
+    /// locked, and so could not show the fast path.
+    pub locks_shards: Mutex<()>,
     request_timeout: Time,
     regions: Vec<String>,
     gateways: Mutex<Vec<Node>>,
@@ -43,6 +46,7 @@ impl World {
     ) -> World {
         World {
             clock,
+            locks_shards: Mutex::default(),
             request_timeout,
             regions,
             gateways: gateways.into(),

@@ -3,9 +3,14 @@
 //! Each version's number is then written to a key, and the function returns its own with that
 //! key's.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 
 use super::{Player, Promise, call, require};
+
+/// Each change closes the fast path for a moment, and the other clients are there to test that.
+const BETWEEN_CHANGES: Duration = Duration::from_secs(2);
 
 pub fn play(player: &mut Player) -> Result<()> {
     player.play_beside(keep_calling, replace)
@@ -20,10 +25,13 @@ fn replace(player: &mut Player) -> Result<()> {
     );
     let (mut client, timeout) = (player.connect()?, player.world.request_timeout());
     client.set_timeout(timeout)?;
+    let changing = player.world.locks_shards.lock();
+    let loaded = call(&mut client, &["FUNCTION", "LOAD", "REPLACE", &library]);
+    let written = loaded.is_ok().then(|| call(&mut client, &["SET", &player.tag, &version]));
+    drop(changing);
     // A load that is in doubt must not land on top of the next.
-    call(&mut client, &["FUNCTION", "LOAD", "REPLACE", &library])
-        .inspect_err(|_| std::thread::sleep(timeout))?;
-    call(&mut client, &["SET", &player.tag, &version]).map(drop)
+    std::thread::sleep(if loaded.is_ok() { BETWEEN_CHANGES } else { timeout });
+    written.unwrap_or(loaded).map(drop)
 }
 
 fn keep_calling(player: &mut Player) -> Result<()> {

@@ -191,7 +191,9 @@ impl Nemesis<'_> {
 
     /// Lets writes pile up that only the leaders and the witnesses hold.
     fn stall(&mut self) -> Result<()> {
+        let between_changes = self.world.locks_shards.lock();
         self.apply(Fault::StallLog)?;
+        drop(between_changes);
         self.wait(1000..2500)
     }
 
