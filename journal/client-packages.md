@@ -92,3 +92,17 @@ then turn other callers' writes into one transaction across shards.
 
 The examples had tests that an order which was once `UNKNOWN` does not end as `TRYAGAIN`, or with the
 error of a full node. The packages' test lacked those cases, and now has them.
+
+## Keys without a tag, in 0.6.0
+
+Such a key now keeps its place among all of a connection's commands. The Python, Go and Java packages have
+one batch under way at a time, and needed no change. The other two share connections.
+
+- **ioredis** counts such a key as having every tag. The calls that gather behind a batch go out as the next,
+  so a call takes at most one more round trip. Two reads do not overlap either, since a repeat of the first
+  could show a later state than the second.
+- **The Rust client** puts such a call, and all behind it, into one chain that follows the pipeline's earlier
+  ones. On a connection that keeps the order, unrelated pipelines would hold each other up, and a lone write
+  would take two round trips. So its usual connections say `CLIENT ORDER TAG`, and only a chain with several
+  keys takes an ordered one. A chain that has begun on one key is followed by a new one, which costs a round
+  trip. Sending `BATCH` would also have stopped a refused call's followers, but means another client.

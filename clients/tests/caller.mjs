@@ -108,6 +108,14 @@ const own = {
 const verbs = {
   call: (words) => store.call(...words),
   pipeline: async (...commands) => values(await filled(store.pipeline(), commands).exec()).map(text).join("\t"),
+  async turn_by_turn(...commands) {
+    const replies = [];
+    for (const words of commands) {
+      replies.push(store.call(...words));
+      await nextTurn();
+    }
+    return (await Promise.all(replies)).join("\t");
+  },
   block: async (...commands) => values(await filled(store.multi(), commands).exec()),
   watch: (keys) => store.watch(...keys),
   read: (keys) => store.get(...keys),

@@ -6,6 +6,7 @@ tabs between them. A `~` in a word stands for a space. For each line it prints t
 between them, an array as `[a b]`, and `-` before an error.
 
     call, pipeline   run the commands
+    turn_by_turn     calls each in its own turn of the event loop, without waiting for a reply
     block            runs them between MULTI and EXEC, and prints `aborted` or the array
     watch KEY        takes a connection, which `read KEY` uses, and `block` or `unwatch` gives back
     pop KEY SECONDS  uses the library's own method for BLPOP

@@ -620,6 +620,23 @@ def retry_of_redis_py_repeats_no_write(do, stage):
     assert stage.ask("GET @") == "1"
 
 
+@case("node rust")
+def command_with_an_untagged_key_keeps_its_place_among_later_calls(do, stage):
+    for first, later in [("@first", "{@%d}a"), ("{@}first", "@%db"), ("@first2", "@%dc")]:
+        keys, overtakers = [later % number for number in range(20)], []
+
+        def look_for_overtakers(keys=keys, overtakers=overtakers):
+            time.sleep(1)
+            overtakers.append(stage.ask("EXISTS " + " ".join(keys)))
+
+        stage.relay.at("FIRST", hold(look_for_overtakers))
+        batches = len(stage.relay.headers)
+        verb = "turn_by_turn" if stage.language == "node" else "pipeline"
+        assert do(verb, *(f"INCR {key}" for key in [first, *keys])).split("\t") == ["1"] * 21
+        # ioredis has sent all the later calls together, once the first needed no repeat.
+        assert (overtakers, len(stage.relay.headers) - batches) == ([0], 2 * (stage.language == "node"))
+
+
 @case("node")
 def repeat_is_not_overtaken_at_a_key_that_an_option_names(do, stage):
     do("call", "RPUSH {@a} 1")

@@ -91,7 +91,7 @@ async fn greet_any(
 async fn greet(dialer: &Dialer, seed: &str) -> io::Result<Greeting> {
     let until = Instant::now() + STARTING_TIMEOUT;
     loop {
-        match dialer.dial(seed).await {
+        match dialer.dial(seed, false).await {
             Err(error) if error.kind() == ErrorKind::ResourceBusy && Instant::now() < until => {
                 sleep(STARTING_POLL).await
             }

@@ -75,14 +75,13 @@ impl Connection {
     pub fn open(
         dialer: Arc<Dialer>,
         address: Address,
+        keeps_order: bool,
         events: mpsc::UnboundedSender<Event>,
     ) -> Connection {
         let (sender, queue) = mpsc::unbounded_channel();
         let connection = Connection { queue: sender, hang_up: Arc::default() };
-        tokio::spawn(
-            Task::new(address, events, queue, dialer.freezes.clone())
-                .run(dialer, connection.hang_up.clone()),
-        );
+        let task = Task::new(address, events, queue, dialer.freezes.clone());
+        tokio::spawn(task.run(dialer, keeps_order, connection.hang_up.clone()));
         connection
     }
 
@@ -156,10 +155,10 @@ impl Task {
         }
     }
 
-    async fn run(mut self, dialer: Arc<Dialer>, hang_up: Arc<Notify>) {
+    async fn run(mut self, dialer: Arc<Dialer>, keeps_order: bool, hang_up: Arc<Notify>) {
         tokio::select! {
             () = hang_up.notified() => {}
-            served = self.serve(&dialer) => if served.is_ok() { return },
+            served = self.serve(&dialer, keeps_order) => if served.is_ok() { return },
         }
         _ = self.events.send(Event::Broken(self.address));
         let lost = |sent: Sent| match sent.sender {
@@ -173,8 +172,9 @@ impl Task {
         }
     }
 
-    async fn serve(&mut self, dialer: &Dialer) -> io::Result<()> {
-        let (socket, Greeting { request_timeout, clock, .. }) = dialer.dial(&self.address).await?;
+    async fn serve(&mut self, dialer: &Dialer, keeps_order: bool) -> io::Result<()> {
+        let (socket, Greeting { request_timeout, clock, .. }) =
+            dialer.dial(&self.address, keeps_order).await?;
         (self.request_timeout, self.clock) = (request_timeout, clock);
         let (mut reader, mut writer) = tokio::io::split(socket);
         let (mut input, mut output, mut is_flushed) = (BytesMut::new(), BytesMut::new(), true);

@@ -36,6 +36,8 @@ pub struct Greeting {
     pub slots: Vec<(u16, String)>,
     /// Some addresses in the other regions.
     pub elsewhere: Vec<String>,
+    /// Our user's commands with a key that has no tag keep their places among all others.
+    pub orders_untagged: bool,
     /// That of the connection.
     pub clock: Option<Clock>,
 }
@@ -43,8 +45,10 @@ pub struct Greeting {
 impl Dialer {
     /// The error is `PermissionDenied` if dialing again would not help, and `ResourceBusy` if the
     /// node is there but cannot take the connection now.
-    pub async fn dial(&self, address: &str) -> io::Result<(Socket, Greeting)> {
-        let greet = async |tcp| timeout(DIAL_TIMEOUT, self.greet(tcp)).await?;
+    ///
+    /// Unless it `keeps_order`, the connection orders only commands that share a tag or a key.
+    pub async fn dial(&self, address: &str, keeps_order: bool) -> io::Result<(Socket, Greeting)> {
+        let greet = async |tcp| timeout(DIAL_TIMEOUT, self.greet(tcp, keeps_order)).await?;
         let (socket, greeting) = CONNECTOR.connect(address, greet).await?;
         if self.cluster.as_ref().is_some_and(|cluster| *cluster != greeting.cluster) {
             let why = "ERR the nodes now belong to another cluster, as after a restore; connect a \
@@ -54,7 +58,7 @@ impl Dialer {
         Ok((socket, greeting))
     }
 
-    async fn greet(&self, tcp: TcpStream) -> io::Result<(Socket, Greeting)> {
+    async fn greet(&self, tcp: TcpStream, keeps_order: bool) -> io::Result<(Socket, Greeting)> {
         // Otherwise the kernel would go on delivering what we wrote after we have given it up.
         tcp.set_zero_linger()?;
         let mut socket = match &self.tls {
@@ -75,16 +79,16 @@ impl Dialer {
         encode(&mut bytes, &["INFO", "onetrip"]);
         encode(&mut bytes, &["CLUSTER", "SLOTS"]);
         encode(&mut bytes, &["SENT"]);
+        encode(&mut bytes, &["CLIENT", "ORDER", if keeps_order { "CONNECTION" } else { "TAG" }]);
         socket.write_all(&bytes).await?;
         socket.flush().await?;
         bytes.clear();
         receive(&mut socket, &mut bytes).await?;
         let info = receive(&mut socket, &mut bytes).await?;
         let slots = receive(&mut socket, &mut bytes).await?;
-        let clock = match receive(&mut socket, &mut bytes).await {
-            Err(unknown_command) if unknown_command.kind() == ErrorKind::PermissionDenied => None,
-            reading => Clock::read(&reading?, &self.freezes),
-        };
+        let reading = receive_if_known(&mut socket, &mut bytes).await?;
+        let clock = reading.and_then(|reading| Clock::read(&reading, &self.freezes));
+        receive_if_known(&mut socket, &mut bytes).await?;
         let greeting = Greeting::read(&info, &slots, clock);
         Ok((socket, greeting.ok_or_else(|| io::Error::other("it is not a node of this version"))?))
     }
@@ -106,6 +110,14 @@ async fn receive(socket: &mut Socket, input: &mut Vec<u8>) -> io::Result<Value> 
         let is_passing = reply.is_error("TRYAGAIN") || reply.is_error("ERR max number of clients");
         let kind = if is_passing { ErrorKind::ResourceBusy } else { ErrorKind::PermissionDenied };
         return Err(io::Error::new(kind, reply.to_string()));
+    }
+}
+
+/// `None` if the node refuses the command, as one of 0.5.0 does.
+async fn receive_if_known(socket: &mut Socket, input: &mut Vec<u8>) -> io::Result<Option<Value>> {
+    match receive(socket, input).await {
+        Err(refusal) if refusal.kind() == ErrorKind::PermissionDenied => Ok(None),
+        reply => reply.map(Some),
     }
 }
 
@@ -142,6 +154,7 @@ impl Greeting {
             request_timeout: Duration::from_millis(number("request_timeout_ms")?),
             slots: rows.iter().map(run).collect::<Option<_>>()?,
             elsewhere: list("addresses_in_other_regions")?,
+            orders_untagged: field("order") == Some("connection"),
             clock,
         })
     }

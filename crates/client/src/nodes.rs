@@ -36,6 +36,8 @@ pub struct Nodes {
     /// The longest that the cluster has had, since a send keeps the one that it began with.
     pub request_timeout: Duration,
     pub once_ttl_ms: Arc<AtomicU64>,
+    /// See [`Greeting::orders_untagged`].
+    pub orders_untagged: bool,
 }
 
 #[derive(Default)]
@@ -49,8 +51,9 @@ struct Node {
     rejection: Option<String>,
     is_being_probed: bool,
     probed_at: Option<Instant>,
-    /// Commands across shards are the slowest, and have the connection `None`.
-    connections: BTreeMap<Option<u16>, Connection>,
+    /// By whether it keeps all its commands in order, and by number. Commands across shards are the
+    /// slowest, and have the number `None`.
+    connections: BTreeMap<(bool, Option<u16>), Connection>,
 }
 
 impl Nodes {
@@ -72,6 +75,7 @@ impl Nodes {
             refresh_at: Instant::now(),
             request_timeout: greeting.request_timeout,
             once_ttl_ms: Arc::default(),
+            orders_untagged: false,
         };
         nodes.handle_probed(Instant::now(), &seed, Ok(greeting));
         nodes
@@ -84,6 +88,7 @@ impl Nodes {
     pub fn connection(
         &mut self,
         shard: Option<u16>,
+        keeps_order: bool,
         turn: u64,
         repeats: u32,
     ) -> Option<Connection> {
@@ -103,9 +108,11 @@ impl Nodes {
         });
         let address = address?.clone();
         let connections = &mut self.known.get_mut(&address)?.connections;
-        let open = || Connection::open(self.dialer.clone(), address.clone(), self.events.clone());
+        let open = || {
+            Connection::open(self.dialer.clone(), address.clone(), keeps_order, self.events.clone())
+        };
         let number = shard.map(|shard| shard % CONNECTIONS_A_NODE);
-        Some(connections.entry(number).or_insert_with(open).clone())
+        Some(connections.entry((keeps_order, number)).or_insert_with(open).clone())
     }
 
     /// Why the cluster turns this client away, if no node is up and some node does.
@@ -157,7 +164,7 @@ impl Nodes {
         node.is_being_probed = true;
         let (dialer, events) = (self.dialer.clone(), self.events.clone());
         tokio::spawn(async move {
-            let greeting = dialer.dial(&address).await.map(|(_, greeting)| greeting);
+            let greeting = dialer.dial(&address, false).await.map(|(_, greeting)| greeting);
             _ = events.send(Event::Probed(address, greeting));
         });
     }
@@ -188,6 +195,7 @@ impl Nodes {
         let Greeting { regions, shards, slots, elsewhere, .. } = &greeting;
         self.request_timeout = self.request_timeout.max(greeting.request_timeout);
         self.once_ttl_ms.store(greeting.once_ttl.as_millis() as u64, Relaxed);
+        self.orders_untagged = greeting.orders_untagged;
         let is_near = greeting.is_from(self.region);
         let listed = || slots.iter().map(|(_, address)| address);
         if is_near {

@@ -30,8 +30,9 @@ const LEAST_SEND_TIME: Duration = Duration::from_millis(500);
 ///
 /// Each method starts its command before it returns, without waiting for earlier ones. Commands
 /// that share a hash tag, and so all those on one key, take effect in the order of the calls,
-/// whichever is awaited first. A PUBLISH goes out once all earlier calls have been answered, and
-/// a later script waits for it.
+/// whichever is awaited first. One with a key that has no tag keeps its place among all the others,
+/// unless its user's setting says otherwise. A PUBLISH goes out once all earlier calls have been
+/// answered, and a later script waits for it.
 #[derive(Clone)]
 pub struct Pipeline {
     client: Client,
@@ -155,7 +156,9 @@ impl Pipeline {
             why: "no node has answered in time",
             _place: place.ok_or(Error::TryAgain("too many requests are waiting for this shard"))?,
         };
-        Ok((Submission { tags, shard: (!is_across).then_some(shard), request }, is_message))
+        let (pipeline, shard) = (self.tags.hash_one(()), (!is_across).then_some(shard));
+        let has_untagged_key = keys().any(|(name, key)| key.tag().len() == name.len());
+        Ok((Submission { pipeline, tags, has_untagged_key, shard, request }, is_message))
     }
 
     /// This call may be the caller's last repeat, at the very end of the token's life. So our own

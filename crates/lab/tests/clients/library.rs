@@ -248,7 +248,8 @@ async fn the_library_routes_by_slot_and_goes_on_through_a_restart() {
     let writes_through = |node| writes_through(&cluster, node);
     eventually("each node takes the writes to its own keys", async || {
         let before = [0, 1].map(writes_through);
-        for write in Vec::from_iter((0..200).map(|key| store.call(&["INCR", &key.to_string()]))) {
+        let writes = (0..200).map(|key| store.call(&["INCR", &format!("{{{key}}}")]));
+        for write in Vec::from_iter(writes) {
             write.await.ok()?;
         }
         (0..2).all(|node| (70..=130).contains(&(writes_through(node) - before[node]))).then_some(())
