@@ -65,6 +65,8 @@ class Repeating(Base):  # type: ignore[misc]
         """A subscriber does this as it takes the connection."""
         super().register_connect_callback(callback)
         self._is_subscriber, self._parser.is_in_batch = True, False
+        # It takes new sockets without asking for their clocks.
+        self._conversation.clock = None
 
     def deregister_connect_callback(self, callback: Any) -> None:
         super().deregister_connect_callback(callback)
