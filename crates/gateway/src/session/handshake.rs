@@ -156,6 +156,10 @@ impl Session {
         self.watches.take();
         (self.subscriber, self.caching, self.own_order) = (None, None, None);
         self.read_write();
+        // The rest of a batch is still of its send.
+        if self.batch.is_none() {
+            self.send_times.forget_sent();
+        }
         Reply::Status(Bytes::from_static(b"RESET"))
     }
 }

@@ -41,6 +41,9 @@ pub(super) struct Kept {
 impl Kept {
     /// Keeps the batch that begins now, whose BATCH line has this ticket.
     pub fn begin(&mut self, token: Bytes, first_ticket: u64) {
+        // Its client may have changed a command since an earlier send.
+        let earlier = self.waiting.iter().position(|(_, it)| it.token == token);
+        self.bytes -= earlier.and_then(|at| self.waiting.remove(at)).map_or(0, |(_, it)| it.bytes);
         let (words, bytes, end_ticket, needs_repeat) = Default::default();
         let commands = Commands { token, words, bytes, first_ticket, end_ticket, needs_repeat };
         self.under_way.push_back(commands);

@@ -28,6 +28,11 @@ impl SendTimes {
     pub fn new() -> SendTimes {
         SendTimes { zero: Uptime::now(), arrived_after: None, sent_after: None }
     }
+
+    /// Later commands count from their arrival again. The clock runs on.
+    pub fn forget_sent(&mut self) {
+        self.sent_after = None;
+    }
 }
 
 impl Session {

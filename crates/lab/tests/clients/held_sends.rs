@@ -43,6 +43,23 @@ fn nothing_that_was_sent_a_timeout_ago_takes_effect() {
 }
 
 #[test]
+fn a_connection_that_is_reset_counts_from_the_arrival_again() {
+    let (_cluster, mut wire) = old_connection();
+    wire.expect(&[("SENT 0", "*2"), ("RESET", "+RESET"), ("DECRBY gold 30", ":70")]);
+}
+
+/// A package takes a command that its user may not run out of the later sends.
+#[test]
+fn only_the_latest_send_of_a_batch_is_kept() {
+    let (_cluster, mut wire) = old_connection();
+    wire.expect(&[("BATCH t 1 SENT 0 KEEP", "*2"), ("DEL gold", OVERDUE)]);
+    wire.expect(&[("BATCH t 1 AGAIN 50 0 SENT 0 KEEP", "*2"), ("INCR gold", OVERDUE)]);
+    let repeat = format!("BATCH t 1 AGAIN 90 0 SENT {} KEPT", clock_ms(&mut wire));
+    wire.expect(&[(&repeat, "*2")]);
+    assert_eq!(wire.read().unwrap().text, ":101");
+}
+
+#[test]
 fn a_repeat_of_a_kept_batch_brings_no_commands() {
     let (_cluster, mut wire) = old_connection();
     wire.expect(&[("BATCH t 2 SENT 0 KEEP", "*2"), ("INCR gold", OVERDUE), ("GET gold", OVERDUE)]);
