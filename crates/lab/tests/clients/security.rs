@@ -162,8 +162,9 @@ async fn a_cluster_made_by_init_lets_in_only_its_own() {
     assert!(matches!(deleted, Err(Error::Invalid(why)) if why.starts_with("NOPERM")));
     assert_eq!(reader.pipeline().call(&["GET", "k"]).await, Ok(Reply::bulk("v")));
 
-    let log = std::fs::read_to_string(dir.join("a-1.log")).unwrap();
-    assert!(log.contains("turned a dialer away"));
+    let has_line = |log: &String| log.contains("turned a dialer away");
+    let read = || Ok(Some(std::fs::read_to_string(dir.join("a-1.log"))?).filter(has_line));
+    let log = wait_for(Duration::from_secs(60), read).unwrap().expect("the dialer is logged");
     assert!(["admin", "default", "reader"].iter().all(|user| !log.contains(&password(user))));
 }
 
@@ -214,7 +215,10 @@ fn strangers_who_are_turned_away_do_not_fill_the_log() {
     let mut strangers = Vec::from_iter((0..200).map(|_| TcpStream::connect(&node.peer).unwrap()));
     strangers.iter_mut().for_each(|it| _ = it.write_all(b"1TRP\0\0\xff\0garbage!garbage!"));
     strangers.iter().for_each(|it| _ = it.peek(&mut [0]));
+    let most = 20 * (2 + began.elapsed().as_secs() / 10);
+    // The log is whole only once the node has ended.
+    cluster.fault(Fault::term([&node.name])).unwrap();
     let log = std::fs::read_to_string(&node.log).unwrap();
     let lines = log.matches("turned a dialer away").count() as u64;
-    assert!(lines <= 20 * (2 + began.elapsed().as_secs() / 10), "{lines} warnings");
+    assert!((1..=most).contains(&lines), "{lines} warnings");
 }

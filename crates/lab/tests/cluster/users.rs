@@ -195,12 +195,12 @@ fn mistakes_are_refused_and_the_last_admin_stays() {
         Vec::from_iter((0..100).map(|_| TcpStream::connect(cluster.node(node).resp).unwrap()));
     guessers.iter_mut().for_each(|it| it.write_all(b"AUTH hunter2 x\r\n").unwrap());
     guessers.iter().for_each(|it| _ = it.peek(&mut [0]));
-    let (log, lines) = eventually("the failures are logged", || {
-        let log = fs::read_to_string(cluster.node(node).log).unwrap();
-        let lines = log.matches("failed login").count() as u64;
-        (lines >= 2).then_some((log, lines))
-    });
-    assert!(lines <= 20 * (2 + began.elapsed().as_secs() / 10), "{lines} warnings");
+    let most = 20 * (2 + began.elapsed().as_secs() / 10);
+    // The log is whole only once the node has ended.
+    cluster.apply(Fault::term([node]));
+    let log = fs::read_to_string(cluster.node(node).log).unwrap();
+    let lines = log.matches("failed login").count() as u64;
+    assert!((2..=most).contains(&lines), "{lines} warnings");
     assert!(!log.contains("hunter2"), "a name that may be a password was logged");
 }
 
