@@ -75,6 +75,8 @@ whether one will follow.
 | **Create it, and refuse reads until a write, a restore or `onetrip bootstrap`** | Chosen. Only programs that read first need the command. |
 
 The mark is in the cluster map, so it outlasts a restart. A client that writes before the restore has begun
-a history of its own, and the restore then refuses to run without `--replace`. A `BATCH` counts as a write,
-since refusing some of its commands would give its repeat other tokens. The test is
+a history of its own, and the restore then refuses to run without `--replace`. At first `BATCH` and `ONCE`
+counted as writes, for fear that a refusal would give a batch's repeat other tokens. But the packages send
+every read in a batch, so theirs got nil and ended the wait for everybody. The fear was groundless, since a
+refusal fails the rest of its batch. A package that reads first now repeats until its time is up. The test is
 `a_new_lone_node_answers_no_read_until_a_write_a_restore_or_the_operator`.

@@ -206,10 +206,23 @@ fn a_new_lone_node_answers_no_read_until_a_write_a_restore_or_the_operator() {
         };
         let start = || {
             let (server, _) = start_lone_node(dir.path(), &host);
-            for read in [&["GET", "gold"][..], &["DBSIZE"], &["SCAN", "0"]] {
+            // None of the commands ahead of a read is a write.
+            for lines in [
+                "GET gold",
+                "DBSIZE",
+                "SCAN 0",
+                "ONCE t GET gold",
+                "ONCE t PX 9 GET gold",
+                "BATCH t 1;GET gold",
+                "SET gold;GET gold",
+            ] {
                 eventually("it says why it waits", || {
-                    let reply = call(read)?;
-                    assert!(reply.is_error("TRYAGAIN"), "{read:?} got {reply}");
+                    let (mut client, mut reply) = (Client::connect(&address).ok()?, None);
+                    for line in lines.split(';') {
+                        reply = Some(client.call(&Vec::from_iter(line.split(' '))).ok()?);
+                    }
+                    let reply = reply?;
+                    assert!(reply.is_error("TRYAGAIN"), "{lines} got {reply}");
                     reply.is_error("TRYAGAIN this node is new").then_some(())
                 });
             }
