@@ -75,7 +75,11 @@ fn a_password_is_rotated_and_revoked_on_every_node_under_load() {
         assert!(first.iter_mut().all(|client| !client.call(&["PING"]).unwrap().is_error("")));
         fails(admin(&cluster, "eu-1", "user password game --keep-old", "more"), "--drop-old");
         let list = succeeds(admin(&cluster, "us-west-1", "user list", ""));
-        assert_eq!(list, "default  admin\ngame     read-write  (two passwords)\n");
+        assert_eq!(
+            list,
+            "default  admin       order=connection  tokens=optional\n\
+             game     read-write  order=connection  tokens=optional  (two passwords)\n"
+        );
 
         succeeds(admin(&cluster, "us-west-1", "user password game --drop-old", ""));
         first.into_iter().for_each(assert_ends);
@@ -183,7 +187,8 @@ fn mistakes_are_refused_and_the_last_admin_stays() {
     ] {
         fails(admin(&cluster, node, args, input), complaint);
     }
-    assert_eq!(succeeds(admin(&cluster, node, "user list", "")), "default  admin\n");
+    let list = succeeds(admin(&cluster, node, "user list", ""));
+    assert_eq!(list, "default  admin       order=connection  tokens=optional\n");
 
     // The answer must get out before the connection is ended.
     succeeds(admin(&cluster, node, "user password default", "new"));
