@@ -61,7 +61,7 @@ pub struct SlowRun {
     pub ended_us: u64,
     pub took_us: u64,
     pub words: Vec<Bytes>,
-    /// The name of its first function, or else the SHA-1 of its first script.
+    /// The SHA-1 of its first function's name, or else of its first script. Anybody may see it.
     pub script: Option<String>,
     pub first_key: Option<Bytes>,
 }
@@ -217,12 +217,11 @@ impl SlowRun {
             }
         };
         let function = program.and_then(|program| program.functions().next());
-        let function = function.map(|name| cut(name).escape_ascii().to_string());
         SlowRun {
             ended_us: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
             took_us: sample.took.as_micros() as u64,
             words,
-            script: function.or_else(|| first_script(&sample.command.program).map(sha1_hex)),
+            script: function.or_else(|| first_script(&sample.command.program)).map(sha1_hex),
             first_key: names().next().map(cut),
         }
     }
