@@ -14,6 +14,7 @@ repository.
 - [write-paths](write-paths.md): Raft, the paper's CURP and named witnesses, compared on one build.
 - [sessions-and-following](sessions-and-following.md): why a session's own writes never conflict.
 - [order-within-a-tag](order-within-a-tag.md): keeping a connection's commands on a tag in order.
+- [order-without-tags](order-without-tags.md): keeping the place of a command whose key has no tag.
 - [deadlines](deadlines.md): why a write that was held up cannot overwrite a later one.
 - [held-sends](held-sends.md): counting that deadline from the client's send, on slow links too.
 - [forwarding](forwarding.md): how a region's gateways came to share one session for each shard.

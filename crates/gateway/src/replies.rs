@@ -443,6 +443,11 @@ impl Replies {
         self.bytes + self.slots.len() * size_of::<Slot>()
     }
 
+    /// The size of the commands that are under way, and of the replies that have come.
+    pub fn taken_bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// The size that the replies are likely to have once all have come.
     pub fn likely_bytes(&self) -> usize {
         self.bytes + self.expected_bytes

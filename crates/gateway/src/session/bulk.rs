@@ -28,6 +28,8 @@ const MOST_LOADS_WITH_TOKENS: usize = 16;
 const LEAST_DEPTH: usize = 16;
 /// A read with another command behind it on its tag is logged too, and both take room.
 const COPIES_OF_A_READ: usize = 2;
+/// A long chain takes two round trips, so up to this size it may have a whole shard's room.
+const CHAIN_BYTES: usize = 2 << 20;
 /// In an outage, a command is refused if it has been held back for this part of the timeout.
 const HELD_PART: u32 = 4;
 /// A load that was slowed down is still one for this long, since a loader's input has gaps.
@@ -88,12 +90,16 @@ impl Session {
     fn has_room_to_hold(&self, held: usize) -> bool {
         let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
         let quarter = rooms_for_chains(self.shared.client.shards()) / 4;
-        let share = |room: usize| (room / 2).min(room * quarter / self.bulk_loads().max(1));
-        let (all, all_bytes) = (self.replies.len(), self.replies.likely_bytes());
-        held < share(max_pending)
-            && all_bytes / all.max(1) * held < share(max_pending_bytes)
+        let share = |room: usize| room * quarter / self.bulk_loads().max(1);
+        let largest = max_pending_bytes.min(CHAIN_BYTES).max(max_pending_bytes / 2);
+        let most_bytes = share(max_pending_bytes).min(largest);
+        let (all, all_bytes) = (self.replies.len(), self.replies.taken_bytes());
+        held < share(max_pending).min(max_pending / 2)
+            && all_bytes / all.max(1) * held < most_bytes
             && all < 2 * max_pending
-            && all_bytes < 2 * max_pending_bytes
+            && all_bytes < 3 * largest
+            // Its decisions stop at a bound on their replies, so those take no shard's room.
+            && self.replies.likely_bytes() < 4 * largest.max(CHAIN_BYTES)
     }
 
     /// Whether its commands would take this part of one shard's room.

@@ -42,6 +42,7 @@ const FEWEST_JOBS: usize = 8;
 const MOST_LEFT_OVER: usize = 16;
 /// After this long a chain goes as far as its keys are free, since their holder may be stuck.
 const LONGEST_HOLD_US: u64 = 3_000_000;
+const SHORT_REPLIES_BYTES: usize = 64 << 10;
 /// Reads without locks are tried again as a whole.
 const MOST_READS: usize = STEP_REQUESTS / 2;
 const STOPPED: Failure = Failure::TryAgain("a command that it must follow has failed");
@@ -74,6 +75,9 @@ struct Chain {
     passed_on: Option<JobId>,
     /// How many of its jobs one step is expected to run.
     most_jobs: usize,
+    /// The same for as long as their values seem too large for more, with locks and without.
+    most_carried: usize,
+    most_reads: usize,
     /// Since when it has waited for keys.
     held_since_us: Option<u64>,
     /// What its jobs have turned out to need.
@@ -137,8 +141,14 @@ impl<T> Coordinator<T> {
         let chain = ahead.and_then(|it| self.queue.get(it)?.chained).map_or(id, |it| it.chain);
         let is_dependent = link == Link::Dependent;
         self.queue.chain(id, Chained { chain, is_dependent, is_stopped: false, times_lacked: 0 });
-        let most_jobs = STEP_REQUESTS;
-        let new = Chain { passed_on: None, most_jobs, held_since_us: None, lacked: None };
+        let new = Chain {
+            passed_on: None,
+            most_jobs: STEP_REQUESTS,
+            most_carried: STEP_REQUESTS,
+            most_reads: MOST_READS,
+            held_since_us: None,
+            lacked: None,
+        };
         self.chains.by_first_job.entry(chain).or_insert(new);
         self.chains.woken.insert(chain);
     }
@@ -157,7 +167,8 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn most_reads_of(&self, chain: JobId) -> usize {
-        self.chains.by_first_job[&chain].most_jobs.min(MOST_READS)
+        let chain = &self.chains.by_first_job[&chain];
+        chain.most_jobs.min(chain.most_reads)
     }
 
     /// Call once a job of the chain has its result, and has left the queue.
@@ -224,9 +235,26 @@ impl<T> Coordinator<T> {
         let chains = if jobs.len() > 1 { self.chains_of(jobs) } else { BTreeSet::new() };
         for &chain in &chains {
             let chain = self.chains.get(chain);
-            chain.most_jobs = chain.most_jobs.min(jobs.len().div_ceil(4));
+            chain.most_carried = chain.most_carried.min(jobs.len().div_ceil(4));
         }
         self.queue[jobs[0]].chained.is_some() && !chains.is_empty()
+    }
+
+    /// Takes note that these jobs have all run, with so many bytes of replies. If those are few, a
+    /// shorter attempt may have been needed only for a change of leader.
+    pub(super) fn lengthen_chains(&mut self, jobs: &[JobId], reply_bytes: usize) {
+        for chain in self.chains_of(jobs).into_iter().filter(|_| reply_bytes < SHORT_REPLIES_BYTES)
+        {
+            let chain = self.chains.get(chain);
+            chain.most_carried = chain.most_carried.max(2 * jobs.len());
+        }
+    }
+
+    /// Has a chain whose reads have failed together try far fewer, since their values may only have
+    /// been too large. False if they are no chain's, or should take locks.
+    pub(super) fn shorten_reads(&mut self, jobs: &[JobId]) -> bool {
+        let chained = self.queue[jobs[0]].chained.filter(|_| jobs.len() > 2 * FEWEST_JOBS);
+        chained.map(|it| self.chains.get(it.chain).most_reads = jobs.len() / FEWEST_JOBS).is_some()
     }
 
     fn chains_of(&self, jobs: &[JobId]) -> BTreeSet<JobId> {
@@ -245,7 +273,12 @@ impl<T> Coordinator<T> {
             return stopped.into_iter().for_each(|id| self.finish(cx, id, Err(STOPPED)));
         }
         let ahead = self.queue.ahead_in_chain(first).and_then(|id| self.queue[id].attempt);
-        let mut room = Room::of(self.chains.get(chain).most_jobs);
+        let Chain { most_jobs, most_carried, .. } = *self.chains.get(chain);
+        let mut room = Room::of(most_jobs.min(most_carried));
+        // All its decisions wait in one leader, which has about as much room as one shard's client.
+        let under_way = self.queue.in_chain(chain, chain).take_while(|it| it.0 < first);
+        let sent_bytes: usize = under_way.map(|(_, job)| job.command.program.len()).sum();
+        room.bytes = room.bytes.min(self.settings.max_pending_bytes.saturating_sub(sent_bytes));
         let jobs = self.plan(cx, first, &mut room);
         if jobs.len() < 2 {
             if ahead.is_none() {

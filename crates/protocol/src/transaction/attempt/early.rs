@@ -19,6 +19,8 @@ const MAX_UNASSISTED: u8 = 3;
 /// A step that waits in the leader is run again whenever one of its keys changes, so it must be
 /// cheap.
 const MAX_KEYS: usize = 64;
+/// So many of a chain's jobs rather take their steps one by one.
+const FEWEST_TO_SHORTEN: usize = 6;
 
 impl<T> Coordinator<T> {
     pub(super) fn may_decide_early(&self, serial: Serial) -> bool {
@@ -87,14 +89,15 @@ impl<T> Coordinator<T> {
         // waiting for its turn. Taking the steps one by one would then hold up everybody else for a
         // second.
         let is_unassisted = *reply == StepReply::Unassisted && !attempt.is_behind_own;
-        for &job in &attempt.jobs {
+        // They do not say whether that was for its size, and a smaller attempt does little harm.
+        let jobs = attempt.jobs.clone();
+        if is_unassisted && jobs.len() > FEWEST_TO_SHORTEN && self.shorten_chains(&jobs) {
+            return self.withdraw(cx, serial);
+        }
+        for job in jobs {
             let job = &mut self.queue[job];
             job.command.keys.iter().for_each(|key| self.hot_keys.note_contention(key));
             *(if is_unassisted { &mut job.unassisted } else { &mut job.given_way }) += 1;
-        }
-        // They do not say whether that was for its size, and a smaller attempt does little harm.
-        if is_unassisted && self.attempts[&serial].jobs.len() > MAX_KEYS {
-            self.shorten_chains(&self.attempts[&serial].jobs.clone());
         }
         self.withdraw(cx, serial);
     }

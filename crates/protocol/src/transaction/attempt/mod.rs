@@ -438,6 +438,9 @@ impl<T> Coordinator<T> {
         // meet the locks.
         self.cleanup.complete(cx, attempt.id, write_back);
         let (ran, rest) = attempt.jobs.split_at(replies.len().min(attempt.jobs.len()));
+        if rest.is_empty() {
+            self.lengthen_chains(ran, replies.iter().map(|reply| reply.len()).sum());
+        }
         for (&job, reply) in ran.iter().zip(replies) {
             self.finish(cx, job, Ok(Completion { reply, path }));
         }

@@ -266,6 +266,7 @@ impl<T> Coordinator<T> {
                                 < job.arrived_us + self.settings.give_up_after_us / 5 * 3;
                         job.failed_reads = if is_patient { 1 } else { job.failed_reads + 1 };
                     }
+                    _ if reply == StepReply::Unassisted && self.shorten_reads(&jobs) => {}
                     _ => self.lock_pipeline(jobs.clone()),
                 }
                 self.requeue(cx, &jobs);
