@@ -53,6 +53,9 @@ stopped at a used token, which has not been built.
 - Commands on one key that had gathered were released at once, and overfilled their shard.
 - Giving a bulk load 2 MiB, where a shard's room was 0.8 MiB, was a wrong guess. The deciding leader could not
   hold so many waiting decisions, and with eight loaders 2,005 writes timed out in one run of four.
+  A whole shard's room is now the most.
+- On a starved machine, eight loaders still time out, once each gets under about 800 writes a second. We infer
+  that a command then waits too long in its socket. Shortening slow chains did not help, and was dropped.
 - `ONCEUSED` between writes went alone, so a batch of 300 such pairs timed out. A decision now answers it.
 - The simulator found that a read could get `TRYAGAIN` while a write that depended on it ran.
 
