@@ -156,6 +156,25 @@ fn a_transaction_deletes_a_large_hash_on_another_shard_without_carrying_it() {
 }
 
 #[test]
+fn a_pipelines_decision_does_more_work_but_begins_no_script_late() {
+    let id = AttemptId::new(b"tag", 1, 1, 1);
+    let ran = |id: &AttemptId, script_at: Option<usize>| {
+        let zadd = |member| command(&format!("ZADD k {member} {member}"));
+        let mut requests = Vec::from_iter((0..2_000).map(zadd));
+        script_at.inspect(|&at| requests[at] = command("EVAL return 1 k"));
+        let decide = Step::Decide { id: id.clone(), after: vec![], requests, carried: vec![] };
+        let decide = decide.on(vec![Key::user(b"k"), id.key().clone()], 0);
+        match StepReply::decode(&Shard::default().submit(&decide).encode()).unwrap() {
+            StepReply::Committed(commit) => commit.replies.len(),
+            other => panic!("{other:?}"),
+        }
+    };
+    let usual = ran(&id, None);
+    assert!(ran(&id.for_pipelines(), None) > 2 * usual);
+    assert_eq!(ran(&id.for_pipelines(), Some(2 * usual)), 2 * usual);
+}
+
+#[test]
 fn a_request_that_reads_much_is_long_however_short_its_reply() {
     let mut shard = Shard::default();
     let large = "v".repeat(limits::VALUE_BYTES);

@@ -23,11 +23,14 @@ use crate::header::Release;
 use crate::keyspace::{Slot, Value};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
-use crate::program::Program;
+use crate::program::{Call, Program};
 use crate::{Command, Key, Reply, Version, blocking, executor, late, limits, token, usage};
 
 /// No further request of a batch is begun once those before it have written and answered this much.
 const BATCH_BYTES: usize = 1 << 20;
+/// Takes the place of [`STEP_WORK`] for pipelines. Their attempts cannot overlap if they lock the
+/// same keys, so this is all that a load into two sorted sets gets done in each round trip.
+const PIPELINE_WORK: usize = limits::STEPS / 2;
 
 /// A commit never expires, since a shard that has its locks can be down for any length of time. An
 /// abort does, by way of the [`horizon`].
@@ -243,8 +246,10 @@ impl<'a> Run<'a> {
     ) -> Result<(Vec<Bytes>, Option<Wanted>), Stop> {
         let (mut replies, mut missing, mut steps, mut bytes) = (Vec::new(), None, 0, 0);
         let by_key = BTreeMap::from_iter(stand_ins.iter().map(|it| (it.carried.key(), it)));
+        let is_for_pipelines = decision.is_some_and(AttemptId::is_for_pipelines);
+        let most_steps = if is_for_pipelines { PIPELINE_WORK } else { STEP_WORK };
         for request in requests.iter().take(STEP_REQUESTS) {
-            if steps > STEP_WORK || bytes > BATCH_BYTES {
+            if steps > most_steps || bytes > BATCH_BYTES {
                 break;
             }
             let index_of = |key| {
@@ -265,7 +270,7 @@ impl<'a> Run<'a> {
                 continue;
             }
             if let (true, &[index]) = (is_question(request), &indexes[..]) {
-                require(decision.is_some_and(AttemptId::is_for_pipelines))?;
+                require(is_for_pipelines)?;
                 let stand_in = by_key.get(slots[index].key).copied();
                 let Some(reply) = self.answer_question(&slots[index], stand_in) else { break };
                 steps += cost::SEEK;
@@ -273,6 +278,11 @@ impl<'a> Run<'a> {
                 continue;
             }
             let program = Program::decode(&request.program).ok_or(Stop::Malformed)?;
+            // A script's time counts from the beginning of the step.
+            let is_script = |call: &Call| matches!(call, Call::Run(spec, _) if spec.is_script());
+            if steps > STEP_WORK && program.calls.iter().any(is_script) {
+                break;
+            }
             // A read without locks has peeked at its functions.
             if decision.is_some() && program.functions().next().is_some() {
                 lua.functions.load(self.cells);
@@ -301,15 +311,11 @@ impl<'a> Run<'a> {
             // others. Once they are done, its client sends it as a plain command.
             let has_built_a_key = trial.unnamed_key.is_some();
             // Only a plain command gets a job. One across shards has none either way.
-            if trial.wants_job && decision.is_some_and(AttemptId::is_for_pipelines) {
+            if trial.wants_job && is_for_pipelines {
                 break;
             }
             if has_built_a_key && decision.is_some() && program.release >= Release::V0_5 {
-                let first = if decision.is_some_and(AttemptId::is_for_pipelines) {
-                    replies.len()
-                } else {
-                    0
-                };
+                let first = if is_for_pipelines { replies.len() } else { 0 };
                 let rest = &requests[replies.len()..requests.len().min(first + STEP_BATCH)];
                 lua.functions.load(self.cells);
                 let built = built_keys::foresee(rest, slots, stand_ins, self.date.now_ms, lua);

@@ -10,10 +10,15 @@
 //!
 //! This does no IO and reads no clock. A command is known by the ticket of its reply.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use onetrip_commands::Key;
+
+/// The parts of a chain that share a key must run one after another, while the deadlines of the
+/// rest go by. So only this many held commands may come back to a key.
+const MOST_RETURNS: usize = 1024;
 
 /// What decides a command's turn.
 #[derive(Clone, Debug, Default)]
@@ -60,6 +65,25 @@ pub struct Planner<T> {
     common_tag: Option<Key>,
     /// The last command that has got `TRYAGAIN` or `UNKNOWN`.
     last_failure: Option<u64>,
+    returns: Returns,
+}
+
+/// Counts the ordered commands that come back to a key after a command on others.
+#[derive(Default)]
+struct Returns {
+    /// The hashes of their keys.
+    seen: HashSet<u64>,
+    count: usize,
+}
+
+impl Returns {
+    fn note(&mut self, keys: &[Key], keys_before: &[Key]) {
+        let mut is_return = false;
+        for key in keys.iter().filter(|key| keys_before.binary_search(key).is_err()) {
+            is_return |= !self.seen.insert(self.seen.hasher().hash_one(key));
+        }
+        self.count += usize::from(is_return);
+    }
 }
 
 impl<T> Default for Planner<T> {
@@ -70,6 +94,7 @@ impl<T> Default for Planner<T> {
             ordered_end: 0,
             common_tag: None,
             last_failure: None,
+            returns: Returns::default(),
         }
     }
 }
@@ -101,6 +126,9 @@ impl<T: Planned> Planner<T> {
         if traits.ticket < self.due.end {
             self.due = 0..0;
         }
+        if traits.is_ordered {
+            self.returns.note(command.keys(), self.held.back().map_or(&[], |it| it.1.keys()));
+        }
         self.held.insert(at, (traits, command));
         None
     }
@@ -109,6 +137,11 @@ impl<T: Planned> Planner<T> {
     pub fn held(&self, first_unanswered: u64) -> Option<usize> {
         let holds_all = self.ordered_end > first_unanswered && self.common_tag.is_none();
         Some(self.held.len()).filter(|&count| count > 0 || holds_all)
+    }
+
+    /// Whether the next chain is as long as it should be, whatever the room.
+    pub fn has_enough(&self) -> bool {
+        self.returns.count >= MOST_RETURNS
     }
 
     /// The ticket of the next command that it will release.
@@ -122,7 +155,7 @@ impl<T: Planned> Planner<T> {
 
     /// Drops the held commands, which have been answered otherwise.
     pub fn clear(&mut self) {
-        self.held.clear();
+        (self.held, self.returns) = Default::default();
     }
 
     /// Whether the next command waits for nothing but room.
@@ -136,6 +169,7 @@ impl<T: Planned> Planner<T> {
             return self.held.pop_front().map(|it| Run::ByTag(it.1));
         }
         let (first, command) = self.held.front().filter(|it| it.0.ticket <= first_unanswered)?;
+        self.returns = Returns::default();
         let has_failed = |batch| self.last_failure >= Some(batch);
         if first.is_ordered && first.batch.is_some_and(has_failed) {
             let count = self.count_while(|it, _| it.batch == first.batch);

@@ -194,3 +194,20 @@ fn no_command_is_under_way_beside_one_that_it_could_overtake() {
         assert_eq!(sent, 5, "{kinds:?}");
     }
 }
+
+#[test]
+fn a_chain_whose_commands_keep_returning_to_a_key_is_short() {
+    let mut connection = Connection::default();
+    for number in 0..2 * MOST_RETURNS {
+        connection.send(&format!("{number} {number} {{tagged}}"));
+    }
+    assert!(!connection.planner.has_enough());
+    connection.send("index");
+    for number in 0..MOST_RETURNS {
+        assert!(!connection.planner.has_enough());
+        connection.send(&format!("player{number} index"));
+    }
+    assert!(connection.planner.has_enough());
+    assert!(connection.run_at(0).starts_with("chain"));
+    assert!(!connection.planner.has_enough());
+}

@@ -68,7 +68,9 @@ impl Session {
             None => {
                 self.replies.len() < self.bulk.depth.unwrap_or(most_commands) && !self.holds_part(2)
             }
-            Some(held) => !self.planner.has_due() && self.has_room_to_hold(held),
+            Some(held) => {
+                !self.planner.has_due() && !self.planner.has_enough() && self.has_room_to_hold(held)
+            }
         }
     }
 
