@@ -54,8 +54,12 @@ stopped at a used token, which has not been built.
 - Giving a bulk load 2 MiB, where a shard's room was 0.8 MiB, was a wrong guess. The deciding leader could not
   hold so many waiting decisions, and with eight loaders 2,005 writes timed out in one run of four.
   A whole shard's room is now the most.
-- On a starved machine, eight loaders still time out, once each gets under about 800 writes a second. We infer
-  that a command then waits too long in its socket. Shortening slow chains did not help, and was dropped.
+- A chain was sized by room alone, so loads of costly commands timed out with no fault: 1,489 of 20,000 wide
+  `ZADD`s on keys of their own. A connection's chains now begin at about 550 small commands, and then follow
+  what took a tenth of the timeout. None of those fails now. A pipeline of 1,000 writes pays with a second
+  chain, 381 ms in place of 200.
+- On a starved machine, eight loaders timed out once each got under about 800 writes a second, with or without
+  an earlier form of that limit. We infer that a command then waits too long in its socket.
 - `ONCEUSED` between writes went alone, so a batch of 300 such pairs timed out. A decision now answers it.
 - The simulator found that a read could get `TRYAGAIN` while a write that depended on it ran.
 

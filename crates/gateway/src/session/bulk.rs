@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_commands::Command;
-use onetrip_driver::{Crowd, Pace, Uptime, rooms_for_chains};
+use onetrip_driver::{COMMAND_OVERHEAD_BYTES, Crowd, Pace, Uptime, rooms_for_chains};
 
 use super::state::Session;
 
@@ -30,6 +30,14 @@ const LEAST_DEPTH: usize = 16;
 const COPIES_OF_A_READ: usize = 2;
 /// A long chain takes two round trips, so up to this size it may have a whole shard's room.
 const CHAIN_BYTES: usize = 2 << 20;
+/// A chain should take no more than this part of the timeout, since the next two wait for it.
+const CHAIN_PART: u32 = 10;
+/// A command weighs its size less this. What is left of its overhead stands for its work.
+const WEIGHTLESS_BYTES: usize = COMMAND_OVERHEAD_BYTES - 256;
+/// Nothing is known of the speed of a connection's first two chains.
+const FIRST_CHAIN_WEIGHT: usize = 160 << 10;
+/// Lighter chains would be no quicker where connections take turns at their keys.
+const LEAST_CHAIN_WEIGHT: usize = 64 << 10;
 /// In an outage, a command is refused if it has been held back for this part of the timeout.
 const HELD_PART: u32 = 4;
 /// A load that was slowed down is still one for this long, since a loader's input has gaps.
@@ -45,6 +53,10 @@ pub(super) struct Bulk {
     /// How many commands it may have under way, if the shard of its last one is crowded.
     depth: Option<usize>,
     slowed_at: Option<Uptime>,
+    /// When its last chain was sent, and what that weighed.
+    last_chain: Option<(Uptime, usize)>,
+    /// What the next may weigh, going by the speed of the one before.
+    chain_weight: Option<usize>,
 }
 
 impl Session {
@@ -98,10 +110,28 @@ impl Session {
         let (all, all_bytes) = (self.replies.len(), self.replies.taken_bytes());
         held < share(max_pending).min(max_pending / 2)
             && all_bytes / all.max(1) * held < most_bytes
+            && self.weight_of(held) < self.bulk.chain_weight.unwrap_or(FIRST_CHAIN_WEIGHT)
             && all < 2 * max_pending
             && all_bytes < 3 * largest
             // Its decisions stop at a bound on their replies, so those take no shard's room.
             && self.replies.likely_bytes() < 4 * largest.max(CHAIN_BYTES)
+    }
+
+    /// About what so many of its commands weigh.
+    fn weight_of(&self, count: usize) -> usize {
+        let each_bytes = self.replies.taken_bytes() / self.replies.len().max(1);
+        count * each_bytes.saturating_sub(WEIGHTLESS_BYTES)
+    }
+
+    /// Call as a chain of so many commands is sent, which is when the last has been answered.
+    pub(super) fn note_chain(&mut self, count: usize) {
+        let aim = self.shared.client.request_timeout() / CHAIN_PART;
+        let fitting = |(sent, weight): (Uptime, usize)| {
+            let speed_up = aim.div_duration_f64(self.now - sent);
+            ((weight as f64 * speed_up) as usize).max(LEAST_CHAIN_WEIGHT)
+        };
+        let last = self.bulk.last_chain.replace((self.now, self.weight_of(count)));
+        self.bulk.chain_weight = last.map(fitting);
     }
 
     /// Whether its commands would take this part of one shard's room.
@@ -115,6 +145,9 @@ impl Session {
     pub fn note_break(&mut self) {
         self.bulk.unbroken_from = self.replies.next_ticket();
         self.replies.has_failure &= !self.replies.is_empty();
+        if self.replies.is_empty() {
+            (self.bulk.last_chain, self.bulk.chain_weight) = (None, None);
+        }
         let was_slowed = self.bulk.slowed_at.is_some_and(|at| self.now < at + OUTLASTS_A_CROWD);
         if self.replies.is_empty() || !was_slowed && !self.holds_part(BULK_PART) {
             (self.bulk.load, self.bulk.depth) = (None, None);

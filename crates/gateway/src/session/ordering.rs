@@ -176,6 +176,7 @@ impl Session {
             Run::Refused(run) => run.iter().for_each(|it| it.refuse(BATCH_HAS_FAILED)),
             Run::Chain(chain) => {
                 let Some(chain) = self.unless_read_nearby(chain) else { return };
+                self.note_chain(chain.len());
                 let sender = (self.stream(), self.pace());
                 submit_chain(&self.intake, sender, chain);
             }
