@@ -61,6 +61,13 @@ stopped at a used token, which has not been built.
 - On a starved machine, eight loaders timed out once each got under about 800 writes a second, with or without
   an earlier form of that limit. We infer that a command then waits too long in its socket.
 - `ONCEUSED` between writes went alone, so a batch of 300 such pairs timed out. A decision now answers it.
+- 10,000 `ZADD`s that alternated between two sets had 3,868 refused, on five regions. A decision ended after
+  about 120, and attempts that lock the same key cannot overlap. A pipeline's decision now does four times the
+  work, and a chain ends after 1,024 returns to a key: none refused, in 7.4 s against 2.8 s on 0.5.0. The two
+  were not measured apart. Scripts get no more work, since they share the decision's 50 ms.
+- A decision stopped at each key whose life had run out on the way. So 100 pairs of `SET k 1 PX 50` and `GET k`
+  from afar took 10 s, with 102 refused. It now deletes such a key itself, if it is a short string: 0.1 s.
+  Other types still cost a round trip each, since their cells may not be at hand.
 - The simulator found that a read could get `TRYAGAIN` while a write that depended on it ran.
 
 ## What it costs

@@ -175,6 +175,23 @@ fn a_pipelines_decision_does_more_work_but_begins_no_script_late() {
 }
 
 #[test]
+fn a_pipelines_decision_goes_on_past_a_life_that_ran_out_on_the_way() {
+    let (mut shard, id) = (Shard::default(), AttemptId::new(b"tag", 1, 1, 1).for_pipelines());
+    let lines = ["SET k 7 PX 50", "GET k", "INCR k", "PEXPIRE k 500", "INCR k"];
+    let requests = Vec::from_iter(lines.map(command));
+    let decide = Step::Decide { id: id.clone(), after: vec![], requests, carried: vec![] };
+    shard.now_ms = 100;
+    let reply = shard.submit(&decide.on(vec![Key::user(b"k"), id.key().clone()], 0));
+    let StepReply::Committed(commit) = StepReply::decode(&reply.encode()).unwrap() else {
+        panic!("{reply:?}")
+    };
+    let replies = [Reply::OK, Reply::Nil, Reply::Int(1), Reply::Int(1), Reply::Int(2)];
+    assert_eq!(commit.replies, replies.map(|reply| reply.encode()));
+    assert_eq!(shard.executor.ended_by_ms(), 51);
+    assert!(shard.executor.went_by_date());
+}
+
+#[test]
 fn a_request_that_reads_much_is_long_however_short_its_reply() {
     let mut shard = Shard::default();
     let large = "v".repeat(limits::VALUE_BYTES);

@@ -231,6 +231,23 @@ impl<'a> Run<'a> {
         (has_cells || !slot.header.value.has_cells()).then(|| usage::answer(slot, cells))
     }
 
+    /// Deletes a short string whose life, given in this decision, has run out on the way here, as
+    /// a past date would. Otherwise a pipeline would take a round trip for each. Gives the steps.
+    fn expire_if_just_written(&self, slot: &mut Slot) -> Result<usize, Stop> {
+        let meter = Meter::default();
+        if let Some(at_ms) = slot.expire_at_ms()
+            && slot.changed
+            && slot.key.user_name().is_some()
+            && !slot.header.value.has_cells()
+            && slot.header.is_overdue(self.date.now_ms)
+        {
+            self.date.go_by();
+            self.date.note_ended(at_ms + 1, self.now_ms);
+            require(slot.delete(&meter).is_ok())?;
+        }
+        Ok(meter.steps())
+    }
+
     /// Stops before the first request that lacks something, or when the batch has done enough for
     /// one step.
     ///
@@ -287,8 +304,11 @@ impl<'a> Run<'a> {
             if decision.is_some() && program.functions().next().is_some() {
                 lua.functions.load(self.cells);
             }
-            // An earlier request may have left a value that is already past its time. Only its
-            // leader can expire it, so the rest must wait for another attempt.
+            for &index in indexes.iter().filter(|_| is_for_pipelines) {
+                steps += self.expire_if_just_written(&mut slots[index])?;
+            }
+            // An earlier request may have left another value that is already past its time. Only
+            // its leader can expire it, so the rest must wait for another attempt.
             let mut ends_ms = indexes.iter().filter_map(|&index| slots[index].expire_at_ms());
             if !replies.is_empty()
                 && ends_ms.any(|at_ms| self.date.has_reached(at_ms.saturating_add(1), self.now_ms))
