@@ -65,6 +65,9 @@ stopped at a used token, which has not been built.
   about 120, and attempts that lock the same key cannot overlap. A pipeline's decision now does four times the
   work, and a chain ends after 1,024 returns to a key: none refused, in 7.4 s against 2.8 s on 0.5.0. The two
   were not measured apart. Scripts get no more work, since they share the decision's 50 ms.
+- Two loads on two sorted sets are still refused on five regions: 8,000 scripts run at 290 a second, and 1,000
+  `ZADD`s of 100 members at 50. What their socket has already taken then grows older than the timeout, however
+  short the chains. 0.5.0 ran each in about a second. Attempts on the same keys would have to overlap.
 - A decision stopped at each key whose life had run out on the way. So 100 pairs of `SET k 1 PX 50` and `GET k`
   from afar took 10 s, with 102 refused. It now deletes such a key itself, if it is a short string: 0.1 s.
   Other types still cost a round trip each, since their cells may not be at hand.
