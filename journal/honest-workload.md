@@ -28,3 +28,19 @@ was loaded, and sees the run fail.
 
 It was rehearsed with three nodes and three drivers as processes on one machine, with logins. No answer
 was wrong, and the replicas were alike. The script still has no TLS.
+
+## The stories of overload
+
+`onetrip-lab experiment overload` replaces two older experiments, which each had their own idea of the
+best rate. It now rises by 40% until a run refuses something or completes under 98%, and then bisects
+three times. Refusals alone would not do, since 0.5.0 lets seconds of queue form before it refuses.
+
+Two stories were run once on 0.5.0, to see that they show what the study found. Others took 45% of the
+cores, and the generator ran up to 85 ms late, so these are no baseline.
+
+| Story, at a best rate of 36,133 | Refusals after the cause | Requests refused | Slowest write |
+|---|---|---|---|
+| `busy-death` | until the run ended, 27 s later | 812,018 | 27 s |
+| `small-surge` | the same | 814,349 | 19 s |
+
+The other twelve stories have not been run yet.
