@@ -21,7 +21,7 @@ pub fn with_unordered_writes() -> (TestCluster, Vec<String>) {
     cluster.wait_until("us-east leads", |status| {
         status.leaders().iter().map(|it| &it.name).eq(["us-east-1"])
     });
-    let keys = |node: &str| (0..8).map(|player| format!("{node}:{player}")).collect::<Vec<_>>();
+    let keys = |node: &str| (0..8).map(|player| format!("{{{node}:{player}}}")).collect::<Vec<_>>();
     let count_up = |from, to| {
         for node in cluster.names() {
             let mut client = cluster.client(&node);
