@@ -119,3 +119,13 @@ deadline, and our two tries missed that.
   than the margin and the time between the two sends, the earlier one can still run.
 
 An `EVALSHA` says who sent it only if its node has learned the script since it arrived, so others pay nothing.
+
+## Stale calls
+
+A tester saw a call after `READONLY ms` run replaced code once in ten tries, after the change had been
+answered. Release 0.5.0 promised that none would. Our first response was to weaken the promise.
+
+| Option | Verdict |
+|---|---|
+| Leave every call to the leader | It is exact, but a call that took under a millisecond would take a round trip. |
+| A stale call takes data of at most a second ago, and a change is answered a second late | Chosen. It keeps both of 0.5.0's properties, and adds a second to each time of a change above. |

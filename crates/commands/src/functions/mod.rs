@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 #[cfg(test)]
 pub(crate) use self::calling::Callable;
-pub(crate) use self::calling::{Callables, Functions, is_key, is_looked_up_by, keys_called_by};
+pub use self::calling::is_looked_up_by;
+pub(crate) use self::calling::{Callables, Functions, is_key, keys_called_by};
 pub(crate) use self::edition::run;
 pub use self::edition::{Current, EDITION_CELL, Edition, Replacement};
 use crate::op::Form;

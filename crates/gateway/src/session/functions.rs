@@ -6,6 +6,7 @@ use onetrip_commands::functions::{self, Function, Libraries, Library, check_key_
 use onetrip_commands::{Once, Op, Reply, glob, is_option, limits};
 use onetrip_driver::Sent;
 use onetrip_protocol::version::Version;
+use onetrip_services::StaleReads;
 use onetrip_transport::Access;
 
 use super::pasted_calls::unwrap_refusal;
@@ -13,7 +14,7 @@ use super::state::{Handled, Session};
 use super::verbs::{unknown_subcommand, wrong_arity};
 use crate::libraries::{self, Edit};
 use crate::pasted;
-use crate::replies::reply_of;
+use crate::replies::{invites_repeat, reply_of};
 use crate::settling::in_doubt;
 
 /// An FCALL or an FCALL_RO.
@@ -95,7 +96,13 @@ impl Session {
         let change = async move {
             let edit = prepare.await?;
             pasted::finish_move(&shared).await.map_err(libraries::unchanged)?;
-            libraries::change(&shared, &client, sent, &edit).await.map(|()| success)
+            let outcome = libraries::change(&shared, &client, sent, &edit).await;
+            // No call may run the old code after the answer, even if another sender has made this
+            // change. The margin is for the drift between clocks.
+            if !outcome.as_ref().is_err_and(invites_repeat) {
+                tokio::time::sleep(StaleReads::OLDEST_CODE.mul_f32(1.01)).await;
+            }
+            outcome.map(|()| success)
         };
         self.in_turn(change, |session, reply| session.answer(unwrap_refusal(reply)))
     }

@@ -151,6 +151,20 @@ fn a_stale_call_finds_a_function_that_its_region_has_yet_to_hear_of() {
 }
 
 #[test]
+fn no_stale_call_runs_the_old_code_once_a_change_is_answered() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "us-east"));
+    let [mut admin, mut wire] = [0, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    wire.expect(&[("READONLY 60000", "+OK")]);
+    for version in ["1", "2", "3", "4", "5"] {
+        insist(&mut admin, &load("shop", version));
+        for key in ["a", "b", "c", "d"] {
+            let call = format!("FCALL_RO shop_peek 1 {key}");
+            assert_eq!(insist(&mut wire, &call), format!("${version}"));
+        }
+    }
+}
+
+#[test]
 fn cluster_clients_are_told_the_keys_of_a_call() {
     let cluster = Cluster::start("single-node", |options| options);
     Wire::open(&cluster.node(0).resp).expect(&[

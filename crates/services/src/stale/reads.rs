@@ -47,6 +47,9 @@ pub struct StaleReads {
 }
 
 impl StaleReads {
+    /// A call takes no older data, whatever its connection allows, since its code comes with that.
+    pub const OLDEST_CODE: Duration = Duration::from_secs(1);
+
     pub(crate) fn new(node: Arc<Node>, checkpoints: Arc<Checkpoints>) -> StaleReads {
         let shards = (0..node.client.map().shards()).map(|_| Mutex::default()).collect();
         let (wanted_ms, (is_wanted, counts)) = (u64::MAX.into(), Default::default());
@@ -71,6 +74,8 @@ impl StaleReads {
         max_age: Duration,
         since: Option<Uptime>,
     ) -> Option<Vec<Bytes>> {
+        let has_call = commands.iter().any(functions::is_looked_up_by);
+        let max_age = if has_call { max_age.min(StaleReads::OLDEST_CODE) } else { max_age };
         self.expect(max_age);
         let max_age = since.map_or(max_age, |since| max_age.min(since.elapsed()));
         let (count, date_ms) = (commands.len(), self.node.client.date_ms());
