@@ -9,11 +9,12 @@ use onetrip_pins::{
 };
 
 /// Sources whose types are written only as JSON or TOML, or only by tests.
-const NOT_PINNED: [&str; 12] = [
+const NOT_PINNED: [&str; 13] = [
     "lab/",
     "model/",
     "sim/",
     "client/",
+    "gateway/src/users.rs",
     "protocol/src/raise.rs",
     "protocol/src/settings.rs",
     "protocol/src/version.rs",
