@@ -86,6 +86,16 @@ several gateways.
 
 Large values are slow too, since they travel to the deciding shard and into its log.
 
+## What remains
+
+On one node with 512 MB, 1,200 reads of 100 KB on 40 keys take 10 to 22 s, where they took 1 s, and writes
+behind them time out. A batch of reads that is too large for its leader fails only after a second, and does
+not say why. Even batches of six then fail while several are under way, so the rest take locks, and their
+replies are logged. Going down to three reads did not help. Sending fewer batches at once was worse, and had
+reads time out on five regions. The leader should answer as many reads as fit, and say so at once.
+
+Of 1,000 `ZADD`s of 100 members on two sets, about 100 still time out on five regions.
+
 ## Stale reads
 
 After `READONLY ms`, a chain of reads is answered as of one instant, or else goes to the leaders. A later
