@@ -1,17 +1,23 @@
-//! The keys that callers wait for, as a node's blocking pops show them to its leaders.
+//! Which requests would get ahead of the pops that wait for their keys.
 //!
 //! Redis serves a waiter before it runs the next command. Here the waiter is first asked whether it
 //! is still there, so whatever would take its element away meanwhile must wait for it.
+//!
+//! Waiters are *listed* in their keys' [lines](crate::turn). A node's services show its leaders the
+//! others in [`Awaited`]: those for whom a line has no room, and those of release 0.5.0.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 use crate::blocking::{self, Source, lengths_of};
+use crate::date::Date;
+use crate::keyspace::line::Line;
 use crate::keyspace::{Fields, Header, Slot, Value};
 use crate::program::{Call, Program};
 use crate::table::Verb;
+use crate::turn::View;
 use crate::{Cells, Command, Key, limits};
 
 /// Nothing is held back for longer than this, since a waiter's node may be silent.
@@ -26,12 +32,19 @@ pub type TryId = (u16, u64);
 #[derive(Default)]
 pub struct Awaited {
     state: Mutex<State>,
-    /// How many keys have waiters. It spares the workers the lock while nobody waits.
+    /// How many keys have unlisted waiters. It spares the workers the lock while there are none.
     keys: AtomicUsize,
 }
 
 #[derive(Default)]
 struct State {
+    /// The keys that are known here to have a line.
+    attended: HashSet<Source>,
+    /// For how many waiters those that are full have no room.
+    overflows: HashMap<Source, usize>,
+    /// What the commands that have been held back lately have found in attended keys.
+    held_views: HashMap<Source, View>,
+    /// Those of release 0.5.0.
     waiters: HashMap<Source, BTreeSet<WaiterId>>,
     tries: BTreeMap<TryId, Try>,
     last_turn: u64,
@@ -59,33 +72,59 @@ pub enum Overtaken {
 }
 
 impl Awaited {
+    /// Says for how many waiters the key's line has no room, or with `None` that nobody waits.
+    pub fn set_overflow(&self, source: &Source, overflow: Option<usize>) {
+        let state = &mut *self.lock();
+        match overflow {
+            Some(_) => state.attended.insert(source.clone()),
+            None => state.attended.remove(source),
+        };
+        match overflow.filter(|&count| count > 0) {
+            Some(count) => state.overflows.insert(source.clone(), count),
+            None => state.overflows.remove(source),
+        };
+        self.count_keys(state);
+    }
+
+    fn count_keys(&self, state: &State) {
+        self.keys.store(state.waiters.len() + state.overflows.len(), Relaxed);
+    }
+
     pub fn join(&self, source: &Source, id: WaiterId) {
-        let waiters = &mut self.lock().waiters;
-        waiters.entry(source.clone()).or_default().insert(id);
-        self.keys.store(waiters.len(), Relaxed);
+        let state = &mut *self.lock();
+        state.waiters.entry(source.clone()).or_default().insert(id);
+        self.count_keys(state);
     }
 
     pub fn leave(&self, source: &Source, id: WaiterId) {
-        let waiters = &mut self.lock().waiters;
-        if waiters.get_mut(source).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
-            waiters.remove(source);
-            self.keys.store(waiters.len(), Relaxed);
+        let state = &mut *self.lock();
+        if state.waiters.get_mut(source).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+            state.waiters.remove(source);
+            self.count_keys(state);
         }
     }
 
     /// Called for a command that is held back. The node may not know that its keys have elements,
     /// and its read of their lengths may be stuck behind that very command.
-    pub fn note_held(&self, keys: &[Key]) {
+    pub fn note_held(&self, keys: &[Key], cells: &dyn Cells) {
+        for source in keys.iter().cloned().flat_map(Source::both) {
+            if self.lock().attended.contains(&source) {
+                let view = View::of(&Slot::load(&source.key, cells).header, source.is_sorted_set);
+                self.lock().held_views.insert(source, view);
+            }
+        }
         let awaited = Vec::from_iter(keys.iter().filter(|key| self.all_waiters(key) > 0).cloned());
         self.lock().held_keys.extend(awaited);
     }
 
+    /// The attended keys that have [held commands back](Awaited::note_held) since the last call.
+    pub fn take_held_views(&self) -> HashMap<Source, View> {
+        std::mem::take(&mut self.lock().held_views)
+    }
+
     /// What has [held commands back](Awaited::note_held) since the last call, or may have.
     pub fn take_held(&self) -> impl Iterator<Item = Source> + use<> {
-        let of_both_kinds = |key: Key| {
-            [false, true].map(|is_sorted_set| Source { key: key.clone(), is_sorted_set })
-        };
-        std::mem::take(&mut self.lock().held_keys).into_iter().flat_map(of_both_kinds)
+        std::mem::take(&mut self.lock().held_keys).into_iter().flat_map(Source::both)
     }
 
     /// Lets the leader run this try itself. Its submission may be stuck in its session, behind the
@@ -134,36 +173,36 @@ impl Awaited {
 
     /// Whether any of the keys has elements for its waiters.
     pub fn is_serving(&self, keys: &[Key], cells: &dyn Cells) -> bool {
-        let mut awaited = keys.iter().filter(|key| self.all_waiters(key) > 0);
-        awaited.any(|key| self.waiters_for(&Slot::load(key, cells)) > 0)
+        keys.iter().any(|key| self.waiters_for(&Slot::load(key, cells)) > 0)
     }
 
     /// The keys that have waiters, in any shard, as far as one request may read them.
     pub(crate) fn keys(&self) -> Vec<Key> {
-        self.lock()
-            .waiters
-            .keys()
-            .take(limits::REQUEST_KEYS)
-            .map(|source| source.key.clone())
-            .collect()
+        let state = self.lock();
+        let sources = state.attended.iter().chain(state.waiters.keys());
+        sources.take(limits::REQUEST_KEYS).map(|source| source.key.clone()).collect()
     }
 
     /// How many wait for the elements that the key has.
     pub(crate) fn waiters_for(&self, slot: &Slot) -> usize {
         let kind = lengths_of(&slot.header.value).iter().position(|&length| length > 0);
         let source = |kind| Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
-        kind.map_or(0, |kind| self.waiters(&source(kind)))
+        listed_for(&slot.header) + kind.map_or(0, |kind| self.waiters(&source(kind)))
     }
 
-    /// How many wait for the key, for either kind of element.
+    /// How many wait for the key outside its line, for either kind of element.
     pub(crate) fn all_waiters(&self, key: &Key) -> usize {
         let of_kind = |is_sorted_set| self.waiters(&Source { key: key.clone(), is_sorted_set });
         if self.keys.load(Relaxed) == 0 { 0 } else { of_kind(false) + of_kind(true) }
     }
 
     pub(crate) fn waiters(&self, source: &Source) -> usize {
+        if self.keys.load(Relaxed) == 0 {
+            return 0;
+        }
         let state = self.lock();
         state.waiters.get(source).map_or(0, BTreeSet::len)
+            + state.overflows.get(source).unwrap_or(&0)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -190,7 +229,9 @@ impl AwaitedSlot {
     ) -> Vec<AwaitedSlot> {
         let slots = slots.into_iter().enumerate().take_while(|_| program.is_divisible);
         let follow = |(index, slot): (_, &Slot)| {
-            let reserved = Some(reserved(program, waiters(slot.key))).filter(|&count| count > 0)?;
+            let listed = [false, true].map(|kind| slot.header.line.waiters(kind).count());
+            let waiters = waiters(slot.key) + listed[0] + listed[1];
+            let reserved = Some(reserved(program, waiters)).filter(|&count| count > 0)?;
             Some(AwaitedSlot {
                 index,
                 reserved,
@@ -236,33 +277,68 @@ pub(crate) fn has_waited_for(program: &Program, key: &Key) -> bool {
     program.has_waited && blocking::rank_of_source(program, key).is_some()
 }
 
+/// How many of those in the key's line wait for the elements that it has.
+pub(crate) fn listed_for(header: &Header) -> usize {
+    let kind = lengths_of(&header.value).iter().position(|&length| length > 0);
+    kind.map_or(0, |kind| header.line.waiters(kind == 1).count())
+}
+
 /// For a program that has found a key with this header and these edits, and has left it as `slot`.
+/// A replay knows of no `unlisted` waiters.
+///
+/// A write that gets ahead of the line goes by the date, since only a leader's clock can say that
+/// it has waited for long enough. So it is never fast, and a replay drops it.
 pub(crate) fn overtaken(
     program: &Program,
     (found, found_edits): (&Header, &Fields),
     slot: &Slot,
-    now_ms: u64,
-    waiters: impl FnOnce(&Source) -> usize,
+    date: &Date,
+    unlisted: Option<impl FnOnce(&Source) -> usize>,
 ) -> Option<Overtaken> {
     if !slot.changed || program.has_waited {
         return None;
     }
     let [before, after] = [found, &slot.header].map(|it| lengths_of(&it.value));
-    if slot.exists()
-        && slot.header.fresh_loan(now_ms).is_some_and(|it| after[it.is_of_sorted_set as usize] == 0)
-    {
-        return Some(Overtaken::PutBack);
-    }
     // A block or a script may have added as many elements as it has removed, or more.
     let mut edits = slot.edits.iter().filter(|&(name, edit)| found_edits.get(name) != Some(edit));
-    let kind = (0..2).find(|&kind| match after[kind].cmp(&before[kind]) {
+    let taken = (0..2).find(|&kind| match after[kind].cmp(&before[kind]) {
         _ if before[kind] == 0 => false,
         Ordering::Less => true,
         Ordering::Equal => edits.next().is_some(),
         Ordering::Greater => edits.any(|(_, edit)| edit.is_none()),
-    })?;
-    let source = Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
+    });
     let blocks = matches!(&program.calls[..], [Call::Run(spec, _)] if spec.blocks());
-    let overtaken = if blocks && !program.is_block { Overtaken::Line } else { Overtaken::Waiters };
-    (after[kind] < reserved(program, waiters(&source))).then_some(overtaken)
+    let whom = if blocks && !program.is_block { Overtaken::Line } else { Overtaken::Waiters };
+    let listed = |kind: usize| found.line.waiters(kind == 1);
+    let leaves_too_few = |kind: usize, unlisted: usize| {
+        after[kind] < reserved(program, listed(kind).count() + unlisted)
+    };
+
+    // A try that has a turn has heeded the line itself.
+    let passes_urgent = |kind| after[kind] > before[kind] && listed(kind).any(|it| it.is_urgent);
+    if !found.line.is_empty()
+        && program.turn.is_none()
+        && (taken.is_some_and(|kind| leaves_too_few(kind, 0)) || (0..2).any(passes_urgent))
+    {
+        date.go_by();
+        return Some(whom);
+    }
+
+    let (unlisted, loan) = (unlisted?, slot.header.fresh_loan(date.now_ms));
+    if slot.exists() && loan.is_some_and(|it| after[it.is_of_sorted_set as usize] == 0) {
+        return Some(Overtaken::PutBack);
+    }
+    let kind = taken?;
+    let unlisted = unlisted(&Source { key: slot.key.clone(), is_sorted_set: kind == 1 });
+    (unlisted > 0 && leaves_too_few(kind, unlisted)).then_some(whom)
+}
+
+/// For a key whose waiters a write gets ahead of. That is logged only once it has waited in vain,
+/// so if the line has not moved meanwhile, nobody serves it. It must not hold up the next write.
+pub(crate) fn drop_idle_line(slot: &mut Slot, date: &Date) {
+    let line = &slot.header.line;
+    if !line.is_empty() && date.now_ms >= line.changed_ms().saturating_add(LONGEST_WAIT_MS) {
+        date.go_by();
+        slot.set_line(Line::default());
+    }
 }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::header::{self, option};
+use crate::keyspace::Value;
 use crate::keyspace::collection::Kind;
-use crate::keyspace::{Header, Value, layout};
 use crate::meter::Meter;
 use crate::op::Form;
 use crate::ops::{self, Pop};
@@ -262,6 +262,11 @@ fn flatten(reply: Reply, words: &mut Vec<Bytes>) {
 }
 
 impl Source {
+    /// The key as a list, and as a sorted set.
+    pub(crate) fn both(key: Key) -> [Source; 2] {
+        [false, true].map(|is_sorted_set| Source { key: key.clone(), is_sorted_set })
+    }
+
     fn name(&self) -> &[u8] {
         self.key.user_name().expect("only users' keys are waited for")
     }
@@ -282,18 +287,5 @@ impl Source {
         let name = if self.is_sorted_set { Verb::ZCard } else { Verb::LLen }.spec().name;
         Command::parse(&[name.as_bytes(), self.name()], Moment::default())
             .expect("the key was checked")
-    }
-
-    /// If the effect writes a key's header: how many elements that key now has for either kind of
-    /// pop.
-    pub fn lengths((cell, value): (&[u8], Option<&[u8]>)) -> impl Iterator<Item = (Source, usize)> {
-        let key = layout::owner_of(cell).filter(|&(_, header_bytes)| header_bytes == cell.len());
-        let lengths = key.map(|(key, _)| {
-            let header = value.and_then(|value| Header::decode(&Bytes::copy_from_slice(value)));
-            let [listed, sorted] = lengths_of(&header.unwrap_or_default().value);
-            let source = |is_sorted_set| Source { key: key.clone(), is_sorted_set };
-            [(source(false), listed), (source(true), sorted)]
-        });
-        lengths.into_iter().flatten()
     }
 }

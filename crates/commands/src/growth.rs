@@ -31,6 +31,7 @@ pub fn of_request(command: &Command) -> Growth {
             kind::WATCH
             | kind::SWAP
             | kind::REFUSED
+            | kind::PASS_OVER
             | kind::FLUSH
             | kind::OFFER
             | kind::SWITCH

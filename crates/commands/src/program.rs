@@ -1,12 +1,14 @@
 //! The format of [`crate::Command::program`]: a [`kind`], then what that kind needs.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
 use crate::header::{self, Header, Release, option};
 use crate::missing_code::Sender;
 use crate::op::{Form, Op, Origin};
 use crate::table::{COMMANDS, Spec, Verb};
+use crate::turn::Turn;
 use crate::wire::{Put, Reader};
 use crate::{Moment, Once, Watch, late, limits};
 
@@ -40,6 +42,10 @@ pub mod kind {
     pub const LOG_END: u8 = 41;
     /// Nothing. It asks for the size of the command's one key.
     pub const USAGE: u8 = 47;
+    /// The time, and the waiters to [pass over](crate::turn::pass_over) in the command's one key.
+    pub const PASS_OVER: u8 = 50;
+    /// Whether a sorted set is meant. It asks for the [view](crate::turn::View) of its one key.
+    pub const LINE: u8 = 51;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
     /// The number of a page of [`crate::changes::Pending`].
@@ -85,6 +91,8 @@ pub struct Program<'a> {
     pub has_loan: bool,
     /// It is a blocking pop [whose turn has come](crate::blocking::in_turn).
     pub has_waited: bool,
+    /// It follows the call, if that is a blocking pop which waits in its keys' lines.
+    pub(crate) turn: Option<Turn>,
     /// See [`crate::Command::allow_division`].
     pub is_divisible: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
@@ -201,10 +209,13 @@ impl<'a> Program<'a> {
             });
         }
         let text = &text[..text.len() - reader.0.len()];
-        let mut sender = None;
+        let (mut sender, mut turn) = (None, None);
         if !reader.0.is_empty() && !is_block && token_life_ms.is_some() {
-            (sender, reader.0) =
-                postcard::take_from_bytes(reader.0).ok().map(|(it, rest)| (Some(it), rest))?;
+            if matches!(&calls[..], [Call::Run(spec, _)] if spec.blocks()) {
+                (turn, reader.0) = take_some(reader.0)?;
+            } else {
+                (sender, reader.0) = take_some(reader.0)?;
+            }
         }
         let whole = reader.0.is_empty() && (is_block || calls.len() == 1);
         whole.then_some(Program {
@@ -215,6 +226,7 @@ impl<'a> Program<'a> {
             knows_jobs: header.has(option::KNOWS_JOBS),
             has_loan: header.has(option::HAS_LOAN),
             has_waited: !is_block && header.has(option::HAS_WAITED),
+            turn,
             is_divisible: is_block && header.has(option::IS_DIVISIBLE),
             sent_hash,
             watches,
@@ -223,6 +235,10 @@ impl<'a> Program<'a> {
             sender,
         })
     }
+}
+
+fn take_some<T: DeserializeOwned>(bytes: &[u8]) -> Option<(Option<T>, &[u8])> {
+    postcard::take_from_bytes(bytes).ok().map(|(it, rest)| (Some(it), rest))
 }
 
 /// Whether it is a user's command or block, and not a WATCH, a transaction's step or the like.

@@ -12,11 +12,11 @@ use crate::lua::{Interpreter, Invocation};
 use crate::meter::{Meter, cost};
 use crate::missing_code::{NO_SCRIPT, Refusals};
 use crate::op::check_script_size;
-use crate::ops::{Answer, Scope, large, lending, undeclared};
+use crate::ops::{Answer, Scope, large, lending, undeclared, waiting};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
 use crate::unsupported::{unknown_in_script, unknown_to_its_release};
-use crate::{Reply, blocking, limits, panics, published, token};
+use crate::{Reply, limits, panics, published, token, turn};
 
 /// Its name is looked for among a hundred others, and a script may catch the error and call it
 /// again.
@@ -73,9 +73,12 @@ pub fn run<'a>(
 
     let waits = !program.is_block
         && matches!(&program.calls[0], Call::Run(spec, _) if spec.blocks())
-        && blocking::found_nothing(&reply);
+        && turn::still_waits(&reply);
     if !waits && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
         token::keep_reply(slot, &fingerprint, &reply, timer);
+        if program.turn.is_some() {
+            waiting::leave(scope.slots, program.moment.now_ms);
+        }
     }
     published::attach(&scope.published, program.release >= Release::V0_5, reply)
 }
@@ -93,7 +96,7 @@ fn missing_code(call: &Call, lua: &Interpreter) -> Option<Reply> {
 /// An error here undoes the whole request.
 fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Answer {
     scope.meter.running()?;
-    if program.has_loan || program.has_waited {
+    if program.has_loan || program.has_waited || program.turn.is_some() {
         return lending::run(program, scope);
     }
     if scope.is_outdated {

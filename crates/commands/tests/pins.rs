@@ -11,7 +11,9 @@ use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::{Gate, GateState, Inspection};
 use onetrip_commands::token::{self, TokenId};
 use onetrip_commands::transaction::{Step, StepReply};
-use onetrip_commands::{COMMANDS, Command, Key, Once, Reply, Scan, ScanPage, Watch, slot_of_tag};
+use onetrip_commands::{
+    COMMANDS, Command, Key, Once, Reply, Scan, ScanPage, Watch, slot_of_tag, turn,
+};
 use onetrip_pins::{BACKUP, DATA, Pins, WIRE};
 
 /// A longer list of effects is pinned by its hash.
@@ -63,6 +65,14 @@ const STORIES: &[(&str, Story)] = &[
         run(shard, &["RPUSH k a", "PEXPIRE k 5000"]);
         let undo = shard.borrow("BLPOP k 0", "token");
         shard.submit(&undo[0]);
+    }),
+    ("lines", |shard| {
+        let (pop, once) = (op(&["BLPOP", "k", "0"]), Once::with_life("token".into(), 1000));
+        let attempt = Command::single(&pop, Some(&once), shard.moment()).unwrap();
+        let wait = turn::Wait::new(attempt, shard.now_ms);
+        shard.submit(&wait.first_try());
+        run(shard, &["RPUSH k a"]);
+        shard.submit(&turn::pass_over(&Key::user(b"k"), &[wait.ticket().0], shard.now_ms));
     }),
     ("watches", |shard| {
         let Reply::Bulk(mark) = shard.submit(&Command::watch(b"k", shard.moment()).unwrap()) else {

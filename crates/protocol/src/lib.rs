@@ -19,6 +19,7 @@
 //! - [`transaction`] drives commands whose keys are in several shards.
 //! - [`worker`] runs the replicas and the sessions of some shards, and [`dispatcher`] hands it
 //!   commands. These two are what the server and the simulator drive.
+//! - [`usher`] calls the blocking pops that wait for a key.
 //! - [`node`] does what is not about one shard: bootstrap, the cluster map, health and old disks.
 //!
 //! What they share:
@@ -72,5 +73,6 @@ pub mod state;
 mod token_headers;
 pub mod tokens;
 pub mod transaction;
+pub mod usher;
 pub mod version;
 pub mod worker;

@@ -255,6 +255,10 @@ breaks! {
     WaiterIsOvertaken,
     /// A pop that is told to join the line of waiters may complete by the fast path.
     DeferralIsFast,
+    /// A waiter is passed over as soon as it is absent, although it may be repeating its pop.
+    RepeatLosesItsPlace,
+    /// A new leader holds no write back for waiters before its barrier.
+    NewLeaderOvertakes,
     /// A request expires a key before the barrier, where the date of that cannot be logged.
     EarlyExpiryIsUndated,
     /// A scan hides an overdue key, and logs no date for that.

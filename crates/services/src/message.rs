@@ -6,6 +6,7 @@ use bytes::Bytes;
 use onetrip_commands::Command;
 use onetrip_commands::blocking::Source;
 use onetrip_commands::published::Publication;
+use onetrip_commands::turn::WaiterId;
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,12 @@ pub enum Message {
     Removed,
     /// Has a write run for a removed node. Answered by `Served`, or by `Elsewhere` if it fails.
     Relay(u64, Command),
+
+    /// Makes a pop a guest of the key's [usher](onetrip_protocol::usher), until it is withdrawn or
+    /// answered by `Served` or `Elsewhere`.
+    Attend(u64, Guest),
+    /// Accepts an `Offer` to that guest, with the try to run.
+    Take(u64, Command),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -126,6 +133,16 @@ pub struct Wait {
     /// The caller's pop. It has a token, so it takes an element once however often it is run.
     /// Its places share it, since it has all their keys.
     pub attempt: Arc<Command>,
+}
+
+/// A pop that waits in one key's line.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Guest {
+    pub source: Source,
+    pub id: WaiterId,
+    /// When the caller began to wait, by the cluster's time, and a number that tells it from its
+    /// node's other waits.
+    pub since: (u64, u64),
 }
 
 /// Tells a follower's node that a caller waits for these keys of one shard.

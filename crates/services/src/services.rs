@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::line::{Line, Receiver};
 use crate::message::Message;
 use crate::node::{Host, Node};
-use crate::queues::{Queues, run_relayed};
+use crate::queues::{Queues, Ushers, run_relayed};
 use crate::stale::Checkpoints;
 use crate::{PubSub, StaleReads, Waiters};
 
@@ -30,6 +30,7 @@ pub struct Services {
     pub waiters: Arc<Waiters>,
     /// Reads in this region.
     pub stale_reads: Arc<StaleReads>,
+    ushers: Arc<Ushers>,
     queues: Arc<Queues>,
     checkpoints: Arc<Checkpoints>,
     endpoint: Endpoint,
@@ -50,6 +51,7 @@ impl Services {
             pubsub: Arc::new(PubSub::new(node.clone())),
             waiters: Arc::new(Waiters::new(node.clone())),
             stale_reads: Arc::new(StaleReads::new(node.clone(), checkpoints.clone())),
+            ushers: Arc::new(Ushers::new(node.clone())),
             queues: Arc::new(Queues::new(node.clone())),
             checkpoints,
             endpoint: endpoint.clone(),
@@ -59,6 +61,7 @@ impl Services {
         pool.spawn(services.pubsub.clone().learn_interests());
         pool.spawn(services.pubsub.clone().keep_peers_informed());
         pool.spawn(services.pubsub.clone().keep_handing_out());
+        pool.spawn(services.ushers.clone().keep_serving());
         pool.spawn(services.queues.clone().keep_serving());
         pool.spawn(services.stale_reads.clone().keep_refreshing());
         pool.spawn(services.checkpoints.clone().keep_current());
@@ -85,7 +88,12 @@ impl Services {
     }
 
     /// Must be given the data of each entry that a replica of this node adds to its log.
-    pub fn note_entries<'a>(&self, shard: ShardId, entries: impl Iterator<Item = &'a [u8]>) {
+    pub fn note_entries<'a>(
+        &self,
+        shard: ShardId,
+        entries: impl Iterator<Item = &'a [u8]> + Clone,
+    ) {
+        self.ushers.note_entries(shard, entries.clone());
         self.queues.note_entries(shard, entries);
     }
 
@@ -113,6 +121,7 @@ impl Services {
             () = self.endpoint.removal_of(line.peer), if !line.is_for_messages => line.close(),
         }
         self.pubsub.handle_closed(&line);
+        self.ushers.handle_closed(&line);
         self.queues.handle_closed(&line);
     }
 
@@ -129,7 +138,12 @@ impl Services {
                 self.queues.handle_yield(line, number, sources, since)
             }
             Message::StandBy(number, standby) => self.queues.handle_standby(line, number, standby),
-            Message::Withdraw(number) => self.queues.handle_withdraw(line, number),
+            Message::Attend(number, guest) => self.ushers.handle_attend(line, number, guest),
+            Message::Take(number, attempt) => self.ushers.handle_take(line, number, attempt),
+            Message::Withdraw(number) => {
+                self.ushers.handle_withdraw(line, number);
+                self.queues.handle_withdraw(line, number);
+            }
             Message::Refresh(asked_us) => self.checkpoints.handle_refresh(line, asked_us),
             Message::Fresh { asked_us, shard, index } => {
                 self.stale_reads.handle_fresh(shard, line.instant(asked_us), index)

@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 
+use super::line::Line;
 use super::{Header, Slot, garbage, layout, timer};
 use crate::awaited::{self, Awaited};
 use crate::meter::Meter;
@@ -43,7 +44,10 @@ fn remove(mut slot: Slot, meter: &Meter, effects: &mut Effects) {
     transaction::horizon::note_expiry(slot.key, slot.cells, effects);
     slot.delete_all_fields(meter).expect("a step stops long before the limits");
     let Header { generation, staged, .. } = slot.header;
-    slot.header = Header { generation, staged, ..Header::default() };
+    // Waiters outlast a value, but not an absent key's timer.
+    let line = if slot.exists() { slot.header.line.clone() } else { Line::default() };
+    slot.header = Header { generation, staged, line, ..Header::default() };
+    slot.header.settle_line(&Line::default());
     slot.flush_expired(effects);
 }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::collection::{Kind, Summary};
+use super::line::Line;
 use super::list::Ids;
 use super::loan::Loan;
 use super::timer::Timer;
@@ -12,7 +13,7 @@ use crate::wire::{Put, Reader};
 use crate::{Key, scratch};
 
 /// A key with no cell has the default header. A key that does not exist still has a cell while it
-/// is watched or locked, or has garbage or a loan.
+/// is watched or locked, or has garbage, a loan or waiters.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Header {
     pub value: Value,
@@ -38,6 +39,7 @@ pub struct Header {
     /// Invariant: if it is zero, no generation after the present one has cells.
     pub staged: u64,
     pub loan: Option<Loan>,
+    pub line: Line,
 }
 
 /// How many transactions have lately been decided on a key. It warns a gateway that has seen none
@@ -125,6 +127,9 @@ const LOAN: [u8; 4] = [GENERATION, 0, 0, 0];
 /// The same for the span, which comes before any generation. An old backup may have a date there,
 /// which reads as a span that began long ago.
 const SPAN: u8 = u8::MAX - 1;
+/// The same for a line, which comes first of all. A span of zero is written only before flags that
+/// look like its mark.
+const LINE: [u8; 3] = [SPAN, 0, 0];
 
 impl Header {
     /// When it was given its deadline, if that is known.
@@ -236,11 +241,18 @@ impl Header {
             out.put_number(span_ms);
             out.rotate_left(rest);
         }
+        if !self.line.is_empty() {
+            let mut prefix = LINE.to_vec();
+            self.line.encode(&mut prefix);
+            out.insert_from_slice(0, &prefix);
+        }
         Some(scratch::concat(&out, string))
     }
 
     pub fn decode(cell: &Bytes) -> Option<Header> {
-        let mut reader = Reader(cell);
+        let mut reader = Reader(cell.strip_prefix(&LINE).unwrap_or(cell));
+        let has_line = reader.0.len() < cell.len();
+        let line = if has_line { Line::decode(&mut reader)? } else { Line::default() };
         let (span_ms, flags) = match reader.byte()? {
             SPAN => (reader.number()?, reader.byte()?),
             flags => (0, flags),
@@ -320,6 +332,7 @@ impl Header {
             generation,
             staged,
             loan,
+            line,
         })
     }
 

@@ -3,7 +3,7 @@
 //! ```text
 //! 0x10 tag                    the protocol's: where the tag is at home
 //! 0x10 tag key                the key's header: type, expiry, watch mark, lock, loan,
-//!                             and a string's value
+//!                             line of waiters, and a string's value
 //! 0x10 tag key gen field      one field of a hash; `gen` is 0x01 unless a large hash was
 //!                             deleted there;
 //!                             [sets, sorted sets](collection) and [lists](list) use fields too
@@ -27,6 +27,7 @@ pub(crate) mod garbage;
 mod hash;
 mod header;
 pub mod layout;
+pub mod line;
 pub mod list;
 pub mod loan;
 mod slot;

@@ -173,6 +173,7 @@ impl<'a> Slot<'a> {
     pub fn flush_in_place(&mut self, effects: &mut Effects) {
         if self.changed || !self.edits.is_empty() || self.header != self.stored {
             self.header.settle_loan();
+            self.header.settle_line(&self.stored.line);
             self.flush_with(self.note(), effects);
         }
     }

@@ -3,14 +3,15 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Answer, Pop, Scope};
+use super::{Answer, Pop, Scope, waiting};
 use crate::blocking::Terms;
 use crate::keyspace::loan::Knowledge;
 use crate::program::{Call, Program, malformed};
 use crate::table::{Spec, Verb};
 use crate::{Moment, Reply, limits, text};
 
-/// For a program that [has a loan](Program::has_loan) or [has waited](Program::has_waited).
+/// For a program that [has a loan](Program::has_loan), [has waited](Program::has_waited) or has a
+/// turn.
 pub fn run(program: &Program, scope: &mut Scope) -> Answer {
     let reply = match (&program.calls[..], &program.watches[..]) {
         ([Call::Run(spec, args)], []) if program.token_life_ms.is_some() => {
@@ -25,6 +26,11 @@ pub fn run(program: &Program, scope: &mut Scope) -> Answer {
 }
 
 fn try_pop(program: &Program, mut pop: Pop, scope: &mut Scope) -> Answer {
+    if let Some(turn) = program.turn
+        && let Some(reply) = waiting::reply_unless_in_turn(program, turn, &pop, scope)?
+    {
+        return Ok(reply);
+    }
     if program.has_waited {
         let wanted = if pop.is_of_sorted_sets() { "zset" } else { "list" };
         while scope.slot(pop.sources()[0])?.header.value.type_name() != wanted {

@@ -18,6 +18,7 @@ mod ranges;
 pub mod scanning;
 mod sorting;
 mod strings;
+pub mod waiting;
 
 pub use self::collections::algebra::destinations;
 pub use self::popping::{Pop, timeout_ms};

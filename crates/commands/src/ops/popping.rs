@@ -75,6 +75,16 @@ impl<'w> Pop<'w> {
         }
     }
 
+    /// How many elements it takes from a key that has enough.
+    pub fn most_taken(&self) -> usize {
+        match self {
+            Pop::First { count: Some(count), .. } => {
+                text::integer(count).map_or(1, |it| it as usize)
+            }
+            _ => 1,
+        }
+    }
+
     /// Otherwise its sources are lists.
     pub fn is_of_sorted_sets(&self) -> bool {
         matches!(self, Pop::First { verb: Verb::ZPopMin | Verb::ZPopMax, .. })

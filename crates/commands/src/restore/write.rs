@@ -69,9 +69,10 @@ fn header(
         }
     }
     // The key may have changed since it was marked, so a WATCH from then must fail. Nor may an
-    // element that was popped since be put back.
-    if header.mark.is_some() || header.loan.is_some() {
-        return Some(Header { mark: None, loan: None, timer: None, ..header }.encode());
+    // element that was popped since be put back. The waits of that time have ended.
+    if header.mark.is_some() || header.loan.is_some() || !header.line.is_empty() {
+        let (mark, loan, timer, line) = Default::default();
+        return Some(Header { mark, loan, timer, line, ..header }.encode());
     }
     // The old shard's age means nothing here, so its timers stay behind and start afresh.
     effects.extend(header.timer.map(|timer| timer.effect(key)));

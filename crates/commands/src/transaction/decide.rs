@@ -325,7 +325,7 @@ impl<'a> Run<'a> {
             let mut trial = Trial::new(&program, &originals, &looked_at, self.date, lua);
             let waiters = |key: &_| self.waiters(key);
             trial.awaited = AwaitedSlot::among(originals.iter().copied(), &program, waiters);
-            let (reply, copies) = trial.run(&request.program, &mut missing);
+            let (reply, mut copies) = trial.run(&request.program, &mut missing);
             (steps, bytes) = (steps + trial.steps, bytes + trial.bytes);
             // A request that builds a key is within one shard, and was here only to stay behind
             // others. Once they are done, its client sends it as a plain command.
@@ -344,7 +344,7 @@ impl<'a> Run<'a> {
             if has_built_a_key || missing.is_some() && decision.is_some() {
                 break;
             }
-            match self.overtaken_by(&program, (&originals, &copies)) {
+            match self.overtaken_by(&program, (&originals, &mut copies)) {
                 None => {}
                 Some(Overtaken::Line) => {
                     replies.push(blocking::DEFERRED.encode());

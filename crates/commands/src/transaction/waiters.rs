@@ -1,8 +1,8 @@
 //! What a transaction's steps know of the [waiters](crate::awaited) for their keys.
 //!
-//! Only the decision sees what a request does to a key. So a lock counts the key's waiters, and
-//! that number travels with the value. Whatever it changes completes by the ordered path, since a
-//! replay heeds no waiters.
+//! Only the decision sees what a request does to a key. The key's line travels in its header, and a
+//! lock counts the waiters that only its leader knows. Whatever waiters change completes by the
+//! ordered path.
 
 use super::Run;
 use crate::awaited::{self, Overtaken};
@@ -11,7 +11,7 @@ use crate::program::Program;
 use crate::{Command, Key};
 
 impl Run<'_> {
-    /// How many pops of either kind wait for the key, here or where it was locked.
+    /// How many pops of either kind wait for the key outside its line, here or where it was locked.
     pub(super) fn waiters(&self, key: &Key) -> usize {
         let Some(awaited) = self.awaited.filter(|_| key.user_name().is_some()) else { return 0 };
         self.carried_waiters.get(key).copied().unwrap_or_else(|| awaited.all_waiters(key))
@@ -27,8 +27,9 @@ impl Run<'_> {
             Program::decode(&request.program)
                 .is_some_and(|it| awaited::has_waited_for(&it, slot.key))
         };
+        let waiters = self.waiters(slot.key) + awaited::listed_for(&slot.header);
         let is_kept = slot.header.value.members() > 0
-            && awaited::outlasts_deadline(slot, self.waiters(slot.key), date_ms)
+            && awaited::outlasts_deadline(slot, waiters, date_ms)
             && requests.iter().all(has_waited);
         if is_kept {
             self.date.go_by();
@@ -47,14 +48,18 @@ impl Run<'_> {
     pub(super) fn overtaken_by(
         &self,
         program: &Program,
-        (originals, copies): (&[&Slot], &[Slot]),
+        (originals, copies): (&[&Slot], &mut [Slot]),
     ) -> Option<Overtaken> {
-        self.awaited?;
-        let overtaken = originals.iter().zip(copies).find_map(|(found, slot)| {
-            let (found, waiters) = ((&found.header, &found.edits), |_: &_| self.waiters(slot.key));
-            awaited::overtaken(program, found, slot, self.date.now_ms, waiters)
-        })?;
-        self.date.go_by();
-        Some(overtaken)
+        let mut overtaken = None;
+        for (found, slot) in originals.iter().zip(copies) {
+            let unlisted = self.awaited.map(|_| |_: &_| self.waiters(found.key));
+            let found = (&found.header, &found.edits);
+            if let Some(whom) = awaited::overtaken(program, found, slot, self.date, unlisted) {
+                overtaken.get_or_insert(whom);
+                awaited::drop_idle_line(slot, self.date);
+                self.date.go_by();
+            }
+        }
+        overtaken
     }
 }

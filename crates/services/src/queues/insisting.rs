@@ -8,12 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::Command;
+use onetrip_commands::{Command, Reply, blocking};
 use onetrip_driver::{Sent, Uptime};
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
-use super::waiters::{RETRY_AFTER, final_reply};
+use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply};
 use crate::line::Line;
 use crate::message::{Answer, Message};
 use crate::node::Node;
@@ -37,6 +37,20 @@ pub async fn insist(node: &Node, command: Command, until: Uptime) -> Option<Byte
         biased;
         reply = by_itself => reply,
         Some(reply) = relay_if_removed(node, &command, until) => Some(reply),
+    }
+}
+
+/// For a pop that this node has run for the waiter at the other end of `line`, which began at
+/// `since`. That one's node may stay out of reach for longer than the token is kept.
+pub async fn leave_receipt(
+    node: &Node,
+    line: &Line,
+    (attempt, since): (&Command, (u64, u64)),
+    reply: &Bytes,
+) {
+    if !line.is_all_received().await {
+        let receipt = blocking::receipt(attempt, since, &Reply::decode(reply));
+        insist(node, receipt, Uptime::now() + PERSISTENCE).await;
     }
 }
 

@@ -8,25 +8,22 @@
 //! element had come. What it takes is written to that caller's socket, kept for a repeat, or put
 //! back.
 //!
-//! - [`waiters`] is the caller's side. It runs the pop once, has it [`waiting`] in line at its
-//!   keys' [`leaders`], and ends it. The connection takes part through its [`caller`]. It answers
-//!   nil without another try only if it has kept [`contact`].
-//! - [`serving`] runs beside each shard's leader. It watches the log for elements, offers them to
-//!   those whose turn it is in their [`queue`], and runs the pops of those that accept their
-//!   [`offers`]. The shard's other nodes keep [`standbys`] for them.
+//! - [`waiters`] takes a pop from its first try to its answer, on its caller's node. The connection
+//!   takes part through its [`caller`].
+//! - While it waits in its keys' [lines](onetrip_commands::turn), it is [`attending`] at the nodes
+//!   of their shards, and [`following`] its token.
+//! - Those nodes' [`ushers`] call it when its turn has come.
 
+mod attending;
 mod caller;
-mod contact;
+mod following;
 mod insisting;
-mod leaders;
-mod offers;
-mod queue;
-mod serving;
-mod standbys;
+mod unlisted;
+mod ushers;
 mod waiters;
-mod waiting;
 
 pub use self::caller::{Handover, PopEvent, PopRequest, PopToken};
 pub(crate) use self::insisting::run_relayed;
-pub(crate) use self::serving::Queues;
+pub(crate) use self::unlisted::Queues;
+pub(crate) use self::ushers::Ushers;
 pub use self::waiters::Waiters;

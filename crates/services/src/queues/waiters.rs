@@ -1,29 +1,29 @@
 //! Takes a blocking pop from its first try to its answer, on its caller's node.
 
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::blocking::BlockingPop;
-use onetrip_commands::restore::{Gate, RESTORING};
+use onetrip_commands::restore::Gate;
 use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
 use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::version::Version;
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
-use super::contact::SharedContact;
+use super::following::Sighting;
 use super::insisting::insist;
-use super::waiting::Sighting;
-use crate::line::SUSPECT_AFTER;
+use super::unlisted::Unlisted;
 use crate::node::Node;
 
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The packages take a node that is silent for much longer to be dead.
 const LONGEST_WAIT_IN_BATCH: Duration = Duration::from_secs(10);
-const LOOK_AHEAD: Duration = Duration::from_secs(1);
 /// For so long a pop tries to learn what it has taken, and then to put that back.
 pub(super) const PERSISTENCE: Duration = Duration::from_millis(limits::PUT_BACK_MS);
 /// A shard that stays down leaves ever more pops in doubt. Beyond so many, they persist only for as
@@ -32,7 +32,7 @@ const PERSISTING_POPS: usize = 20_000;
 /// The packages look for these words.
 const STILL_WAITING: &str = "still waiting";
 const STOPPING: &str = "this node is shutting down; use another";
-const OUT_OF_TOUCH: &str = "this node was out of touch as the wait ended";
+pub(super) const OUT_OF_TOUCH: &str = "this node was out of touch as the wait ended";
 const FORGOTTEN: &str = "this node was out of touch for so long that the pop's token may be gone";
 
 /// The reply of a command that has run. `None` if it may be worth repeating.
@@ -79,12 +79,26 @@ pub(super) struct Call {
     pub unused_at: Uptime,
     /// How many tries may have run whose replies have not come.
     pub open_tries: usize,
-    /// It has lost its place after accepting an offer, so that element may still be there.
-    pub has_failed_try: bool,
-    /// One for each of its places.
-    pub contacts: Vec<SharedContact>,
     pub seen: Sighting,
+    pub unlisted: Unlisted,
 }
+
+/// What ends a wait, other than an element.
+pub(super) struct Limits<'a> {
+    pub began: Uptime,
+    pub longest: Duration,
+    /// Tells the caller that the pop waits, and gives the reason if it must stop.
+    pub interruption: Pin<&'a mut (dyn Future<Output = &'static str> + Send)>,
+}
+
+impl Limits<'_> {
+    pub fn left(&self) -> Duration {
+        self.longest.saturating_sub(self.began.elapsed())
+    }
+}
+
+/// How a wait has ended: with the outcome of a try, or without.
+pub(super) type Ending = Result<Result<Bytes, Error>, Interruption>;
 
 /// Why a wait has ended without a reply. A try may still be on its way then.
 pub(super) enum Interruption {
@@ -134,8 +148,7 @@ impl Waiters {
             caller: Caller(sender),
             unused_at: request.sent.time(),
             open_tries: 0,
-            has_failed_try: false,
-            contacts: Vec::new(),
+            unlisted: Unlisted::default(),
             seen: Sighting { gate: None, at: request.sent.time() },
             request,
         };
@@ -236,6 +249,7 @@ impl Call {
             Err(Interruption::Failed(why)) => Some(Error::TryAgain(why)),
             Err(_) => None,
         };
+        self.leave_lines();
         let close = self.close(spares_token);
         tokio::pin!(close);
         match timeout(self.client().request_timeout(), &mut close).await {
@@ -250,7 +264,7 @@ impl Call {
         }
     }
 
-    async fn try_and_wait(&mut self) -> Result<Result<Bytes, Error>, Interruption> {
+    async fn try_and_wait(&mut self) -> Ending {
         let batch_age = self.request.batch_age;
         let time_to_repeat = sleep(batch_age.map_or(Duration::MAX, |_| LONGEST_WAIT_IN_BATCH));
         let waited_ms = match batch_age.unwrap_or_default().as_millis() as u64 {
@@ -262,90 +276,39 @@ impl Call {
         self.since.0 = self.since.0.saturating_sub(waited_ms);
         let longest = self.request.pop.timeout.unwrap_or(Duration::MAX);
         let left = longest.saturating_sub(Duration::from_millis(waited_ms));
-        let (tried, time_is_up) = (Uptime::now(), sleep(left));
-        let is_deferred = match self.try_now(self.attempt.clone(), self.request.sent).await? {
-            Ok(reply) if blocking::found_nothing(&reply) => false,
-            Ok(reply) if reply == blocking::DEFERRED.encode() => true,
-            answer => return Ok(answer),
-        };
-        let look = is_deferred.then(|| self.finds_keys_empty(time_is_up.deadline()));
-        let is_nil = async {
-            match look {
-                Some(look) => look.await,
-                None => true,
-            }
-        };
-        let time_is_up = async { tokio::join!(time_is_up, is_nil).1 };
         let (caller, mut stops) = (self.caller.clone(), self.waiters.stops.subscribe());
-        let why = tokio::select! {
-            biased;
-            served = self.wait_in_lines() => return served.map(Ok),
-            why = caller.gives_up() => why,
-            () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
-            is_nil = time_is_up => {
-                if is_nil && !self.may_have_missed_element(tried) {
-                    return Err(Interruption::TimedOut);
-                }
-                let looked_for = if is_deferred { 2 * SUSPECT_AFTER } else { Duration::ZERO };
-                return self.try_at_last(Uptime::now().min(tried + left + looked_for)).await;
+        let interruption = pin!(async move {
+            tokio::select! {
+                biased;
+                why = caller.gives_up() => why,
+                () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
+                () = time_to_repeat => STILL_WAITING,
             }
-            () = time_to_repeat => STILL_WAITING,
+        });
+        let mut limits = Limits { began: Uptime::now(), longest: left, interruption };
+        let ending = match self.client().version().has(Version::V0_6) {
+            true => self.try_and_wait_in_line(&mut limits).await,
+            false => self.try_and_wait_unlisted(&mut limits).await,
         };
-        if why == STILL_WAITING && self.request.follows_a_pop {
+        if matches!(ending, Err(Interruption::Failed(STILL_WAITING))) && self.request.follows_a_pop
+        {
             _ = timeout(LONGEST_WAIT_IN_BATCH / 5, self.began_ms()).await;
         }
-        Err(Interruption::Failed(why))
+        ending
     }
 
-    async fn try_now(
-        &mut self,
-        attempt: Command,
-        sent: Sent,
-    ) -> Result<Result<Bytes, Error>, Interruption> {
+    pub async fn try_now(&mut self, attempt: Command, sent: Sent) -> Ending {
         let outcome = self.client().submit_sent_at(attempt, sent).await;
+        self.ending_by(outcome)
+    }
+
+    /// For the outcome of a try of its own.
+    pub fn ending_by(&mut self, outcome: Outcome) -> Ending {
         if let Err(Error::Unknown(why)) = outcome {
             self.open_tries += 1;
             return Err(Interruption::Failed(why));
         }
         Ok(outcome.map(|done| done.reply))
-    }
-
-    /// A pop that was deferred may be answered with nil only if it then finds its keys empty. It
-    /// looks shortly before its time is up, once the offers that have deferred it have ended.
-    fn finds_keys_empty(&self, time_is_up: Instant) -> impl Future<Output = bool> + use<> {
-        let until_look = time_is_up.duration_since(Instant::now()).saturating_sub(LOOK_AHEAD);
-        let sources = self.request.pop.sources().filter(|_| until_look < SUSPECT_AFTER).collect();
-        let yielded = self.yield_to_older(sources, SUSPECT_AFTER);
-        let (client, look) = (self.client().clone(), self.request.pop.look());
-        async move {
-            tokio::join!(sleep(until_look), yielded);
-            let outcome = timeout(SUSPECT_AFTER, client.submit(look)).await;
-            outcome.ok().and_then(final_reply) == Some(Reply::Int(0).encode())
-        }
-    }
-
-    /// For a pop whose keys may have had an element when its wait `ended`. A busy key may never be
-    /// empty, since there is always an offer under way. So this takes one out of turn.
-    async fn try_at_last(&mut self, ended: Uptime) -> Result<Result<Bytes, Error>, Interruption> {
-        // A node that reaches no shard fails here, where it is sure to have taken nothing more.
-        let left = self.client().request_timeout().saturating_sub(ended.elapsed());
-        timeout(left, self.look_at_gate()).await.or(Err(Interruption::Failed(OUT_OF_TOUCH)))??;
-        if self.is_in_doubt() && self.unused_at.elapsed() >= self.life()
-            || !self.caller.may_take().await
-        {
-            return Err(Interruption::Failed(OUT_OF_TOUCH));
-        }
-        let attempt = blocking::in_turn(&self.attempt);
-        match self.try_now(attempt, Sent::after(ended)).await? {
-            Ok(reply) if blocking::found_nothing(&reply) => Err(Interruption::TimedOut),
-            Ok(reply) if reply == Gate::refusal() => Err(Interruption::Failed(RESTORING)),
-            // Its leader has heard that the upgrade is finalized, and this node has not.
-            Ok(reply) if reply == blocking::DEFERRED.encode() => {
-                Err(Interruption::Failed(OUT_OF_TOUCH))
-            }
-            Ok(reply) => Ok(Ok(reply)),
-            Err(Error::TryAgain(why) | Error::Unknown(why)) => Err(Interruption::Failed(why)),
-        }
     }
 
     /// When the pop began to wait, according to the first of its sends that has asked this.

@@ -59,7 +59,7 @@ impl Pipeline<'_, '_> {
             // A job has waited before it began.
             None => self.shard.job.as_ref().is_none_or(|job| job.writer != write.request.id),
         };
-        // A successor knows of no waiters, so its replay would take the element.
+        // A successor may not know of these waiters, so its replay could take the element.
         let refusal = |reply| Output {
             depends_on_our_clock: !broken(Break::DeferralIsFast),
             ..Output::reply_only(reply)
@@ -97,14 +97,15 @@ impl Pipeline<'_, '_> {
     /// Runs the pops that have accepted an offer. Returns whether any has got its element.
     pub(super) fn serve_waiters(&mut self, held: &Command) -> bool {
         let (awaited, now_ms) = (self.cx.executor.awaited().clone(), self.cx.now.wall_ms);
-        awaited.note_held(&held.keys);
+        self.cx.store.allow_disk_reads(true);
+        awaited.note_held(&held.keys, &self.shard.tail.over(self.cx.store));
         self.phase.is_serving(self.core)
             && awaited.run_tries(self.core.shard, now_ms, |attempt| self.run_try(attempt))
     }
 
     fn may_wait(&self, write: &Write) -> bool {
         let now = self.core.deadline_clock(self.cx.now);
-        self.phase.has_logged_barrier()
+        (self.phase.has_logged_barrier() || !broken(Break::NewLeaderOvertakes))
             && (!write.wait.has_lasted(LONGEST_WAIT_MS * 1000, self.cx.now)
                 || self.throttles.holds.served_us.contains_key(&write.request.id.session))
             && !write

@@ -8,11 +8,12 @@ use onetrip_commands::awaited::LONGEST_WAIT_MS;
 use onetrip_commands::blocking::Source;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use rand::seq::IndexedRandom;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::waiters::{RETRY_AFTER, Waiters};
 use super::waiting::JoinedAt;
 use crate::message::{Answer, Message, Standby};
+use crate::queues::waiters::{RETRY_AFTER, Waiters};
 
 /// A node may be down for long, and every waiter tries it so often.
 const STAND_BY_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -100,12 +101,21 @@ impl Waiters {
         }
     }
 
-    pub(super) async fn yield_at(
-        self: Arc<Self>,
-        shard: ShardId,
+    /// Waits until the older waiters to whom these keys' elements are on offer have been served.
+    pub(super) fn yield_to_older(
+        self: &Arc<Self>,
         sources: Vec<Source>,
         since: (u64, u64),
-    ) {
+        longest: Duration,
+    ) -> impl Future<Output = ()> + use<> {
+        let mut questions = JoinSet::new();
+        for (shard, sources) in self.by_shard(sources) {
+            questions.spawn(self.clone().yield_at(shard, sources, since));
+        }
+        async move { _ = timeout(longest, questions.join_all()).await }
+    }
+
+    async fn yield_at(self: Arc<Self>, shard: ShardId, sources: Vec<Source>, since: (u64, u64)) {
         loop {
             let line = self.node.line_to(self.leader_of(shard));
             line.wait_for_room().await;

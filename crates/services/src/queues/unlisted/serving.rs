@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::awaited::{LONGEST_WAIT_MS, Try, TryId, WaiterId};
+use onetrip_commands::awaited::{TryId, WaiterId};
 use onetrip_commands::blocking::{self, Source};
 use onetrip_commands::restore::{GATE_CELL, Gate, GateState};
-use onetrip_commands::{Command, Key, Placement, Reply};
+use onetrip_commands::turn::View;
+use onetrip_commands::{Command, Key, Reply};
 use onetrip_driver::{Pending, Sent, StreamId, Uptime};
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::ShardId;
@@ -17,14 +18,15 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::insisting::insist;
 use super::offers::{LOG_LAG, Offer, Offers};
 use super::queue::Queue;
 use super::standbys::Standbys;
-use super::waiters::{PERSISTENCE, RETRY_AFTER, final_reply};
 use crate::line::Line;
 use crate::message::{Answer, Message, Standby, Wait};
 use crate::node::Node;
+use crate::queues::insisting::leave_receipt;
+use crate::queues::ushers::show_to_leader;
+use crate::queues::waiters::{RETRY_AFTER, final_reply};
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -213,7 +215,10 @@ impl Queues {
             return;
         }
         for effect @ (cell, value) in entries.flat_map(entry::effects) {
-            lengths.extend(Source::lengths(effect).filter(|(source, _)| sources.contains(source)));
+            lengths.extend(
+                View::shown_by(effect, |it| sources.contains(it))
+                    .map(|(source, view)| (source, view.length)),
+            );
             *is_restored |= cell == GATE_CELL
                 && value.and_then(GateState::decode).is_some_and(GateState::is_incomplete);
         }
@@ -346,7 +351,7 @@ impl Queues {
             self.have_rejoin(state, id);
             return self.review(state, &offer.source);
         };
-        let shown = self.show_to_leader(wait, offer.places, offer.made);
+        let shown = show_to_leader(&self.node, &self.attempt_of(wait), offer.places, offer.made);
         let pending = self.submit(wait, offer.made);
         let waiter = (id, line.clone(), wait.clone());
         tokio::spawn(self.clone().finish_pop(waiter, queue.changes(), pending, shown));
@@ -354,26 +359,6 @@ impl Queues {
 
     fn attempt_of(&self, wait: &Wait) -> Command {
         blocking::in_turn(&wait.attempt)
-    }
-
-    /// Lets the leader run the try ahead of a write that waits for it, unless it spans shards.
-    fn show_to_leader(
-        &self,
-        wait: &Wait,
-        places: Vec<(Source, WaiterId)>,
-        offered: Uptime,
-    ) -> Option<TryId> {
-        let (client, shards) = (&self.node.client, self.watches.len() as u16);
-        if wait.attempt.placement(shards) == Placement::Several {
-            return None;
-        }
-        let left = Duration::from_millis(LONGEST_WAIT_MS)
-            .min(client.request_timeout())
-            .saturating_sub(offered.elapsed());
-        let until_ms = client.date_ms() + left.as_millis() as u64;
-        let accepted =
-            Try { attempt: self.attempt_of(wait).dated(client.date_ms()), until_ms, places };
-        Some(self.node.host.awaited().add_try(self.shard_of(&wait.source), accepted))
     }
 
     /// Its deadline counts from a time after which the caller was still waiting.
@@ -398,12 +383,8 @@ impl Queues {
         // A try from before the upgrade was finalized is not known to have waited.
         let reply = reply.filter(|reply| *reply != blocking::DEFERRED.encode());
         self.end_pop(id, &wait, changes, reply.as_ref());
-        // The waiter's node may stay out of reach for longer than the token is kept.
-        if let Some(reply) = reply.filter(|reply| !blocking::found_nothing(reply))
-            && !line.is_all_received().await
-        {
-            let receipt = blocking::receipt(&wait.attempt, wait.since, &Reply::decode(&reply));
-            insist(&self.node, receipt, Uptime::now() + PERSISTENCE).await;
+        if let Some(reply) = reply.filter(|reply| !blocking::found_nothing(reply)) {
+            leave_receipt(&self.node, &line, (&wait.attempt, wait.since), &reply).await;
         }
     }
 

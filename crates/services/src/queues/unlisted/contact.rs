@@ -6,11 +6,19 @@ use onetrip_driver::Uptime;
 use onetrip_protocol::ids::ShardId;
 use parking_lot::Mutex;
 
-use super::waiters::Call;
 use crate::line::{LATELY, Line};
+use crate::queues::waiters::Call;
 
 /// A place's contact with its key's leader, while it is in line there and has no offer.
 pub(super) type SharedContact = Arc<Mutex<Option<Contact>>>;
+
+/// What a pop knows of its places.
+#[derive(Default)]
+pub struct Unlisted {
+    /// It has lost one after accepting an offer, so that element may still be there.
+    pub has_failed_try: bool,
+    pub(super) contacts: Vec<SharedContact>,
+}
 
 pub(super) struct Contact {
     pub shard: ShardId,
@@ -39,6 +47,7 @@ impl Call {
                 it.line.peer == self.waiters.leader_of(it.shard) && it.is_up_to_date(tried)
             })
         };
-        self.has_failed_try || tried.elapsed() >= LATELY && !self.contacts.iter().all(is_up_to_date)
+        let Unlisted { has_failed_try, contacts } = &self.unlisted;
+        *has_failed_try || tried.elapsed() >= LATELY && !contacts.iter().all(is_up_to_date)
     }
 }

@@ -1,0 +1,149 @@
+//! The blocking pops that wait for a key, as its header keeps them. See [`crate::turn`].
+//!
+//! The line belongs to the key's name and not to its value. So it outlasts a deletion, a flush and
+//! an expiry, and a RENAME does not take it along.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::timer::Timer;
+use super::{Header, Value};
+use crate::limits;
+use crate::wire::{Put, Reader};
+
+/// An absent key's timer is started again only so often, however busy its line is.
+const TIMER_EVERY_MS: u64 = 60_000;
+
+/// A hash of a pop's token, so a repeat has the same.
+pub type WaiterId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiter {
+    pub id: WaiterId,
+    /// When it began to wait, by the cluster's time.
+    pub since_ms: u64,
+    /// Orders the waits that one node has begun within a millisecond.
+    pub(crate) serial: u16,
+    /// Otherwise it waits for a list.
+    pub(crate) is_for_sorted_set: bool,
+    /// It cannot go on until it has found this key empty, so pushes wait for it too.
+    pub is_urgent: bool,
+}
+
+impl Waiter {
+    /// All lines have this one order, or two waiters for two keys could hold each other up.
+    fn place(&self) -> (u64, u16, WaiterId) {
+        (self.since_ms, self.serial, self.id)
+    }
+}
+
+/// Most keys have none, which takes one word.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Line(Option<Arc<Occupied>>);
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Occupied {
+    /// The time of the last request that changed or renewed it.
+    changed_ms: u64,
+    /// Invariant: there is one at least, the oldest is first, and each id is there once.
+    waiters: Vec<Waiter>,
+}
+
+impl Line {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn changed_ms(&self) -> u64 {
+        self.0.as_ref().map_or(0, |line| line.changed_ms)
+    }
+
+    fn all(&self) -> &[Waiter] {
+        self.0.as_ref().map_or(&[], |line| &line.waiters)
+    }
+
+    /// Those that wait for one kind of element, oldest first.
+    pub fn waiters(&self, is_for_sorted_set: bool) -> impl Iterator<Item = &Waiter> {
+        self.all().iter().filter(move |waiter| waiter.is_for_sorted_set == is_for_sorted_set)
+    }
+
+    pub fn find(&self, id: WaiterId) -> Option<&Waiter> {
+        self.all().iter().find(|waiter| waiter.id == id)
+    }
+
+    /// How many are ahead of the waiter, or would be if it joined.
+    pub fn rank_of(&self, waiter: &Waiter) -> usize {
+        let ahead = &self.all()[..self.position_of(waiter)];
+        ahead.iter().filter(|it| it.is_for_sorted_set == waiter.is_for_sorted_set).count()
+    }
+
+    fn position_of(&self, waiter: &Waiter) -> usize {
+        let position = self.all().iter().position(|it| it.id == waiter.id);
+        position.unwrap_or_else(|| self.all().partition_point(|it| it.place() < waiter.place()))
+    }
+
+    /// The line with the waiter in it, if there is room. One that is there already keeps its place.
+    pub fn with(&self, waiter: Waiter, now_ms: u64) -> Line {
+        let (mut waiters, position) = (self.all().to_vec(), self.position_of(&waiter));
+        match waiters.get_mut(position).filter(|it| it.id == waiter.id) {
+            Some(present) => present.is_urgent = waiter.is_urgent,
+            None => waiters.insert(position, waiter),
+        }
+        let mut counts = [0, 0];
+        waiters.retain(|it| {
+            let count = &mut counts[usize::from(it.is_for_sorted_set)];
+            *count += 1;
+            *count <= limits::LINE_WAITERS || it.is_urgent
+        });
+        if waiters == self.all() { self.clone() } else { Line::of(waiters, now_ms) }
+    }
+
+    /// The line without these waiters. It counts as changed even if it had none of them.
+    pub fn without(&self, ids: &[WaiterId], now_ms: u64) -> Line {
+        Line::of(self.all().iter().filter(|it| !ids.contains(&it.id)).copied().collect(), now_ms)
+    }
+
+    fn of(waiters: Vec<Waiter>, changed_ms: u64) -> Line {
+        Line((!waiters.is_empty()).then(|| Arc::new(Occupied { changed_ms, waiters })))
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.put_number(self.changed_ms());
+        out.put_number(self.all().len() as u64);
+        let mut last_ms = 0;
+        for waiter in self.all() {
+            out.extend_from_slice(&waiter.id.to_be_bytes());
+            out.put_number(waiter.since_ms - std::mem::replace(&mut last_ms, waiter.since_ms));
+            out.put_number(waiter.serial.into());
+            out.push(u8::from(waiter.is_for_sorted_set) | u8::from(waiter.is_urgent) << 1);
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader) -> Option<Line> {
+        let (changed_ms, mut waiters, mut since_ms) = (reader.number()?, Vec::new(), 0_u64);
+        for _ in 0..reader.number()? {
+            let id = u64::from_be_bytes(reader.take(size_of::<WaiterId>())?.try_into().ok()?);
+            since_ms = since_ms.checked_add(reader.number()?)?;
+            let (serial, flags) = (reader.number()?.try_into().ok()?, reader.byte()?);
+            let (is_for_sorted_set, is_urgent) = (flags & 1 != 0, flags & 2 != 0);
+            waiters.push(Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent });
+        }
+        Some(Line::of(waiters, changed_ms))
+    }
+}
+
+impl Header {
+    /// Called before the header is stored in place of one with the line `stored`. An absent key's
+    /// line goes unless it is renewed, since its waiters' nodes may have died.
+    pub(super) fn settle_line(&mut self, stored: &Line) {
+        if !self.line.is_empty()
+            && self.value == Value::Absent
+            && (self.timer.is_none() || self.line != *stored)
+        {
+            // It takes the place of a mark's or a loan's timer, and so must not end sooner.
+            let life_ms = limits::WATCH_ABSENT_MS + TIMER_EVERY_MS;
+            self.timer = Some(Timer { life_ms, id: self.line.changed_ms() / TIMER_EVERY_MS });
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Decides whether it is a try's [turn](crate::turn), and what becomes of it otherwise.
+
+use super::{Pop, Scope};
+use crate::Reply;
+use crate::blocking::{ENDED, lengths_of};
+use crate::keyspace::Slot;
+use crate::keyspace::line::{Line, Waiter};
+use crate::program::Program;
+use crate::turn::{self, Stage, Turn};
+
+/// One of a pop's keys that has elements.
+struct Filled {
+    /// Its place among the pop's keys.
+    position: usize,
+    has_one_for_us: bool,
+    /// When the oldest and the youngest of the waiters to whom its elements are owed began.
+    owed_ms: (u64, u64),
+}
+
+/// The reply of a try that may take nothing. It then stays in all its lines, unless its wait ends.
+pub fn reply_unless_in_turn(
+    program: &Program,
+    turn: Turn,
+    pop: &Pop,
+    scope: &mut Scope,
+) -> Result<Option<Reply>, Reply> {
+    let id = turn::id_of(scope.slots.last().expect("it has a token").key);
+    let is_for_sorted_set = pop.is_of_sorted_sets();
+    let Turn { since_ms, serial, .. } = turn;
+    let mut us = Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent: false };
+    for &key in pop.sources() {
+        // A repeat keeps the place of its first send, also in a line that has passed it over.
+        us = scope
+            .slot(key)?
+            .header
+            .line
+            .find(id)
+            .map_or(us, |it| Waiter { is_urgent: false, ..*it });
+    }
+    let mut filled = Vec::new();
+    for (position, &key) in pop.sources().iter().enumerate() {
+        let slot = scope.slot(key)?;
+        let length = lengths_of(&slot.header.value)[usize::from(is_for_sorted_set)];
+        if length > 0 {
+            let line = &slot.header.line;
+            let owed = || line.waiters(is_for_sorted_set).take(length).map(|it| it.since_ms);
+            let owed_ms = (owed().next().unwrap_or(0), owed().last().unwrap_or(0));
+            let rank = line.rank_of(&us);
+            if filled.is_empty() && length.saturating_sub(pop.most_taken()) >= rank {
+                return Ok(None);
+            }
+            filled.push(Filled { position, has_one_for_us: rank < length, owed_ms });
+        } else if slot.exists() && filled.is_empty() && !program.has_waited {
+            // The pop itself says that the key has another type.
+            return Ok(None);
+        }
+    }
+
+    let may_end = match turn.stage {
+        Stage::Waiting => false,
+        Stage::Ending { behind_ms } => filled.iter().all(|it| it.owed_ms.0 > behind_ms),
+        Stage::Insisting => filled.is_empty(),
+    };
+    if may_end && !filled.iter().any(|it| it.has_one_for_us) {
+        return Ok(Some(ENDED));
+    }
+    let is_owed_later = filled.iter().skip(1).any(|it| it.has_one_for_us);
+    let (needs_empty_keys, now_ms) =
+        (is_owed_later || turn.stage == Stage::Insisting, program.moment.now_ms);
+    for (position, &key) in pop.sources().iter().enumerate() {
+        let is_in_the_way = filled.iter().any(|it| it.position == position && !it.has_one_for_us);
+        let slot = scope.slot(key)?;
+        let was_urgent = slot.header.line.find(id).is_some_and(|it| it.is_urgent);
+        let is_urgent = needs_empty_keys && (is_in_the_way || was_urgent);
+        slot.set_line(slot.header.line.with(Waiter { is_urgent, ..us }, now_ms));
+    }
+    let youngest_ms = filled.iter().map(|it| it.owed_ms.1).max();
+    Ok(Some(youngest_ms.map_or(Reply::NilArray, |ms| Reply::Int(ms as i64))))
+}
+
+/// Takes a pop out of all its lines, once its token has a reply. That is the last of the slots.
+pub fn leave(slots: &mut [Slot], now_ms: u64) {
+    let id = turn::id_of(slots.last().expect("it has a token").key);
+    for slot in slots.iter_mut().filter(|slot| slot.header.line.find(id).is_some()) {
+        slot.set_line(slot.header.line.without(&[id], now_ms));
+    }
+}
+
+impl Slot<'_> {
+    /// No user can see that change, so it fails no WATCH.
+    pub fn set_line(&mut self, line: Line) {
+        self.changed |= line != self.header.line;
+        self.header.line = line;
+    }
+}

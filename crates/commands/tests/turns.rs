@@ -1,0 +1,189 @@
+//! What a shard does with the lines of blocking pops.
+
+mod common;
+
+use common::{Shard, ops};
+use onetrip_commands::blocking::{BlockingPop, ENDED, answer_of};
+use onetrip_commands::turn::{self, View, Wait};
+use onetrip_commands::{Command, Key, Once, Reply, Version, limits};
+
+fn pop(line: &str) -> BlockingPop {
+    BlockingPop::new(ops(&[line]).remove(0)).unwrap()
+}
+
+/// Makes the first try of a pop that must then wait.
+fn begin(shard: &mut Shard, line: &str) -> Wait {
+    shard.now_ms += 1;
+    let once = Once::with_life(shard.now_ms.to_string().into(), 1000);
+    let mut wait = Wait::new(pop(line).attempt(&once, shard.moment()).unwrap(), shard.now_ms);
+    assert!(wait.note_reply(&shard.submit(&wait.first_try()).encode()));
+    wait
+}
+
+/// `None` if it still waits.
+fn try_again(shard: &mut Shard, wait: &mut Wait) -> Option<Reply> {
+    let reply = shard.submit(&wait.next_try());
+    (!wait.note_reply(&reply.encode())).then_some(reply)
+}
+
+fn served(key: &str, element: &str) -> Option<Reply> {
+    Some(Reply::Array(vec![Reply::bulk(key), Reply::bulk(element)]))
+}
+
+fn listed(shard: &mut Shard, key: &str) -> Vec<u64> {
+    let source = pop(&format!("BLPOP {key} 0")).sources().next().unwrap();
+    let view = View::from_reply(&shard.submit(&View::command(&source)).encode()).unwrap();
+    view.waiters.iter().map(|waiter| waiter.id).collect()
+}
+
+/// Whether a leader would hold the command back, in which case a replay must drop it.
+fn is_held(shard: &mut Shard, line: &str) -> bool {
+    let command = Command::single(&ops(&[line])[0], None, shard.moment()).unwrap();
+    let (writer, now_ms) = (Version::default(), shard.now_ms);
+    shard.executor.execute(&command, writer, now_ms, &shard.cells);
+    let is_held = shard.executor.take_overtaken().is_some();
+    assert_eq!(shard.executor.replay(&command, writer, now_ms, &shard.cells).is_none(), is_held);
+    is_held
+}
+
+#[test]
+fn an_element_is_kept_for_the_oldest_waiter_also_across_shards_and_repeats() {
+    let shard = &mut Shard::default();
+    let [mut older, mut younger] = ["BLPOP k 0"; 2].map(|line| begin(shard, line));
+    shard.submit(&older.first_try());
+    shard.run("RPUSH k a");
+    for line in
+        ["DEL k", "LPOP k", "LTRIM k 1 0", "RENAME k other", "SET k v", "LMOVE k j LEFT LEFT"]
+    {
+        assert!(is_held(shard, line), "{line}");
+    }
+    assert!(!is_held(shard, "RPUSH k b"));
+    assert_eq!(try_again(shard, &mut younger), None);
+    let (reply, ..) = shard.submit_across(&older.next_try(), |key| *key == Key::user(b"k"));
+    assert_eq!(Some(reply), served("k", "a"));
+    assert_eq!(try_again(shard, &mut older), served("k", "a"));
+    assert_eq!(listed(shard, "k"), [younger.ticket().0]);
+    shard.run("RPUSH k b c");
+    assert!(!is_held(shard, "LPOP k"));
+}
+
+#[test]
+fn a_pop_with_a_count_leaves_an_older_waiter_its_element() {
+    let shard = &mut Shard::default();
+    let mut older = begin(shard, "BLPOP k 0");
+    shard.run("RPUSH k a b");
+    let mut younger = begin(shard, "BLMPOP 0 1 k LEFT COUNT 10");
+    assert_eq!(try_again(shard, &mut older), served("k", "a"));
+    let taken = vec![Reply::bulk("k"), Reply::Array(vec![Reply::bulk("b")])];
+    assert_eq!(try_again(shard, &mut younger), Some(Reply::Array(taken)));
+}
+
+#[test]
+fn all_lines_keep_one_order_whoever_is_passed_over_and_repeats() {
+    let shard = &mut Shard::default();
+    let wait = |token: &'static str, since_ms| {
+        let once = Once::with_life(token.into(), 1000);
+        Wait::new(pop("BLPOP a b 0").attempt(&once, <_>::default()).unwrap(), since_ms)
+    };
+    ["one", "two"].into_iter().for_each(|token| _ = shard.submit(&wait(token, 5).first_try()));
+    let order = listed(shard, "b");
+    for (token, since_ms) in [("one", 5), ("two", 5), ("one", 9), ("two", 9)] {
+        let repeat = wait(token, since_ms);
+        shard.submit(&turn::pass_over(&Key::user(b"a"), &[repeat.ticket().0], 0));
+        shard.submit(&repeat.first_try());
+        assert_eq!([listed(shard, "a"), listed(shard, "b")], [&order[..]; 2]);
+    }
+}
+
+#[test]
+fn a_waiter_for_two_keys_has_the_first_drained_and_takes_from_the_second() {
+    let shard = &mut Shard::default();
+    let [mut older, mut younger] = ["BLPOP a 0", "BLPOP a b 0"].map(|line| begin(shard, line));
+    ["RPUSH a 1", "RPUSH b 2"].into_iter().for_each(|line| _ = shard.run(line));
+    assert_eq!(try_again(shard, &mut younger), None);
+    assert_eq!(try_again(shard, &mut older), served("a", "1"));
+    assert!(is_held(shard, "RPUSH a 3"));
+    assert_eq!(try_again(shard, &mut younger), served("b", "2"));
+    assert!(!is_held(shard, "RPUSH a 3"));
+}
+
+#[test]
+fn a_wait_does_not_end_beside_an_element_whose_waiter_has_died() {
+    for has_died in [false, true] {
+        let shard = &mut Shard::default();
+        let [mut first, _, mut last] = ["BLPOP k 0"; 3].map(|line| begin(shard, line));
+        shard.run("RPUSH k a");
+        last.note_time_up();
+        assert_eq!(try_again(shard, &mut last), None);
+        assert_eq!(try_again(shard, &mut last), None);
+        if has_died {
+            let ids = listed(shard, "k");
+            shard.submit(&turn::pass_over(&Key::user(b"k"), &ids[..2], shard.now_ms));
+        } else {
+            assert_eq!(try_again(shard, &mut first), served("k", "a"));
+            shard.run("RPUSH k b");
+        }
+        let expected = if has_died { served("k", "a") } else { Some(ENDED) };
+        assert_eq!(try_again(shard, &mut last), expected);
+        assert!(!listed(shard, "k").contains(&last.ticket().0));
+    }
+}
+
+#[test]
+fn a_wait_that_has_never_found_its_key_empty_holds_pushes_up_until_it_has() {
+    let shard = &mut Shard::default();
+    let mut older = begin(shard, "BLPOP k 0");
+    shard.run("RPUSH k a");
+    let mut younger = begin(shard, "BLPOP k 0");
+    younger.note_time_up();
+    assert_eq!(try_again(shard, &mut younger), None);
+    assert!(is_held(shard, "RPUSH k b"));
+    assert_eq!(try_again(shard, &mut older), served("k", "a"));
+    assert_eq!(answer_of(&try_again(shard, &mut younger).unwrap().encode()), Reply::NilArray);
+    assert!(!is_held(shard, "RPUSH k b"));
+}
+
+#[test]
+fn a_line_stays_with_its_name_and_shows_nowhere() {
+    let shard = &mut Shard::default();
+    let (id, _) = begin(shard, "BLPOP k 0").ticket();
+    assert_eq!((shard.run("EXISTS k"), &shard.changes[..]), (Reply::Int(0), &[][..]));
+    for line in ["SET k v", "RENAME k other", "COPY other k", "DEL k", "SET k v PX 1"] {
+        assert!(!shard.run(line).is_error());
+        assert_eq!((listed(shard, "k"), listed(shard, "other")), (vec![id], vec![]), "{line}");
+    }
+    shard.now_ms += 2;
+    assert_eq!((shard.sweep(), listed(shard, "k")), (1, vec![id]));
+}
+
+#[test]
+fn a_line_that_nobody_serves_goes() {
+    let shard = &mut Shard::default();
+    let key = Key::user(b"k");
+    begin(shard, "BLPOP k 0");
+    for is_renewed in [true, true, true, false] {
+        shard.now_ms += limits::WATCH_ABSENT_MS / 2;
+        assert_eq!((shard.sweep(), listed(shard, "k").len()), (0, 1));
+        is_renewed.then(|| shard.submit(&turn::pass_over(&key, &[], shard.now_ms)));
+    }
+    shard.now_ms += limits::WATCH_ABSENT_MS;
+    assert_eq!((shard.sweep(), shard.cells.len()), (1, 0));
+
+    begin(shard, "BLPOP k 0");
+    shard.run("RPUSH k a");
+    shard.now_ms += onetrip_commands::awaited::LONGEST_WAIT_MS;
+    shard.run("LPOP k");
+    assert_eq!(listed(shard, "k"), []);
+}
+
+#[test]
+fn a_full_line_keeps_its_oldest_waiters() {
+    let shard = &mut Shard::default();
+    let waits = Vec::from_iter((0..=limits::LINE_WAITERS).map(|_| begin(shard, "BLPOP k 0")));
+    let oldest = Vec::from_iter(waits[..limits::LINE_WAITERS].iter().map(|it| it.ticket().0));
+    shard.submit(&turn::pass_over(&Key::user(b"k"), &oldest[..1], shard.now_ms));
+    for wait in [&waits[limits::LINE_WAITERS], &waits[0]] {
+        shard.submit(&wait.next_try());
+    }
+    assert_eq!(listed(shard, "k"), oldest);
+}

@@ -1,0 +1,130 @@
+//! Decides whether a pop that waits may be tried again, and follows its token and its shard's gate.
+
+use std::time::Duration;
+
+use onetrip_commands::restore::{Gate, GateState, Inspection, RESTORING};
+use onetrip_commands::{Command, Reply, blocking};
+use onetrip_driver::Uptime;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::waiters::{Call, Interruption, RETRY_AFTER, final_reply};
+
+/// How often a waiter that is in doubt reads its token, at the least.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// A wait that ends sooner than this share of a timeout need not read its shard's gate.
+const FIRST_LOOK_IN_A_TIMEOUT: u32 = 20;
+const MAY_HAVE_MISSED_RESTORE: &str = "this node was out of touch as the wait began";
+
+/// What a pop hears from its place in one key's line.
+pub(super) enum News {
+    /// The key has an element. The place was taken at that time. Dropping the sender declines.
+    Offer(Uptime, oneshot::Sender<()>),
+    /// The try of an accepted offer has found nothing.
+    Missed,
+    /// The place is lost, and is being taken again.
+    Lost,
+}
+
+/// The gate of one of the pop's shards, and a time at which no restore had changed it yet.
+pub(super) struct Sighting {
+    pub gate: Option<GateState>,
+    pub at: Uptime,
+}
+
+impl Call {
+    /// Ends only if the wait must.
+    pub(super) async fn follow(
+        &mut self,
+        news: &mut mpsc::Receiver<News>,
+    ) -> Result<(), Interruption> {
+        let mut has_accepted = false;
+        loop {
+            let (longest, look_every) = (self.client().request_timeout(), self.look_every());
+            let until_look = [
+                self.seen.gate.is_none().then(|| (longest / FIRST_LOOK_IN_A_TIMEOUT, self.seen.at)),
+                self.is_in_doubt().then_some((look_every, self.unused_at)),
+            ];
+            let [gate_in, token_in] = until_look.map(|due| {
+                due.map_or(Duration::MAX, |(after, last)| after.saturating_sub(last.elapsed()))
+            });
+            match timeout(gate_in.min(token_in), news.recv()).await.ok().flatten() {
+                None if gate_in < token_in => self.look_at_gate().await?,
+                None => self.look_at_token().await?,
+                Some(News::Lost) => {
+                    self.unlisted.has_failed_try |= has_accepted;
+                    self.look_at_token().await?;
+                }
+                Some(News::Missed) => {
+                    self.open_tries -= 1;
+                    (has_accepted, self.unlisted.has_failed_try) = (false, false);
+                }
+                Some(News::Offer(joined, acceptance)) => {
+                    // A restore keeps the gates shut for a timeout, and ends the waits in line.
+                    if joined >= self.seen.at + longest / 2 {
+                        self.look_at_gate().await?;
+                    }
+                    // The try's stamp must lie within the life of any use of the token.
+                    if !self.is_in_doubt() || self.unused_at.elapsed() >= 2 * look_every {
+                        self.look_at_token().await?;
+                    }
+                    if self.caller.may_take().await {
+                        self.open_tries += 1;
+                        has_accepted = true;
+                        _ = acceptance.send(());
+                    }
+                }
+            }
+        }
+    }
+
+    fn look_every(&self) -> Duration {
+        LOOK_EVERY.min(self.life() / 2)
+    }
+
+    /// Renews [`Call::unused_at`].
+    async fn look_at_token(&mut self) -> Result<(), Interruption> {
+        if !self.is_in_doubt() {
+            self.unused_at = Uptime::now();
+            return Ok(());
+        }
+        let (asked, is_used) = self.read(blocking::is_token_used(&self.attempt)).await;
+        if is_used != Reply::Int(0) {
+            return Err(Interruption::Served);
+        }
+        if self.may_be_forgotten() {
+            return Err(Interruption::Forgotten);
+        }
+        self.unused_at = asked;
+        Ok(())
+    }
+
+    /// Fails if a restore may have begun since the first try.
+    pub(super) async fn look_at_gate(&mut self) -> Result<(), Interruption> {
+        let shards = self.client().map().shards();
+        let gate = Gate::new(self.attempt.keys[0].shard(shards), shards);
+        let (asked, reply) = self.read(gate.state()).await;
+        let gate = Inspection::from_reply(&reply).map(|inspection| inspection.state);
+        let seen = &self.seen;
+        if gate.is_none_or(GateState::is_incomplete) || seen.gate.is_some() && seen.gate != gate {
+            return Err(Interruption::Failed(RESTORING));
+        }
+        let is_late = seen.gate.is_none() && seen.at.elapsed() >= self.client().request_timeout();
+        if is_late && gate != Some(GateState::Unused) {
+            return Err(Interruption::Failed(MAY_HAVE_MISSED_RESTORE));
+        }
+        self.seen = Sighting { gate, at: asked };
+        Ok(())
+    }
+
+    /// Also gives a time before the read.
+    async fn read(&self, command: Command) -> (Uptime, Reply) {
+        loop {
+            let asked = Uptime::now();
+            if let Some(reply) = final_reply(self.client().submit(command.clone()).await) {
+                return (asked, Reply::decode(&reply));
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
