@@ -39,7 +39,7 @@ stats! {
     LeaderConflicts WitnessConflicts WitnessFull LeaderFull HeldForFollowers QuorumChanging
     BeforeBarrier ColdRequests MissedRecords RecordsMoved
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired
-    ScriptsHeld ScriptsMissed StoresCompared LocalReads Freezes
+    ScriptsHeld ScriptsMissed StoresCompared LocalReads Freezes WaitersServed WaitsTimedOut
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -60,6 +60,9 @@ struct Arguments {
     /// Has jobs do those commands that they can, however small.
     #[arg(long, global = true, requires = "assorted")]
     jobs: bool,
+    /// Has blocking pops wait among pushes and deletions, in place of the usual workload.
+    #[arg(long, global = true, conflicts_with_all = ["assorted", "finalized"])]
+    pops: bool,
     /// When the active version is raised. By default, each seed draws that.
     #[arg(long, global = true)]
     finalized: Option<schedule::Finalized>,
@@ -149,6 +152,7 @@ fn main() -> ExitCode {
         lists,
         jobs,
         functions: arguments.functions,
+        pops: arguments.pops,
         finalized: arguments.finalized,
         local_reads,
         ..Options::default()

@@ -74,7 +74,7 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
 }
 
 /// A focused schedule has little that keeps a write from the fast path, so that many are replayed.
-fn draw_setup(dice: &mut Dice, options: Options, is_focused: bool) -> Setup {
+pub fn draw_setup(dice: &mut Dice, options: Options, is_focused: bool) -> Setup {
     let Options { harsh, local_reads, .. } = options;
     let hardships = Hardships::random(&mut dice.fork(), harsh);
     let mut setup = Setup::random(

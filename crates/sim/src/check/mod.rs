@@ -27,6 +27,8 @@ pub enum Promise {
     /// The log, up to the end that a leader tells, has every write that was acknowledged before it
     /// was asked.
     BoundedAge,
+    /// No waiter is overtaken, and none gets nil beside an element.
+    InTurn,
     ReplicasAgree,
     /// Once a change of users has succeeded, no node that lacks it has a lease.
     Revocation,

@@ -4,7 +4,10 @@ use std::fmt::{self, Write};
 
 use foldhash::HashMap;
 use onetrip_commands::Executor;
+use onetrip_commands::blocking::Source;
+use onetrip_commands::turn::View;
 use onetrip_protocol::client::{Completion, Failure};
+use onetrip_protocol::entry;
 use onetrip_protocol::ids::{Index, NodeId, ShardId, Term};
 use onetrip_protocol::node::BootstrapRequest;
 
@@ -93,6 +96,9 @@ pub struct Env<'a> {
     /// When the active version is raised. Zero for a cluster that begins with the newest.
     pub finalized_us: u64,
     pub notices: Vec<Notice>,
+    /// The keys whose changes go in `logged_views`, each by its node and its place here.
+    pub watched: Vec<Source>,
+    pub logged_views: Vec<(NodeId, usize, View)>,
     pub replays: Replays,
     pub coverage: Coverage,
     pub trace: Option<String>,
@@ -121,6 +127,8 @@ impl<'a> Env<'a> {
             last_news: vec![(0, 0); setup.shards.into()],
             executed_by: vec![0; setup.shards.into()],
             notices: Vec::new(),
+            watched: Vec::new(),
+            logged_views: Vec::new(),
             replays: Replays::default(),
             coverage: Coverage::default(),
             trace: None,
@@ -137,6 +145,18 @@ impl<'a> Env<'a> {
                 self.now_us / 1_000_000,
                 self.now_us % 1_000_000
             );
+        }
+    }
+
+    /// Takes the data of an entry that the node saves.
+    pub fn note_entry(&mut self, node: NodeId, data: &[u8]) {
+        let (watched, views) = (&self.watched, &mut self.logged_views);
+        for effect in
+            Some(data).filter(|_| !watched.is_empty()).into_iter().flat_map(entry::effects)
+        {
+            views.extend(View::shown_by(effect, |_| true).filter_map(|(source, view)| {
+                Some((node, watched.iter().position(|it| *it == source)?, view))
+            }));
         }
     }
 
