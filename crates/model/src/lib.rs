@@ -17,6 +17,7 @@ pub mod reverts;
 pub mod shard;
 pub mod tokens;
 pub mod transaction;
+pub mod waiters;
 
 pub fn all_checks() -> Vec<check::Check> {
     [
@@ -31,6 +32,7 @@ pub fn all_checks() -> Vec<check::Check> {
         local_reads::checks(),
         tokens::checks(),
         transaction::checks(),
+        waiters::checks(),
     ]
     .into_iter()
     .flatten()

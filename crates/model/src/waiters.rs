@@ -1,0 +1,241 @@
+//! Blocking pops whose lines are in their keys, among pushes, deletions and callers that die.
+//!
+//! An element leaves its key only by a pop, so a line decides only who may go when. A try is one
+//! step on all its keys, which the models of shards and transactions justify. Waiters are numbered
+//! by age, and an element is *owed* to a waiter whose rank in the line is below the key's length.
+
+use stateright::{Model, Property};
+
+use crate::check::{Check, Checkable, Size};
+use crate::{has, members};
+
+const KEYS: usize = 2;
+const WAITERS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Break {
+    PopIgnoresRank,
+    DeletionIgnoresLine,
+    /// A try goes on to its next key if this one's elements are owed to others.
+    PassesOverOwedKey,
+    /// A pop leaves only the line of the key that has served it.
+    LeavesOneLine,
+    /// A pop whose time is up ends whenever it can take nothing.
+    EndsAtOnce,
+    EndsWithoutSeeingEmpty,
+    EndsWhileOwed,
+}
+
+struct Waiters {
+    /// Each waiter's keys, in the order in which it prefers them.
+    pops: [&'static [usize]; WAITERS],
+    pushes: u8,
+    broken: Option<Break>,
+}
+
+#[derive(Clone, Copy, Default, Hash, PartialEq)]
+enum Stage {
+    #[default]
+    Waiting,
+    /// Its time is up. It may end once no waiter up to this one is owed anything.
+    Ending(usize),
+    Done,
+    Dead,
+}
+
+#[derive(Clone, Default, Hash, PartialEq)]
+struct State {
+    lengths: [usize; KEYS],
+    lines: [u8; KEYS],
+    stages: [Stage; WAITERS],
+    /// The waiters that have found all their keys empty at one instant.
+    have_seen_empty: u8,
+    pushes: u8,
+    /// For the judge: how many of each key's elements were there when a waiter's time was up.
+    in_time: [[usize; KEYS]; WAITERS],
+    was_overtaken: bool,
+    has_skipped_a_key: bool,
+    has_wrong_nil: bool,
+    has_nil_beside_others: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Push(usize),
+    Delete(usize),
+    Try(usize),
+    TimeIsUp(usize),
+    Die(usize),
+    /// It may be alive but slow, and then joins again with its next try.
+    PassOver(usize),
+}
+
+impl State {
+    fn owed(&self, key: usize) -> impl Iterator<Item = usize> + Clone + use<> {
+        members(self.lines[key]).take(self.lengths[key])
+    }
+
+    /// The waiters that are owed an element of any of these keys.
+    fn owed_in(&self, keys: &[usize]) -> u8 {
+        crate::set_of(keys.iter().flat_map(|&key| self.owed(key)))
+    }
+
+    fn take(&mut self, key: usize, count: usize) {
+        self.lengths[key] -= count;
+        self.in_time.iter_mut().for_each(|it| it[key] = it[key].saturating_sub(count));
+    }
+
+    fn leave(&mut self, waiter: usize) {
+        self.lines.iter_mut().for_each(|line| *line &= !(1 << waiter));
+    }
+}
+
+impl Waiters {
+    fn breaks(&self, rule: Break) -> bool {
+        self.broken == Some(rule)
+    }
+
+    fn run_try(&self, state: &mut State, waiter: usize) {
+        let keys = self.pops[waiter];
+        keys.iter().for_each(|&key| state.lines[key] |= 1 << waiter);
+        let is_due = |&key: &usize| {
+            state.owed(key).any(|it| it == waiter) || self.breaks(Break::PopIgnoresRank)
+        };
+        let mut filled = keys.iter().copied().filter(|&key| state.lengths[key] > 0).peekable();
+        let first = filled.peek().copied();
+        let source = match self.breaks(Break::PassesOverOwedKey) {
+            true => filled.find(is_due),
+            false => first.filter(is_due),
+        };
+        if let Some(key) = source {
+            let others = Vec::from_iter(state.owed(key).filter(|&it| it != waiter));
+            match self.breaks(Break::LeavesOneLine) {
+                true => state.lines[key] &= !(1 << waiter),
+                false => state.leave(waiter),
+            }
+            state.take(key, 1);
+            state.was_overtaken |= !others.iter().all(|&it| has(state.owed_in(&[key]), it));
+            state.has_skipped_a_key |= source != first;
+            state.stages[waiter] = Stage::Done;
+            return;
+        }
+        state.have_seen_empty |= u8::from(first.is_none()) << waiter;
+        if let Stage::Ending(up_to) = state.stages[waiter] {
+            self.try_to_end(state, waiter, up_to);
+        }
+    }
+
+    fn try_to_end(&self, state: &mut State, waiter: usize, up_to: usize) {
+        let keys = self.pops[waiter];
+        let (owed, has_seen_empty) = (state.owed_in(keys), has(state.have_seen_empty, waiter));
+        let may_end = members(owed).all(|it| it > up_to)
+            && (has_seen_empty || self.breaks(Break::EndsWithoutSeeingEmpty))
+            && (!has(owed, waiter) || self.breaks(Break::EndsWhileOwed));
+        if !may_end && !self.breaks(Break::EndsAtOnce) {
+            state.stages[waiter] = Stage::Ending(members(owed).last().unwrap_or(0).min(up_to));
+            return;
+        }
+        let misses =
+            |&key: &usize| state.owed(key).take(state.in_time[waiter][key]).any(|it| it == waiter);
+        state.has_wrong_nil |= !has_seen_empty || keys.iter().any(misses);
+        state.has_nil_beside_others |= owed != 0;
+        state.leave(waiter);
+        state.stages[waiter] = Stage::Done;
+    }
+
+    fn can_pop(&self, state: &State, waiter: usize) -> bool {
+        let first = self.pops[waiter].iter().find(|&&key| state.lengths[key] > 0);
+        first.is_some_and(|&key| has(state.owed_in(&[key]), waiter))
+    }
+}
+
+impl Checkable for Waiters {}
+
+impl Model for Waiters {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        for key in 0..KEYS {
+            steps.extend((state.pushes < self.pushes).then_some(Step::Push(key)));
+            let is_held = state.owed_in(&[key]) != 0 && !self.breaks(Break::DeletionIgnoresLine);
+            steps.extend((!is_held).then_some(Step::Delete(key)));
+        }
+        for (waiter, &stage) in state.stages.iter().enumerate() {
+            if matches!(stage, Stage::Waiting | Stage::Ending(_)) {
+                steps.extend([Step::Try(waiter), Step::Die(waiter)]);
+            }
+            steps.extend((stage == Stage::Waiting).then_some(Step::TimeIsUp(waiter)));
+            steps.extend((stage != Stage::Done).then_some(Step::PassOver(waiter)));
+        }
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        match step {
+            Step::Push(key) => {
+                state.lengths[key] += 1;
+                state.pushes += 1;
+            }
+            Step::Delete(key) => {
+                state.was_overtaken |= state.owed_in(&[key]) != 0;
+                state.take(key, state.lengths[key]);
+            }
+            Step::Try(waiter) => self.run_try(&mut state, waiter),
+            Step::TimeIsUp(waiter) => {
+                state.stages[waiter] = Stage::Ending(WAITERS);
+                state.in_time[waiter] = state.lengths;
+            }
+            Step::Die(waiter) => state.stages[waiter] = Stage::Dead,
+            Step::PassOver(waiter) => state.leave(waiter),
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("no waiter is overtaken", |_, state| !state.was_overtaken),
+            Property::<Self>::always("a pop takes from its first key that has any", |_, state| {
+                !state.has_skipped_a_key
+            }),
+            Property::<Self>::always("no pop gets nil beside an element of its own", |_, state| {
+                !state.has_wrong_nil
+            }),
+            Property::<Self>::always("a pop that has ended is in no line", |_, state| {
+                let mut in_line = members(state.lines[0] | state.lines[1]);
+                in_line.all(|waiter| state.stages[waiter] != Stage::Done)
+            }),
+            Property::<Self>::always("the waiters that are owed never all wait", |model, state| {
+                let owed = state.owed_in(&[0, 1]);
+                owed == 0 || members(owed).any(|waiter| model.can_pop(state, waiter))
+            }),
+            Property::<Self>::sometimes("a waiter that is owed must wait", |model, state| {
+                members(state.owed_in(&[0, 1])).any(|waiter| !model.can_pop(state, waiter))
+            }),
+            Property::<Self>::sometimes("a pop ends while a key is never empty", |_, state| {
+                state.has_nil_beside_others
+            }),
+        ]
+    }
+}
+
+pub fn checks() -> Vec<Check> {
+    let breaks = [
+        Break::PopIgnoresRank,
+        Break::DeletionIgnoresLine,
+        Break::PassesOverOwedKey,
+        Break::LeavesOneLine,
+        Break::EndsAtOnce,
+        Break::EndsWithoutSeeingEmpty,
+        Break::EndsWhileOwed,
+    ];
+    let model = |pops, pushes| move |broken| Waiters { pops, pushes, broken };
+    let (apart, crossed) = (model([&[1], &[0], &[0, 1]], 2), model([&[1, 0], &[0, 1], &[1, 0]], 4));
+    let mut checks = Check::family("waiters: one for two keys", Size::Quick, &breaks, apart);
+    checks.extend(Check::family("waiters: all for both keys", Size::Large, &[], crossed));
+    checks
+}
