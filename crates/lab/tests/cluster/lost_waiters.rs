@@ -14,7 +14,7 @@ use crate::queues::{answer, block, wait_for_blocked};
 use crate::transactions::say;
 
 pub const LEADER: &str = "us-east-1";
-const WEST: &str = "us-west-1";
+pub const WEST: &str = "us-west-1";
 pub const FAR: &str = "eu-1";
 
 /// Tokens are kept for 8 s.
@@ -48,13 +48,13 @@ fn outlive_tokens(cluster: &TestCluster, tag: &str) {
     });
 }
 
-fn send(client: &mut Client, lines: &[&str]) {
+pub fn send(client: &mut Client, lines: &[&str]) {
     lines.iter().for_each(|line| client.send(&Vec::from_iter(line.split(' '))));
     client.flush().unwrap();
 }
 
 #[track_caller]
-fn assert_served_or_kept(
+pub fn assert_served_or_kept(
     cluster: &TestCluster,
     waiter: &mut Client,
     key: &str,

@@ -59,5 +59,6 @@ mod starvation;
 mod tokens;
 mod tools;
 mod transactions;
+mod turns;
 mod user_settings;
 mod users;

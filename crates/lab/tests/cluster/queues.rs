@@ -12,7 +12,7 @@ use crate::lost_waiters::{self, FAR, LEADER};
 use crate::transactions::say;
 
 /// No command shows that a waiter has reached its leader. So this lets some round trips pass.
-fn let_news_spread(cluster: &TestCluster, node: &str, key: &str) {
+pub fn let_news_spread(cluster: &TestCluster, node: &str, key: &str) {
     for _ in 0..10 {
         cluster.insist(node, &["EXISTS", key]);
         thread::sleep(Duration::from_millis(50));
