@@ -24,6 +24,7 @@ repository.
 - [long-replies](long-replies.md): reads that bring more than their connection can hold.
 - [local-reads](local-reads.md): linearizable reads at home, under leases that every commit waits for.
 - [services](services.md): stale reads, blocking pops and pub/sub, outside the protocol.
+- [waiters-in-the-log](waiters-in-the-log.md): the lines of blocking pops, in their keys' headers.
 - [tokens](tokens.md): how ONCE tokens are kept cheaply.
 - [wrong-answers-of-tokens](wrong-answers-of-tokens.md): three bugs around ONCE tokens.
 

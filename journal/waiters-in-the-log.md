@@ -1,0 +1,67 @@
+# Waiters in the log
+
+[The protocol's page](../docs/protocol/services.md#blocking-pops) says how it works.
+
+## The problem
+
+In 0.5.0 only nodes' memories knew who waited for a key. No replay could see that, so each way of
+overtaking a waiter had needed its own rule, and four were left open. A new leader's replay took a
+waiter's element (W2984), and so did a DEL while a package repeated its pop (W3147). A waiter for two
+keys took an older waiter's element (W2105). And silence stood for nil, so a node that had just been
+cut off answered nil beside an element (W3427). The simulator ran none of this.
+
+## The options
+
+Only the last was built, so the others' costs are estimates.
+
+| Option | Why not |
+|---|---|
+| A push moves its element into the oldest waiter's cell, and the gateway collects it | It was the review's lead. But the element is in no list meanwhile. After any node's death, LLEN says 0 and later 1, and a later element is delivered first. A waiter for several keys needs a lock for each push, which limits Celery to a push in two round trips. BLMOVE needs that lock too. |
+| The same, but only when a write would overtake | The same wrong answers, more rarely. |
+| Lock a key while it has both elements and waiters | It is exactly Redis, with one rule. Pushes would wait too, at about ten a second. |
+| The line is in the data, and each gateway collects for itself | No messages but a hint. Three waiters that are woken together then get the elements in the order of their distance. Parking the younger ones does not work across shards, where they hold locks. |
+| A cell for each waiter | A header travels with every transaction and a key's other cells do not, so a try across shards could not learn its rank. |
+| Ranges of tickets in the header | Small for any crowd, but a repeat needs a second token to find its ticket. |
+| **The line is in the header, and the leader's node runs the accepted tries in order** | Chosen. |
+
+The choice rests on one thought. Every pop stays an ordinary atomic pop, so no mistake about turns
+can make a history unlinearizable. The data decides only who may go when, and the usher, which has
+all the timers, only makes things happen.
+
+## Smaller decisions
+
+- **A replay needed no new rule.** A write that gets ahead of a line "goes by the date". Such a write
+  is never fast, and a replay already drops it. We had thought that a replay must wait for waiters.
+- **A waiter is a guest at every node of its shard.** It already kept a standby at each. Making the
+  five alike removed the search for leaders, the calling in, the yields and the contact.
+- **A line lists 256 waiters.** Each push rewrites it, at about twelve bytes for each. With no bound,
+  10,000 waiters would write over a gigabyte to be served. The leader's node counts the others.
+- **Nil needs an instant at which all the keys were empty,** and a busy key may never be. 0.5.0 then
+  took an element out of turn. The first idea was that every timeout holds pushes until its keys are
+  empty. With 100 idle workers and timeouts of a second, nearly every push would have waited. So a pop
+  remembers that it has once found its keys empty, looks again while it has not, and holds pushes only
+  as a last resort.
+- **A nil waits for the elements that were there at the timeout.** Their waiters may be dead, and the
+  elements would then be this pop's. It need not wait for later ones, or it might never end.
+- **A newcomer may take the head while enough is left for those who wait,** as LPOP may. Redis would
+  give it a later element. If it had to join the line instead, the line of a busy queue would never
+  empty, and each job would cost three round trips in place of one.
+
+## What was wrong at first
+
+| Found by | The fault | The fix |
+|---|---|---|
+| The test of W3147 | A repeat's first try was stuck in its session, behind the DEL that waited for it. It became a guest only after that try. | A try under a shared token that has no answer in 250 ms attends meanwhile. |
+| The test of W2984 | The new leader's usher read the key behind the held DEL. 0.5.0 had met this too, and we had dropped its fix as needless. | A held write shows the usher what it has found. |
+| An outside test | A younger BLMPOP with COUNT took the older waiter's element as well. | A try must leave one element for each older waiter. |
+| The same tester, by reading | Ties were ordered by arrival in each key. Two waiters could then stand in opposite orders in two keys, and hold each other up. | One order for all lines, and a repeat takes its place from any line that has it. |
+
+The simulator found none of these. Its judge excuses a write that was held for the full 3 s, and its
+pops have no COUNT. It notices the breaks `WaiterIsOvertaken`,
+`RepeatLosesItsPlace` and `NewLeaderOvertakes` within its first two seeds.
+
+## What is left
+
+- A write is still held for 3 s at most. Beside a key that never empties, a DEL then overtakes.
+- The simulator runs the shard's rules, `Wait` and `Usher`. It stands in for the lines between nodes,
+  and does not run the doubt about tokens or the putting back, which are as they were.
