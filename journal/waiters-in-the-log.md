@@ -55,6 +55,8 @@ all the timers, only makes things happen.
 | The test of W2984 | The new leader's usher read the key behind the held DEL. 0.5.0 had met this too, and we had dropped its fix as needless. | A held write shows the usher what it has found. |
 | An outside test | A younger BLMPOP with COUNT took the older waiter's element as well. | A try must leave one element for each older waiter. |
 | The same tester, by reading | Ties were ordered by arrival in each key. Two waiters could then stand in opposite orders in two keys, and hold each other up. | One order for all lines, and a repeat takes its place from any line that has it. |
+| A trial of the upgrade | With waiters for one key and for several mixed, a DEL overtook the latter after 3 s, in 0.5.0 too. Their transactions waited in the usher's stream behind tries that were stuck behind that DEL. | Two streams, between which the usher keeps the order. |
+| An outside load in Celery's shape | Its keys were never empty, so most timeouts held pushes up. A push's p90 rose from 0.19 to 1.2 s. | Such a pop waits 2 s longer first, in which it is likely to be served. |
 
 The simulator found none of these. Its judge excuses a write that was held for the full 3 s, and its
 pops have no COUNT. It notices the breaks `WaiterIsOvertaken`,

@@ -97,6 +97,26 @@ fn a_repeat_gets_its_first_reply_across_the_finalizing() {
 }
 
 #[test]
+fn a_pop_waits_before_the_finalizing_and_across_it() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    for (key, finalizes) in [("before", false), ("across", true)] {
+        let (mut waiter, mut producer) = (nodes.session(0), nodes.session(1));
+        thread::scope(|scope| {
+            let pop = scope.spawn(|| waiter.call(&["ONCE", "pop", "BLPOP", key, "0"]));
+            assert_eq!(producer.call(&["BLPOP", key, "0.5"]), json!(null));
+            if finalizes {
+                assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+                assert_eq!(producer.call(&["BLPOP", key, "1"]), json!(null));
+            }
+            producer.call(&["ONCE", "push", "RPUSH", key, "job"]);
+            assert_eq!(pop.join().unwrap(), json!([key, "job"]));
+        });
+    }
+}
+
+#[test]
 fn a_call_behind_a_load_keeps_its_deadline_before_the_finalizing() {
     let (dir, expected) = unpack("0.2.0/stopped");
     let nodes = Nodes::start(dir, &expected.members);

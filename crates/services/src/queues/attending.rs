@@ -1,7 +1,6 @@
 //! A pop's time in its keys' lines, as its caller's node spends it.
 
 use std::collections::{BTreeSet, HashSet};
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +24,9 @@ use crate::node::Node;
 
 /// A node may be down for long, and every waiter tries it so often.
 const ATTEND_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// A pop that has never found its keys empty waits so much longer before it holds pushes up. Its
+/// queue is busy, so it is likely to be served by then.
+const OVERTIME: Duration = Duration::from_secs(2);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
 const LONGEST_LOOK_AFTER: Duration = Duration::from_secs(1);
 
@@ -92,12 +94,12 @@ impl Call {
             }
         }
         let (look, began, longest) = (self.request.pop.look(), limits.began, limits.longest);
+        let overtime = if waiting.wait.lock().wants_look() { OVERTIME } else { Duration::ZERO };
+        let look = timeout(limits.left().saturating_add(overtime), waiting.look_until_empty(look));
         let time_is_up = sleep(limits.left());
         let end = async {
-            tokio::select! {
-                () = time_is_up => waiting.end(Uptime::now().min(began + longest)).await,
-                never = waiting.keep_looking(look) => never,
-            }
+            _ = tokio::join!(time_is_up, look);
+            waiting.end(Uptime::now().min(began + longest + overtime)).await
         };
         let reply = tokio::select! {
             biased;
@@ -124,7 +126,7 @@ impl Call {
 
 impl Waiting {
     /// Reads the pop's keys until it has once found them all empty.
-    async fn keep_looking<T>(&self, look: Command) -> T {
+    async fn look_until_empty(&self, look: Command) {
         let mut pause = RETRY_AFTER;
         while self.wait.lock().wants_look() {
             sleep(pause).await;
@@ -133,7 +135,6 @@ impl Waiting {
             }
             pause = LONGEST_LOOK_AFTER.min(pause + pause / 4);
         }
-        pending().await
     }
 
     /// Whether a try may be made for an offer to a place that was taken at `joined`.
