@@ -67,3 +67,5 @@ pops have no COUNT. It notices the breaks `WaiterIsOvertaken`,
 - A write is still held for 3 s at most. Beside a key that never empties, a DEL then overtakes.
 - The simulator runs the shard's rules, `Wait` and `Usher`. It stands in for the lines between nodes,
   and does not run the doubt about tokens or the putting back, which are as they were.
+- Pops that wait at the finalizing carry over, but are in no line for up to a second. A DEL that was
+  sent just then overtook three of six.

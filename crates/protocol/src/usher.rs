@@ -1,9 +1,9 @@
 //! Calls the pops that wait for one key when their [turn](onetrip_commands::turn) has come.
 //!
 //! A waiter is a *guest* at every node that holds the key's shard, so a new leader's node has them
-//! all already. The node that leads watches the key's header. It *offers* each element to the waiter
-//! to whom it is owed, and runs the tries of those that accept, oldest first. It has those passed
-//! over that are silent, or that are in the line and have not been guests for a while.
+//! all already. The node that leads watches the key's header. It *offers* each element to the
+//! waiter to whom it is owed, and runs the tries of those that accept, oldest first. It has those
+//! passed over that are silent, or that are in the line and have not been guests for a while.
 //!
 //! The shard itself decides whose turn it is, so a mistake here takes no element from anybody.
 
@@ -18,7 +18,8 @@ use crate::sabotage::{Break, broken};
 pub const PATIENCE_US: u64 = 1_500_000;
 /// How long after a try that took nothing the next offer is made.
 const REST_US: u64 = 100_000;
-/// A guest may seem to be out of line for so long, since the log shows a transaction's changes late.
+/// A guest may seem to be out of line for so long, since the log shows a transaction's changes
+/// late.
 const INVITE_AFTER_US: u64 = 500_000;
 /// An absent key's line goes unless it is renewed.
 const RENEW_EVERY_US: u64 = limits::WATCH_ABSENT_MS * 1000 / 5;
@@ -33,8 +34,8 @@ pub enum Action {
     Read(u64),
     /// Ask the guest whether its caller is still there.
     Offer(Seat),
-    /// Run the try behind all earlier ones that [go its way](Usher::handle_accept), for [`Usher::handle_tried`]. Its deadline counts from
-    /// the time of the offer.
+    /// Run the try behind all earlier ones that [go its way](Usher::handle_accept), for
+    /// [`Usher::handle_tried`]. Its deadline counts from the time of the offer.
     Run(Seat, Command, u64),
     /// Tell the guest that it is one no longer.
     Dismiss(Seat),

@@ -157,8 +157,8 @@ impl Element<'_> {
     }
 }
 
-/// `remains` are the keys' elements at the end. A leader's clocks may have cut a write's wait short by
-/// `spread_us`.
+/// `remains` are the keys' elements at the end. A leader's clocks may have cut a write's wait short
+/// by `spread_us`.
 pub fn check(
     records: &[Record],
     remains: &BTreeMap<usize, Vec<usize>>,
