@@ -35,3 +35,8 @@ since a pop that is answered never says so.
 ## The cost
 
 Such a write waits for up to 2 s, unless the key was deleted first.
+
+## Since 0.6.0
+
+Redis loses an element in this way too, so it stands among the differences from Redis, and is no
+longer a known issue.

@@ -36,3 +36,8 @@ is open.
 
 A waiter that is offered another key than its first is served 25 ms after the offer at the earliest,
 and a round trip later if an earlier key has another leader.
+
+## Closed in 0.6.0
+
+Waiters are now in their keys' headers, where a replay and a new leader find them. The test is
+`a_waiter_for_two_keys_takes_nothing_that_is_due_to_an_older_one`, which fails on the old mechanism.

@@ -40,3 +40,8 @@ were overtaken so. Holding the replay for their sake would delay the whole shard
 
 A wait sends two small messages more to each follower of its shards. A waiter now finds the successor
 of a silent leader after 1.5 s, where it took 5 s.
+
+## Closed in 0.6.0
+
+Waiters are now in their keys' headers, where a replay and a new leader find them. The test is
+`a_command_that_is_sent_as_its_leader_dies_overtakes_no_waiter`, which fails on the old mechanism.

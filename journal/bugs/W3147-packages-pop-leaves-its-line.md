@@ -20,3 +20,8 @@ out with nil beside five elements.
 ## The test
 
 `known-issues/slow/W3147-del-overtakes-a-slow-repeat.py`, which is expected to fail.
+
+## Closed in 0.6.0
+
+Waiters are now in their keys' headers, where a replay and a new leader find them. The test is
+`a_batchs_pop_keeps_its_turn_between_its_sends`, which fails on the old mechanism.

@@ -42,3 +42,8 @@ try of a pop on a busy key takes one more round trip.
 
 A pop still answers nil beside an element that came in the second before its node noticed a fault.
 `known-issues/slow/W3427-pop-times-out-beside-a-late-element.py` shows that.
+
+## Closed in 0.6.0
+
+Waiters are now in their keys' headers, where a replay and a new leader find them. The test is
+`a_pop_whose_region_is_cut_off_in_its_last_second_gets_no_nil_beside_an_element`, which fails on the old mechanism.
