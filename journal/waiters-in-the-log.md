@@ -55,12 +55,25 @@ all the timers, only makes things happen.
 | The test of W2984 | The new leader's usher read the key behind the held DEL. 0.5.0 had met this too, and we had dropped its fix as needless. | A held write shows the usher what it has found. |
 | An outside test | A younger BLMPOP with COUNT took the older waiter's element as well. | A try must leave one element for each older waiter. |
 | The same tester, by reading | Ties were ordered by arrival in each key. Two waiters could then stand in opposite orders in two keys, and hold each other up. | One order for all lines, and a repeat takes its place from any line that has it. |
-| A trial of the upgrade | With waiters for one key and for several mixed, a DEL overtook the latter after 3 s, in 0.5.0 too. Their transactions waited in the usher's stream behind tries that were stuck behind that DEL. | Two streams, between which the usher keeps the order. |
-| An outside load in Celery's shape | Its keys were never empty, so most timeouts held pushes up. A push's p90 rose from 0.19 to 1.2 s. | Such a pop waits 2 s longer first, in which it is likely to be served. |
+| A trial of the upgrade | With waiters for one key and for several mixed, a DEL overtook the latter after 3 s, in 0.5.0 too. Their transactions waited in the usher's stream behind tries that were stuck behind that DEL. | Still open, if the DEL comes through the leader's node. Two streams, between which the usher kept the order, cured it. But 100 such waiters then took 12.1 s in place of 0.6, so that was undone. |
+| An outside load in Celery's shape | Its keys were never empty, so most timeouts held pushes up. A push's p90 rose from 0.19 to 1.2 s. | Such a pop waits 6 s longer first, in which it is likely to be served. One to which a later key's element is owed no longer holds pushes at all. With 400 workers on five regions, a push's median fell from 2,057 to 239 ms. |
 
 The simulator found none of these. Its judge excuses a write that was held for the full 3 s, and its
 pops have no COUNT. It notices the breaks `WaiterIsOvertaken`,
 `RepeatLosesItsPlace` and `NewLeaderOvertakes` within its first two seeds.
+
+## What was measured
+
+One run of each, on three regions with the leaders in us-east, on cores that others took 53 to 79% of.
+Times are in ms, and the queues had 60 workers. This was before the last two rows above were settled.
+
+| | 0.5.0 | Lines |
+|---|---|---|
+| From a push to a worker in us-east and in eu, one key | 149, 287 | 154, 280 |
+| The same for four keys in several shards | 220, 360 | 221, 358 |
+| A timeout of 500 ms | 502 | 573 to 646 |
+| Jobs a second with 2,000 offered, one key | 585 | 587 |
+| The same for four keys | 72 | 48 |
 
 ## What is left
 

@@ -96,15 +96,14 @@ fn all_lines_keep_one_order_whoever_is_passed_over_and_repeats() {
 }
 
 #[test]
-fn a_waiter_for_two_keys_has_the_first_drained_and_takes_from_the_second() {
+fn a_waiter_for_two_keys_takes_from_the_second_once_the_first_is_empty() {
     let shard = &mut Shard::default();
     let [mut older, mut younger] = ["BLPOP a 0", "BLPOP a b 0"].map(|line| begin(shard, line));
     ["RPUSH a 1", "RPUSH b 2"].into_iter().for_each(|line| _ = shard.run(line));
     assert_eq!(try_again(shard, &mut younger), None);
     assert_eq!(try_again(shard, &mut older), served("a", "1"));
-    assert!(is_held(shard, "RPUSH a 3"));
+    assert!(is_held(shard, "DEL b") && !is_held(shard, "RPUSH a 3"));
     assert_eq!(try_again(shard, &mut younger), served("b", "2"));
-    assert!(!is_held(shard, "RPUSH a 3"));
 }
 
 #[test]

@@ -34,8 +34,8 @@ pub enum Action {
     Read(u64),
     /// Ask the guest whether its caller is still there.
     Offer(Seat),
-    /// Run the try behind all earlier ones that [go its way](Usher::handle_accept), for
-    /// [`Usher::handle_tried`]. Its deadline counts from the time of the offer.
+    /// Run the try behind all earlier ones, for [`Usher::handle_tried`]. Its deadline counts from
+    /// the time of the offer.
     Run(Seat, Command, u64),
     /// Tell the guest that it is one no longer.
     Dismiss(Seat),
@@ -69,8 +69,6 @@ struct Guest {
     state: State,
     /// Since when the line has been seen to lack it.
     unlisted_us: Option<u64>,
-    /// Its try spans shards.
-    is_across: bool,
 }
 
 /// One waiter in the order of service.
@@ -102,10 +100,7 @@ pub struct Usher {
 impl Usher {
     /// Takes a guest, with its [ticket](onetrip_commands::turn::Wait::ticket).
     pub fn handle_attend(&mut self, seat: Seat, (id, since_ms): (WaiterId, u64)) {
-        self.guests.insert(
-            seat,
-            Guest { id, since_ms, state: State::Idle(0), unlisted_us: None, is_across: false },
-        );
+        self.guests.insert(seat, Guest { id, since_ms, state: State::Idle(0), unlisted_us: None });
     }
 
     /// The guest has gone. Its place in the line is kept for a while.
@@ -114,13 +109,12 @@ impl Usher {
         self.wasted += usize::from(state.is_some_and(|it| !matches!(it, State::Idle(_))));
     }
 
-    /// The guest has accepted its offer with this try. Those that span shards must have a stream of
-    /// their own, since the others' submissions may be stuck behind a write that waits for them.
-    pub fn handle_accept(&mut self, seat: Seat, attempt: Command, is_across: bool) {
+    /// The guest has accepted its offer with this try.
+    pub fn handle_accept(&mut self, seat: Seat, attempt: Command) {
         if let Some(guest) = self.guests.get_mut(&seat)
             && let State::Offered(offered_us) = guest.state
         {
-            (guest.state, guest.is_across) = (State::Accepted(offered_us, attempt), is_across);
+            guest.state = State::Accepted(offered_us, attempt);
         }
     }
 
@@ -275,16 +269,12 @@ impl Usher {
         seats: &BTreeMap<WaiterId, Vec<Seat>>,
         actions: &mut Vec<Action>,
     ) {
-        // Whether the older tries that have yet to take effect span shards.
-        let (mut is_held_up, mut are_across) = (false, None);
+        let mut is_held_up = false;
         for place in order {
             let own_seats = seats.get(&place.id).map_or(&[][..], Vec::as_slice);
             let mut has_answered = false;
             for &seat in own_seats {
-                let Guest { state, is_across, unlisted_us, .. } =
-                    self.guests.get_mut(&seat).expect("it was just listed");
-                is_held_up |=
-                    matches!(state, State::Accepted(..)) && are_across == Some(!*is_across);
+                let state = &mut self.guests.get_mut(&seat).expect("it was just listed").state;
                 *state = match std::mem::replace(state, State::Running) {
                     State::Idle(from_us) if place.is_due && now_us >= from_us => {
                         actions.push(Action::Offer(seat));
@@ -296,9 +286,6 @@ impl Usher {
                     }
                     state => state,
                 };
-                if matches!(state, State::Running) && unlisted_us.is_none() {
-                    are_across = Some(*is_across);
-                }
                 has_answered |= !matches!(state, State::Offered(_));
                 self.is_settled &= matches!(state, State::Idle(_) | State::Running);
             }

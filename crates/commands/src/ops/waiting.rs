@@ -64,9 +64,7 @@ pub fn reply_unless_in_turn(
     if may_end && !filled.iter().any(|it| it.has_one_for_us) {
         return Ok(Some(ENDED));
     }
-    let is_owed_later = filled.iter().skip(1).any(|it| it.has_one_for_us);
-    let (needs_empty_keys, now_ms) =
-        (is_owed_later || turn.stage == Stage::Insisting, program.moment.now_ms);
+    let (needs_empty_keys, now_ms) = (turn.stage == Stage::Insisting, program.moment.now_ms);
     for (position, &key) in pop.sources().iter().enumerate() {
         let is_in_the_way = filled.iter().any(|it| it.position == position && !it.has_one_for_us);
         let slot = scope.slot(key)?;

@@ -71,20 +71,6 @@ fn a_command_that_is_sent_as_its_leader_dies_overtakes_no_waiter() {
 }
 
 #[test]
-fn waiters_within_a_shard_and_across_shards_are_all_served_before_a_deletion() {
-    let cluster = TestCluster::on("single-node");
-    let node = &cluster.names()[0];
-    let pops = ["BLPOP q 0", "BLPOP a b c q 0"].repeat(2);
-    let waiters =
-        Vec::from_iter(pops.iter().map(|pop| crate::queues::block(&cluster, node, "q", pop)));
-    let mut producer = cluster.client(node);
-    send(&mut producer, &["RPUSH q 0 1 2 3", "DEL q", "RPUSH q next next"]);
-    for (job, mut waiter) in waiters.into_iter().enumerate() {
-        assert_eq!(answer(&mut waiter), format!(r#"["q", "{job}"]"#));
-    }
-}
-
-#[test]
 fn a_batchs_pop_keeps_its_turn_between_its_sends() {
     let cluster = TestCluster::on("single-node");
     let [mut worker, mut producer] = [(); 2].map(|()| cluster.client(&cluster.names()[0]));

@@ -26,7 +26,7 @@ use crate::node::Node;
 const ATTEND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// A pop that has never found its keys empty waits so much longer before it holds pushes up. Its
 /// queue is busy, so it is likely to be served by then.
-const OVERTIME: Duration = Duration::from_secs(2);
+const OVERTIME: Duration = Duration::from_secs(6);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
 const LONGEST_LOOK_AFTER: Duration = Duration::from_secs(1);
 

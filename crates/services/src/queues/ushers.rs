@@ -33,8 +33,8 @@ pub struct Ushers {
     /// By shard. Workers lock only these, since `state` is held for long when many wait.
     watches: Vec<Mutex<Watch>>,
     has_work: Notify,
-    /// These keep the tries on each tag in order: those within one shard, and the others.
-    streams: [StreamId; 2],
+    /// Keeps the tries on each tag in order.
+    stream: StreamId,
     /// The ushers' times count from this.
     began: Uptime,
 }
@@ -99,17 +99,12 @@ pub(super) fn show_to_leader(
 impl Ushers {
     pub fn new(node: Arc<Node>) -> Ushers {
         let watches = (0..node.client.map().shards()).map(|_| Mutex::default()).collect();
-        let ((state, has_work), streams) =
-            (Default::default(), [(); 2].map(|()| StreamId::fresh()));
-        Ushers { node, state, watches, has_work, streams, began: Uptime::now() }
+        let (state, has_work) = Default::default();
+        Ushers { node, state, watches, has_work, stream: StreamId::fresh(), began: Uptime::now() }
     }
 
     fn shard_of(&self, source: &Source) -> ShardId {
         source.key.shard(self.watches.len() as u16)
-    }
-
-    fn is_across(&self, command: &Command) -> bool {
-        command.placement(self.watches.len() as u16) == Placement::Several
     }
 
     fn now_us(&self) -> u64 {
@@ -136,8 +131,7 @@ impl Ushers {
             let seat = (line.id, number);
             let source = state.guests.get(&seat).map(|(_, guest)| guest.source.clone());
             if let Some(usher) = source.and_then(|source| state.wake(&source)) {
-                let is_across = self.is_across(&attempt);
-                usher.handle_accept(seat, attempt, is_across);
+                usher.handle_accept(seat, attempt);
             }
         });
     }
@@ -287,8 +281,7 @@ impl Ushers {
     ) -> impl Future<Output = (Option<Bytes>, bool)> + use<> {
         let (node, sent) = (self.node.clone(), Sent::after(offered));
         let shown = show_to_leader(&node, &command, Vec::new(), offered);
-        let stream = self.streams[usize::from(self.is_across(&command))];
-        let pending = node.client.submit_on_at(stream, command, sent);
+        let pending = node.client.submit_on_at(self.stream, command, sent);
         async move {
             let reply = final_reply(pending.await);
             (reply, shown.is_some_and(|shown| !node.host.awaited().remove_try(shown)))

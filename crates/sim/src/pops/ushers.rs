@@ -71,11 +71,7 @@ impl Pops<'_, '_> {
         match mail {
             Mail::Attend(_) => self.usher(node, key).handle_attend(seat, wait.ticket()),
             Mail::Offer(_) => self.post(guest, Mail::Take(guest, wait.next_try())),
-            Mail::Take(_, attempt) => {
-                let is_across =
-                    attempt.placement(self.world.env.setup.shards) == Placement::Several;
-                self.usher(node, key).handle_accept(seat, attempt, is_across)
-            }
+            Mail::Take(_, attempt) => self.usher(node, key).handle_accept(seat, attempt),
             Mail::Read(..) => unreachable!("it has no guest"),
         }
     }
@@ -160,7 +156,7 @@ impl Pops<'_, '_> {
                 self.records[guest.number].open_sends_us.push(now_us);
                 self.submit(
                     gateway,
-                    1 + u64::from(shown.is_none()),
+                    1,
                     attempt,
                     Purpose::Called(guest.number, now_us, guest, shown),
                 );
