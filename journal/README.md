@@ -9,6 +9,8 @@ The work that followed a102b47 reached the main branch as one commit, f3cb5e9. T
 entries name from that time, such as 22cadea and 56c09de, were steps towards it and are not in the
 repository.
 
+[The scoreboard](scoreboard.md) has each target of the release in progress, as met or missed.
+
 ## Writes and witnesses
 
 - [write-paths](write-paths.md): Raft, the paper's CURP and named witnesses, compared on one build.
