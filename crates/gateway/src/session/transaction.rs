@@ -64,7 +64,7 @@ impl Session {
         if self.batch.as_ref().is_some_and(|batch| batch.has_failed) {
             return Err(not_begun());
         }
-        if block.has_met_passing_failure && (once.is_some() || self.batch.is_some()) {
+        if block.has_met_passing_failure {
             return Err(Reply::error("TRYAGAIN a command of the transaction could not be queued"));
         }
         if block.doomed {

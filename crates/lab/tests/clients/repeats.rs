@@ -150,6 +150,19 @@ fn a_block_whose_script_cannot_be_looked_up_gets_no_final_error() {
 }
 
 #[test]
+fn a_plain_block_whose_new_script_finds_no_majority_is_told_to_try_again() {
+    let cluster = Cluster::start("three-regions", |it| it.set("request_timeout_ms", 2000));
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    cluster.fault(Fault::Pause { nodes: [1, 2].map(|at| cluster.node(at).name).into() }).unwrap();
+    // The node queues new scripts until its lease has ended.
+    let replies = (0..100)
+        .map(|number| wire.pipeline(&["MULTI", &format!("EVAL return({number}) 1 gold"), "EXEC"]))
+        .find(|replies| replies[1].text.starts_with("-TRYAGAIN"))
+        .expect("the lease ends");
+    assert!(replies[2].text.starts_with("-TRYAGAIN"), "{}", replies[2].text);
+}
+
+#[test]
 fn a_message_behind_a_failed_write_is_left_to_the_repeat() {
     let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 3000));
     let (mut wire, mut subscriber) = (Wire::open(&cluster.node(0).resp), subscribe(&cluster));
