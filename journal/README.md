@@ -176,6 +176,7 @@ repository.
 - [promise-checks](promise-checks.md): every run of an outside checker against that list, up to 0.2.0.
 - [promises-of-0.3.0](promises-of-0.3.0.md): those runs for 0.3.0, with a check of its new promises.
 - [promises-of-0.4.0](promises-of-0.4.0.md): those runs for 0.4.0, with verdicts on its changed tests.
+- [promises-of-0.6.0](promises-of-0.6.0.md): what 0.6.0 promises beside 0.5.0, and the runs that checked it.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
 - [cost-of-the-fixes](cost-of-the-fixes.md): b542b10 measured against the code with its bugs fixed.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
