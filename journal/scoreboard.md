@@ -17,6 +17,8 @@ After the first of four submissions. Speed work had not begun.
 | Logs, look-ups, pipes, open files, probes and full ports stop nothing | met | All seven scripts pass. |
 | A user's setting refuses writes that have no token | met | None of 58 forms got past it. |
 | No test depends on unseeded randomness | met | `scripts/check-seeds` looks for it. |
+| The old reproducers are no worse than before | **missed** | 159 of 164 pass. Four fail as before, and [one more](bugs/O6001-full-store-cannot-reclaim-a-shard.md) in half of its runs. |
+| No promise of 0.5.0 is weakened | **missed** | No line has gone, but [three waits or refusals are new](promises-of-0.6.0.md). |
 | The known issues list no loss or wrong answer | **missed** | They list no loss, and one wrong order, where they listed 25. |
 
 ## Structure and documents
