@@ -11,11 +11,15 @@ use super::clients::{Clients, World};
 use super::history::{Clock, History};
 use super::judge::{self, Coverage};
 use super::{ROUND, VIOLATIONS_SHOWN, features, health};
+use crate::cluster::Node;
 use crate::local::Lab;
 use crate::process::wait_for;
+use crate::resp::Client;
 
 /// The fewest among which there is one of each kind.
 const TEAMS: usize = 12;
+/// It follows the work, and so judges what an upgrade promises only once it is finalized.
+const LAST_ROUND: Duration = Duration::from_secs(10);
 
 /// Plays rounds until `work` ends, and fails if a reply broke a promise. No wait is judged.
 /// Also returns a description of what was.
@@ -35,15 +39,24 @@ fn play_rounds(lab: &Lab, timeout: Duration, ended: &Receiver<()>) -> Result<Cov
     let (clock, mut rng) = (Clock::start(), StdRng::seed_from_u64(rand::random()));
     let mut all_clients = Clients::new(TEAMS, 0, StdRng::from_rng(&mut rng));
     let (mut coverage, mut breaches, mut goes_on) = (Coverage::default(), 0, true);
+    let mut has_ended = false;
     while goes_on {
         let cluster = lab.cluster()?;
-        let world =
+        let orders_untagged =
+            cluster.nodes.iter().filter(|it| it.pid.is_some()).all(orders_untagged);
+        let mut world =
             World::new(clock, timeout.as_micros() as u64, cluster.topology.regions, cluster.nodes);
+        world.orders_untagged = orders_untagged;
         let (groups, (features, mut violations)) = thread::scope(|scope| {
             let features = scope.spawn(|| features::play(&world, StdRng::from_rng(&mut rng)));
             let clients = scope.spawn(|| all_clients.play(&world));
-            let waited = ended.recv_timeout(Duration::from_micros(ROUND));
-            goes_on = waited == Err(RecvTimeoutError::Timeout);
+            if has_ended {
+                thread::sleep(LAST_ROUND);
+                goes_on = false;
+            } else {
+                let waited = ended.recv_timeout(Duration::from_micros(ROUND));
+                has_ended = waited != Err(RecvTimeoutError::Timeout);
+            }
             world.end();
             let done = wait_for(health::PATIENCE, || Ok(clients.is_finished().then_some(())));
             world.abandon();
@@ -59,4 +72,11 @@ fn play_rounds(lab: &Lab, timeout: Duration, ended: &Receiver<()>) -> Result<Cov
     }
     ensure!(breaches == 0, "the clients saw {breaches} breaches of promises");
     coverage.shortfall(false).map_or(Ok(coverage), |violation| Err(violation.into()))
+}
+
+fn orders_untagged(node: &Node) -> bool {
+    let info = Client::connect(&node.resp).and_then(|mut it| it.call(&["INFO", "onetrip"]));
+    info.is_ok_and(|info| {
+        String::from_utf8_lossy(info.bytes().unwrap_or_default()).contains("order:connection")
+    })
 }

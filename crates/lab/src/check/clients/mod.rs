@@ -30,6 +30,8 @@ pub struct World {
     /// Held during a change of functions. A stall of the log that began then would keep every shard
     /// locked, and so could not show the fast path.
     pub locks_shards: Mutex<()>,
+    /// Keys with no tag are promised their order. A cluster of 0.5.0 makes no such promise.
+    pub orders_untagged: bool,
     request_timeout: Time,
     regions: Vec<String>,
     gateways: Mutex<Vec<Node>>,
@@ -47,6 +49,7 @@ impl World {
         World {
             clock,
             locks_shards: Mutex::default(),
+            orders_untagged: true,
             request_timeout,
             regions,
             gateways: gateways.into(),
@@ -199,6 +202,7 @@ impl Clients {
             let playing: Vec<_> = self
                 .teams
                 .iter_mut()
+                .filter(|team_state| world.orders_untagged || !team_state.has_no_tags())
                 .map(|team_state| scope.spawn(|| team_state.play(world)))
                 .collect();
             playing
@@ -220,6 +224,10 @@ struct TeamState {
 }
 
 impl TeamState {
+    fn has_no_tags(&self) -> bool {
+        matches!(self.team, Team::PlainSavers | Team::PlainTraders)
+    }
+
     fn play(&mut self, world: &World) -> Vec<Group> {
         let first = self.rng.random_range(0..world.regions.len());
         let caller = |member| {
@@ -253,7 +261,7 @@ impl TeamState {
         let keys = Keys {
             group: format!("{}-{}", self.name, self.groups),
             spread: self.team.spans_shards(),
-            plain: matches!(self.team, Team::PlainSavers | Team::PlainTraders),
+            plain: self.has_no_tags(),
         };
         let active = ActiveGroup::new(Group { keys, requests: Vec::new() }, self.groups);
         thread::scope(|scope| {

@@ -50,6 +50,12 @@ fn count_after(name: &str, total: usize) -> usize {
 
 /// Whenever another client looks, the increments so far must be the first that were sent.
 pub fn play_in_order(player: &mut Player) -> Result<()> {
+    while !player.world.orders_untagged {
+        if !player.goes_on() {
+            return Ok(());
+        }
+        std::thread::sleep(super::PAUSE);
+    }
     let look: Play = |player| {
         let (mut client, keys) = (player.connect()?, TURNS.map(|name| key(&player.tag, name)));
         let mget = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
