@@ -44,6 +44,10 @@ fn play_rounds(lab: &Lab, timeout: Duration, ended: &Receiver<()>) -> Result<Cov
         let cluster = lab.cluster()?;
         let orders_untagged =
             cluster.nodes.iter().filter(|it| it.pid.is_some()).all(orders_untagged);
+        ensure!(
+            orders_untagged || !has_ended,
+            "the finalized cluster does not order untagged keys"
+        );
         let mut world =
             World::new(clock, timeout.as_micros() as u64, cluster.topology.regions, cluster.nodes);
         world.orders_untagged = orders_untagged;

@@ -54,7 +54,6 @@ pub fn play_in_order(player: &mut Player) -> Result<()> {
         if !player.goes_on() {
             return Ok(());
         }
-        std::thread::sleep(super::PAUSE);
     }
     let look: Play = |player| {
         let (mut client, keys) = (player.connect()?, TURNS.map(|name| key(&player.tag, name)));
