@@ -28,6 +28,8 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
         Stat::FunctionChanges,
         Stat::LocalReads,
         Stat::Freezes,
+        Stat::WaitersServed,
+        Stat::WaitsTimedOut,
     ];
     for &stat in Stat::ALL.iter().filter(|stat| !needs_an_option.contains(stat)) {
         assert!(coverage.total(stat) > 0, "no schedule reached {stat:?}");
@@ -93,6 +95,12 @@ fn no_call_runs_old_code_after_the_new() {
     let options = Options { functions: true, ..Options::default() };
     assert!(run_all(0..150, options).total(Stat::FunctionChanges) > 300);
     run_all(150..200, Options { local_reads: true, ..options });
+}
+
+#[test]
+fn blocking_pops_keep_every_promise() {
+    let coverage = run_all(0..100, Options { pops: true, ..Options::default() });
+    assert!(coverage.total(Stat::WaitersServed) > 0 && coverage.total(Stat::WaitsTimedOut) > 0);
 }
 
 #[test]
