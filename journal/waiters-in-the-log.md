@@ -80,5 +80,9 @@ Times are in ms, and the queues had 60 workers. This was before the last two row
 - A write is still held for 3 s at most. Beside a key that never empties, a DEL then overtakes.
 - The simulator runs the shard's rules, `Wait` and `Usher`. It stands in for the lines between nodes,
   and does not run the doubt about tokens or the putting back, which are as they were.
-- Pops that wait at the finalizing carry over, but are in no line for up to a second. A DEL that was
-  sent just then overtook three of six.
+- Pops that wait at the finalizing are in no line for up to a second, in which a DEL overtook 22 of 100.
+  So each now leaves a standby at its shards' nodes first.
+- A timeout on a queue that is never empty comes late. With one key, 400 workers and 40 pushes a second
+  on three regions, a tenth of the nils came over 2.8 to 4 s late, against 0.2 s in 0.5.0. An overtime of
+  1 s in place of 6 s made that 0.9 s. But on five regions one push in a hundred then took 3.2 s, against
+  0.7 s, so it was not taken.

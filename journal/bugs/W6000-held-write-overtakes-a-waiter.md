@@ -20,5 +20,3 @@ No element is lost or doubled, and the history stays linearizable. But Redis wou
 The usher passes over every waiter that is silent, so the limit should no longer be needed. A held write
 could wait for its deadline, and then be refused. That was not built, for lack of time. It needs an answer
 for expiry, which has no deadline, and the simulator's judge must stop excusing such writes.
-
-Pops that are waiting as an upgrade is finalized are also in no line for up to a second.

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use onetrip_lab::resp::Value;
 use serde_json::json;
 
 use crate::expected::{Session, unpack};
@@ -113,6 +114,31 @@ fn a_pop_waits_before_the_finalizing_and_across_it() {
             producer.call(&["ONCE", "push", "RPUSH", key, "job"]);
             assert_eq!(pop.join().unwrap(), json!([key, "job"]));
         });
+    }
+}
+
+#[test]
+fn no_waiter_is_overtaken_as_the_upgrade_is_finalized() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let waiters = Vec::from_iter((0..40).map(|key| {
+        let (key, mut waiter) = (format!("{{{key}}}"), nodes.session(0));
+        waiter.0.send(&["ONCE", "pop", "BLPOP", &key, "0"]);
+        waiter.0.flush().unwrap();
+        (key, waiter)
+    }));
+    let mut producer = nodes.session(1);
+    assert_eq!(nodes.session(0).call(&["BLPOP", "other", "1"]), json!(null));
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+    // The pops move into their keys' lines within the next second.
+    for (key, _waiter) in waiters {
+        producer.0.send(&["ONCE", "push", "RPUSH", &key, "job"]);
+        producer.0.send(&["ONCE", "delete", "DEL", &key]);
+        producer.0.flush().unwrap();
+        let [_, deleted] = [(); 2].map(|()| producer.0.receive().unwrap());
+        assert_ne!(deleted, Value::Int(1), "the waiter for {key} was overtaken");
+        thread::sleep(Duration::from_millis(25));
     }
 }
 

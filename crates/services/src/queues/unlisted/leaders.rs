@@ -1,6 +1,7 @@
 //! How a caller's node finds its keys' leaders, and keeps their successors informed.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use onetrip_commands::awaited::LONGEST_WAIT_MS;
 use onetrip_commands::blocking::Source;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use rand::seq::IndexedRandom;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -86,6 +88,31 @@ impl Waiters {
                 asked = ask();
             }
         }
+    }
+
+    /// Has whoever leads hold writes back for a pop that is about to leave its places for its keys'
+    /// headers, which takes it a while. That lasts until the tasks are dropped.
+    pub(super) async fn stand_by_everywhere(
+        &self,
+        sources: Vec<Source>,
+        since: (u64, u64),
+    ) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
+        for (shard, sources) in self.by_shard(sources) {
+            let standby = Standby { shard, sources, since };
+            for &node in self.node.client.map().owners(shard) {
+                let (line, standby) = (self.node.line_to(node), standby.clone());
+                let (sender, sent) = oneshot::channel();
+                tasks.spawn(async move {
+                    line.wait_for_room().await;
+                    let _asked = line.request(|number| Message::StandBy(number, standby));
+                    _ = sender.send(());
+                    pending().await
+                });
+                _ = sent.await;
+            }
+        }
+        tasks
     }
 
     /// Ends once the pop has joined all those lines at `leader`.

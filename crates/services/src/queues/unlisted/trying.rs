@@ -34,10 +34,13 @@ impl Call {
         };
         let time_is_up = async { tokio::join!(time_is_up, is_nil).1 };
         let version = self.client().version().clone();
+        let (waiters, since) = (self.waiters.clone(), self.since);
+        let sources = self.request.pop.sources().collect();
         let finalizing = async {
             while !version.has(Version::V0_6) {
                 sleep(5 * RETRY_AFTER).await;
             }
+            waiters.stand_by_everywhere(sources, since).await
         };
         tokio::select! {
             biased;
@@ -50,7 +53,7 @@ impl Call {
                 let looked_for = if is_deferred { 2 * SUSPECT_AFTER } else { Duration::ZERO };
                 self.try_at_last(Uptime::now().min(tried + left + looked_for)).await
             }
-            () = finalizing => self.wait_in_line(self.new_wait(), None, limits).await,
+            _standbys = finalizing => self.wait_in_line(self.new_wait(), None, limits).await,
         }
     }
 
