@@ -11,13 +11,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
+use bytes::Bytes;
+
 use crate::blocking::{self, Source, lengths_of};
 use crate::date::Date;
 use crate::keyspace::line::Line;
 use crate::keyspace::{Fields, Header, Slot, Value};
 use crate::program::{Call, Program};
 use crate::table::Verb;
-use crate::turn::View;
+use crate::turn::{self, View};
 use crate::{Cells, Command, Key, limits};
 
 /// Nothing is held back for longer than this, since a waiter's node may be silent.
@@ -46,7 +48,8 @@ struct State {
     held_views: HashMap<Source, View>,
     /// Those of release 0.5.0.
     waiters: HashMap<Source, BTreeSet<WaiterId>>,
-    tries: BTreeMap<TryId, Try>,
+    /// Each with whether the leader has run it.
+    tries: BTreeMap<TryId, (Try, bool)>,
     last_turn: u64,
     /// The keys of the commands that have been held back lately.
     held_keys: BTreeSet<Key>,
@@ -132,32 +135,37 @@ impl Awaited {
     pub fn add_try(&self, shard: u16, accepted: Try) -> TryId {
         let state = &mut *self.lock();
         state.last_turn += 1;
-        state.tries.insert((shard, state.last_turn), accepted);
+        state.tries.insert((shard, state.last_turn), (accepted, false));
         (shard, state.last_turn)
     }
 
     /// False if the leader has taken it.
     pub fn remove_try(&self, id: TryId) -> bool {
-        self.lock().tries.remove(&id).is_some()
+        self.lock().tries.remove(&id).is_some_and(|(_, has_run)| !has_run)
     }
 
-    /// Gives `run` the shard's tries that are due, in turn. It answers whether the try has served
-    /// its pop, or `None` if it cannot run yet. Returns whether any pop was served.
+    /// Gives `run` the shard's tries that are due, in turn. It answers with the try's reply and
+    /// whether it had effects, or `None` if it cannot run yet. Returns whether any pop was served.
+    ///
+    /// One that still waits is kept. Its pop gets no new offer until its submission is answered,
+    /// which may be stuck behind the next push and a write that waits for it.
     pub fn run_tries(
         &self,
         shard: u16,
         now_ms: u64,
-        mut run: impl FnMut(&Command) -> Option<bool>,
+        mut run: impl FnMut(&Command) -> Option<(Bytes, bool)>,
     ) -> bool {
         let mut has_served = false;
         let all =
             Vec::from_iter(self.lock().tries.extract_if((shard, 0)..=(shard, !0), |_, _| true));
-        for (id, due) in all.into_iter().filter(|(_, it)| now_ms < it.until_ms) {
-            let Some(is_served) = run(&due.attempt) else {
-                self.lock().tries.insert(id, due);
+        for (id, (due, has_run)) in all.into_iter().filter(|(_, (it, _))| now_ms < it.until_ms) {
+            let Some((reply, has_effects)) = run(&due.attempt) else {
+                self.lock().tries.insert(id, (due, has_run));
                 continue;
             };
-            if is_served {
+            if turn::still_waits(&reply) {
+                self.lock().tries.insert(id, (due, true));
+            } else if has_effects {
                 due.places.iter().for_each(|(source, id)| self.leave(source, *id));
                 has_served = true;
             }

@@ -3,6 +3,7 @@
 mod common;
 
 use common::{Shard, ops};
+use onetrip_commands::awaited::{Awaited, Try};
 use onetrip_commands::blocking::{BlockingPop, ENDED, answer_of};
 use onetrip_commands::turn::{self, View, Wait};
 use onetrip_commands::{Command, Key, Once, Reply, Version, limits};
@@ -185,4 +186,26 @@ fn a_full_line_keeps_its_oldest_waiters() {
         shard.submit(&wait.next_try());
     }
     assert_eq!(listed(shard, "k"), oldest);
+}
+
+#[test]
+fn a_leader_runs_a_try_again_until_it_is_served_or_withdrawn() {
+    let (mut shard, awaited) = (Shard::default(), Awaited::default());
+    let [_, withdrawn] = [(); 2].map(|()| {
+        let attempt = begin(&mut shard, "BLPOP q 0").next_try();
+        awaited.add_try(0, Try { attempt, until_ms: u64::MAX, places: Vec::new() })
+    });
+    let run_tries = |shard: &mut Shard| {
+        let mut replies = Vec::new();
+        awaited.run_tries(0, 0, |attempt| {
+            replies.push(shard.submit(attempt));
+            Some((replies.last()?.encode(), false))
+        });
+        replies
+    };
+    assert_eq!(run_tries(&mut shard), [Reply::NilArray, Reply::NilArray]);
+    assert!(!awaited.remove_try(withdrawn), "its caller must learn that it has run");
+    shard.run("RPUSH q a b");
+    assert_eq!(run_tries(&mut shard), Vec::from_iter(served("q", "a")));
+    assert_eq!(run_tries(&mut shard), []);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use onetrip_commands::awaited::{LONGEST_WAIT_MS, Overtaken};
 use onetrip_commands::transaction::{Step, StepReply};
 use onetrip_commands::{Command, Key, blocking};
@@ -116,7 +117,7 @@ impl Pipeline<'_, '_> {
 
     /// Like an expiry, it has no session and no witness, and nobody is told of it. The try's own
     /// request later gets the reply from its token, or else does the work.
-    fn run_try(&mut self, attempt: &Command) -> Option<bool> {
+    fn run_try(&mut self, attempt: &Command) -> Option<(Bytes, bool)> {
         let is_in_job = |key| self.shard.keys_of_job().contains(key);
         if !self.transactions.passable_locks(attempt).is_empty()
             || attempt.keys.iter().any(is_in_job)
@@ -125,12 +126,12 @@ impl Pipeline<'_, '_> {
             return None;
         }
         let mode = ExecutionMode { may_read_disk: true, is_long: false };
-        let Output { mut effects, .. } = self.execute(attempt, None, mode).ok()?;
-        let is_served = !effects.is_empty();
-        if is_served {
+        let Output { mut effects, reply, .. } = self.execute(attempt, None, mode).ok()?;
+        let has_effects = !effects.is_empty();
+        if has_effects {
             self.shard.tail.log_timers_and_tokens(self.core, self.cx.now, &mut effects);
             self.shard.log_removal(self.core, self.cx, &attempt.keys, effects);
         }
-        Some(is_served)
+        Some((reply, has_effects))
     }
 }
