@@ -50,10 +50,9 @@ fn count_after(name: &str, total: usize) -> usize {
 
 /// Whenever another client looks, the increments so far must be the first that were sent.
 pub fn play_in_order(player: &mut Player) -> Result<()> {
-    while !player.world.orders_untagged {
-        if !player.goes_on() {
-            return Ok(());
-        }
+    if !player.world.orders_untagged {
+        while player.goes_on() {}
+        return Ok(());
     }
     let look: Play = |player| {
         let (mut client, keys) = (player.connect()?, TURNS.map(|name| key(&player.tag, name)));
