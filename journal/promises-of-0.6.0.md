@@ -58,7 +58,7 @@ The manual also no longer says which releases the packages work with. It said 0.
 
 Each ran once, on 10 January 2027, at load averages of 26 to 134 on 32 cores. So they say little about the
 promised times. Build A had the first form of the replicated waiters, and B had none but later fixes of order.
-C had their second form and the fix below, and D is 8e064c05, the last of the round.
+C had their second form and the fix below, and D is 8e064c05. Two fixes of waiters came after it.
 
 | Check | Build | Seed | Regions x nodes | Requests | Faults | Result |
 |---|---|---|---|---|---|---|
@@ -66,6 +66,7 @@ C had their second form and the fix below, and D is 8e064c05, the last of the ro
 | The same, 20 episodes | B | 590103 | 5 x 1 | 525,393 | 77 | Passed |
 | The same, 9 episodes, with both that had failed | C | 590104 | 5 x 2 | 188,233 | 41 | Passed |
 | The same, 14 episodes | D | 590106 | 5 x 1 | 336,954 | 63 | Passed |
+| The same, all 36 episodes | D | 590777 | 3 x 2 and 5 x 1 | 804,176 | 117 | Passed |
 | The outside record's checker | A | 590102 | 3 x 1 | 20,006 | 15 | Passed |
 | The same | C | 590105 | 3 x 2 | 24,345 | 19 | Passed |
 | The same, with `local_reads` | D | 590107 | 3 x 1 | 12,417 | 13 | Passed |
@@ -94,3 +95,20 @@ did the two checkers cover power loss, TLS, upgrades, backups or the packages.
    regression. It is now part of a known issue.
 4. **A divided pipeline ends, but takes 55 to 59 s** through the Python package, where plain redis-py takes 2 to
    3 s. Its reproducer passes, with little to spare before the package gives up.
+
+## The upgrade from 0.5.0
+
+`onetrip-lab experiment upgrade` ran five times with the released program. The first run was before the new
+order of keys, and passed.
+
+| Run | Result |
+|---|---|
+| 2 | It failed, since its new clients wanted untagged keys in order while the cluster still behaved as 0.5.0. They now play only in a last round, after the finalizing, and the run fails if that round cannot have them. Until then only tagged keys are judged, as for 0.5.0. |
+| 3 | No reply was wrong, but the steps outlasted the load. |
+| 4 | No reply was wrong and every write was answered, but about 13,000 sends were refused or left in doubt, nearly all as overload. Builds had taken the load average to 83. We kept no timeline, so want of cores is a guess. |
+| 5 | It passed on 85ce0b43, with 1,046,006 requests. It had priority over the builds, on twelve cores. |
+
+## Soaks
+
+The test of waiters at the finalizing ran 150 times, 30 at once. The tests of users' settings and of a pop across the
+finalizing ran 150 times too. Most other new tests ran only 20 to 25 times, and the whole suite was not soaked.
