@@ -67,6 +67,7 @@ C had their second form and the fix below, and D is 8e064c05. Two fixes of waite
 | The same, 9 episodes, with both that had failed | C | 590104 | 5 x 2 | 188,233 | 41 | Passed |
 | The same, 14 episodes | D | 590106 | 5 x 1 | 336,954 | 63 | Passed |
 | The same, all 36 episodes | D | 590777 | 3 x 2 and 5 x 1 | 804,176 | 117 | Passed |
+| The same, all 36 episodes | 85ce0b43 | 591313 | 5 x 2 | 926,189 | 120 | Passed |
 | The outside record's checker | A | 590102 | 3 x 1 | 20,006 | 15 | Passed |
 | The same | C | 590105 | 3 x 2 | 24,345 | 19 | Passed |
 | The same, with `local_reads` | D | 590107 | 3 x 1 | 12,417 | 13 | Passed |
