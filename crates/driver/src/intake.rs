@@ -30,6 +30,17 @@ pub enum Pace {
     OnlySlowed,
 }
 
+/// What a command asks of its shard.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    /// A place in the queue for the leader.
+    Write,
+    /// The same, unless a lease lets this region answer.
+    Read,
+    /// A place that nobody else wants, so that others hardly wait for its sake.
+    Spare,
+}
+
 /// The way in for one thread's connections. A stream stays in order only if all its commands go
 /// through the same intake.
 pub struct Intake {
@@ -52,6 +63,41 @@ impl Intake {
             Poll::<()>::Pending
         }));
         intake
+    }
+
+    /// If not, every shard has room.
+    pub fn is_short(&self) -> bool {
+        self.shards.admission.may_refuse()
+    }
+
+    /// The shard that has this key of a user's.
+    pub fn shard_of(&self, key: &[u8]) -> ShardId {
+        Key::user(key).shard(self.shards.count())
+    }
+
+    /// Whether a command should be sent to that shard now. If not, it had better wait unread.
+    pub fn has_room(&self, shard: ShardId, stream: StreamId, _: Need) -> bool {
+        self.shards.admission.has_room(shard, stream)
+    }
+
+    /// As [`Client::submit_to`](crate::Client::submit_to). It takes the command whatever the load,
+    /// and says whether its first shard has room for another write. `None` if it was refused, since
+    /// that shard's disks are full.
+    ///
+    /// A command with a `link` counts as a transaction. All of its chain must be sent on this
+    /// intake's thread, with no break between them.
+    pub fn send(
+        &self,
+        stream: StreamId,
+        link: Option<Link>,
+        command: Command,
+        sent: Sent,
+        recipient: Arc<dyn Recipient>,
+        ticket: u64,
+    ) -> Option<bool> {
+        let first = command.keys.first().map(|key| key.shard(self.shards.count()));
+        self.submit((stream, Pace::OnlySlowed), link, command, sent, recipient, ticket)?;
+        Some(first.is_none_or(|shard| self.has_room(shard, stream, Need::Write)))
     }
 
     /// If not, [`Intake::refuses`] need not be asked.

@@ -25,7 +25,7 @@ pub use admission::{COMMAND_OVERHEAD_BYTES, Crowd, charged_bytes};
 pub use client::Client;
 pub use clock::{Clock, moment, outlast};
 pub use error::Error;
-pub use intake::{Intake, Pace};
+pub use intake::{Intake, Need, Pace};
 pub use onetrip_pacing::Uptime;
 pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;

@@ -74,6 +74,10 @@ impl Admission {
         self.is_any_limited.load(Relaxed)
     }
 
+    pub fn has_room(&self, shard: ShardId, stream: StreamId) -> bool {
+        !self.may_refuse() || !self.window(Some(shard)).lock().refuses(stream, 0)
+    }
+
     /// Whether a command must be refused. `name` is the same for all its sends.
     pub fn refuses(&self, shard: Option<ShardId>, stream: StreamId, name: &[u8]) -> bool {
         let entry = self.first_refusals.entry(name);
