@@ -2,6 +2,7 @@
 //! tracking connection gets, and gives maps and pushes as arrays.
 
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 /// A reply, whose strings are owned (`Value`) or borrowed from the receive buffer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +64,16 @@ impl<B: AsRef<[u8]>> std::fmt::Display for Frame<B> {
                 write!(f, "[{}]", items.iter().map(Frame::to_string).collect::<Vec<_>>().join(", "))
             }
         }
+    }
+}
+
+/// Splits an error's text into its reason and the least time to wait before a repeat, which a
+/// refusal for load gives as `; retry after 250 ms`.
+pub fn split_retry_after(text: &str) -> (&str, Option<Duration>) {
+    let split = text.strip_suffix(" ms").and_then(|text| text.rsplit_once("; retry after "));
+    match split.and_then(|(reason, ms)| Some((reason, ms.parse::<u16>().ok()?))) {
+        Some((reason, ms)) => (reason, Some(Duration::from_millis(ms.into()))),
+        None => (text, None),
     }
 }
 

@@ -102,6 +102,8 @@ pub(super) struct History {
     pub lost: bool,
     /// One may have been applied, or may yet be.
     pub in_doubt: bool,
+    /// The last was refused, and told to wait for so long.
+    pub retry_after: Option<Duration>,
 }
 
 impl Request {
@@ -123,7 +125,7 @@ impl Recorder {
     /// Checks and times a reply, unless it is one of the two errors that leave the request undone.
     pub fn answered(
         &mut self,
-        request: &Request,
+        request: &mut Request,
         reply: &Frame<&[u8]>,
         Timing { sent, unhindered, answered: now }: Timing,
     ) -> Result<(), Failure> {
@@ -131,7 +133,10 @@ impl Recorder {
         if let Frame::Error(text) = reply
             && (refused || reply.is_error("UNKNOWN"))
         {
-            self.tally.note_error(&String::from_utf8_lossy(text), 1);
+            let text = String::from_utf8_lossy(text);
+            let (reason, retry_after) = onetrip_resp::split_retry_after(&text);
+            request.history.retry_after = retry_after;
+            self.tally.note_error(reason, 1);
             if refused {
                 self.tally.refusals.record(now - request.due);
                 if let Some(second) = self.second_due(sent) {

@@ -21,6 +21,9 @@ pub(super) struct Findings {
     pub topology: Topology,
     pub figures: Vec<Figure>,
     pub notes: Vec<String>,
+    /// The figures have been printed as a table already.
+    #[serde(skip)]
+    pub is_tabulated: bool,
     /// The full report of each run, with its timeline.
     #[serde(skip_deserializing)]
     pub runs: Vec<(String, Report)>,
@@ -83,10 +86,11 @@ fn table_line(label: &str, cells: impl Iterator<Item = String>) -> String {
 
 impl Display for Findings {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        if self.figures.iter().any(|figure| figure.values.len() > 1) {
+        let figures = if self.is_tabulated { &[] } else { &self.figures[..] };
+        if figures.iter().any(|figure| figure.values.len() > 1) {
             writeln!(f, "{}", table_line("", self.topology.regions.iter().cloned()))?;
         }
-        for figure in &self.figures {
+        for figure in figures {
             write!(
                 f,
                 "{}",

@@ -54,6 +54,7 @@ impl<'a> Harness<'a> {
                 .map_or_else(|| Ok(Topology::reference()), Topology::load)?,
             figures: Vec::new(),
             notes: Vec::new(),
+            is_tabulated: false,
             runs: Vec::new(),
         };
         Ok(Harness { args, topology_file: args.topology.clone(), findings })
@@ -186,6 +187,12 @@ impl<'a> Harness<'a> {
         let mut floor = FloorCheck::new(RoundTrips::Imposed);
         floor.check_regions(&self.findings.topology, what, times);
         floor.verdict()
+    }
+
+    /// Prints this in place of a line for each figure.
+    pub fn tabulate(&mut self, table: &str) {
+        print!("{table}");
+        self.findings.is_tabulated = true;
     }
 
     pub fn note(&mut self, note: impl Into<String>) {

@@ -119,7 +119,7 @@ pub struct Args {
     /// Writes a second [default: what the target is stated for, mostly 50,000]
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
-    /// The length of each run, where no fault fixes it
+    /// The length of each run, where no fault fixes it. For overload, the time after each cause
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
     seconds: Option<u32>,
     /// A topology file, or the name of one in topologies/ [default: five-regions]

@@ -9,7 +9,7 @@ use crate::bench::{Load, Outcome, Series, rise};
 const STEP: f64 = 1.4;
 const MAX_STEPS: usize = 12;
 
-pub(super) fn rising_rates(first: u32) -> impl Iterator<Item = u32> {
+fn rising_rates(first: u32) -> impl Iterator<Item = u32> {
     std::iter::successors(Some(first), |&rate| Some((f64::from(rate) * STEP) as u32))
         .take(MAX_STEPS)
 }

@@ -27,7 +27,8 @@ use crate::bench::workload::{self, Commands, GuildOp, HOT_GUILD, PlayerOp};
 /// A gateway answers UNKNOWN well before this, so a connection this silent is dead.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
 /// As in our packages, a failed write is repeated at once, and then after pauses that double from
-/// the first of these to the second. Each is shortened at random by up to half.
+/// the first of these to the second. A pause is at least twice what a refusal asks for, and each is
+/// shortened at random by up to half.
 const REPEAT_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
 /// The most arrivals, and the most repeats, that one pass sends.
 const BURST: usize = 256;
@@ -318,7 +319,7 @@ impl PlayerGroup {
             event,
             scratch,
             |mut request, reply, at| {
-                let outcome = self.recorder.answered(&request, reply, at);
+                let outcome = self.recorder.answered(&mut request, reply, at);
                 // The ledger must learn of a doubt before it checks the next reply.
                 let outcome =
                     outcome.inspect_err(|&failure| self.recorder.failed(&mut request, failure));
@@ -348,12 +349,13 @@ impl PlayerGroup {
         self.load.retry && has_token && then < request.due + FAILED
     }
 
-    fn finish(&mut self, request: Request, outcome: Result<(), Failure>, now: Instant) {
+    fn finish(&mut self, mut request: Request, outcome: Result<(), Failure>, now: Instant) {
         if let Err(failure) = outcome {
             let pause =
                 request.history.failures.checked_sub(2).map_or(Duration::ZERO, |doublings| {
                     (REPEAT_AFTER[0] * (1 << doublings.min(8))).min(REPEAT_AFTER[1])
                 });
+            let pause = pause.max(2 * request.history.retry_after.take().unwrap_or_default());
             let then = now + pause.mul_f64(self.rng.random_range(0.5..=1.0));
             if let Some(token) = request.token.filter(|_| self.may_repeat(&request, then)) {
                 self.repeats.insert((then, token), request);

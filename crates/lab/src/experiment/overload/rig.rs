@@ -4,8 +4,7 @@ use anyhow::{Result, ensure};
 
 use super::stories::Cause;
 use crate::bench::{Load, Outcome, Share, Span, Window};
-use crate::experiment::harness::{Harness, TestCluster};
-use crate::experiment::saturation::rising_rates;
+use crate::experiment::harness::{Harness, TestCluster, percentile};
 use crate::{Fault, Slowness, UpOptions, process};
 
 const SETTINGS: [&str; 5] =
@@ -14,10 +13,14 @@ const SETTINGS: [&str; 5] =
 const LAB_CORES: usize = 3;
 /// They are the same at every rate, or creating them would take longer than the runs.
 const PLAYERS: u32 = 50_000;
-const FIRST_RATE: u32 = 4_000;
-const TRIAL_S: u32 = 10;
-/// Each halves the doubt that the rising rates have left.
-const BISECTIONS: usize = 3;
+const FIRST_RATE: u32 = 28_000;
+const LEAST_RATE: f64 = 500.0;
+const STEP: f64 = 1.3;
+const TRIAL_S: u32 = 6;
+/// The search ends when a rate has failed that is only this share above one that has held.
+const DOUBT: f64 = 0.06;
+/// A cluster that falls behind by a few percent has so much queue at the end of a trial.
+const QUEUE_MS: f64 = 250.0;
 
 /// Each region's nodes have one core, unless all share one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,8 +38,8 @@ pub struct Rig {
 impl Rig {
     pub fn load(self, rate: u32, seconds: u32) -> Load {
         Load {
-            players: Some(PLAYERS),
-            warmup: 5,
+            players: Some(if self.shares_a_core { PLAYERS / 4 } else { PLAYERS }),
+            warmup: 3,
             reads_per_write: if self.has_local_reads { 5.0 } else { 1.0 },
             batch: self.has_batches,
             ..Load::reference(rate, seconds)
@@ -45,28 +48,25 @@ impl Rig {
 
     /// The highest rate that is kept up with, and of which nothing is refused.
     pub fn best_rate(self, harness: &mut Harness) -> Result<u32> {
-        let mut holds = |rate: u32| {
-            let load = Load { retry: false, ..self.load(rate, TRIAL_S) };
+        let first = if self.shares_a_core { FIRST_RATE / 4 } else { FIRST_RATE };
+        let (mut rate, mut held, mut failed) = (f64::from(first), 0.0, f64::INFINITY);
+        while held < (1.0 - DOUBT) * failed {
+            ensure!(rate >= LEAST_RATE, "not even {failed:.0} writes a second were carried");
+            let load = Load { retry: false, ..self.load(rate as u32, TRIAL_S) };
             let outcome =
-                self.run(harness, "rising", &load, Cause::Nothing, Span { from: 0, to: 0 })?;
-            let has_refused = outcome.all_regions(0..usize::MAX).any(|it| it.refused + it.lost > 0);
-            let completed = outcome.acknowledged(0..usize::MAX) as f64;
-            anyhow::Ok(!has_refused && completed >= 0.98 * f64::from(rate * TRIAL_S))
-        };
-        let (mut held, mut failed) = (0, 0);
-        for rate in rising_rates(FIRST_RATE) {
-            failed = rate;
-            if !holds(rate)? {
-                break;
+                self.run(harness, "a trial", &load, Cause::Nothing, Span { from: 0, to: 0 })?;
+            if is_kept_up_with(&outcome) {
+                held = rate;
+                rate = (rate * STEP).min(held.midpoint(failed));
+            } else {
+                failed = rate;
+                // What an overloaded cluster completes is usually near its best rate.
+                let completed = outcome.acknowledged(0..usize::MAX) as f64 / f64::from(TRIAL_S);
+                let guess = (1.0 - 0.8 * DOUBT) * completed.clamp(rate / STEP, rate);
+                rate = if guess > held * (1.0 + DOUBT / 2.0) { guess } else { held.midpoint(rate) };
             }
-            held = rate;
         }
-        for _ in 0..BISECTIONS {
-            let rate = held.midpoint(failed);
-            *(if holds(rate)? { &mut held } else { &mut failed }) = rate;
-        }
-        ensure!(held > 0, "not even {failed} writes a second were carried; is the machine busy?");
-        Ok(held)
+        Ok(held as u32)
     }
 
     /// Runs the load on a fresh cluster.
@@ -86,7 +86,9 @@ impl Rig {
         process::confine(std::process::id(), for_lab)?;
         let outcome = self.start(harness).and_then(|cluster| {
             confine(&cluster, for_nodes)?;
-            let share = Share { connections: self.connections, ..Share::default() };
+            // The delay proxies keep a core.
+            let threads = Some(for_lab.len() as u32 - 1);
+            let share = Share { connections: self.connections, threads, ..Share::default() };
             let strike = |window| strike(&cluster, cause, window, during, for_nodes);
             Ok(harness.bench_while(label, &cluster, load, &share, strike)?.0)
         });
@@ -104,6 +106,17 @@ impl Rig {
             ..options
         })
     }
+}
+
+/// A queue that grows refuses nothing for seconds, so the last second must be quick too.
+fn is_kept_up_with(outcome: &Outcome) -> bool {
+    let last = TRIAL_S as usize - 1..TRIAL_S as usize;
+    let is_quick = |region| {
+        let median_ms = percentile(&outcome.player_writes(region, last.clone()), 50.0);
+        median_ms <= outcome.topology.floor_ms(region) + QUEUE_MS
+    };
+    outcome.all_regions(0..usize::MAX).all(|it| it.refused + it.lost == 0)
+        && outcome.regions().all(is_quick)
 }
 
 fn confine(cluster: &TestCluster, cores: &[usize]) -> Result<()> {
@@ -135,7 +148,7 @@ fn strike(
             (Fault::Slow { nodes: vec![leader[0].clone()], slowness }, Fault::Heal)
         }
         Cause::Cut => {
-            let regions = Vec::from_iter(nodes.last().map(|node| node.region.clone()));
+            let regions = Vec::from_iter(cluster.lab.cluster()?.topology.regions.pop());
             (Fault::Cut { regions, one_way: false }, Fault::Heal)
         }
         Cause::Stall => (Fault::StallLog, Fault::Heal),
