@@ -28,8 +28,8 @@ use crate::{Addressee, Batch, IoThread};
 pub(crate) const FRAME_TARGET_BYTES: usize = 128 << 10;
 /// The most that a kernel hands to its network at once. Gathering more than this saves no packets.
 const FULL_PACKET_BYTES: usize = 64 << 10;
-/// A buffer that grew beyond this in a burst is given back.
-const KEPT_BUFFER_BYTES: usize = 2 << 20;
+/// A buffer that grew beyond this in a burst is given back once it is mostly unused.
+const KEPT_BUFFER_BYTES: usize = 256 << 10;
 
 /// Sends messages one way. Never blocks: when the queue is at its bound, messages are dropped.
 #[derive(Clone)]
@@ -88,8 +88,11 @@ impl Frames {
     pub fn clear(&mut self) {
         self.begun = None;
         self.starts.clear();
+        // Shrinking would not do, since the allocator may leave a block where it is.
+        if self.bytes.capacity() > KEPT_BUFFER_BYTES.max(8 * self.bytes.len()) {
+            self.bytes = Vec::new();
+        }
         self.bytes.clear();
-        self.bytes.shrink_to(KEPT_BUFFER_BYTES);
     }
 }
 
@@ -278,6 +281,17 @@ mod tests {
         assert_eq!(taker_after([Congested, Congested, Congested]), (vec![0], true));
         assert_eq!(taker_after([Congested, Clear, Clear]), (vec![1], false));
         assert_eq!(taker_after([Clear, Clear, Clear]), (vec![0], false));
+    }
+
+    #[test]
+    fn a_buffer_keeps_the_size_of_a_burst_only_while_that_lasts() {
+        let mut frames = Frames::default();
+        let kept_bytes = [3 << 20, 1 << 20, 100].map(|bytes| {
+            frames.bytes.resize(bytes, 0);
+            frames.clear();
+            frames.bytes.capacity()
+        });
+        assert_eq!(kept_bytes, [3 << 20, 3 << 20, 0]);
     }
 
     #[test]
