@@ -123,6 +123,7 @@ repository.
 - [warm-leaders](warm-leaders.md): followers that keep a cache, and what still waits for the disk.
 - [full-disks](full-disks.md): one account of a disk's room, and what it does not cover yet.
 - [garbage](garbage.md): the space of overwritten values.
+- [zstd-tables](zstd-tables.md): one layout for all values under 32 KiB, at half the size.
 - [many-nodes](many-nodes.md): heartbeats among a hundred nodes.
 - [cache-misses](cache-misses.md): what the leaders' caches keep, and where their memory comes from.
 - [leader-and-store](leader-and-store.md): caching what is absent, and compressing the store.

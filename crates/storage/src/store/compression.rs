@@ -3,7 +3,8 @@
 //! RocksDB takes time even to find that a value is random: lz4 alone adds a fifth to a flush.
 //! So a few of the values are tried as they are written, and flushes and compactions go by the
 //! latest of those trials. Large values and small ones are judged apart, since they go to different
-//! files. Each file says how it was compressed, so a decision never affects what can be read.
+//! files. The last level of tables is always compressed. Each file says how it was compressed, so a
+//! decision never affects what can be read.
 
 use std::cell::Cell;
 
@@ -14,26 +15,17 @@ use crate::StorageError;
 
 /// This much is written between two trials.
 const UNTRIED_BYTES: usize = 512 << 10;
-const MAX_TRIED_BYTES: usize = 4 << 10;
+/// A trial takes values until it has this much.
+const TRIED_BYTES: usize = 4 << 10;
 /// The mean is over about this many trials.
 const REMEMBERED_TRIALS: u32 = 128;
 /// Random letters and digits shrink by up to a quarter, which is not worth the time.
 const WORTHWHILE_SAVING: f64 = 0.27;
 
-/// A kind of file.
-struct Files {
-    option: &'static str,
-    method: &'static str,
-    /// A trial takes values until it has this much.
-    tried_bytes: usize,
-}
-
-/// Tables are compressed in blocks of many values, and again by every compaction, so they get lz4.
-/// A blob file's values are compressed one by one, and only zstd gains enough on so little.
-const FILES: [Files; 2] = [
-    Files { option: "compression", method: "kLZ4Compression", tried_bytes: MAX_TRIED_BYTES },
-    Files { option: "blob_compression_type", method: "kZSTD", tried_bytes: MIN_BLOB_BYTES },
-];
+/// The option and the method of each kind of file. The upper levels of tables are compressed again
+/// by every compaction, so they get lz4. A blob file's values are compressed once.
+const FILES: [(&str, &str); 2] =
+    [("compression", "kLZ4Compression"), ("blob_compression_type", "kZSTD")];
 
 thread_local! {
     /// By kind of file: how much more this thread writes before its next trial.
@@ -62,7 +54,7 @@ impl Compression {
         SKIPPED_BYTES.with(|skipped| match skipped[kind].get().checked_sub(value.len()) {
             Some(rest) => skipped[kind].set(rest),
             None => {
-                let has_tried = self.trials[kind].lock().add(value, &FILES[kind]);
+                let has_tried = self.trials[kind].lock().add(value);
                 skipped[kind].set(if has_tried { UNTRIED_BYTES } else { 0 });
             }
         });
@@ -74,13 +66,10 @@ impl Compression {
         set_option: impl Fn(&str, &str) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let mut is_off = self.is_off.lock();
-        // The tables of a store that is being overwritten hold large values too.
-        let large_ones_shrink = self.trials[1].lock().mean_saving >= WORTHWHILE_SAVING;
-        for (kind, files) in FILES.iter().enumerate() {
-            let is_useless = !large_ones_shrink && self.trials[kind].lock().is_useless();
+        for (kind, (option, method)) in FILES.into_iter().enumerate() {
+            let is_useless = self.trials[kind].lock().is_useless();
             if std::mem::replace(&mut is_off[kind], is_useless) != is_useless {
-                let method = if is_useless { "kNoCompression" } else { files.method };
-                set_option(files.option, method)?;
+                set_option(option, if is_useless { "kNoCompression" } else { method })?;
             }
         }
         Ok(())
@@ -89,10 +78,10 @@ impl Compression {
 
 impl Trials {
     /// Says whether the value has completed a trial.
-    fn add(&mut self, value: &[u8], files: &Files) -> bool {
-        let start = value.len().saturating_sub(MAX_TRIED_BYTES) / 2;
+    fn add(&mut self, value: &[u8]) -> bool {
+        let start = value.len().saturating_sub(TRIED_BYTES) / 2;
         self.next.extend_from_slice(&value[start..value.len() - start]);
-        if self.next.len() < files.tried_bytes {
+        if self.next.len() < TRIED_BYTES {
             return false;
         }
         let compressed = zstd::bulk::compress(&self.next, ZSTD_LEVEL).expect("the level is valid");

@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rust_rocksdb::FlushOptions;
 
 use super::database::Database;
+use super::debt::Debt;
 use super::garbage::Collector;
 use super::id::CellsId;
 use super::tuning::{FLUSHES_AT_ONCE, MANY_NEW_FILES, WRITE_BUFFERS};
@@ -178,6 +179,7 @@ impl Flusher {
 
     /// Flushes whenever enough has been written or enough time has passed, until it is closed.
     pub fn run(&self, db: &Database, collector: &Collector) -> Result<(), StorageError> {
+        let mut debt = Debt::default();
         loop {
             let mut unflushed = self.unflushed.lock();
             let is_early = |unflushed: &mut Unflushed| {
@@ -192,11 +194,10 @@ impl Flusher {
             let new_files = db.property("rocksdb.num-files-at-level0");
             db.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
             if bytes > 0 {
+                debt.review(db, self.most_bytes as u64, new_files >= MANY_NEW_FILES)?;
                 self.flush(db)?;
             }
             collector.steer_sweep(db)?;
-            let is_being_filled = self.filled_at.lock().is_some();
-            collector.place_values(db, is_being_filled)?;
             let mut filled_at = self.filled_at.lock();
             if filled_at.take_if(|at| at.elapsed() > self.flush_after).is_some() {
                 set_write_buffers(db, WRITE_BUFFERS)?;

@@ -2,26 +2,26 @@
 //!
 //! RocksDB frees that *garbage* only by copying the live values out of its oldest files. In a large
 //! store those belong to players who are away, so it must copy nearly everything to reach what the
-//! active ones have overwritten. We therefore make little garbage, and collect it in rare sweeps.
-//!
-//! A store that is only being loaded puts large values in blob files at once, and so writes each a
-//! single time. Once it is seen to be overwritten, new values stay in the tables, where compactions
-//! drop the dead ones at no cost. Only very large ones then go to blob files, at the last level.
+//! active ones have overwritten. We therefore collect it in rare *sweeps*.
 //!
 //! A sweep also merges small files. Each flush may make one, and each wants to be kept open.
+//!
+//! Releases up to 0.5.0 put values from 512 bytes on in blob files. A sweep moves those into the
+//! tables, where they take half the room, so a store that has such files is swept at once.
 
-use std::fs;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use parking_lot::Mutex;
+use rust_rocksdb::metadata::{FileType, LiveFilesStorageInfoOptions};
 
 use super::database::Database;
 use super::tuning::MIN_BLOB_BYTES;
 use crate::space::Reservation;
 use crate::{DiskSettings, Fullness, StorageError};
 
-/// Each of these is a part of the live data. With this much garbage, a store counts as overwritten.
-const OVERWRITTEN_PARTS: u64 = 100;
-/// With this much a sweep begins.
+/// Each of these is a part of the live data. With this much garbage, a sweep begins.
 const TOLERATED_PARTS: u64 = 5;
 /// On a nearly full disk it begins with this much, since deletions must give room back.
 const TOLERATED_PARTS_IF_FULL: u64 = 50;
@@ -31,8 +31,8 @@ const STEP_PARTS: u64 = 10;
 /// A sweep goes table by table, so each of its steps leaves a file for each.
 const FILES_PER_TABLE: u64 = 2 * STEP_PARTS;
 const LEVELS: u32 = 7;
-/// More than a pack of tokens. Those live just long enough to reach the last level, and all die.
-const VERY_LARGE_BYTES: usize = 32 << 10;
+/// A file whose values are smaller than this on average, compressed, is taken for an old release's.
+const SMALL_BLOB_BYTES: u64 = MIN_BLOB_BYTES as u64 / 8;
 
 /// One blob file for this much is never too many. A sweep needs the room for a whole one.
 pub fn bytes_per_file(settings: &DiskSettings) -> u64 {
@@ -48,44 +48,33 @@ pub struct Collector {
     cutoff: Mutex<f64>,
     /// For the copies of their values, which RocksDB does not count against its headroom.
     room: Mutex<Option<Reservation>>,
-    /// The first level whose large values go to blob files.
-    blob_level: Mutex<u32>,
+    /// The number of the newest file that had small values when the store was opened.
+    old_through: Option<u64>,
+}
+
+struct BlobFile {
+    number: u64,
+    path: PathBuf,
+    bytes: u64,
 }
 
 impl Collector {
-    pub fn new(settings: &DiskSettings) -> Collector {
+    pub fn new(db: &Database, settings: &DiskSettings) -> Collector {
+        let old = blob_files(db)
+            .into_iter()
+            .rfind(|it| it.mean_value_bytes().is_some_and(|it| it < SMALL_BLOB_BYTES));
         Collector {
             buffer_bytes: settings.write_buffer_bytes() as u64,
             file_bytes: bytes_per_file(settings),
             spare_files: settings.spare_blob_files,
             cutoff: Mutex::new(0.0),
             room: Mutex::default(),
-            blob_level: Mutex::new(0),
+            old_through: old.map(|file| file.number),
         }
-    }
-
-    /// Decides where the next flushes put large values. Garbage comes to light only in compactions,
-    /// so call this after each flush.
-    pub fn place_values(&self, db: &Database, is_being_filled: bool) -> Result<(), StorageError> {
-        let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
-        let is_overwritten = garbage_bytes > self.buffer_bytes.max(live_bytes / OVERWRITTEN_PARTS);
-        // This also places the values that a sweep copies, and tables compress them less well.
-        let prefers_tables = is_overwritten && !is_being_filled && !db.space.is_within_reserve();
-        let level = if prefers_tables { LEVELS - 1 } else { 0 };
-        let mut blob_level = self.blob_level.lock();
-        if std::mem::replace(&mut *blob_level, level) == level {
-            return Ok(());
-        }
-        let least_bytes = if level == 0 { MIN_BLOB_BYTES } else { VERY_LARGE_BYTES };
-        db.set_option("min_blob_size", &least_bytes.to_string())?;
-        db.set_option("blob_file_starting_level", &level.to_string())
     }
 
     /// Begins, steers or ends a sweep. Call it about once a second, since none ends by itself.
     pub fn steer_sweep(&self, db: &Database) -> Result<(), StorageError> {
-        if db.space.is_within_reserve() {
-            self.place_values(db, false)?;
-        }
         let mut cutoff = self.cutoff.lock();
         let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
         // A sweep that has begun goes on to well below the bounds.
@@ -104,10 +93,15 @@ impl Collector {
         let own_bytes = room.as_ref().map_or(0, |it| it.bytes);
         // The copies count twice until the step ends: as written, and as reserved.
         let most_bytes = db.space.unclaimed_bytes().map_or(u64::MAX, |it| (it + own_bytes) / 3);
-        let (wanted, bytes) = match is_due {
-            true => oldest_files(db, live_bytes / STEP_PARTS, most_bytes),
-            false => (0.0, 0),
-        };
+        let files = if is_due || self.old_through.is_some() { blob_files(db) } else { Vec::new() };
+        // Each step rewrites every table, so the old files go in as few steps as there is room for.
+        let old = files.iter().filter(|file| Some(file.number) <= self.old_through);
+        let old_bytes: u64 = old.map(|file| file.bytes).sum();
+        let step_bytes = old_bytes.max(if is_due { 1 + live_bytes / STEP_PARTS } else { 0 });
+        let (count, bytes) = oldest_files(&files, step_bytes, most_bytes);
+        // RocksDB goes by their number, and rounds down.
+        let share = (count as f64 + 0.5) / files.len() as f64;
+        let wanted = if count == 0 { 0.0 } else { share.min(1.0) };
         *room = Some(db.space.reserve(bytes));
         if std::mem::replace(&mut *cutoff, wanted) == wanted {
             return Ok(());
@@ -128,34 +122,48 @@ fn garbage_and_live_bytes(db: &Database) -> (u64, u64) {
     (garbage_bytes, all_bytes.saturating_sub(garbage_bytes))
 }
 
-/// The share and the size of the oldest blob files that hold more than `bytes`, or of as many as
-/// fit in `most_bytes`. RocksDB goes by their number, and their sizes differ a hundredfold.
-fn oldest_files(db: &Database, bytes: u64, most_bytes: u64) -> (f64, u64) {
-    let size_by_number = |file: fs::DirEntry| {
-        let number: u64 = file.file_name().to_str()?.strip_suffix(".blob")?.parse().ok()?;
-        Some((number, file.metadata().ok()?.len()))
-    };
-    let listed = fs::read_dir(db.rocks.path()).into_iter().flatten().flatten();
-    let mut files: Vec<_> = listed.filter_map(size_by_number).collect();
-    files.sort_unstable();
+/// Those in use, oldest first.
+fn blob_files(db: &Database) -> Vec<BlobFile> {
+    let mut options = LiveFilesStorageInfoOptions::new();
+    // Or it would flush first.
+    options.set_wal_size_for_flush(u64::MAX);
+    let all = db.rocks.get_livefiles_storage_info(&options);
+    let blobs = all.iter().flatten().filter(|file| file.file_type() == FileType::BlobFile);
+    let mut files = Vec::from_iter(blobs.map(|file| BlobFile {
+        number: file.file_number(),
+        path: db.rocks.path().join(&*file.relative_filename_lossy()),
+        bytes: file.size(),
+    }));
+    files.sort_unstable_by_key(|file| file.number);
+    files
+}
+
+impl BlobFile {
+    /// The count of values follows the magic number, in a footer of 32 bytes.
+    fn mean_value_bytes(&self) -> Option<u64> {
+        let mut count = [0; 8];
+        File::open(&self.path).ok()?.read_exact_at(&mut count, self.bytes.checked_sub(28)?).ok()?;
+        self.bytes.checked_div(u64::from_le_bytes(count))
+    }
+}
+
+/// The number and the size of the first files that hold `bytes`, or of as many as fit in
+/// `most_bytes`.
+fn oldest_files(files: &[BlobFile], bytes: u64, most_bytes: u64) -> (usize, u64) {
     let mut held_bytes = 0;
-    let within = files.iter().take_while(|(_, size)| {
-        let is_within = held_bytes <= bytes && held_bytes + size <= most_bytes;
-        held_bytes += if is_within { *size } else { 0 };
+    let within = files.iter().take_while(|file| {
+        let is_within = held_bytes < bytes && held_bytes + file.bytes <= most_bytes;
+        held_bytes += if is_within { file.bytes } else { 0 };
         is_within
     });
-    let share = match within.count() {
-        0 => 0.0,
-        // RocksDB rounds down.
-        count => (count as f64 + 0.5) / db.property("rocksdb.num-blob-files") as f64,
-    };
-    (share.min(1.0), held_bytes)
+    (within.count(), held_bytes)
 }
 
 #[cfg(test)]
 mod tests {
     use std::path::Path;
     use std::sync::Arc;
+    use std::time::{Duration, Instant};
 
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
@@ -165,14 +173,19 @@ mod tests {
     use crate::space::Space;
     use crate::store::Store;
 
-    /// Three quarters of its values are garbage. It has no threads, so only the test steers it.
-    fn wasteful_store(dir: &Path) -> Arc<Store> {
+    /// It has no threads, so only the test steers it.
+    fn open(dir: &Path, must_exist: bool) -> Arc<Store> {
         let settings = DiskSettings::new(8 << 20);
         let alarm = Arc::new(Alarm::new(dir.into(), Arc::new(|error| panic!("{error}"))));
-        let store = Store::open(dir, false, &settings, alarm, Space::new(dir, &settings)).unwrap();
-        let (rocks, keys) = (&store.db.rocks, (0..1024u32).map(u32::to_be_bytes));
+        Store::open(dir, must_exist, &settings, alarm, Space::new(dir, &settings)).unwrap()
+    }
+
+    /// Three quarters of its values are garbage.
+    fn wasteful_store(dir: &Path) -> Arc<Store> {
+        let store = open(dir, false);
+        let (rocks, keys) = (&store.db.rocks, (0..512u32).map(u32::to_be_bytes));
         let mut rng = SmallRng::seed_from_u64(1);
-        let mut value = || Vec::from_iter((&mut rng).random_iter::<u8>().take(16 << 10));
+        let mut value = || Vec::from_iter((&mut rng).random_iter::<u8>().take(MIN_BLOB_BYTES));
         keys.clone().for_each(|key| rocks.put(key, value()).unwrap());
         rocks.flush().unwrap();
         keys.filter(|key| key[3] % 4 > 0).for_each(|key| rocks.delete(key).unwrap());
@@ -195,14 +208,26 @@ mod tests {
     }
 
     #[test]
-    fn within_the_reserve_a_sweep_leaves_values_in_blob_files() {
+    fn the_small_values_of_an_old_release_move_into_the_tables_and_large_ones_stay() {
         let dir = tempfile::tempdir().unwrap();
-        let Store { db, collector, .. } = &*wasteful_store(dir.path());
-        db.space.pretend_free(1 << 40);
-        collector.place_values(db, false).unwrap();
-        assert_eq!(*collector.blob_level.lock(), LEVELS - 1);
-        db.space.pretend_free(db.space.reserve_bytes());
-        collector.steer_sweep(db).unwrap();
-        assert_eq!(*collector.blob_level.lock(), 0);
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut value = |bytes| Vec::from_iter((&mut rng).random_iter::<u8>().take(bytes));
+        let values = Vec::from_iter((0..2000).map(|at| value(if at == 7 { 50_000 } else { 750 })));
+        let (old, keys) = (open(dir.path(), false), (0..2000u32).map(u32::to_be_bytes));
+        old.db.set_option("min_blob_size", "512").unwrap();
+        keys.clone().zip(&values).for_each(|(key, value)| old.db.rocks.put(key, value).unwrap());
+        old.db.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
+        drop(old);
+
+        let (store, began) = (open(dir.path(), true), Instant::now());
+        while store.db.property("rocksdb.total-blob-file-size") > 60_000 {
+            assert!(began.elapsed().as_secs() < 120, "the old file is still there");
+            store.collector.steer_sweep(&store.db).unwrap();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert!(store.db.property("rocksdb.total-blob-file-size") > 50_000);
+        assert!(keys.map(|key| store.db.rocks.get(key).unwrap().unwrap()).eq(values));
+        drop(store);
+        assert_eq!(open(dir.path(), true).collector.old_through, None);
     }
 }

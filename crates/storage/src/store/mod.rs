@@ -6,8 +6,9 @@
 //! - [`database`]: RocksDB itself.
 //! - [`apply`]: the threads that write apply batches, which they take from a [`queue`].
 //! - [`flush`]: making those durable.
+//! - [`debt`]: keeping compactions from falling behind.
 //! - [`sorting`]: the order in which they write them.
-//! - [`compression`]: whether large values are compressed.
+//! - [`compression`]: whether new values are compressed.
 //! - [`view`]: reads for a replica, which need not wait for the disk.
 //! - [`page_cache`]: when such a read may try the files all the same.
 //! - [`frozen`]: reading a whole set of cells as of one moment.
@@ -15,7 +16,7 @@
 //! - [`staged`]: filling a new one.
 //! - [`reclaim`]: getting back the space of a set that was discarded, and removing deleted cells
 //!   that slow walks.
-//! - [`garbage`]: getting back the space of values that were overwritten.
+//! - [`garbage`]: getting back the space of very large values that were overwritten.
 //! - [`io_priority`]: who goes first on the disk.
 //! - [`headroom`]: how much of the disk compactions may take.
 //! - [`write_limit`]: how fast flushes and compactions may write.
@@ -27,6 +28,7 @@
 mod apply;
 mod compression;
 mod database;
+mod debt;
 mod flush;
 mod frozen;
 mod garbage;
@@ -138,6 +140,7 @@ impl Store {
         };
         open_files::limit(&db, settings)?;
         Ok(Arc::new(Store {
+            collector: Collector::new(&db, settings),
             db: Arc::new(db),
             page_cache: match settings.tries_page_cache {
                 true => PageCache::probe(&dir.join("CURRENT")),
@@ -146,7 +149,6 @@ impl Store {
             queues: (0..settings.store_threads).map(|_| Queue::default()).collect(),
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
-            collector: Collector::new(settings),
             headroom,
             unused: AtomicU64::new(0),
             unfinished: Mutex::default(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rust_rocksdb::{Cache, DB};
+use rust_rocksdb::{BottommostLevelCompaction, Cache, CompactOptions, DB};
 
 use super::compression::Compression;
 use super::tuning;
@@ -38,11 +38,12 @@ impl TrialStore {
     pub fn finish(self) -> Result<u64, StorageError> {
         self.compression
             .reconsider(|name, value| Ok(self.rocks.set_options(&[(name, value)])?))?;
+        // Nearly all of a node's cells lie in the last level.
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         self.rocks.flush()?;
+        self.rocks.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
         let bytes = |name| Ok(self.rocks.property_int_value(name)?.unwrap_or(0));
-        ["rocksdb.total-sst-files-size", "rocksdb.total-blob-file-size"]
-            .into_iter()
-            .map(bytes)
-            .sum()
+        ["rocksdb.live-sst-files-size", "rocksdb.live-blob-file-size"].into_iter().map(bytes).sum()
     }
 }

@@ -21,8 +21,10 @@ const FLUSH_NICER_BY: i32 = 10;
 /// The same share. With less, compactions starve on a machine that has no idle core, and the files
 /// that they would have replaced fill the disk.
 const COMPACTION_NICER_BY: i32 = 10;
-/// A value of this size goes to a blob file.
-pub const MIN_BLOB_BYTES: usize = 512;
+/// A value of this size goes to a blob file. It is more than a pack of tokens, which all die young.
+pub const MIN_BLOB_BYTES: usize = 32 << 10;
+/// Smaller blocks compress worse and need a larger index. Larger ones make a cold read dearer.
+const BLOCK_BYTES: usize = 16 << 10;
 /// The quickest level that codes single bytes too, which is much of the gain on one value.
 pub const ZSTD_LEVEL: i32 = 1;
 pub const WRITE_BUFFERS: i32 = 3;
@@ -36,8 +38,11 @@ pub fn options(
     written: Arc<AtomicU64>,
     io_priority: Arc<IoPriority>,
 ) -> Result<Options, StorageError> {
-    let level = format!("blob_compression_opts={{level={ZSTD_LEVEL}}}");
-    let mut options = Options::default().get_options_from_string(level)?;
+    let levels = format!(
+        "blob_compression_opts={{level={ZSTD_LEVEL}}};\
+         bottommost_compression_opts={{level={ZSTD_LEVEL};enabled=true}}"
+    );
+    let mut options = Options::default().get_options_from_string(levels)?;
     set_memory(&mut options, settings, cache);
     set_compaction(&mut options, settings);
     set_blobs(&mut options, settings, cache);
@@ -45,6 +50,8 @@ pub fn options(
     // Each is turned off while the values do not compress: see [`super::compression`].
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_blob_compression_type(DBCompressionType::Zstd);
+    // This one never is. The last level holds nine tenths of the data, whatever is being written.
+    options.set_bottommost_compression_type(DBCompressionType::Zstd);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_max_log_file_size(4 * MIB as usize);
@@ -89,23 +96,23 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) {
     options.set_target_file_size_base(settings.most_file_bytes().min(64 * MIB));
     // RocksDB's default, unless the disk is small.
     options.set_max_compaction_bytes((8 * settings.most_file_bytes()).min(25 * 64 * MIB));
-    let jobs = settings.store_threads as i32 + 2;
     #[expect(
         deprecated,
         reason = "RocksDB's own split gives flushes only a quarter of the threads"
     )]
     {
         options.set_max_background_flushes(FLUSHES_AT_ONCE);
-        options.set_max_background_compactions(jobs - (jobs / 4).max(1));
+        // RocksDB uses more than one only while it is behind.
+        options.set_max_background_compactions(settings.store_threads as i32 + 3);
     }
     // Written back as it is made, so that an fsync of the log never queues behind a whole file.
     options.set_bytes_per_sync(MIB);
     options.set_strict_bytes_per_sync(true);
 }
 
-/// Large values go to files of their own. Compaction then moves mostly keys, and the tables that
-/// hold wallets and headers stay small enough to be cached. Items stay inline, so a hash reads in
-/// few blocks.
+/// Very large values go to files of their own, so that compactions do not move them, and reading a
+/// neighbour does not read them. All others stay in the tables, where a tag's cells share a few
+/// blocks and compress together.
 fn set_blobs(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(MIN_BLOB_BYTES as u64);
@@ -125,7 +132,9 @@ fn set_blobs(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
 fn table_options(cache: &Cache) -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(cache);
-    table.set_block_size(8 << 10);
+    table.set_block_size(BLOCK_BYTES);
+    // The index must stay in memory, and neighbouring names differ only in their last few bytes.
+    table.set_index_block_restart_interval(8);
     // What was just written is what will be read next, so a flush must not make it cold.
     table.set_prepopulate_block_cache(PREPOPULATE_ON_FLUSH);
     table.set_bloom_filter(10.0, false);

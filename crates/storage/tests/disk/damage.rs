@@ -238,8 +238,8 @@ fn folder_with_a_store() -> (tempfile::TempDir, Vec<Contents>) {
     let disk = open(dir.path());
     for shard in 1..=3 {
         let staged = disk.stage();
-        let cells: Vec<_> =
-            (0..40).map(|at| (format!("cell{at:02}"), vec![shard as u8; 30 * at + 1])).collect();
+        let value = |at: usize| vec![shard as u8; if at < 20 { 30 } else { 2000 } * at + 1];
+        let cells: Vec<_> = (0..40).map(|at| (format!("cell{at:02}"), value(at))).collect();
         staged.write(cells.iter().map(|(cell, value)| (cell.as_bytes(), &value[..]))).unwrap();
         staged.write([(STATE_CELL, &b"copied"[..])]).unwrap();
         disk.create(&[NewReplica::empty(shard, ReplicaId::new(1, 0, shard.into()))]).unwrap();

@@ -271,7 +271,7 @@ fn small_blob_files_are_merged_though_they_hold_no_garbage() {
     let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
     let cells = found(&disk, 0);
     for number in 1..=FLUSHES {
-        let packs = vec![(cell(number).0.to_vec(), Some(vec![7; 600].into()))];
+        let packs = vec![(cell(number).0.to_vec(), Some(vec![7; 40_000].into()))];
         disk.apply_batch(cells, ApplyBatch { packs, ..apply_batch(number.into()) }, watch().0);
         drop(freeze(&disk, cells));
         disk.flush().unwrap();

@@ -63,7 +63,8 @@ pub fn state(index: Index, base: Index, snapshot_cells: u32) -> Bytes {
 
 /// Some are large enough for a blob file.
 fn value(number: u64) -> Vec<u8> {
-    number.to_le_bytes().repeat(1 + number as usize * 37 % 150)
+    let words = if number % 16 == 5 { 4200 } else { 1 + number as usize * 37 % 150 };
+    number.to_le_bytes().repeat(words)
 }
 
 pub fn snapshot_cell(base: Index, number: u32) -> (Vec<u8>, Vec<u8>) {
