@@ -10,6 +10,9 @@
 //! may come from a machine that was frozen too, or has restarted. The fast path has to wait for
 //! those voters anyway, so it takes no longer. The ordered path through the own leader takes one
 //! more trip.
+//!
+//! A near leader's abridged entry may come before that. So the own witness is shown a held write at
+//! once, and keeps its bytes without recording it.
 
 use std::collections::VecDeque;
 
@@ -72,7 +75,7 @@ impl<T> ShardClient<T> {
             if let Some(pending) = self.pending.get_mut(id) {
                 pending.hold = Hold::Released;
                 let own = self.settings.own_node;
-                self.send_request_to(id, |node| Some(node) == own, out);
+                self.send_request_as(id, |node, it| (Some(node) == own).then_some(it), out);
             }
         }
     }

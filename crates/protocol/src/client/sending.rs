@@ -51,18 +51,26 @@ impl<T> ShardClient<T> {
             return self.ask_for_view(now, out);
         }
         let held_from = self.hold(id, out);
-        self.send_request_to(id, |node| Some(node) != held_from, out);
+        let unless_held = |node, message| match message {
+            _ if Some(node) != held_from => Some(message),
+            ToReplica::Write { request, execute: None, .. } => {
+                Some(ToReplica::Write { request, record: false, execute: None })
+            }
+            _ => None,
+        };
+        self.send_request_as(id, unless_held, out);
     }
 
-    pub(super) fn send_request_to(
+    /// Sends each receiver of the request what `choose` makes of its message.
+    pub(super) fn send_request_as(
         &mut self,
         id: Id,
-        is_wanted: impl Fn(NodeId) -> bool,
+        choose: impl Fn(NodeId, ToReplica) -> Option<ToReplica>,
         out: &mut Outbox<T>,
     ) {
         let Some(view) = &self.view else { return };
         let mut send =
-            |node, message| out.to_nodes.extend(is_wanted(node).then_some((node, message)));
+            |node, message| out.to_nodes.extend(choose(node, message).map(|it| (node, it)));
         let pending = self.pending.get_mut(id).expect("only pending requests are sent");
         let class = if is_readers(pending.stream) { Class::Readers } else { Class::Plain };
         let request = &pending.request;

@@ -245,7 +245,8 @@ pub struct View {
 /// From a client to a replica. A receiver may decode it with `B` as a slice of what has arrived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToReplica<B = Bytes> {
-    /// Asks the receiver to record a write, to run it, or both.
+    /// Asks the receiver to record a write, to run it, or both. With neither, the receiver only
+    /// keeps its bytes for a while, in case an abridged entry refers to them.
     Write {
         /// An encoded [`Request`]: encoded once for all receivers, and stored by witnesses as it
         /// is.

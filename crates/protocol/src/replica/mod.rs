@@ -342,6 +342,8 @@ impl Replica {
                 }
                 if record {
                     self.record(cx, request, bytes);
+                } else if execute.is_none() && request.deadline.allows_fast_path(core.term()) {
+                    core.refused.keep(&core.settings, core.term(), request.id, bytes);
                 }
                 match (execute, &mut self.leader) {
                     (Some(execute), Some(leader)) => {

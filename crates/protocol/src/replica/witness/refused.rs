@@ -1,4 +1,5 @@
-//! The last requests that a witness has refused, for a conflict or while it campaigned.
+//! The last requests that a witness has refused, for a conflict or while it campaigned, or that its
+//! own machine's client has shown it and still holds.
 //!
 //! They are no records: they are never saved, confirmed or listed. They only spare their replica a
 //! round trip when it turns out to need one's bytes. An abridged entry may refer to it, since the
