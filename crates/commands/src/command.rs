@@ -213,6 +213,11 @@ impl Command {
         Program::decode(&self.program).is_some_and(|it| !it.watches.is_empty())
     }
 
+    /// As [`CommandRef::announces_span`](crate::CommandRef::announces_span).
+    pub fn announces_span(&self) -> bool {
+        !self.read_only && crate::spans::is_announced_by(&self.program)
+    }
+
     /// The time that its client put in it, or zero if it has none.
     pub fn clock_ms(&self) -> u64 {
         clock_ms(&self.program)

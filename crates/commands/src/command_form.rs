@@ -144,10 +144,9 @@ impl<'a> CommandRef<'a> {
         crate::command::clock_ms(self.program)
     }
 
-    /// Whether it may give a key a time to live that counts from that time. This parses it.
-    pub fn may_give_span(&self) -> bool {
-        let (read_only, program) = (self.read_only, Bytes::copy_from_slice(self.program));
-        !read_only && crate::date::may_give_span(&Command { keys: Vec::new(), read_only, program })
+    /// Whether it says that it may give a time to live that counts from that time. This parses it.
+    pub fn announces_span(&self) -> bool {
+        !self.read_only && crate::spans::is_announced_by(self.program)
     }
 }
 

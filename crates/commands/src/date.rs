@@ -15,10 +15,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::keyspace::layout::TOLD_TIME;
-use crate::program::{Call, Program};
-use crate::table::Verb;
-use crate::transaction::Step;
-use crate::{Cells, Command, Effects, Key, text, transaction};
+use crate::{Cells, Effects, Key, transaction};
 
 /// A time that was told and is further ahead than this came from a wrong date, and must not stick.
 const MAX_AHEAD_MS: u64 = 600_000;
@@ -45,6 +42,7 @@ pub struct Date<'a> {
     /// The shard, unless the date is not its leader's.
     cells: Option<&'a dyn Cells>,
     has_mattered: Cell<bool>,
+    has_unannounced_span: Cell<bool>,
     /// What the command has told so far, by cell.
     told_ms: RefCell<BTreeMap<[u8; 3], u64>>,
 }
@@ -54,29 +52,13 @@ pub struct Date<'a> {
 pub struct Dating {
     /// The outcome might have been another by an earlier date.
     pub has_mattered: bool,
+    /// It gave a span that it did not [announce](crate::spans).
+    pub has_unannounced_span: bool,
     /// The effects that keep what TIME has answered.
     pub told_time: Effects,
     /// The latest deadline that had passed when it was given, so that its key was deleted, or zero.
     /// That counts as an expiry by this date.
     pub ended_by_ms: u64,
-}
-
-/// Whether the command may give a key a time to live that counts from the command's date.
-pub fn may_give_span(command: &Command) -> bool {
-    if let Some(Step::Decide { requests, .. }) = Step::of(command) {
-        return requests.iter().any(may_give_span);
-    }
-    let gives = |call: &Call| match call {
-        Call::Run(spec, args) => match spec.verb {
-            Verb::SetEx | Verb::PSetEx | Verb::Expire | Verb::PExpire => true,
-            Verb::Set | Verb::GetEx => {
-                args.iter().any(|it| text::is(it, "EX") || text::is(it, "PX"))
-            }
-            _ => spec.is_script(),
-        },
-        Call::Constant(_) => false,
-    };
-    Program::decode(&command.program).is_some_and(|program| program.calls.iter().any(gives))
 }
 
 /// `None` for a hidden key, on which no script runs.
@@ -87,13 +69,23 @@ fn cell_of(key: &Key) -> Option<[u8; 3]> {
 
 impl<'a> Date<'a> {
     pub fn new(now_ms: u64, cells: Option<&'a dyn Cells>) -> Date<'a> {
-        let (expired_by_ms, ended_by_ms, has_mattered, told_ms) = Default::default();
-        Date { now_ms, expired_by_ms, ended_by_ms, cells, has_mattered, told_ms }
+        let (expired_by_ms, ended_by_ms, has_mattered, has_unannounced_span, told_ms) =
+            Default::default();
+        Date {
+            now_ms,
+            expired_by_ms,
+            ended_by_ms,
+            cells,
+            has_mattered,
+            has_unannounced_span,
+            told_ms,
+        }
     }
 
     pub fn dating(&self) -> Dating {
         Dating {
             has_mattered: self.has_mattered.get(),
+            has_unannounced_span: self.has_unannounced_span.get(),
             told_time: self.take_told_time(),
             ended_by_ms: self.ended_by_ms.get(),
         }
@@ -138,6 +130,10 @@ impl<'a> Date<'a> {
     pub fn steady_start_ms(&self, sent_ms: u64) -> u64 {
         let start_ms = self.start_of_span_ms(sent_ms);
         if start_ms > sent_ms { start_ms.next_multiple_of(MAX_BEHIND_MS) } else { sent_ms }
+    }
+
+    pub fn note_unannounced_span(&self) {
+        self.has_unannounced_span.set(true);
     }
 
     /// Notes that the outcome has gone by the date.

@@ -70,6 +70,7 @@ pub fn run<'a>(
             if scope.deferral.was_too_large { large::with_sizes(error) } else { error }
         });
     let reply = reply.encode();
+    scope.check_spans(program);
 
     let waits = !program.is_block
         && matches!(&program.calls[0], Call::Run(spec, _) if spec.blocks())

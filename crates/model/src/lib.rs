@@ -10,6 +10,7 @@ pub mod deadline;
 pub mod direct_acks;
 pub mod forwarding;
 pub mod freezes;
+pub mod frozen_witness;
 pub mod functions;
 pub mod local_reads;
 pub mod restarts;
@@ -28,6 +29,7 @@ pub fn all_checks() -> Vec<check::Check> {
         deadline::checks(),
         forwarding::checks(),
         freezes::checks(),
+        frozen_witness::checks(),
         functions::checks(),
         local_reads::checks(),
         tokens::checks(),

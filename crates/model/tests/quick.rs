@@ -60,6 +60,11 @@ fn a_frozen_leader_is_safe_and_needs_each_of_its_rules() {
 }
 
 #[test]
+fn a_frozen_witness_ends_no_key_early_and_needs_each_of_its_rules() {
+    assert_quick_ones_pass(onetrip_model::frozen_witness::checks());
+}
+
+#[test]
 fn a_reverted_voter_is_harmless_and_needs_each_of_its_rules() {
     assert_quick_ones_pass(reverts::checks());
 }

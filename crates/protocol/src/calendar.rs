@@ -101,7 +101,7 @@ pub fn is_too_old_to_record(
     let is_old = now.wall_ms.saturating_sub(command.clock_ms()) > OLDEST_MS;
     // A node's own upkeep has no date.
     is_old && command.clock_ms() > 0 && is_beside_leader()
-        || (is_old || !now.knows_date()) && command.may_give_span()
+        || (is_old || !now.knows_date()) && command.announces_span()
 }
 
 /// One reading of a host's clocks, with the cluster's date in place of its own.

@@ -290,6 +290,10 @@ breaks! {
     FirstAnswerReleases,
     /// It does so with the witness on its own machine.
     OwnWitnessRecordsAtOnce,
+    /// A script that gives a time to live without naming one may complete by the fast path.
+    UnannouncedSpanIsFast,
+    /// A new leader replays such a script, by the date in its request.
+    UnannouncedSpanIsReplayed,
     /// A witness records a write from the leader's region, though its date shows a freeze.
     OldWriteBesideLeaderIsRecorded,
     /// A leader runs a write up to its very deadline, though its clock may have stood still

@@ -134,6 +134,13 @@ impl<'s, 'a> Scope<'s, 'a> {
         Err(Reply::error("ERR these commands must run apart, since pops wait for their key"))
     }
 
+    /// Called after the request has run. Notes if it gave a span that it did not announce.
+    pub fn check_spans(&self, program: &Program) {
+        if !self.spans.is_empty() && !program.announces_span() {
+            self.date.note_unannounced_span();
+        }
+    }
+
     /// Whether the request was too old for a span that it gave to count from its own time.
     pub fn has_put_off_a_span(&self) -> bool {
         self.spans.values().any(|&start_ms| start_ms > self.moment.now_ms)

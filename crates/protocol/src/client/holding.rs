@@ -46,7 +46,7 @@ impl<T> ShardClient<T> {
         let has_timestamps = view.voters.len() > 1;
         let is_at_risk = match view.leader.node() == own {
             true => pending.goes_by_the_time() && !broken(Break::OwnLeaderRunsAtOnce),
-            false => pending.may_give_span() && !broken(Break::OwnWitnessRecordsAtOnce),
+            false => pending.announces_span() && !broken(Break::OwnWitnessRecordsAtOnce),
         };
         if !(has_timestamps && is_at_risk) {
             return None;

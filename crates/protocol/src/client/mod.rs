@@ -397,7 +397,8 @@ impl<T> ShardClient<T> {
         let encoded = out.encoder.encode(&request, command.program.len());
         let is_read = command.read_only;
         let is_unwitnessed = Step::is_unwitnessed(command) || Gate::is_bulk(command);
-        let (id, kind) = (Id::Write(seq), Kind::Write { deadline, hint, is_read, is_unwitnessed });
+        let (id, announces_span) = (Id::Write(seq), !is_unwitnessed && command.announces_span());
+        let kind = Kind::Write { deadline, hint, is_read, is_unwitnessed, announces_span };
         self.begin(now, id, (kind, encoded), (footprint, request.follows), waiter);
         self.send_request(now, id, out);
     }

@@ -73,10 +73,9 @@ impl<T> Pending<T> {
         }
     }
 
-    /// Whether it is a write that witnesses may record, and that may give a time to live.
-    pub fn may_give_span(&self) -> bool {
-        matches!(self.kind, Kind::Write { is_read: false, is_unwitnessed: false, .. })
-            && self.write().command.may_give_span()
+    /// Whether it is a write that witnesses may record, and that announces a time to live.
+    pub fn announces_span(&self) -> bool {
+        matches!(self.kind, Kind::Write { announces_span: true, .. })
     }
 
     /// The request of a read.
@@ -99,6 +98,8 @@ pub enum Kind {
         is_read: bool,
         /// It is a step of a transaction that the leader never lets complete by the fast path.
         is_unwitnessed: bool,
+        /// It is witnessed, and says that it may give a time to live.
+        announces_span: bool,
     },
     Read {
         /// The sequence number of its logged copy, once a command is pipelined behind it.

@@ -94,8 +94,10 @@ impl Pipeline<'_, '_> {
                             None => self.shard.begin_job(self.cx, job, writer),
                         });
                     }
-                    depends_on_our_clock |=
-                        self.cx.executor.went_by_date() && !broken(Break::DatedWriteIsFast);
+                    depends_on_our_clock |= self.cx.executor.went_by_date()
+                        && !broken(Break::DatedWriteIsFast)
+                        || self.cx.executor.gave_unannounced_span()
+                            && !broken(Break::UnannouncedSpanIsFast);
                     self.throttles.costly.note_reply(&self.core.settings.bounds, reply.len(), now);
                     let told_time = self.cx.executor.take_told_time();
                     return Ok(Output { reply, effects, depends_on_our_clock, told_time });

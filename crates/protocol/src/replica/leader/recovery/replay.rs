@@ -364,6 +364,10 @@ fn run_again(
     });
     drop(cells);
     match outcome {
+        // It did not complete, and its date may be that of a machine which was frozen.
+        _ if cx.executor.gave_unannounced_span() && !broken(Break::UnannouncedSpanIsReplayed) => {
+            Replayed::Dropped
+        }
         Some(Outcome::Done { mut reply, effects }) => {
             if command.read_only
                 && !logged_reads::is_replayed_in_full(&reply)
