@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::admission::ShardSet;
 use crate::shards::Shards;
-use crate::{Crowd, Error, Recipient, Sent, StreamId, Waiter};
+use crate::{Crowd, Error, Need, Recipient, Sent, StreamId, Waiter};
 
 /// How a connection is kept from overloading a shard.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,17 +28,6 @@ pub enum Pace {
     Slowed,
     /// It is a bulk load that would not repeat a command, so it is not refused even then.
     OnlySlowed,
-}
-
-/// What a command asks of its shard.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Need {
-    /// A place in the queue for the leader.
-    Write,
-    /// The same, unless a lease lets this region answer.
-    Read,
-    /// A place that nobody else wants, so that others hardly wait for its sake.
-    Spare,
 }
 
 /// The way in for one thread's connections. A stream stays in order only if all its commands go
@@ -67,7 +56,7 @@ impl Intake {
 
     /// If not, every shard has room.
     pub fn is_short(&self) -> bool {
-        self.shards.admission.may_refuse()
+        self.shards.rooms.is_any_short()
     }
 
     /// The shard that has this key of a user's.
@@ -76,8 +65,8 @@ impl Intake {
     }
 
     /// Whether a command should be sent to that shard now. If not, it had better wait unread.
-    pub fn has_room(&self, shard: ShardId, stream: StreamId, _: Need) -> bool {
-        self.shards.admission.has_room(shard, stream)
+    pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
+        self.shards.rooms.has_room(shard, stream, need)
     }
 
     /// As [`Client::submit_to`](crate::Client::submit_to). It takes the command whatever the load,

@@ -22,10 +22,11 @@ use onetrip_protocol::worker::{News, Order};
 use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
 use parking_lot::Mutex;
 
-use crate::admission::{Admission, Crowd, Place, ShardSet, charged_bytes};
+use crate::admission::{Admission, Crowd, Place, ShardSet};
 use crate::full_shards::FullShards;
 use crate::links::Links;
 use crate::live::Live;
+use crate::rooms::{self, Rooms, charged_bytes};
 use crate::stats::LiveStats;
 use crate::{Clock, Completion, Error, Pace, Recipient, Sent, Stats, StreamId};
 
@@ -51,6 +52,7 @@ pub struct Waiter {
     /// For how long the machine was known to have slept by then.
     slept_us: u64,
     place: Place,
+    room: rooms::Place,
     shard: Option<ShardId>,
     /// Its shards, if it has several.
     spanned: ShardSet,
@@ -77,6 +79,7 @@ pub(crate) struct Shards {
     stats: LiveStats,
     pub live: Live,
     pub admission: Admission,
+    pub rooms: Rooms,
     pub full: FullShards,
 }
 
@@ -109,6 +112,7 @@ impl Shards {
             stats: LiveStats::default(),
             live: Live::new(settings),
             admission: Admission::new(map.shards(), refusals_bytes, SeedableRandomState::random()),
+            rooms: Rooms::new(map.shards(), settings),
             full: FullShards::new(),
         });
         shards.links.start(&map, Arc::new(Events(Arc::downgrade(&shards))));
@@ -200,7 +204,10 @@ impl Shards {
         let holder = if pace == Pace::Free { stream } else { stream.user().bulk_stream() };
         let (read_only, place) = (command.read_only, Place::new(holder, charged_bytes(&command)));
         let crowd = self.admission.begin(shard, place);
+        // A transaction takes room in its first shard, or it would never give way to others.
+        let first = shard.or_else(|| Some(command.keys.first()?.shard(self.count)));
         let token = Waiter {
+            room: self.rooms.begin(first.unwrap_or(0), stream, &command),
             recipient,
             ticket,
             began_us: 0,
@@ -251,7 +258,10 @@ impl Shards {
         self.answer(time, done);
         if !news.is_empty() {
             self.dispatch(time, |dispatcher| {
-                news.drain(..).for_each(|(shard, news)| dispatcher.handle(time, shard, news))
+                news.drain(..).for_each(|(shard, news)| match news {
+                    News::Room { room, has_lease } => self.rooms.set(shard, room, has_lease),
+                    news => dispatcher.handle(time, shard, news),
+                })
             });
         }
     }
@@ -303,6 +313,7 @@ impl Shards {
                 self.admission.note_timeout(waiter.shard, waiter.spanned, time.now);
             }
             self.admission.end(waiter.shard, waiter.place, waiter.read_only, done);
+            self.rooms.end(waiter.room);
             waiter.recipient.complete(waiter.ticket, outcome);
         }
     }
@@ -315,7 +326,11 @@ impl Shards {
                 || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
         };
         self.dispatch(time, |dispatcher| dispatcher.tick(time, resolves));
-        self.links.host.pool().pacer().set_overloaded(self.admission.tick(time.now));
+        self.links
+            .host
+            .pool()
+            .pacer()
+            .set_overloaded(self.rooms.tick() | self.admission.tick(time.now));
         if ticks.is_multiple_of(TICKS_PER_PING) {
             self.links.host.ping_pairs();
         }

@@ -181,6 +181,7 @@ impl<T> Dispatcher<T> {
                 self.coordinator.handle_check(now, shard, check, is_busy, shards)
             }
             News::Age(age) => shards.ages[usize::from(shard)] = age,
+            News::Room { .. } => {}
             News::Condition { leader, pending } => {
                 let known = &mut shards.known[usize::from(shard)];
                 (known.leader, known.pending) = (leader, pending);

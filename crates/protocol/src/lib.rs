@@ -16,6 +16,7 @@
 //! - [`client`] sends one client's requests to one shard, and decides when a reply is final.
 //! - [`replica`] is one copy of one shard: a Raft member, a witness and, at times, the leader.
 //! - [`forwarding`] passes a gateway's requests to the node of its region that holds the shard.
+//! - [`credits`] keeps what a leader cannot run yet from being sent to it.
 //! - [`transaction`] drives commands whose keys are in several shards.
 //! - [`worker`] runs the replicas and the sessions of some shards, and [`dispatcher`] hands it
 //!   commands. These two are what the server and the simulator drive.
@@ -45,6 +46,7 @@ mod by_seq;
 pub mod calendar;
 pub mod client;
 pub mod codec;
+pub mod credits;
 pub mod deadline;
 pub mod dispatcher;
 pub mod entry;

@@ -273,6 +273,9 @@ pub struct ClientSettings {
     pub max_pending: usize,
     /// The same bound, in bytes.
     pub max_pending_bytes: usize,
+    /// A bound on the [credit](crate::credits) that is taken from any grant. Only the simulator has
+    /// one, since its few requests would never use a real grant up.
+    pub most_credit: Option<u64>,
     /// A session idle for this long is replaced. Well below the replicas' `session_ttl_ms`.
     pub rotate_idle_us: u64,
     /// For how long an application may repeat a send under ONCE.
@@ -345,6 +348,7 @@ impl Default for ClientSettings {
             raised_timeout: None,
             max_pending: 32_768,
             max_pending_bytes: 16 << 20,
+            most_credit: None,
             rotate_idle_us: 60_000_000,
             once_ttl_ms: ONCE_TTL_MS,
             hint_slots: 1 << 18,

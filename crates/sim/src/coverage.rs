@@ -40,6 +40,7 @@ stats! {
     BeforeBarrier ColdRequests MissedRecords RecordsMoved
     LogsCompacted SnapshotsInstalled SnapshotsFailed Joins VoterChangesSaved ReplicasRetired
     ScriptsHeld ScriptsMissed StoresCompared LocalReads Freezes WaitersServed WaitsTimedOut
+    Grants
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,6 +76,7 @@ impl Coverage {
             Kind::Orphans => self.count(Stat::OrphanOffers),
             Kind::Forwarded => self.count(Stat::Forwarded),
             Kind::Forward => self.count(Stat::ForwardedToOwners),
+            Kind::Credit => self.count(Stat::Grants),
             Kind::LockNews => self.count(Stat::EarlyLocks),
             Kind::PreVoteCatchUp => self.count(Stat::PreVoteCatchUps),
             _ => {}

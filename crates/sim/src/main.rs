@@ -42,6 +42,9 @@ struct Arguments {
     /// Has scripts build the names of keys, in half the operations that stay within one tag.
     #[arg(long, global = true, conflicts_with = "assorted")]
     built_keys: bool,
+    /// Lets a gateway send a leader only a few requests for each grant of credit.
+    #[arg(long, global = true, conflicts_with = "assorted")]
+    scarce_credit: bool,
     /// Adds chains, in which commands keep their order though they share no tag.
     #[arg(long, global = true, conflicts_with_all = ["assorted", "flushes_of_all", "finalized"])]
     chains: bool,
@@ -130,6 +133,7 @@ fn main() -> ExitCode {
         flushes,
         flushes_of_all,
         built_keys,
+        scarce_credit,
         chains,
         forgetful,
         meddling,
@@ -145,6 +149,7 @@ fn main() -> ExitCode {
         flushes,
         flushes_of_all,
         built_keys,
+        scarce_credit,
         chains,
         forgetful,
         meddling,

@@ -26,6 +26,7 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
         Stat::DecisionsTooOld,
         Stat::Flushes,
         Stat::FunctionChanges,
+        Stat::Grants,
         Stat::LocalReads,
         Stat::Freezes,
         Stat::WaitersServed,
@@ -95,6 +96,13 @@ fn no_call_runs_old_code_after_the_new() {
     let options = Options { functions: true, ..Options::default() };
     assert!(run_all(0..150, options).total(Stat::FunctionChanges) > 300);
     run_all(150..200, Options { local_reads: true, ..options });
+}
+
+#[test]
+fn no_credit_leaks_though_each_request_needs_a_grant() {
+    let options = Options { scarce_credit: true, ..Options::default() };
+    assert!(run_all(0..150, options).total(Stat::Grants) > 10_000);
+    run_all(150..200, Options { restless: true, ..options });
 }
 
 #[test]

@@ -1,31 +1,19 @@
 //! What a gateway needs to know of a shard, to slow its bulk loads down before anything is refused.
 
-use onetrip_commands::Command;
-
 use super::delays::Period;
 
-/// About what a session charges for a command beyond its program and its keys.
-pub const COMMAND_OVERHEAD_BYTES: usize = 448;
-/// The most that listing a key in a request takes, beside the key itself.
-const KEY_OVERHEAD_BYTES: usize = 3;
 /// Bulk loads may keep as much under way as completes in this time. It is about two of the longest
 /// round trips, so that they can speed up, and less than other nodes would take for a shortage.
 const BULK_TIME_US: u64 = 600_000;
 /// What they begin with.
 pub(super) const LEAST_BULK_PLACES: u64 = 2048;
 
-/// About how much of its shard's room a command takes while it is under way.
-pub fn charged_bytes(command: &Command) -> usize {
-    let keys = command.keys.iter().map(|key| key.as_bytes().len() + KEY_OVERHEAD_BYTES);
-    command.program.len() + COMMAND_OVERHEAD_BYTES + keys.sum::<usize>()
-}
-
 /// What a node has under way in one shard. A user who may write is not shown the read-only users'.
 #[derive(Clone, Copy)]
 pub struct Crowd {
     /// How many commands.
     pub commands: usize,
-    /// The sum of their [`charged_bytes`].
+    /// The sum of their charged bytes.
     pub bytes: usize,
     /// How many commands the shard's present rate allows its bulk loads.
     pub bulk_places: usize,

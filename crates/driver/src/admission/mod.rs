@@ -29,7 +29,7 @@ use onetrip_protocol::client::Path;
 use onetrip_protocol::ids::{Now, ShardId};
 use parking_lot::Mutex;
 
-pub use self::crowd::{COMMAND_OVERHEAD_BYTES, Crowd, charged_bytes};
+pub use self::crowd::Crowd;
 pub use self::holders::Place;
 use self::patience::Signs;
 use self::repeats::FirstRefusals;
@@ -72,10 +72,6 @@ impl Admission {
     /// If not, no command need be looked at.
     pub fn may_refuse(&self) -> bool {
         self.is_any_limited.load(Relaxed)
-    }
-
-    pub fn has_room(&self, shard: ShardId, stream: StreamId) -> bool {
-        !self.may_refuse() || !self.window(Some(shard)).lock().refuses(stream, 0)
     }
 
     /// Whether a command must be refused. `name` is the same for all its sends.

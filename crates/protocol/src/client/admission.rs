@@ -5,6 +5,7 @@
 //! waiting. A leader that is merely short of capacity is the gateways' concern.
 
 use super::Refusal;
+use crate::credits::Backlog;
 use crate::ids::Now;
 use crate::settings::{ClientSettings, TICK_US};
 
@@ -20,6 +21,8 @@ const SILENT_TICKS: u64 = 3_000_000 / TICK_US;
 const SERVES_FOR_US: u64 = 3_000_000;
 /// So many requests may wait even for a silent leader, and find out when it is back.
 const PLACES_IN_SILENCE: usize = 16;
+/// The rate of answers is a mean over about this many ticks.
+const RATE_TICKS: f32 = 8.0;
 
 #[derive(Default)]
 pub struct Admission {
@@ -33,6 +36,9 @@ pub struct Admission {
     /// Since when the leader has said that it is full, and has logged nothing of ours.
     stuck_since_us: Option<u64>,
     answers_this_tick: usize,
+    /// Answers a tick. A silence leaves it as it was, until the next answer.
+    rate: f32,
+    unrated_ticks: f32,
     /// How many repeated requests have been answered since the last was sent. Those answers make
     /// the rest of a lost burst look queued, so its next round comes many ticks later, and would
     /// otherwise be no larger than the first.
@@ -79,7 +85,7 @@ impl Admission {
 
     /// So many pending requests are about to go to a new leader.
     pub fn restart(&mut self, pending: usize) {
-        *self = Admission { unanswered: pending, ..Admission::default() };
+        *self = Admission { unanswered: pending, rate: self.rate, ..Admission::default() };
     }
 
     /// It has yet to be silent.
@@ -127,7 +133,20 @@ impl Admission {
         self.retries_answered += 1;
     }
 
+    pub fn backlog(&self) -> Backlog {
+        let (unanswered, rate) = (self.unanswered as u64, self.rate * (1_000_000 / TICK_US) as f32);
+        let silent_us = self.silent_ticks * TICK_US;
+        Backlog { unanswered, rate: rate as u64, silent_us, ..Backlog::default() }
+    }
+
+    /// Call it before [`Admission::take_retry_budget`].
     pub fn tick(&mut self) {
+        self.unrated_ticks += 1.0;
+        if self.answers_this_tick > 0 || self.unanswered == 0 {
+            let ticks = std::mem::take(&mut self.unrated_ticks);
+            let weight = (ticks / RATE_TICKS).min(0.5);
+            self.rate += (self.answers_this_tick as f32 / ticks - self.rate) * weight;
+        }
         self.silent_ticks = if self.unanswered > 0 { self.silent_ticks + 1 } else { 0 };
     }
 }

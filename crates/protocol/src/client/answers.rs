@@ -33,6 +33,13 @@ impl Answers {
         }
     }
 
+    /// How long ago the newest request that it has answered was sent, as of its last answer. Zero
+    /// if that has not come within `recent_us`.
+    pub fn lag_us(&self, now_us: u64, recent_us: u64) -> u64 {
+        let is_recent = now_us < self.latest_direct_us + recent_us;
+        if is_recent { self.latest_direct_us.saturating_sub(self.newest_sent_us) } else { 0 }
+    }
+
     fn recent_slowest_us(&self, now_us: u64, wait_us: u64) -> u64 {
         let (took_us, at_us) = self.slowest;
         if now_us < at_us + wait_us { took_us } else { 0 }

@@ -123,8 +123,10 @@ impl<T> ShardClient<T> {
                 self.progress.by_leader = self.progress.by_leader.max(index);
                 self.complete_ordered(out);
             }
-            ClientBody::Committed { .. } | ClientBody::Script { .. } | ClientBody::Local { .. } => {
-            }
+            ClientBody::Committed { .. }
+            | ClientBody::Script { .. }
+            | ClientBody::Local { .. }
+            | ClientBody::Credit(_) => {}
             // With nothing pending, it is about the client's other session, or it is stale.
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),
@@ -199,6 +201,7 @@ impl<T> ShardClient<T> {
         self.awaiting_order.clear();
         self.held_reply_bytes = 0;
         self.admission.restart(self.pending.len());
+        self.forget_unsent();
         self.pending.values_mut().for_each(|pending| (pending.answer, pending.retries) = (None, 0));
         self.send_again(now, out, |_, _| true);
     }

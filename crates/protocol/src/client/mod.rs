@@ -11,7 +11,8 @@
 //! once its deadline has passed (`deadlines`), it is sent again until the leader logs a refusal.
 //!
 //! A write that any witness has seen may be replayed, so it can never be reported as not applied.
-//! Load is therefore shed only before sending (`admission`).
+//! Load is therefore shed only before a request begins (`admission`). After that it can only wait
+//! for credit (`unsent`).
 //!
 //! A *stream* is one connection of the caller's. Its commands on one tag take effect in order,
 //! since each also follows the newest incomplete write of its [line](crate::line).
@@ -38,6 +39,7 @@ mod session;
 mod stuck_keys;
 #[cfg(test)]
 mod tests;
+mod unsent;
 mod users;
 mod voters;
 
@@ -73,10 +75,12 @@ use self::requests::Requests;
 pub use self::role::Role;
 pub(crate) use self::session::Session;
 pub(crate) use self::stuck_keys::StuckKeys;
+use self::unsent::Unsent;
 pub(crate) use self::users::UsersParts;
 pub(crate) use self::users::is_readers;
 pub use self::users::{FIRST_READERS_STREAM, USER_SHIFT};
 use self::voters::ByVoter;
+use crate::credits::Lanes;
 use crate::deadline::NEVER_US;
 use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{
@@ -102,6 +106,8 @@ pub struct Outbox<T> {
     /// Requests that have ended, each with the token that it was submitted with.
     pub done: Vec<(T, Result<Completion, Failure>)>,
     pub(crate) encoder: Encoder,
+    /// The credit that all the sessions with this outbox share.
+    pub(crate) lanes: Lanes,
 }
 
 impl<T> Default for Outbox<T> {
@@ -112,6 +118,7 @@ impl<T> Default for Outbox<T> {
             to_gateways: Vec::new(),
             done: Vec::new(),
             encoder: Encoder::default(),
+            lanes: Lanes::default(),
         }
     }
 }
@@ -159,6 +166,7 @@ pub struct ShardClient<T> {
     heard: [u64; MAX_REGIONS],
     hints: Hints,
     admission: Admission,
+    unsent: Unsent,
     stuck_keys: StuckKeys,
     answers: Answers,
     age: HeardAge,
@@ -206,6 +214,7 @@ impl<T> ShardClient<T> {
             progress: Progress::default(),
             probed: Default::default(),
             admission: Admission::default(),
+            unsent: Unsent::default(),
             stuck_keys: StuckKeys::default(),
             answers: Answers::default(),
             age: HeardAge::default(),
@@ -429,6 +438,7 @@ impl<T> ShardClient<T> {
             kind,
             request,
             is_shared: true,
+            is_unsent: false,
             born_ms: self.session.id().born_ms,
             stream,
             waiter,

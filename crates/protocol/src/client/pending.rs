@@ -39,6 +39,8 @@ pub struct Pending<T> {
     pub request: Bytes,
     /// The request may be in a buffer that others share.
     pub is_shared: bool,
+    /// It waits for credit, to be sent or sent again.
+    pub is_unsent: bool,
     /// The birth time of its session.
     pub born_ms: u64,
     pub stream: u64,

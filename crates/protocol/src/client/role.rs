@@ -37,6 +37,7 @@ impl Role {
             | ClientBody::Committed { .. }
             | ClientBody::View(_)
             | ClientBody::Script { .. }
+            | ClientBody::Credit(_)
             | ClientBody::WaitingForKeys
             | ClientBody::Full => None,
         }

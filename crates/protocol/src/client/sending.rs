@@ -44,12 +44,18 @@ impl<T> ShardClient<T> {
         }
     }
 
-    /// Sends a request to the leader, and a write to its witnesses too. With no view it waits for
-    /// one.
+    /// Sends a request to the leader, and a write to its witnesses too. It waits for a view, and
+    /// for credit.
     pub(super) fn send_request(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
         if self.view.is_none() {
             return self.ask_for_view(now, out);
         }
+        if self.take_credit(id, out) {
+            self.send_with_credit(id, out);
+        }
+    }
+
+    pub(super) fn send_with_credit(&mut self, id: Id, out: &mut Outbox<T>) {
         let held_from = self.hold(id, out);
         let unless_held = |node, message| match message {
             _ if Some(node) != held_from => Some(message),
@@ -257,7 +263,7 @@ impl<T> ShardClient<T> {
             let is_due = now.mono_us >= pending.sent_us + wait_us;
             let is_queued = pending.answer.is_none()
                 && self.answers.explain_delay(now.mono_us, pending.sent_us, wait_us);
-            if !is_due || is_queued || retries_left == 0 {
+            if !is_due || is_queued || pending.is_unsent && !is_with_leader || retries_left == 0 {
                 continue;
             }
             if is_with_leader {

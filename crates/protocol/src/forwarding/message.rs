@@ -9,6 +9,7 @@ use onetrip_commands::Command;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{Path, Refusal};
+use crate::credits::Room;
 use crate::ids::{ClientId, Seq};
 use crate::message::Origin;
 
@@ -68,6 +69,8 @@ pub enum ToGateway {
         /// Its date at that time.
         date_ms: u64,
     },
+    /// How much more the gateway should forward in the next tick.
+    Room(Room),
 }
 
 /// What became of one copy of a forwarded request.

@@ -118,6 +118,11 @@ impl<T> Forwarder<T> {
         self.owner.trusted().is_some() && self.owners_clock.is_known()
     }
 
+    /// Whether requests are forwarded to that node.
+    pub fn is_owner(&self, node: NodeId) -> bool {
+        self.owner.trusted() == Some(node)
+    }
+
     /// How many requests are incomplete.
     pub fn pending(&self) -> usize {
         self.table.len()
@@ -305,13 +310,16 @@ impl<T> Forwarder<T> {
     pub fn handle(&mut self, now: Now, from: NodeId, message: ToGateway, out: &mut Outbox<T>) {
         // An owner that is cut off from the shard refuses everything, so a refusal is no sign of
         // health.
-        let is_progress =
-            !matches!(message, ToGateway::Ended(_, Ending::Refused(_) | Ending::NotRun));
+        let is_progress = !matches!(
+            message,
+            ToGateway::Ended(_, Ending::Refused(_) | Ending::NotRun) | ToGateway::Room(_)
+        );
         if is_progress && self.owner.node() == Some(from) {
             self.owner.note_working();
         }
         match message {
             ToGateway::Ended(id, ending) => self.end_copy(now, id, false, ending, out),
+            ToGateway::Room(_) => {}
             ToGateway::Working { missing, now: OwnersTime { owner, us }, date_ms } => {
                 if self.owner.node() == Some(from) {
                     let timeout_us = self.settings.give_up_after_us;

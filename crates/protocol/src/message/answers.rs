@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{ScriptHash, View, ViewVersion};
+use crate::credits::Grant;
 use crate::ids::{Index, OwnWrite, Regions, ReplicaId, Seq, Term};
 use crate::lease::LocalAnswer;
 
@@ -103,6 +104,8 @@ pub enum ClientBody {
     },
     /// From the leader: a request waits for a lock or a job on its keys. Other keys are served.
     WaitingForKeys,
+    /// From any replica's worker: how much more the client may send to that node.
+    Credit(Grant),
 }
 
 /// What the leader made of a request.

@@ -38,6 +38,7 @@ pub use self::peers::{
     Ballot, Lane, ListRecords, ListedRecord, LostVote, PeerBody, PeerMessage, Recipient, RecordPage,
 };
 use crate::codec::{self, take_varint};
+use crate::credits::Ask;
 use crate::deadline::Deadline;
 use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
 use crate::lease::{ClockReading, CompleteWrite};
@@ -317,6 +318,8 @@ pub enum ToReplica<B = Bytes> {
     },
     /// Tells that replica that its reads may show a write.
     Complete(CompleteWrite),
+    /// Asks the replica's worker how much more the client may send to this node.
+    AskCredit(Ask),
 }
 
 /// The first eight bytes of a script's SHA-1.
@@ -344,6 +347,7 @@ impl<B> ToReplica<B> {
             ToReplica::Probe { ticket } => ToReplica::Probe { ticket },
             ToReplica::AskView => ToReplica::AskView,
             ToReplica::AskAge => ToReplica::AskAge,
+            ToReplica::AskCredit(ask) => ToReplica::AskCredit(ask),
             ToReplica::ReadersWrite { ref request, record, execute } => {
                 ToReplica::ReadersWrite { request: convert(request), record, execute }
             }

@@ -374,6 +374,7 @@ impl Replica {
             }
             // The worker takes these, and passes on whole writes.
             ToReplica::Script { .. } | ToReplica::AbridgedWrite { .. } => {}
+            ToReplica::AskCredit(_) => {}
             ToReplica::LocalReads { ticket, commands, sent } => {
                 self.holder.handle_reads(core, cx, (from, ticket), sent, commands)
             }

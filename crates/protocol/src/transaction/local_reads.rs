@@ -108,6 +108,11 @@ impl<T> LocalReads<T> {
         self.numbers.contains_key(&line)
     }
 
+    /// Whether the region's replica is known to hold a lease.
+    pub fn has_lease(&self) -> bool {
+        self.has_lease
+    }
+
     /// Whether `command` should be offered to the holder.
     pub fn wants(&self, command: &Command) -> bool {
         self.has_lease && self.bytes < MOST_BYTES && tag_read_by(command).is_some()

@@ -11,6 +11,7 @@ use onetrip_commands::Command;
 use super::local_reads::{LocalReads, Read};
 use super::{Purpose, Ticket};
 use crate::client::{Failure, HeardAge, Outbox, Role, ShardClient, owners_stream};
+use crate::credits::{Backlog, Intake};
 use crate::deadline::NEVER_US;
 use crate::forwarding::{Forwarder, Forwarding, LocalCopy, ToGateway, ToOwner};
 use crate::ids::{ClientId, NodeId, Now, Region, ShardId};
@@ -19,6 +20,8 @@ use crate::message::{ClientBody, ToClient};
 use crate::prefetch::prefetch_value;
 use crate::sabotage::{Break, broken};
 use crate::settings::{ClientSettings, LiveSettings};
+use crate::version::Version;
+use crate::worker::News;
 
 /// Who gets a command's outcome.
 pub enum Token<T> {
@@ -35,6 +38,7 @@ pub struct Sessions<T> {
     forwarder: Forwarder<Token<T>>,
     plain: ShardClient<Token<T>>,
     steps: ShardClient<Token<T>>,
+    intake: Intake,
 }
 
 impl<T> Sessions<T> {
@@ -60,6 +64,7 @@ impl<T> Sessions<T> {
             forwarder: Forwarder::new(client, shard, settings.clone()),
             plain: ShardClient::new(client, Role::Plain, region, owners.clone(), settings),
             steps: ShardClient::new(client, Role::Steps, region, owners, for_steps),
+            intake: Intake::default(),
         }
     }
 
@@ -207,6 +212,7 @@ impl<T> Sessions<T> {
         if stays_local
             && (self.forwarder.pending() == 0 || !lines().any(|line| self.forwarder.is_busy(line)))
         {
+            self.intake.note_command(now.mono_us, self.client);
             return self.plain.submit(now, stream, (command, deadline_us), token, out);
         }
         self.forwarder.submit(now, (stream, command, deadline_us), token, stays_local, out);
@@ -243,7 +249,15 @@ impl<T> Sessions<T> {
         out: &mut Outbox<Token<T>>,
     ) {
         match message {
-            Forwarding::ToOwner(message) => self.plain.handle_gateway(now, message, out),
+            Forwarding::ToOwner(message) => {
+                if let ToOwner::Forward(gateway, _) = message {
+                    self.intake.note_command(now.mono_us, gateway);
+                }
+                self.plain.handle_gateway(now, message, out)
+            }
+            Forwarding::ToGateway(ToGateway::Room(room)) if self.forwarder.is_owner(from) => {
+                self.intake.hear_owner(now.mono_us, room)
+            }
             Forwarding::ToGateway(message) => self.forwarder.handle(now, from, message, out),
         }
         self.run_local_copies(now, out);
@@ -316,5 +330,46 @@ impl<T> Sessions<T> {
         self.steps.tick(now, out);
         self.forwarder.tick(now, out);
         self.run_local_copies(now, out);
+        self.share_room(now, out);
+    }
+
+    fn share_room(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
+        let Sessions { plain, steps, .. } = self;
+        let backlog =
+            Backlog { is_lagging: plain.lags(now), ..plain.backlog().and(steps.backlog()) };
+        let backlog = (!plain.is_down(now)).then_some(backlog);
+        let may_tell = plain.settings_mut().version.has(Version::V0_6);
+        self.intake.tick(now.mono_us, self.client, backlog, |gateway, room| {
+            out.to_gateways.extend(may_tell.then_some((gateway, ToGateway::Room(room))))
+        });
+    }
+
+    /// What this node's gateway has yet to be told of the shard's room.
+    pub(crate) fn take_room(&mut self) -> Option<News> {
+        Some(News::Room { room: self.intake.take_news()?, has_lease: self.local.has_lease() })
+    }
+
+    /// See [`ClientSettings::most_credit`].
+    pub(crate) fn most_credit(&mut self) -> Option<u64> {
+        self.plain.settings_mut().most_credit
+    }
+
+    /// The node whose credit some requests wait for.
+    #[inline]
+    pub(crate) fn waits_for(&self) -> Option<NodeId> {
+        self.plain.waits_for().or_else(|| self.steps.waits_for())
+    }
+
+    /// When the first of them to go began, and what they all cost. Steps go before all others,
+    /// since their transactions hold locks meanwhile.
+    pub(crate) fn unsent(&self) -> Option<(u64, u64)> {
+        let (plain, steps) = (self.plain.unsent(), self.steps.unsent());
+        steps.map(|(_, cost)| (0, cost + plain.map_or(0, |it| it.1))).or(plain)
+    }
+
+    /// Sends the steps, and the other requests that had begun by that time, while there is credit.
+    pub(crate) fn send_unsent(&mut self, now: Now, began_by_us: u64, out: &mut Outbox<Token<T>>) {
+        self.steps.send_unsent(now, u64::MAX, out);
+        self.plain.send_unsent(now, began_by_us, out);
     }
 }

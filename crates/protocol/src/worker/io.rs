@@ -3,6 +3,7 @@
 use onetrip_commands::{Command, Executor};
 
 use crate::client::{Completion, Failure, HeardAge};
+use crate::credits::Room;
 use crate::forwarding::{ToGateway, ToOwner};
 use crate::ids::{ClientId, NodeId, ShardId};
 use crate::message::{PeerMessage, ToClient, ToReplica};
@@ -96,6 +97,14 @@ pub enum News {
     Checked(LineCheck, bool),
     /// The shard's leader has told its age.
     Age(HeardAge),
+    /// How many more commands the shard should be given. It is for the gateway, and the dispatcher
+    /// ignores it.
+    Room {
+        /// It holds until the next.
+        room: Room,
+        /// Most reads will be answered in this region, and so need no room.
+        has_lease: bool,
+    },
     /// Sent at a tick, if either has changed.
     Condition {
         /// See [`Sessions::leader`].

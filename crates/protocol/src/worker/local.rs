@@ -63,7 +63,7 @@ impl<T> Worker<T> {
     }
 
     pub(super) fn deliver_local_requests(&mut self, host: &mut impl Host<T>) {
-        let Some((_, client)) = self.own.filter(|_| self.local.has_work()) else { return };
+        let Some((node, client)) = self.own.filter(|_| self.local.has_work()) else { return };
         let mut bytes = 0;
         while bytes < BYTES_A_ROUND
             && let Some((shard, message, sent_us)) = self.local.requests.pop_front()
@@ -71,7 +71,12 @@ impl<T> Worker<T> {
             let waited_us = self.time.now.mono_us - sent_us;
             self.local.longest_wait_us = self.local.longest_wait_us.max(waited_us);
             bytes += cost_bytes(&message);
-            self.queue_request(host, shard, client, message);
+            match message {
+                // It waits behind the other nodes' requests too, or this node would have its credit
+                // back sooner than they do, and take all that the worker can run.
+                ToReplica::AskCredit(_) => host.send_request(node, shard, message),
+                _ => self.queue_request(host, shard, client, message),
+            }
         }
         if self.local.requests.is_empty() {
             // This starts the ring again at its beginning, which is in the cache.

@@ -12,12 +12,14 @@
 //! - `requests` gives clients' messages to the replicas.
 //! - `sessions` carries out the [dispatcher's](crate::dispatcher) orders.
 //! - `local` carries messages between the two, which therefore are never encoded.
+//! - `credits` grants credit for the replicas, and spends it for the sessions.
 //! - `scripts` leaves scripts' sources out of the writes that go to other nodes.
 //! - `clock` tells the time to the lease holders on the region's other nodes.
 //! - `parking` lets another worker run the sessions while a replica is stuck.
 //! - `io` is the contract with the host, which is the server or the simulator.
 
 mod clock;
+mod credits;
 mod io;
 mod local;
 mod parking;
@@ -37,6 +39,7 @@ use self::requests::Queued;
 use self::scripts::{HeldScripts, SentScripts};
 use self::sessions::Client;
 use crate::calendar::ClusterTime;
+use crate::credits::Pool;
 use crate::ids::{ClientId, NodeId, ShardId};
 use crate::node::BootId;
 use crate::prefetch::prefetch_whole;
@@ -67,6 +70,9 @@ pub struct Worker<T> {
     local: Local,
     /// Invariant: there are none between rounds.
     queued: Option<Box<Queued>>,
+    pool: Pool,
+    /// See [`Worker::set_requests_wait_us`]. With it is the time at which that was said.
+    requests_wait_us: (u64, u64),
     sent_scripts: SentScripts,
     held_scripts: HeldScripts,
     /// Both are empty between steps, so all shards share them and they stay in the cache.
@@ -91,6 +97,8 @@ impl<T> Worker<T> {
             prefetched: [0; _],
             local: Local::default(),
             queued: None,
+            pool: Pool::default(),
+            requests_wait_us: (0, 0),
             sent_scripts: SentScripts::default(),
             held_scripts: HeldScripts::default(),
             replica_out: replica::Outbox::default(),
@@ -118,6 +126,7 @@ impl<T> Worker<T> {
     /// The sessions' part of [`Worker::tick`], for a host that [parks](Parked) them.
     pub fn tick_sessions(&mut self, host: &mut impl Host<T>) {
         self.sent_scripts.tick(self.time.now.mono_us);
+        self.client_out.lanes.tick(self.time.now.mono_us);
         for shard in self.clients.shards() {
             self.clients.prefetch_after(shard);
             self.tick_sessions_with(host, shard);

@@ -7,17 +7,19 @@
 use super::sessions::Client;
 use super::{ByShard, Host, Worker};
 use crate::calendar::ClusterTime;
+use crate::credits::Lanes;
 
 /// One worker's sessions, while none runs them.
 pub struct Parked<T> {
     clients: ByShard<Client<T>>,
+    lanes: Lanes,
     /// The time of their last step.
     time: Option<ClusterTime>,
 }
 
 impl<T> Default for Parked<T> {
     fn default() -> Self {
-        Parked { clients: ByShard(Vec::new()), time: None }
+        Parked { clients: ByShard(Vec::new()), lanes: Lanes::default(), time: None }
     }
 }
 
@@ -34,14 +36,19 @@ impl<T> Worker<T> {
         if let Some(later) = parked.time.filter(|it| it.now.mono_us > self.time.now.mono_us) {
             self.time = later;
         }
-        std::mem::swap(&mut self.clients, &mut parked.clients);
+        self.swap_sessions(parked);
         self.are_sessions_parked = false;
         call(self, host);
         self.deliver_local_answers(host);
         self.finish_sessions(host);
         self.are_sessions_parked = !self.clients.0.is_empty();
-        std::mem::swap(&mut self.clients, &mut parked.clients);
+        self.swap_sessions(parked);
         parked.time = Some(self.time);
+    }
+
+    fn swap_sessions(&mut self, parked: &mut Parked<T>) {
+        std::mem::swap(&mut self.clients, &mut parked.clients);
+        std::mem::swap(&mut self.client_out.lanes, &mut parked.lanes);
     }
 
     /// Whether its replicas have answers for the parked sessions.

@@ -128,6 +128,9 @@ impl<T> Worker<T> {
 
     /// Takes another replica's message. It may be for one that this node has lost with a disk.
     pub fn handle_peer(&mut self, host: &mut impl Host<T>, shard: ShardId, message: PeerMessage) {
+        if self.offers_queued_orphans(&message) {
+            return;
+        }
         let for_lost = || host.answer_for_lost(shard, self.replica(shard), &message);
         match self.tell_time(&message).or_else(for_lost) {
             Some(answer) => host.send_to_peer(shard, answer),

@@ -56,6 +56,9 @@ impl<T> Worker<T> {
         from: ClientId,
         message: ToReplica<impl AsRef<[u8]>>,
     ) {
+        if let ToReplica::AskCredit(ask) = message {
+            return self.grant(host, (shard, from), ask);
+        }
         let mut queued = self.queued.take().or_else(|| SPARE.take()).unwrap_or_default();
         if let Some(message) = self.with_script(host, (shard, from), message, &mut queued) {
             self.replicas.get(shard).inspect(|hosted| hosted.prefetch_fields(&message));

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::{Host, News, Order, Route, Worker, take_each};
 use crate::client::{Outbox, Role};
-use crate::forwarding::Forwarding;
+use crate::forwarding::{Forwarding, ToGateway};
 use crate::ids::{NodeId, Now, ShardId};
 use crate::message::{ClientBody, ToClient, ToReplica};
 use crate::prefetch::{prefetch, prefetch_value};
@@ -14,7 +14,9 @@ type Probes = SmallVec<[(NodeId, u64); 4]>;
 
 /// The node as a client of one shard.
 pub struct Client<T> {
-    sessions: Sessions<T>,
+    pub(super) sessions: Sessions<T>,
+    /// The node in whose lane it is listed as waiting for credit.
+    pub(super) waits_for: Option<NodeId>,
     /// The round's newest probe of each session, for each node. It confirms the earlier reads too.
     probes: Probes,
     /// The checks that are to be answered once their lines are idle.
@@ -29,10 +31,17 @@ impl<T> Worker<T> {
     /// Takes an order of the dispatcher's.
     pub fn handle_order(&mut self, host: &mut impl Host<T>, shard: ShardId, order: Order<T>) {
         match order {
-            Order::Open(sessions) => {
-                let (probes, watched, is_unfinished, reported) = Default::default();
-                let client =
-                    Client { sessions: *sessions, probes, watched, is_unfinished, reported };
+            Order::Open(mut sessions) => {
+                self.client_out.lanes.open(shard, sessions.most_credit());
+                let (waits_for, probes, watched, is_unfinished, reported) = Default::default();
+                let client = Client {
+                    sessions: *sessions,
+                    waits_for,
+                    probes,
+                    watched,
+                    is_unfinished,
+                    reported,
+                };
                 self.clients.insert(shard, client);
             }
             Order::Submit { stream, command, token } => {
@@ -81,6 +90,10 @@ impl<T> Worker<T> {
             }
             return;
         }
+        if let ClientBody::Credit(grant) = message.body {
+            let (now_us, node) = (self.time.now.mono_us, message.from.node());
+            return self.client_out.lanes.handle_grant(now_us, node, grant);
+        }
         let is_age = matches!(message.body, ClientBody::Age(_));
         self.step_sessions(host, shard, |sessions, now, out| sessions.handle(now, message, out));
         if is_age && let Some(client) = self.clients.get_mut(shard) {
@@ -96,9 +109,13 @@ impl<T> Worker<T> {
         from: NodeId,
         message: Forwarding,
     ) {
+        let is_room = matches!(message, Forwarding::ToGateway(ToGateway::Room(_)));
         self.step_sessions(host, shard, |sessions, now, out| {
             sessions.handle_forwarding(now, from, message, out)
         });
+        if is_room && let Some(client) = self.clients.get_mut(shard) {
+            client.sessions.take_room().into_iter().for_each(|news| host.report(shard, news));
+        }
     }
 
     /// Starts to fetch from memory what these orders will need. The sessions must not be parked.
@@ -157,6 +174,7 @@ impl<T> Worker<T> {
     pub(super) fn tick_sessions_with(&mut self, host: &mut impl Host<T>, shard: ShardId) {
         self.step_sessions(host, shard, |sessions, now, out| sessions.tick(now, out));
         let Some(client) = self.clients.get_mut(shard) else { return };
+        client.sessions.take_room().into_iter().for_each(|news| host.report(shard, news));
         let (leader, pending) = (client.sessions.leader(), client.sessions.pending());
         if std::mem::replace(&mut client.reported, (leader, pending)) != (leader, pending) {
             host.report(shard, News::Condition { leader, pending });
@@ -171,6 +189,7 @@ impl<T> Worker<T> {
                 self.step_sessions(host, shard, |sessions, now, out| sessions.ask_holder(now, out));
             }
         }
+        self.serve_lanes(host);
         let own = self.own.map(|(node, _)| node);
         for shard in self.unfinished.drain(..) {
             let client = self.clients.get_mut(shard).expect("sessions never end");
@@ -187,7 +206,7 @@ impl<T> Worker<T> {
         }
     }
 
-    fn step_sessions(
+    pub(super) fn step_sessions(
         &mut self,
         host: &mut impl Host<T>,
         shard: ShardId,
@@ -195,7 +214,13 @@ impl<T> Worker<T> {
     ) {
         let Some(client) = self.clients.get_mut(shard) else { return };
         let (now, own, out) = (self.time.now, self.own.map(|(node, _)| node), &mut self.client_out);
+        out.lanes.shard = shard;
         call(&mut client.sessions, now, out);
+        if let Some(node) = client.sessions.waits_for()
+            && client.waits_for.replace(node) != Some(node)
+        {
+            out.lanes.wait(node, shard);
+        }
         take_each(&mut out.to_nodes, |(node, message)| match message {
             ToReplica::Probe { ticket } => add_probe(&mut client.probes, node, ticket),
             _ if own == Some(node) => self.local.send_request(shard, message, now.mono_us),

@@ -191,6 +191,7 @@ impl Worker {
             if let Source::Client(_) = arrival.source {
                 let waited_us = began.saturating_duration_since(arrival.at).as_micros() as u64;
                 self.queue_delay_us = self.queue_delay_us.max(waited_us);
+                machine.set_requests_wait_us(waited_us);
             }
             handle_arrival(machine, round, &self.is_own, &arrival);
         }

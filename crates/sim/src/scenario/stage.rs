@@ -60,6 +60,7 @@ pub fn read_setup(mut words: Words) -> Setup {
             ("sleepers_go_on", "yes") => setup.sleepers_go_on = true,
             ("batching", "yes") => setup.weather.batching_chance = 1.0,
             ("max_pending", _) => setup.client.max_pending = words.number(value) as usize,
+            ("most_credit", _) => setup.client.most_credit = Some(words.number(value)),
             ("shards", _) => setup.shards = words.number(value) as u16,
             ("batch_bytes", _) => setup.replica.batch_bytes = words.number(value) as usize,
             ("batch_bytes_of_n4", _) => {

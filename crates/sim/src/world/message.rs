@@ -94,7 +94,7 @@ kinds! {
     LockNews Release Peek Peeked PeekCheck PeekChecked
     Connect Execute Record Read Probe AskView AskAge Script
     Executed ReadValue Recorded Matched Committed Probed View Full Age ScriptHeld
-    Forward Ended Check Working
+    AskCredit Credit Forward Ended Check Working Room
     AskLease GrantLease AskTime Time LocalRead LocalAnswer Complete
     PreVoted RealVote RealVoted LacksRecord LogLane
 }
@@ -186,6 +186,7 @@ impl Message {
                 ToReplica::Read { .. } | ToReplica::ReadersRead { .. } => Kind::Read,
                 ToReplica::Probe { .. } => Kind::Probe,
                 ToReplica::AskView => Kind::AskView,
+                ToReplica::AskCredit(_) => Kind::AskCredit,
                 ToReplica::AskAge => Kind::AskAge,
                 ToReplica::LocalReads { .. } => Kind::LocalRead,
                 ToReplica::Complete(_) => Kind::Complete,
@@ -198,6 +199,7 @@ impl Message {
                 Forwarding::ToOwner(ToOwner::Check(..)) => Kind::Check,
                 Forwarding::ToGateway(ToGateway::Ended(..)) => Kind::Ended,
                 Forwarding::ToGateway(ToGateway::Working { .. }) => Kind::Working,
+                Forwarding::ToGateway(ToGateway::Room(_)) => Kind::Room,
             },
             Message::Answer(_, _, answer) => match answer.body {
                 ClientBody::Executed { .. } => Kind::Executed,
@@ -208,6 +210,7 @@ impl Message {
                 ClientBody::Probed { .. } => Kind::Probed,
                 ClientBody::View(_) => Kind::View,
                 ClientBody::Full | ClientBody::WaitingForKeys => Kind::Full,
+                ClientBody::Credit(_) => Kind::Credit,
                 ClientBody::Age(_) => Kind::Age,
                 ClientBody::Local { .. } => Kind::LocalAnswer,
                 ClientBody::Script { .. } => Kind::ScriptHeld,

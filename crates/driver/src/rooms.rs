@@ -1,0 +1,178 @@
+//! How many more commands each shard can take from this node, for any thread to look up.
+//!
+//! The shard's sessions say how much [room](Room) they have for want of credit, and each command
+//! takes a place of that. Apart from it, the commands under way have a bound in memory. Nothing is
+//! refused here: a gateway that finds no room leaves its input unread.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicUsize};
+
+use onetrip_commands::Command;
+use onetrip_protocol::credits::Room;
+use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::settings::{ClientSettings, TICK_US};
+
+use crate::StreamId;
+
+/// About what a session charges for a command beyond its program and its keys.
+pub const COMMAND_OVERHEAD_BYTES: usize = 448;
+/// The most that listing a key in a request takes, beside the key itself.
+const KEY_OVERHEAD_BYTES: usize = 3;
+/// A read with another command behind it on its tag is logged too, and both take memory.
+const COPIES_OF_A_READ: usize = 2;
+/// So many places stand for no limit, and are never used up.
+const ENDLESS: i64 = i64::MAX / 2;
+/// A shard whose memory stays full for longer than a round trip has commands that wait for their
+/// keys. Its sessions know which keys those are, and let the others pass.
+const STUCK_AFTER_TICKS: u32 = (500_000 / TICK_US) as u32;
+
+/// About how much of its shard's memory a command takes while it is under way.
+pub fn charged_bytes(command: &Command) -> usize {
+    let keys = command.keys.iter().map(|key| key.as_bytes().len() + KEY_OVERHEAD_BYTES);
+    command.program.len() + COMMAND_OVERHEAD_BYTES + keys.sum::<usize>()
+}
+
+/// What a command asks of its shard.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    /// A place in the queue for the leader.
+    Write,
+    /// The same, unless a lease lets this region answer.
+    Read,
+    /// A place that nobody else wants, so that others hardly wait for its sake.
+    Spare,
+}
+
+/// The memory that one command holds until it ends.
+#[derive(Clone, Copy)]
+pub struct Place {
+    shard: ShardId,
+    is_readers: bool,
+    bytes: u32,
+}
+
+pub struct Rooms {
+    by_shard: Vec<ShardsRoom>,
+    /// If not, every shard has room for everything.
+    is_any_short: AtomicBool,
+    /// The sessions' bound in bytes, and the least that a command counts for, by their bound on the
+    /// number of commands.
+    most_bytes: usize,
+    least_bytes: usize,
+}
+
+/// On a cache line of its own, since all threads write to it.
+#[derive(Default)]
+#[repr(align(64))]
+struct ShardsRoom {
+    /// What is left of the last [`Room`]. The last so many of the places are not spare.
+    places: AtomicI64,
+    kept: AtomicI64,
+    are_reads_free: AtomicBool,
+    is_down: AtomicBool,
+    /// Of the users who may write, and of the others, who must not hold those up.
+    bytes: [AtomicUsize; 2],
+    /// For how long the memory has been full.
+    full_ticks: AtomicU32,
+}
+
+impl ShardsRoom {
+    fn is_scarce(&self) -> bool {
+        self.places.load(Relaxed) < ENDLESS / 2
+    }
+
+    fn bytes_against(&self, is_readers: bool) -> usize {
+        self.bytes[..=usize::from(is_readers)].iter().map(|it| it.load(Relaxed)).sum()
+    }
+}
+
+impl Rooms {
+    pub fn new(shards: u16, settings: &ClientSettings) -> Rooms {
+        let ample = |_| ShardsRoom { places: ENDLESS.into(), ..ShardsRoom::default() };
+        Rooms {
+            by_shard: (0..shards).map(ample).collect(),
+            is_any_short: AtomicBool::new(false),
+            most_bytes: settings.max_pending_bytes,
+            least_bytes: settings.max_pending_bytes / settings.max_pending,
+        }
+    }
+
+    /// It leaves the rest for the commands that a gateway sends before it looks again.
+    fn bound_bytes(&self, need: Need) -> usize {
+        if need == Need::Spare { self.most_bytes / 2 } else { self.most_bytes / 4 * 3 }
+    }
+
+    pub fn is_any_short(&self) -> bool {
+        self.is_any_short.load(Relaxed)
+    }
+
+    pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
+        let room = &self.by_shard[usize::from(shard)];
+        let has_place = match need {
+            Need::Read if room.are_reads_free.load(Relaxed) => true,
+            Need::Read | Need::Write => room.places.load(Relaxed) > 0,
+            Need::Spare => room.places.load(Relaxed) > room.kept.load(Relaxed),
+        };
+        let has_memory = room.bytes_against(!stream.user().may_write()) < self.bound_bytes(need)
+            || need != Need::Spare && room.full_ticks.load(Relaxed) >= STUCK_AFTER_TICKS;
+        has_place && has_memory || room.is_down.load(Relaxed)
+    }
+
+    /// Takes the room for a command, whether there is any or not.
+    pub fn begin(&self, shard: ShardId, stream: StreamId, command: &Command) -> Place {
+        let (room, is_readers) = (&self.by_shard[usize::from(shard)], !stream.user().may_write());
+        if room.is_scarce() && !(command.read_only && room.are_reads_free.load(Relaxed)) {
+            room.places.fetch_sub(1, Relaxed);
+        }
+        let copies = if command.read_only { COPIES_OF_A_READ } else { 1 };
+        let bytes = (copies * charged_bytes(command).max(self.least_bytes)).min(u32::MAX as usize);
+        room.bytes[usize::from(is_readers)].fetch_add(bytes, Relaxed);
+        if room.bytes_against(true) >= self.bound_bytes(Need::Spare) && !self.is_any_short() {
+            self.is_any_short.store(true, Relaxed);
+        }
+        Place { shard, is_readers, bytes: bytes as u32 }
+    }
+
+    pub fn end(&self, Place { shard, is_readers, bytes }: Place) {
+        let room = &self.by_shard[usize::from(shard)];
+        room.bytes[usize::from(is_readers)].fetch_sub(bytes as usize, Relaxed);
+        if room.full_ticks.load(Relaxed) > 0
+            && room.bytes_against(true) < self.bound_bytes(Need::Write)
+        {
+            room.full_ticks.store(0, Relaxed);
+        }
+    }
+
+    /// Takes what the shard's sessions have said.
+    pub fn set(&self, shard: ShardId, new: Room, has_lease: bool) {
+        let room = &self.by_shard[usize::from(shard)];
+        let (places, spare) = match new {
+            Room::Scarce { places, spare } => (places.into(), spare.into()),
+            Room::Ample | Room::Down => (ENDLESS, ENDLESS),
+        };
+        room.kept.store(places - spare, Relaxed);
+        room.places.store(places, Relaxed);
+        // Some reads go to the leader all the same, and they too must stop when it is full.
+        room.are_reads_free.store(has_lease && places > 0, Relaxed);
+        room.is_down.store(new == Room::Down, Relaxed);
+        if room.is_scarce() {
+            self.is_any_short.store(true, Relaxed);
+        }
+    }
+
+    /// Call it every [`TICK_US`]. True if so many shards have used their room up that the whole
+    /// cluster is overloaded.
+    pub fn tick(&self) -> bool {
+        let (mut is_any_short, mut used_up) = (false, 0);
+        for room in &self.by_shard {
+            let bytes = room.bytes_against(true);
+            is_any_short |= room.is_scarce() || bytes >= self.bound_bytes(Need::Spare);
+            used_up += usize::from(room.places.load(Relaxed) <= room.kept.load(Relaxed));
+            if bytes >= self.bound_bytes(Need::Write) {
+                room.full_ticks.fetch_add(1, Relaxed);
+            }
+        }
+        self.is_any_short.store(is_any_short, Relaxed);
+        used_up > self.by_shard.len() / 4
+    }
+}

@@ -1,0 +1,102 @@
+//! The requests that have begun, and wait for [credit](crate::credits) to go to the leader.
+//!
+//! They have their numbers and their places in their lines, so to everything else they are requests
+//! on a slow network. No witness is sent a write before the leader is.
+
+use std::collections::BTreeMap;
+
+use super::pending::{Id, Kind};
+use super::{Outbox, ShardClient};
+use crate::credits::{Backlog, cost};
+use crate::ids::{NodeId, Now};
+use crate::version::Version;
+
+/// A leader that answers only requests which were sent this long ago has a queue that credits do
+/// not see: one for the disk or for costly work, or any queue in a node of release 0.5.0.
+const LAGS_FROM_US: u64 = 1_000_000;
+
+#[derive(Default)]
+pub struct Unsent {
+    /// Oldest first, each with its cost. Some may have been answered since.
+    requests: BTreeMap<(u64, u64), (Id, u64)>,
+    last_number: u64,
+    cost: u64,
+}
+
+impl<T> ShardClient<T> {
+    /// Takes the credit to send a request to the leader, or else has it wait for that.
+    #[inline]
+    pub(super) fn take_credit(&mut self, id: Id, out: &mut Outbox<T>) -> bool {
+        let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else {
+            return false;
+        };
+        if !self.settings.version.has(Version::V0_6) {
+            return true;
+        }
+        let (unsent, cost) = (&mut self.unsent, cost(pending.request.len()));
+        if unsent.requests.is_empty() && out.lanes.take(view.leader.node(), cost) {
+            return true;
+        }
+        if !std::mem::replace(&mut pending.is_unsent, true) {
+            (unsent.last_number, unsent.cost) = (unsent.last_number + 1, unsent.cost + cost);
+            unsent.requests.insert((pending.began_us, unsent.last_number), (id, cost));
+        }
+        false
+    }
+
+    /// Every request is about to be sent again, in order.
+    pub(super) fn forget_unsent(&mut self) {
+        for (id, _) in std::mem::take(&mut self.unsent).requests.into_values() {
+            self.pending.get_mut(id).into_iter().for_each(|it| it.is_unsent = false);
+        }
+    }
+
+    /// The node whose credit some requests wait for.
+    #[inline]
+    pub(crate) fn waits_for(&self) -> Option<NodeId> {
+        if self.unsent.requests.is_empty() { None } else { self.leader() }
+    }
+
+    /// When the oldest of them began, and what they all cost.
+    pub(crate) fn unsent(&self) -> Option<(u64, u64)> {
+        let (&(began_us, _), _) = self.unsent.requests.first_key_value()?;
+        Some((began_us, self.unsent.cost))
+    }
+
+    /// Sends those that had begun by that time, while there is credit.
+    pub(crate) fn send_unsent(&mut self, now: Now, began_by_us: u64, out: &mut Outbox<T>) {
+        let Some(leader) = self.leader() else { return };
+        while let Some(first) = self.unsent.requests.first_entry()
+            && first.key().0 <= began_by_us
+            && out.lanes.to(leader).may_go_on()
+        {
+            let (id, cost) = first.remove();
+            self.unsent.cost -= cost;
+            let Some(pending) = self.pending.get_mut(id) else { continue };
+            pending.is_unsent = false;
+            if pending.answer.is_none() && out.lanes.take(leader, cost) {
+                pending.sent_us = now.mono_us;
+                if let Kind::Write { deadline, .. } = &mut pending.kind {
+                    deadline.renew(now, &self.leader_clock, &mut pending.request);
+                }
+                self.send_with_credit(id, out);
+            }
+        }
+    }
+
+    pub(crate) fn backlog(&self) -> Backlog {
+        let backlog = self.admission.backlog();
+        Backlog { unsent: backlog.unanswered.min(self.unsent.requests.len() as u64), ..backlog }
+    }
+
+    /// Whether the leader is answering, but only what it was sent long ago.
+    pub(crate) fn lags(&self, now: Now) -> bool {
+        !self.admission.serves_other_keys(now)
+            && self.answers.lag_us(now.mono_us, LAGS_FROM_US) >= LAGS_FROM_US
+    }
+
+    /// Whether it refuses whatever it is given, because the leader is silent or has no room.
+    pub(crate) fn is_down(&self, now: Now) -> bool {
+        self.admission.refusal(&self.settings, now, self.pending.len().min(1), 0).is_some()
+    }
+}

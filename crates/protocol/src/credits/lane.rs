@@ -1,0 +1,194 @@
+//! The credit that one worker's sessions have with each leading node.
+
+use super::{Ask, Grant, Mark};
+use crate::ids::{NodeId, ShardId};
+
+/// What a lane may send before its first grant, and after a rest. A pipeline of that length takes
+/// one round trip, and the first windows of all a new leader's lanes are a fraction of a second.
+const FIRST_WINDOW: u64 = 1024;
+/// A grant says nothing of the leader's queue this much later.
+const STALE_AFTER_US: u64 = 1_000_000;
+/// A lane asks each time that it has used this part of its window, so credit comes in small steps.
+const ASKS_A_WINDOW: u64 = 8;
+/// A round trip that seems longer has waited in some queue.
+const LONGEST_ROUND_TRIP_US: u64 = 500_000;
+/// The estimate follows a shorter round trip at once, and a longer one by this much in a tick.
+const RISE_A_TICK_US: u64 = 2_000;
+/// The rate is a mean over about this many ticks.
+const RATE_TICKS: f64 = 6.0;
+/// A lane would like to be rid of what waits in this part of a second. Pools go by that, so
+/// requests wait about equally long in all of a pool's lanes.
+const DRAINS_A_SECOND: u64 = 2;
+
+#[derive(Default)]
+pub(crate) struct Lanes {
+    /// Any shard of this worker's. It names the lanes.
+    name: ShardId,
+    /// The shard whose sessions are being stepped.
+    pub shard: ShardId,
+    /// No window is larger. Only the simulator has a bound.
+    most_window: Option<u64>,
+    by_node: Vec<Lane>,
+    /// Those that have been granted credit, or may have to ask for it.
+    stirred: Vec<NodeId>,
+    ticked_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Lane {
+    used: u64,
+    /// The newest grant. The lane may send while it has used less than the sum of these two.
+    granted: Mark,
+    window: u64,
+    asked: Mark,
+    is_tick_due: bool,
+    is_stirred: bool,
+    used_by_last_tick: u64,
+    /// Credits a second.
+    rate: f64,
+    /// The least lately, and the last.
+    round_trips_us: Option<(u64, u64)>,
+    /// That of its last request.
+    shard: ShardId,
+    /// The shards whose sessions have requests for it. Some may have none any more.
+    pub waiting: Vec<ShardId>,
+}
+
+impl Lane {
+    pub fn has_credit(&self) -> bool {
+        self.used < self.granted.used + self.window
+    }
+
+    /// Whether more of what waits should be sent before the next ask. If a whole window went at
+    /// once, its credit would come back at once, and the leader would be idle until then.
+    pub fn may_go_on(&self) -> bool {
+        self.has_credit() && !self.has_used_a_step_since(self.asked)
+    }
+
+    /// The shard to whose worker the next ask goes. Those that wait take turns, since any one may
+    /// have lost its replica on that node.
+    pub fn next_shard(&mut self) -> ShardId {
+        self.waiting.sort_unstable();
+        self.waiting.dedup();
+        let next = self.waiting.iter().find(|&&it| it > self.shard).or(self.waiting.first());
+        self.shard = next.copied().unwrap_or(self.shard);
+        self.shard
+    }
+
+    fn has_used_a_step_since(&self, mark: Mark) -> bool {
+        self.used - mark.used >= self.window.div_ceil(ASKS_A_WINDOW)
+    }
+
+    fn first_window(most: Option<u64>) -> u64 {
+        most.map_or(FIRST_WINDOW, |most| most.min(FIRST_WINDOW))
+    }
+}
+
+impl Lanes {
+    /// Call it for each of the worker's shards, before any request.
+    pub fn open(&mut self, shard: ShardId, most_window: Option<u64>) {
+        (self.name, self.most_window) = (shard, most_window);
+    }
+
+    #[inline]
+    pub fn to(&mut self, node: NodeId) -> &mut Lane {
+        if usize::from(node) >= self.by_node.len() {
+            let window = Lane::first_window(self.most_window);
+            self.by_node.resize_with(usize::from(node) + 1, || Lane { window, ..Lane::default() });
+        }
+        &mut self.by_node[usize::from(node)]
+    }
+
+    /// Uses so many credits, if any are left. A large request overdraws, or it would never go.
+    #[inline]
+    pub fn take(&mut self, node: NodeId, cost: u64) -> bool {
+        let (shard, lane) = (self.shard, self.to(node));
+        if !lane.has_credit() {
+            return false;
+        }
+        (lane.used, lane.shard) = (lane.used + cost, shard);
+        if lane.has_used_a_step_since(lane.asked) {
+            self.stir(node);
+        }
+        true
+    }
+
+    /// The shard's sessions have requests that wait for credit with `node`.
+    pub fn wait(&mut self, node: NodeId, shard: ShardId) {
+        let lane = self.to(node);
+        // The pool should hear at once that there is demand.
+        lane.is_tick_due |= lane.waiting.is_empty() && lane.asked <= lane.granted;
+        lane.waiting.push(shard);
+        self.stir(node);
+    }
+
+    fn stir(&mut self, node: NodeId) {
+        if !std::mem::replace(&mut self.to(node).is_stirred, true) {
+            self.stirred.push(node);
+        }
+    }
+
+    /// A lane whose waiting requests should be sent if it has credit, and that may then
+    /// [ask](Lanes::ask).
+    pub fn next_stirred(&self) -> Option<NodeId> {
+        self.stirred.last().copied()
+    }
+
+    /// Ends a turn of the [stirred](Lanes::next_stirred) lane, for which so many credits wait. It
+    /// has another if some of that can go.
+    pub fn ask(&mut self, now_us: u64, node: NodeId, waiting: u64) -> Option<Ask> {
+        let (name, lane) = (self.name, &mut self.by_node[usize::from(node)]);
+        if waiting == 0 || !lane.has_credit() {
+            self.stirred.retain(|&it| it != node);
+            lane.is_stirred = false;
+        }
+        if !(std::mem::take(&mut lane.is_tick_due) || lane.has_used_a_step_since(lane.asked)) {
+            return None;
+        }
+        let mark = Mark { at_us: now_us, used: lane.used };
+        let fresh = mark.used - std::mem::replace(&mut lane.asked, mark).used;
+        let demand = lane.rate as u64 + waiting * DRAINS_A_SECOND;
+        let round_trip_us = lane.round_trips_us.map_or(LONGEST_ROUND_TRIP_US / 4, |it| it.0);
+        Some(Ask { lane: name, mark, fresh, demand, round_trip_us })
+    }
+
+    pub fn handle_grant(&mut self, now_us: u64, node: NodeId, grant: Grant) {
+        let (most, lane) = (self.most_window, self.to(node));
+        // The second kind was meant for another lane of this client's.
+        if grant.mark < lane.granted || grant.mark > lane.asked || grant.mark.used > lane.used {
+            return;
+        }
+        let window = grant.window.clamp(1, most.unwrap_or(u32::MAX.into()));
+        (lane.granted, lane.window) = (grant.mark, window);
+        let took_us = now_us.saturating_sub(grant.mark.at_us).saturating_sub(grant.waited_us);
+        let last_us = took_us.min(LONGEST_ROUND_TRIP_US);
+        let least_us = lane.round_trips_us.map_or(last_us, |it| it.0.min(last_us));
+        lane.round_trips_us = Some((least_us, last_us));
+        self.stir(node);
+    }
+
+    pub fn tick(&mut self, now_us: u64) {
+        let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.ticked_us, now_us));
+        for node in 0..self.by_node.len() as NodeId {
+            let lane = &mut self.by_node[usize::from(node)];
+            let fresh = lane.used - std::mem::replace(&mut lane.used_by_last_tick, lane.used);
+            lane.rate +=
+                (fresh as f64 * 1e6 / elapsed_us.max(1_000) as f64 - lane.rate) / RATE_TICKS;
+            if let Some((least_us, last_us)) = &mut lane.round_trips_us {
+                *least_us = (*least_us + RISE_A_TICK_US).min(*last_us);
+            }
+            let is_rested = lane.asked <= lane.granted
+                && lane.waiting.is_empty()
+                && now_us >= lane.granted.at_us + STALE_AFTER_US;
+            if is_rested {
+                lane.window = lane.window.max(Lane::first_window(self.most_window));
+            }
+            // Its last ask, or the grant, may have been lost.
+            let is_owed = fresh > 0 && lane.has_used_a_step_since(lane.granted);
+            if is_owed || !lane.waiting.is_empty() {
+                lane.is_tick_due = true;
+                self.stir(node);
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Real lanes and a real pool, around a worker that runs so many requests a millisecond.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Ask, Grant, Lanes, Pool};
+use crate::settings::TICK_US;
+
+/// What a gateway keeps waiting, beyond which its sockets would stay unread.
+const HELD_MS: f64 = 500.0;
+
+struct Sender {
+    lanes: Lanes,
+    one_way_ms: u64,
+    offered_per_ms: f64,
+    waiting: f64,
+    run: u64,
+}
+
+enum Message {
+    Request,
+    Ask(Ask),
+    Grant(Grant),
+}
+
+struct World {
+    now_ms: u64,
+    pool: Pool,
+    runs_per_ms: u64,
+    senders: Vec<Sender>,
+    /// By the time of arrival, each with its sender's number.
+    network: BTreeMap<u64, Vec<(usize, Message)>>,
+    inbox: VecDeque<(u64, usize, Message)>,
+    /// Every so many asks and grants, one is lost.
+    loses_one_in: u64,
+    messages: u64,
+}
+
+/// Of one stretch of time.
+#[derive(Debug, Default)]
+struct Figures {
+    run_per_ms: f64,
+    longest_queue_ms: u64,
+    most_waiting: f64,
+}
+
+impl World {
+    /// The senders' round trips are spread from nothing, as for a node's own, to 200 ms.
+    fn new(senders: u64, runs_per_ms: u64) -> World {
+        let sender = |number| Sender {
+            lanes: Lanes::default(),
+            one_way_ms: 1 + number % 5 * 25,
+            offered_per_ms: 0.0,
+            waiting: 0.0,
+            run: 0,
+        };
+        let (now_ms, pool, network, inbox, messages) = Default::default();
+        let senders = (0..senders).map(sender).collect();
+        World { now_ms, pool, runs_per_ms, senders, network, inbox, loses_one_in: 50, messages }
+    }
+
+    fn send(&mut self, number: usize, message: Message) {
+        self.messages += u64::from(!matches!(message, Message::Request));
+        if matches!(message, Message::Request) || !self.messages.is_multiple_of(self.loses_one_in) {
+            let at_ms = self.now_ms + self.senders[number].one_way_ms;
+            self.network.entry(at_ms).or_default().push((number, message));
+        }
+    }
+
+    fn step_sender(&mut self, number: usize) {
+        let (now_us, share) =
+            (self.now_ms * 1000, self.runs_per_ms as f64 / self.senders.len() as f64);
+        let Sender { lanes, waiting, offered_per_ms, .. } = &mut self.senders[number];
+        *waiting = (*waiting + *offered_per_ms).min(HELD_MS * share.max(1.0));
+        if now_us.is_multiple_of(TICK_US) {
+            lanes.tick(now_us);
+        }
+        let mut messages = Vec::new();
+        loop {
+            while *waiting >= 1.0 && lanes.to(0).may_go_on() && lanes.take(0, 1) {
+                *waiting -= 1.0;
+                messages.push(Message::Request);
+            }
+            match (*waiting >= 1.0, lanes.to(0).waiting.is_empty()) {
+                (true, true) => lanes.wait(0, 0),
+                (true, false) => {}
+                (false, _) => lanes.to(0).waiting.clear(),
+            }
+            let Some(node) = lanes.next_stirred() else { break };
+            messages.extend(lanes.ask(now_us, node, *waiting as u64).map(Message::Ask));
+        }
+        messages.into_iter().for_each(|it| self.send(number, it));
+    }
+
+    /// Offers so many times what the worker can run.
+    fn offer(&mut self, times: f64, for_ms: u64) -> Figures {
+        let each = times * self.runs_per_ms.max(1) as f64 / self.senders.len() as f64;
+        self.senders.iter_mut().for_each(|it| (it.offered_per_ms, it.run) = (each, 0));
+        self.pass(for_ms)
+    }
+
+    fn pass(&mut self, for_ms: u64) -> Figures {
+        let mut figures = Figures::default();
+        for _ in 0..for_ms {
+            self.now_ms += 1;
+            let now_us = self.now_ms * 1000;
+            for (number, message) in self.network.remove(&self.now_ms).unwrap_or_default() {
+                match message {
+                    Message::Grant(it) => self.senders[number].lanes.handle_grant(now_us, 0, it),
+                    _ => self.inbox.push_back((self.now_ms, number, message)),
+                }
+            }
+            let mut runs = 0;
+            while runs < self.runs_per_ms
+                && let Some((at_ms, number, message)) = self.inbox.pop_front()
+            {
+                let waited_ms = self.now_ms - at_ms;
+                figures.longest_queue_ms = figures.longest_queue_ms.max(waited_ms);
+                if let Message::Ask(ask) = message {
+                    let grant = self.pool.grant(now_us, number as u64, ask, waited_ms * 1000);
+                    self.send(number, Message::Grant(grant));
+                } else {
+                    (runs, self.senders[number].run) = (runs + 1, self.senders[number].run + 1);
+                }
+            }
+            figures.run_per_ms += runs as f64 / for_ms as f64;
+            (0..self.senders.len()).for_each(|number| self.step_sender(number));
+            let most = self.senders.iter().map(|it| it.waiting).fold(0.0, f64::max);
+            figures.most_waiting = figures.most_waiting.max(most);
+        }
+        figures
+    }
+}
+
+#[test]
+fn a_flood_keeps_the_worker_busy_and_its_queue_short_however_many_lanes_share_it() {
+    for (lanes, runs_per_ms) in [(1, 30), (5, 15), (5, 200), (40, 30), (175, 30), (175, 200)] {
+        let mut world = World::new(lanes, runs_per_ms);
+        world.offer(0.7, 5_000);
+        let onset = world.offer(10.0, 2_000);
+        let flood = world.offer(10.0, 10_000);
+        let story = format!("{lanes} lanes, {runs_per_ms} a ms: {onset:?}, then {flood:?}");
+        assert!(onset.longest_queue_ms < 700, "{story}");
+        assert!(flood.longest_queue_ms < 200, "{story}");
+        assert!(flood.run_per_ms > 0.97 * runs_per_ms as f64, "{story}");
+        let run = world.senders.iter().map(|it| it.run);
+        let (least, most) = (run.clone().min().unwrap(), run.max().unwrap());
+        assert!(most < 2 * least, "{story}: lanes had from {least} to {most}");
+    }
+}
+
+#[test]
+fn nothing_waits_for_credit_below_capacity_even_in_a_hiccup() {
+    for lanes in [5, 40, 175] {
+        let mut world = World::new(lanes, 100);
+        world.offer(0.85, 5_000);
+        assert!(world.pass(5_000).most_waiting < 1.0, "{lanes} lanes");
+        world.runs_per_ms = 0;
+        let during = world.pass(40);
+        world.runs_per_ms = 100;
+        assert!(during.most_waiting.max(world.pass(3_000).most_waiting) < 1.0, "{lanes} lanes");
+    }
+}
+
+#[test]
+fn the_pool_follows_a_worker_that_slows_down_stalls_and_recovers() {
+    let mut world = World::new(5, 100);
+    world.offer(3.0, 5_000);
+    for runs_per_ms in [40, 100, 0, 100] {
+        world.runs_per_ms = runs_per_ms;
+        world.pass(2_000);
+        let settled = world.pass(3_000);
+        assert!(settled.run_per_ms >= 0.97 * runs_per_ms as f64, "{runs_per_ms}: {settled:?}");
+        assert!(settled.longest_queue_ms < 200, "{runs_per_ms}: {settled:?}");
+    }
+}
+
+#[test]
+fn the_share_of_lanes_that_have_died_goes_to_the_others() {
+    let mut world = World::new(40, 50);
+    world.offer(3.0, 5_000);
+    world.network.clear();
+    world.inbox.clear();
+    world.senders.truncate(5);
+    world.offer(3.0, 2_000);
+    assert!(world.pass(3_000).run_per_ms > 0.97 * 50.0);
+}
