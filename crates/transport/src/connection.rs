@@ -19,10 +19,11 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
 use crate::compression::{Compressor, Decompressor};
-use crate::frame::{self, HEADER_BYTES};
+use crate::frame;
 use crate::link::{Frames, Writer};
 use crate::receipts;
 use crate::turns::Flow;
+use crate::warming::Warming;
 use crate::{Error, Frame, Stream};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,6 +58,7 @@ pub(crate) async fn run(
         // restart.
         timeout_intervals: if matches!(lane, Lane::Client | Lane::Control) { 6 } else { 20 },
         is_timer_set: false,
+        warming: (lane != Lane::Control && writer.link.carries_messages()).then(Warming::new),
     };
     let mut timer = pin!(tokio::time::sleep(KEEPALIVE_INTERVAL));
     poll_fn(|cx| {
@@ -65,6 +67,7 @@ pub(crate) async fn run(
         if !connection.write(cx, writer)? {
             return Poll::Ready(Ok(()));
         }
+        connection.warm(cx)?;
         connection.keep_alive(cx, timer.as_mut())?;
         // A full socket may leave this task asleep for long, and it must not keep its turn then.
         if !connection.output.bytes.is_empty() && connection.looks_with_unsent == 0 {
@@ -127,6 +130,7 @@ struct Connection {
     unanswered_intervals: Option<u32>,
     timeout_intervals: u32,
     is_timer_set: bool,
+    warming: Option<Warming>,
 }
 
 impl Connection {
@@ -139,7 +143,7 @@ impl Connection {
         let Stream { socket, input, limit, peer, .. } = &mut self.stream;
         loop {
             let mut had_large_frame = false;
-            while let Some(payload) = frame::take_payload(input, *limit)? {
+            while let Some(payload) = frame::take_payload(frame::skip_empty(input), *limit)? {
                 had_large_frame |= payload.len() > MAX_READ_BYTES;
                 let payload = self.decompressor.expand(payload)?;
                 if let Some(receipt) = receipts::parse(&payload)? {
@@ -148,7 +152,7 @@ impl Connection {
                     if let Some((node, receipts)) = peer {
                         receipts.timekeeper().inspect(|it| it.hear(*node, stamp));
                     }
-                } else if !payload.is_empty() {
+                } else {
                     self.owes_answer = true;
                     receive(Frame::parse(payload)?)?;
                 }
@@ -171,7 +175,9 @@ impl Connection {
     }
 
     fn watch_for_congestion(&mut self, writer: &Writer) {
-        if self.looked_at.elapsed() >= LOOK_EVERY {
+        let now = std::time::Instant::now();
+        if now - self.looked_at >= LOOK_EVERY {
+            self.stream.steer(now);
             self.note_look(writer, self.stream.socket.unsent_bytes() > 0);
         }
     }
@@ -204,8 +210,25 @@ impl Connection {
         }
         self.put_timestamp_first();
         self.put_receipt_first();
+        if !self.output.bytes.is_empty() {
+            self.unanswered_intervals.get_or_insert(0);
+        }
         self.write_output(cx)?;
         Ok(true)
+    }
+
+    fn warm(&mut self, cx: &mut Context) -> Result<(), Error> {
+        if let Some(warming) = self.warming.as_mut().filter(|_| self.output.bytes.is_empty()) {
+            match warming.poll(cx, self.stream.socket.tcp()) {
+                Some(padding_bytes) => self.output.bytes.resize(padding_bytes, 0),
+                None => {
+                    self.warming = None;
+                    self.output.bytes.shrink_to_fit();
+                }
+            }
+            self.write_output(cx)?;
+        }
+        Ok(())
     }
 
     fn put_timestamp_first(&mut self) {
@@ -233,9 +256,6 @@ impl Connection {
     fn write_output(&mut self, cx: &mut Context) -> Result<bool, Error> {
         if self.output.bytes.is_empty() {
             return Ok(true);
-        }
-        if self.output.bytes.len() > HEADER_BYTES {
-            self.unanswered_intervals.get_or_insert(0);
         }
         let mut socket = Pin::new(&mut self.stream.socket);
         while self.written < self.output.bytes.len() {

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use crate::dial::Route;
 use crate::hello::wire_version;
 use crate::{
-    Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, NodeIdentity, Receipts, Refusal,
+    Batch, Dialer, Error, Frame, IoPool, Link, LinkEvents, Losses, NodeIdentity, Receipts, Refusal,
     Security, Stream, TrafficReport,
 };
 
@@ -306,6 +306,16 @@ impl Endpoint {
     /// What this node has sent since it started.
     pub fn traffic(&self) -> TrafficReport {
         self.0.dialer.traffic.report(self.0.identity.region)
+    }
+
+    /// The bytes that it has sent to `region`, in the order of [`TrafficReport::LANE_NAMES`].
+    pub fn sent_to(&self, region: Region) -> [u64; TrafficReport::LANE_NAMES.len()] {
+        self.0.dialer.traffic.sent_to(region)
+    }
+
+    /// How its packets have fared on the way to each peer that it has had a connection with.
+    pub fn losses(&self) -> Vec<(NodeId, Losses)> {
+        self.0.dialer.traffic.losses()
     }
 
     fn address(&self, node: NodeId) -> Result<String, Error> {

@@ -267,6 +267,14 @@ pub(crate) fn write_header(frame: &mut [u8]) {
     header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
 }
 
+/// Drops the empty frames at the front of `input`, of which [padding](crate::warming) has many.
+pub(crate) fn skip_empty(input: &mut BytesMut) -> &mut BytesMut {
+    let headers = input.as_chunks::<HEADER_BYTES>().0.iter();
+    let empty = headers.take_while(|&&header| header == [0; HEADER_BYTES]).count();
+    input.advance(empty * HEADER_BYTES);
+    input
+}
+
 /// Takes one frame's payload off the front of `input`, if all of it has arrived.
 pub(crate) fn take_payload(input: &mut BytesMut, limit: usize) -> Result<Option<Bytes>, Error> {
     let Some(mut header) = input.get(..HEADER_BYTES) else { return Ok(None) };

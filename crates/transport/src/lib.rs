@@ -39,6 +39,7 @@ mod listen;
 mod log_limiter;
 mod names;
 mod pair;
+mod path;
 #[cfg(test)]
 mod pins;
 mod reactor;
@@ -46,11 +47,13 @@ mod receipts;
 mod rounds;
 mod security;
 mod socket;
+mod steering;
 mod stream;
 mod text;
 mod traffic;
 mod turns;
 mod unauthenticated;
+mod warming;
 
 pub use budget::{OpenFiles, SocketLimits};
 pub use connector::Connector;
@@ -64,6 +67,7 @@ pub use io_pool::{IoPool, IoThread};
 pub use joining::listen_before_joining;
 pub use link::Link;
 pub use log_limiter::LogLimiter;
+pub use path::Losses;
 pub use receipts::{Receipts, Timekeeper};
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,

@@ -175,6 +175,11 @@ impl Link {
         queue.turns.wake_all();
     }
 
+    /// False at the end that only listens.
+    pub(crate) fn carries_messages(&self) -> bool {
+        self.0.bound_bytes > 0
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.0.queue.lock().closed
     }

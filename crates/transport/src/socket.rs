@@ -231,11 +231,12 @@ fn warnings(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
         }
     }
     if read("net.ipv4.tcp_allowed_congestion_control")
-        .is_some_and(|allowed| !allowed.contains("cubic"))
+        .is_some_and(|allowed| !allowed.contains("cubic") || !allowed.contains("bbr"))
     {
         warnings.push(
-            "only root may choose cubic congestion control, and others lengthen the latency tail; \
-             run: sysctl -w net.ipv4.tcp_congestion_control=cubic"
+            "a node chooses cubic for a link that loses no packets and bbr for one that does, but \
+             only root may here; run: modprobe tcp_bbr && \
+             sysctl -w net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'"
                 .to_owned(),
         );
     }

@@ -1,7 +1,7 @@
 //! A connection that carries whole, checksummed chunks both ways and loses none.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use onetrip_protocol::ids::NodeId;
@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use crate::compression::{Compressor, Decompressor};
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
 use crate::hello::MAX_HELLO_BYTES;
+use crate::steering::Steering;
 use crate::traffic::TrafficCounter;
 use crate::{Error, Receipts, Socket};
 
@@ -33,12 +34,22 @@ pub struct Stream<S = Socket> {
     bulk: Option<Box<(Compressor, Decompressor)>>,
     /// The node at the other end, if it has an id, and our receipts.
     pub(crate) peer: Option<(NodeId, Arc<Receipts>)>,
+    /// Set once it has been [steered](Stream::steer).
+    pub(crate) steering: Option<Box<Steering>>,
 }
 
 impl Stream {
     pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
         let (input, limit) = (BytesMut::new(), MAX_HELLO_BYTES);
-        Stream { socket, input, limit, counter, compresses: false, bulk: None, peer: None }
+        Stream::over(socket, input, limit, counter)
+    }
+
+    /// Reports its losses, and follows the verdict on its path. A sender of many bytes must call
+    /// this often.
+    pub fn steer(&mut self, now: Instant) {
+        let Some((node, _)) = self.peer else { return };
+        let begin = || Box::new(Steering::new(self.counter.traffic.path_to(node)));
+        self.steering.get_or_insert_with(begin).look(self.socket.tcp(), now);
     }
 
     /// The kernel's recent round trip on this connection, which includes any queue on the way.
@@ -65,26 +76,15 @@ impl Stream {
     pub fn split(self) -> (Stream<ReadHalf<Socket>>, Stream<WriteHalf<Socket>>) {
         let Stream { socket, input, limit, counter, .. } = self;
         let (reading, writing) = tokio::io::split(socket);
-        (
-            Stream {
-                socket: reading,
-                input,
-                limit,
-                counter: counter.clone(),
-                compresses: false,
-                bulk: None,
-                peer: None,
-            },
-            Stream {
-                socket: writing,
-                input: BytesMut::new(),
-                limit,
-                counter,
-                compresses: false,
-                bulk: None,
-                peer: None,
-            },
-        )
+        let reading = Stream::over(reading, input, limit, counter.clone());
+        (reading, Stream::over(writing, BytesMut::new(), limit, counter))
+    }
+}
+
+impl<S> Stream<S> {
+    fn over(socket: S, input: BytesMut, limit: usize, counter: TrafficCounter) -> Stream<S> {
+        let (compresses, bulk, peer, steering) = Default::default();
+        Stream { socket, input, limit, counter, compresses, bulk, peer, steering }
     }
 }
 

@@ -1,10 +1,16 @@
-//! Counts of the bytes sent, framing included and TLS and TCP overhead excluded.
+//! Counts of the bytes sent, framing included and TLS and TCP overhead excluded, and of the packets
+//! that were lost.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
-use onetrip_protocol::ids::{MAX_REGIONS, Region};
+use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Region};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::path::{Losses, Path};
 
 const LANES: usize = TrafficReport::LANE_NAMES.len();
 
@@ -25,17 +31,32 @@ impl TrafficReport {
 
 #[derive(Default)]
 pub(crate) struct Traffic {
-    sent_by_lane: [AtomicU64; LANES],
-    sent_by_region: [AtomicU64; MAX_REGIONS],
+    /// By region and lane. The last row is for a dialer that has not said its region.
+    sent: [[AtomicU64; LANES]; MAX_REGIONS + 1],
+    paths: Mutex<BTreeMap<NodeId, Arc<Path>>>,
 }
 
 impl Traffic {
     pub fn report(&self, own: Region) -> TrafficReport {
-        let sent_by_region = self.sent_by_region.each_ref().map(|count| count.load(Relaxed));
+        let of_lane = |lane: usize| self.sent.iter().map(|row| row[lane].load(Relaxed)).sum();
+        let others = (0..MAX_REGIONS as Region).filter(|&region| region != own);
         TrafficReport {
-            sent_by_lane: self.sent_by_lane.each_ref().map(|count| count.load(Relaxed)),
-            wan_sent_bytes: sent_by_region.iter().sum::<u64>() - sent_by_region[usize::from(own)],
+            sent_by_lane: std::array::from_fn(of_lane),
+            wan_sent_bytes: others.flat_map(|region| self.sent_to(region)).sum(),
         }
+    }
+
+    pub fn sent_to(&self, region: Region) -> [u64; LANES] {
+        self.sent[usize::from(region)].each_ref().map(|count| count.load(Relaxed))
+    }
+
+    pub fn path_to(&self, node: NodeId) -> Arc<Path> {
+        self.paths.lock().entry(node).or_insert_with(|| Path::new(Instant::now()).into()).clone()
+    }
+
+    pub fn losses(&self) -> Vec<(NodeId, Losses)> {
+        let now = Instant::now();
+        self.paths.lock().iter().map(|(&node, path)| (node, path.losses(now))).collect()
     }
 }
 
@@ -49,15 +70,9 @@ pub(crate) struct TrafficCounter {
 
 impl TrafficCounter {
     pub fn count_sent(&self, bytes: usize) {
-        add(&self.traffic.sent_by_lane, self.lane, bytes);
-        if let Some(region) = self.region {
-            add(&self.traffic.sent_by_region, region, bytes);
+        let row = self.region.map_or(MAX_REGIONS, usize::from).min(MAX_REGIONS);
+        if let Some(count) = self.traffic.sent[row].get(usize::from(self.lane)) {
+            count.fetch_add(bytes as u64, Relaxed);
         }
-    }
-}
-
-fn add(counts: &[AtomicU64], position: u8, bytes: usize) {
-    if let Some(count) = counts.get(usize::from(position)) {
-        count.fetch_add(bytes as u64, Relaxed);
     }
 }

@@ -13,7 +13,7 @@ mod wire;
 
 use std::net::Ipv4Addr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 pub use namespace::Namespace;
 pub use nodes::Nodes;
@@ -84,9 +84,12 @@ fn kernel_settings() -> impl Iterator<Item = (&'static str, &'static str)> {
     lines.filter_map(|line| line.split_once(" = "))
 }
 
-/// Each namespace has TCP's settings for itself, so this leaves the machine's alone.
+/// Each namespace has TCP's settings for itself, so this leaves the machine's alone. Only the
+/// machine says which congestion controls a user may choose, and it must allow BBR.
 fn apply_kernel_settings() -> Result<()> {
-    for (name, value) in kernel_settings().filter(|&(name, _)| name != CONGESTION_CONTROL) {
+    let allowed = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control")?;
+    ensure!(allowed.contains("bbr"), "users may not choose BBR here; see deploy/90-onetrip.conf");
+    for (name, value) in kernel_settings().filter(|(name, _)| !name.ends_with("control")) {
         std::fs::write(format!("/proc/sys/{}", name.replace('.', "/")), value)
             .with_context(|| format!("cannot set {name} in a network namespace"))?;
     }

@@ -1,0 +1,65 @@
+//! Gives a TCP connection the congestion control that suits its [path](crate::path).
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use socket2::SockRef;
+use tokio::net::TcpStream;
+
+use crate::path::{Packets, Path, Verdict};
+use crate::socket::tcp_info;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Over a shorter round trip, a lost packet costs little, and a small window opens quickly.
+pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(4);
+/// Ten seconds after it began, BBR would all but stop for 200 ms to measure the round trip.
+const BEGIN_BBR_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Steering {
+    pub path: Arc<Path>,
+    /// As of the last look. A short path always counts as clean.
+    pub verdict: Verdict,
+    looked_at: Instant,
+    /// The kernel's counts of packets sent and resent, which wrap around.
+    reported: (u32, u32),
+    bbr_since: Option<Instant>,
+}
+
+impl Steering {
+    pub fn new(path: Arc<Path>) -> Steering {
+        let (verdict, looked_at) = (Verdict::Clean, Instant::now());
+        Steering { path, verdict, looked_at, reported: (0, 0), bbr_since: None }
+    }
+
+    /// Call it whenever the connection is used. It seldom does anything.
+    pub fn look(&mut self, tcp: &TcpStream, now: Instant) {
+        if now - self.looked_at < LOOK_EVERY {
+            return;
+        }
+        self.looked_at = now;
+        let Ok(info) = tcp_info(tcp) else { return };
+        let counts = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
+        let old = std::mem::replace(&mut self.reported, counts);
+        let (sent, lost) = (counts.0.wrapping_sub(old.0), counts.1.wrapping_sub(old.1));
+        let verdict = self.path.report(now, Packets { sent: sent.into(), lost: lost.into() });
+        let is_long = Duration::from_micros(info.tcpi_min_rtt.into()) >= LONG_ROUND_TRIP;
+        self.verdict = if is_long { verdict } else { Verdict::Clean };
+
+        if self.verdict != Verdict::Lossy {
+            if self.bbr_since.take().is_some() {
+                begin(tcp, b"cubic");
+            }
+        } else if self.bbr_since.is_none_or(|since| now - since >= BEGIN_BBR_EVERY) {
+            self.bbr_since = Some(now);
+            begin(tcp, b"bbr");
+        }
+    }
+}
+
+/// The kernel begins an algorithm anew only if another came between. Every user may choose Reno,
+/// and [`crate::host_warnings`] says if the others are not allowed.
+fn begin(tcp: &TcpStream, algorithm: &[u8]) {
+    for name in [b"reno", algorithm] {
+        _ = SockRef::from(tcp).set_tcp_congestion(name);
+    }
+}
