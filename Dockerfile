@@ -14,6 +14,6 @@ RUN useradd --system --no-create-home onetrip && install -d -m 700 -o onetrip /e
 COPY --from=build /source/target/release/onetrip /usr/local/bin/
 USER onetrip
 # The Redis port, the HTTP port and the peer port.
-EXPOSE 7001 8001 9001
+EXPOSE 7001 8001 9001 9001/udp
 ENTRYPOINT ["onetrip"]
 CMD ["serve", "--config", "/etc/onetrip/onetrip.toml"]

@@ -154,6 +154,7 @@ repository.
   them, and links that compress.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [real-packets](real-packets.md): a network of namespaces in the lab, and what 0.5.0 does on it.
+- [ordinary-networks](ordinary-networks.md): BBR on loss, warm windows, and QUIC with parity against second sends on TCP.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
   **Replaced** by pacing-once.
 - [surroundings](surroundings.md): a stuck log, slow names, pipes, open files and full ports.

@@ -9,7 +9,7 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::LazyLock;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -21,6 +21,7 @@ use tokio::time::{Instant, Sleep};
 use crate::compression::{Compressor, Decompressor};
 use crate::frame;
 use crate::link::{Frames, Writer};
+use crate::quic::{Carrier, Signal};
 use crate::receipts;
 use crate::turns::Flow;
 use crate::warming::Warming;
@@ -36,14 +37,17 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// Runs until the link is closed, which is `Ok`, or the connection fails.
 pub(crate) async fn run(
-    stream: Stream,
+    mut stream: Stream,
     lane: Lane,
     writer: &Writer,
     mut receive: impl FnMut(Frame) -> Result<(), Error>,
 ) -> Result<(), Error> {
+    let may_burst = lane != Lane::Control && writer.link.carries_messages();
+    let warming = may_burst.then(|| Warming::begin(stream.socket.tcp())).flatten();
     let mut connection = Connection {
         compressor: stream.compresses.then(Compressor::default),
         decompressor: Decompressor::default(),
+        carrier: stream.carrier.take(),
         stream,
         output: Frames::default(),
         written: 0,
@@ -58,12 +62,12 @@ pub(crate) async fn run(
         // restart.
         timeout_intervals: if matches!(lane, Lane::Client | Lane::Control) { 6 } else { 20 },
         is_timer_set: false,
-        warming: (lane != Lane::Control && writer.link.carries_messages()).then(Warming::new),
+        warming,
     };
     let mut timer = pin!(tokio::time::sleep(KEEPALIVE_INTERVAL));
     poll_fn(|cx| {
         connection.read(cx, &mut receive)?;
-        connection.watch_for_congestion(writer);
+        connection.watch_for_congestion(writer)?;
         if !connection.write(cx, writer)? {
             return Poll::Ready(Ok(()));
         }
@@ -110,6 +114,8 @@ fn next_keepalive() -> Instant {
 
 struct Connection {
     stream: Stream,
+    /// Between regions, it may take the frames off the stream.
+    carrier: Option<Box<Carrier>>,
     compressor: Option<Compressor>,
     decompressor: Decompressor,
     output: Frames,
@@ -140,46 +146,91 @@ impl Connection {
         cx: &mut Context,
         receive: &mut impl FnMut(Frame) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let Stream { socket, input, limit, peer, .. } = &mut self.stream;
         loop {
             let mut had_large_frame = false;
-            while let Some(payload) = frame::take_payload(frame::skip_empty(input), *limit)? {
+            let limit = self.stream.limit;
+            while let Some(payload) = frame::take_payload(frame::skip_empty(self.input()), limit)? {
                 had_large_frame |= payload.len() > MAX_READ_BYTES;
-                let payload = self.decompressor.expand(payload)?;
-                if let Some(receipt) = receipts::parse(&payload)? {
-                    peer.iter().for_each(|(node, receipts)| receipts.check(*node, receipt));
-                } else if let Some(stamp) = receipts::parse_timestamp(&payload)? {
-                    if let Some((node, receipts)) = peer {
-                        receipts.timekeeper().inspect(|it| it.hear(*node, stamp));
-                    }
-                } else {
-                    self.owes_answer = true;
-                    receive(Frame::parse(payload)?)?;
-                }
+                self.take_payload(payload, receive)?;
             }
+            let input = self.input();
             // What is left of a large frame's buffer would keep all of it alive.
             if had_large_frame {
                 *input = BytesMut::from(&input[..]);
             }
             self.owes_answer |= !input.is_empty();
-            if input.capacity() - input.len() < self.read_bytes / 4 {
-                input.reserve(self.read_bytes);
-            }
-            let Poll::Ready(read) = pin!(socket.read_buf(input)).poll(cx)? else { return Ok(()) };
-            if read == 0 {
-                return Err(Error::Closed);
-            }
+            let Poll::Ready(read) = self.poll_read(cx)? else { return Ok(()) };
             self.unanswered_intervals = None;
             self.read_bytes = (read * 8).clamp(self.read_bytes, MAX_READ_BYTES);
         }
     }
 
-    fn watch_for_congestion(&mut self, writer: &Writer) {
-        let now = std::time::Instant::now();
-        if now - self.looked_at >= LOOK_EVERY {
-            self.stream.steer(now);
-            self.note_look(writer, self.stream.socket.unsent_bytes() > 0);
+    /// Where the next frame arrives.
+    fn input(&mut self) -> &mut BytesMut {
+        match &mut self.carrier {
+            Some(carrier) if carrier.is_receiving() => &mut carrier.input,
+            _ => &mut self.stream.input,
         }
+    }
+
+    fn poll_read(&mut self, cx: &mut Context) -> Poll<Result<usize, Error>> {
+        let wanted_bytes = self.read_bytes;
+        let input = self.input();
+        if input.capacity() - input.len() < wanted_bytes / 4 {
+            input.reserve(wanted_bytes);
+        }
+        let Stream { socket, input, .. } = &mut self.stream;
+        let mut read_tcp = |input: &mut BytesMut, cx: &mut Context| {
+            let read = ready!(pin!(socket.read_buf(input)).poll(cx))?;
+            Poll::Ready(if read == 0 { Err(Error::Closed) } else { Ok(read) })
+        };
+        let Some(carrier) = self.carrier.as_mut().filter(|it| it.is_receiving()) else {
+            return read_tcp(input, cx);
+        };
+        let read = carrier.poll_read(cx);
+        // Only TCP tells that the peer's process has ended. What else it brings waits for its turn.
+        if read.is_pending() && input.is_empty() {
+            _ = read_tcp(input, cx)?;
+        }
+        read
+    }
+
+    fn take_payload(
+        &mut self,
+        payload: Bytes,
+        receive: &mut impl FnMut(Frame) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (payload, peer) = (self.decompressor.expand(payload)?, &self.stream.peer);
+        if let Some(receipt) = receipts::parse(&payload)? {
+            peer.iter().for_each(|(node, receipts)| receipts.check(*node, receipt));
+        } else if let Some(stamp) = receipts::parse_timestamp(&payload)? {
+            if let Some((node, receipts)) = peer {
+                receipts.timekeeper().inspect(|it| it.hear(*node, stamp));
+            }
+        } else if let Some(signal) = Signal::parse(&payload)? {
+            self.carrier.as_mut().map_or(Ok(()), |it| it.hear(signal, &self.stream))?;
+        } else {
+            self.owes_answer = true;
+            receive(Frame::parse(payload)?)?;
+        }
+        Ok(())
+    }
+
+    fn watch_for_congestion(&mut self, writer: &Writer) -> Result<(), Error> {
+        let now = std::time::Instant::now();
+        if now - self.looked_at < LOOK_EVERY {
+            return Ok(());
+        }
+        self.stream.steer(now);
+        if let Some(carrier) = self.carrier.as_mut().filter(|_| writer.link.carries_messages()) {
+            carrier.review(now, &self.stream, !writer.thread.is_short_of_cores())?;
+        }
+        let has_unsent = match self.carrier.as_mut().and_then(|it| it.sender()) {
+            Some(channel) => channel.is_backlogged(),
+            None => self.stream.socket.unsent_bytes() > 0,
+        };
+        self.note_look(writer, has_unsent);
+        Ok(())
     }
 
     fn note_look(&mut self, writer: &Writer, has_unsent: bool) {
@@ -195,7 +246,10 @@ impl Connection {
 
     /// False once the link is closed.
     fn write(&mut self, cx: &mut Context, writer: &Writer) -> Result<bool, Error> {
-        if !self.write_output(cx)? {
+        if let Some(parity_bytes @ 1..) = self.carrier.as_mut().map(|it| it.poll(cx)) {
+            self.stream.counter.count_sent(parity_bytes);
+        }
+        if !self.write_output(cx)? || !self.write_signals(cx)? {
             return Ok(!writer.link.is_closed());
         }
         if !writer.take(cx, &mut self.output) {
@@ -217,18 +271,34 @@ impl Connection {
         Ok(true)
     }
 
+    /// True if nothing is left to write.
+    fn write_signals(&mut self, cx: &mut Context) -> Result<bool, Error> {
+        while let Some(frame) = self.carrier.as_mut().and_then(|it| it.next_signal()) {
+            self.end_warming();
+            self.output.bytes.extend(frame);
+            if !self.write_output(cx)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn warm(&mut self, cx: &mut Context) -> Result<(), Error> {
         if let Some(warming) = self.warming.as_mut().filter(|_| self.output.bytes.is_empty()) {
             match warming.poll(cx, self.stream.socket.tcp()) {
                 Some(padding_bytes) => self.output.bytes.resize(padding_bytes, 0),
-                None => {
-                    self.warming = None;
-                    self.output.bytes.shrink_to_fit();
-                }
+                None => self.end_warming(),
             }
             self.write_output(cx)?;
         }
         Ok(())
+    }
+
+    fn end_warming(&mut self) {
+        if let Some(warming) = self.warming.take() {
+            warming.end(self.stream.socket.tcp());
+            self.output.bytes.shrink_to_fit();
+        }
     }
 
     fn put_timestamp_first(&mut self) {
@@ -258,8 +328,12 @@ impl Connection {
             return Ok(true);
         }
         let mut socket = Pin::new(&mut self.stream.socket);
-        while self.written < self.output.bytes.len() {
-            match socket.as_mut().poll_write(cx, &self.output.bytes[self.written..])? {
+        while let rest @ [_, ..] = &self.output.bytes[self.written..] {
+            let written = match self.carrier.as_mut().and_then(|it| it.sender()) {
+                Some(channel) => channel.poll_write(cx, rest),
+                None => socket.as_mut().poll_write(cx, rest),
+            };
+            match written? {
                 Poll::Pending => return Ok(false),
                 Poll::Ready(0) => return Err(Error::Closed),
                 Poll::Ready(written) => {
@@ -274,6 +348,7 @@ impl Connection {
         }
         self.output.clear();
         self.written = 0;
+        self.carrier.iter_mut().for_each(|it| it.note_written());
         Ok(true)
     }
 
@@ -293,6 +368,7 @@ impl Connection {
             if let Some(intervals) = &mut self.unanswered_intervals {
                 *intervals += 1;
                 if *intervals > self.timeout_intervals {
+                    self.carrier.iter().for_each(|it| it.note_silence());
                     return Err(Error::TimedOut);
                 }
             }

@@ -4,8 +4,8 @@
 //! closed. Its senders notice only that some messages were lost.
 
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello, wire_version};
 use crate::link::Writer;
+use crate::quic::{Carrier, Port, Quic};
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
     ClientTls, Connector, Error, Frame, IoPool, Link, Preamble, Receipts, Refusal, Security,
@@ -43,6 +44,7 @@ pub struct Dialer {
     /// The oldest wire version that a peer may have as its newest. All clones share it.
     pub(crate) required_version: Arc<AtomicU8>,
     pub(crate) traffic: Arc<Traffic>,
+    pub(crate) quic_port: Arc<OnceLock<Arc<Port>>>,
     pub(crate) receipts: Arc<Receipts>,
     pub(crate) queues: QueueBounds,
 }
@@ -101,6 +103,7 @@ impl Dialer {
             never_compresses: security.never_compresses,
             required_version: Arc::new(wire_version(Version::OLDEST).into()),
             traffic: Arc::default(),
+            quic_port: Arc::default(),
             receipts: Arc::default(),
             queues: QueueBounds::default(),
         }
@@ -117,6 +120,14 @@ impl Dialer {
     /// Only bytes between regions cost more than compressing them does.
     pub(crate) fn compresses_to(&self, region: Option<Region>) -> bool {
         !self.never_compresses && region != self.region
+    }
+
+    /// Within a region a lost packet is soon sent again, so connections there stay on TCP.
+    pub(crate) fn carrier_for(&self, stream: &Stream, has_dialed: bool) -> Option<Box<Carrier>> {
+        let (node, _) = stream.peer.as_ref().filter(|_| stream.counter.region != self.region)?;
+        let (port, required_version) = (self.quic_port.clone(), self.required_version.clone());
+        let (quic, path) = (Quic { port, required_version }, self.traffic.path_to(*node));
+        Some(Box::new(Carrier::new(quic, path, has_dialed)))
     }
 
     /// From now on dials only nodes of `cluster`, and from `region`.
@@ -185,6 +196,7 @@ impl Dialer {
             stream.limit = MAX_FRAME_BYTES;
             stream.counter.region = Some(welcome.from.region);
             stream.compresses = self.compresses_to(stream.counter.region);
+            stream.carrier = self.carrier_for(&stream, true);
             Ok((stream, welcome))
         };
         CONNECTOR

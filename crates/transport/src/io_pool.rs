@@ -109,6 +109,11 @@ impl IoThread {
         is_allowed
     }
 
+    /// For a library that spawns tasks of its own.
+    pub(crate) fn runtime(&self) -> &Handle {
+        &self.runtime
+    }
+
     pub(crate) fn is_short_of_cores(&self) -> bool {
         self.reactor.is_some_and(|reactor| reactor.pacer.is_short_of_cores())
     }

@@ -15,6 +15,9 @@
 //! snapshots. Each has connections of its own, so that a heartbeat never waits behind a long log
 //! entry.
 //!
+//! While a path loses packets, a link's frames travel over QUIC beside its TCP connection. See
+//! [`UseQuic`].
+//!
 //! A node uses all of this through an [`Endpoint`], or before it has joined through a [`Dialer`].
 //! The threads that do the work are an [`IoPool`].
 
@@ -42,6 +45,7 @@ mod pair;
 mod path;
 #[cfg(test)]
 mod pins;
+mod quic;
 mod reactor;
 mod receipts;
 mod rounds;
@@ -68,6 +72,7 @@ pub use joining::listen_before_joining;
 pub use link::Link;
 pub use log_limiter::LogLimiter;
 pub use path::Losses;
+pub use quic::UseQuic;
 pub use receipts::{Receipts, Timekeeper};
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,

@@ -4,6 +4,7 @@
 //! node that was meant, and the credentials. A node that has passed is believed.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -20,11 +21,12 @@ use tokio::time::timeout;
 
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Hello, MAX_HELLO_BYTES, SERVICES_LANE, wire_version};
+use crate::quic::Port;
 use crate::traffic::{Traffic, TrafficCounter};
 use crate::{
     Endpoint, Error, FairnessLimiter, Handler, IoThread, Link, LogLimiter, NODE_CHANNEL, Preamble,
-    Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, Welcome, accept_next,
-    connection, prepare_listener,
+    Refusal, Security, Socket, SocketLimits, Stream, Unauthenticated, UseQuic, Welcome,
+    accept_next, connection, prepare_listener,
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -83,6 +85,17 @@ impl Endpoint {
         let early: Vec<ClientId> = self.0.clients.read().by_client.keys().copied().collect();
         early.into_iter().for_each(|client| handler.client_connected(client));
         self.0.pool.spawn(accept_all(self.clone(), listener));
+        Ok(())
+    }
+
+    /// Lets links use QUIC, through a UDP socket at `address`. Peers send to the address that they
+    /// dial, so it should be the listener's. Call it once.
+    pub fn serve_quic(&self, address: SocketAddr, when: UseQuic) -> io::Result<()> {
+        if when != UseQuic::Never {
+            let _inside = self.0.pool.pick().runtime().enter();
+            let is_first = self.0.dialer.quic_port.set(Port::open(address, when)?).is_ok();
+            assert!(is_first, "an endpoint has one port");
+        }
         Ok(())
     }
 }
@@ -171,6 +184,7 @@ async fn handshake(
     let receipt = node.and_then(|node| endpoint.receipts().for_peer(node));
     stream.peer = node.map(|node| (node, endpoint.receipts().clone()));
     stream.compresses = endpoint.0.dialer.compresses_to(preamble.region);
+    stream.carrier = endpoint.0.dialer.carrier_for(&stream, false);
     let answer: Answer = match &purpose {
         Ok(_) => Ok(Welcome { from: endpoint.identity(), client: endpoint.client_id(), receipt }),
         Err(refusal) => Err(refusal.clone()),

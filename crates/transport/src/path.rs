@@ -15,11 +15,16 @@ const PERIOD: Duration = Duration::from_millis(400);
 /// A period in which more was lost shows a full link. Fewer packets than that prove nothing.
 const FULL_SHARE: f64 = 0.03;
 const FULL_PACKETS: u64 = 20;
-/// How long we back off. It doubles for as long as the link turns out to be still full.
+/// How long we back off before we try whether the link is still full.
 const FIRST_HOLD: Duration = Duration::from_secs(4);
 const LONGEST_HOLD: Duration = Duration::from_secs(64);
+/// Backing off ends early once it has left half of the link unused for so many periods in a row.
+const WASTED_PERIODS: u32 = 4;
 /// A path that has lost nothing for so long is clean again.
 const CLEAN_AFTER: Duration = Duration::from_secs(60);
+/// How long QUIC is avoided after it has failed, or the link was full.
+const FIRST_SHUNNING: Duration = Duration::from_secs(6);
+const LONGEST_SHUNNING: Duration = Duration::from_secs(384);
 /// Older packets count for less in [`Losses::recent_share`], by a factor of e in this time.
 const MEMORY: Duration = Duration::from_secs(30);
 /// Added to the packets that were sent, so that a quiet link's one loss is no large share.
@@ -63,6 +68,10 @@ pub struct Losses {
     pub resent_packets: u64,
     /// Their share in about the last half minute, from 0 to 1.
     pub recent_share: f64,
+    /// The round trip is long enough for a lost packet to matter.
+    pub is_long: bool,
+    /// QUIC has lately carried some of them.
+    pub is_on_quic: bool,
 }
 
 pub struct Path(Mutex<State>);
@@ -73,22 +82,52 @@ struct State {
     recent: (f64, f64),
     period: Packets,
     period_began: Instant,
+    last_period: Packets,
     lost_at: Option<Instant>,
-    hold: Option<Hold>,
+    backing_off: Hold,
+    /// The packets a second that were sent just before it was last full.
+    capacity: f64,
+    wasted_periods: u32,
+    shunning_quic: Hold,
+    is_long: bool,
+    used_quic_at: Option<Instant>,
 }
 
-/// The last time of backing off.
-struct Hold {
-    length: Duration,
-    ends: Instant,
-    /// The packets a second that got through while it was full.
-    capacity: f64,
+/// A wait that grows fourfold if its cause comes back soon. It has the last one's length and end.
+#[derive(Default)]
+struct Hold(Option<(Duration, Instant)>);
+
+impl Hold {
+    fn is_on(&self, now: Instant) -> bool {
+        self.0.is_some_and(|(_, ends)| now < ends)
+    }
+
+    fn begin(&mut self, now: Instant, first: Duration, longest: Duration) {
+        if self.is_on(now) {
+            return;
+        }
+        let last = self.0.filter(|&(_, ends)| now - ends < longest);
+        let length = last.map_or(first, |(length, _)| longest.min(4 * length));
+        self.0 = Some((length, now + length));
+    }
 }
 
 impl Path {
     pub fn new(now: Instant) -> Path {
-        let (total, recent, period, lost_at, hold) = Default::default();
-        Path(Mutex::new(State { total, recent, period, period_began: now, lost_at, hold }))
+        Path(Mutex::new(State {
+            total: Packets::default(),
+            recent: (0.0, 0.0),
+            period: Packets::default(),
+            period_began: now,
+            lost_at: None,
+            backing_off: Hold::default(),
+            capacity: 0.0,
+            wasted_periods: 0,
+            last_period: Packets::default(),
+            shunning_quic: Hold::default(),
+            is_long: false,
+            used_quic_at: None,
+        }))
     }
 
     /// Takes what one connection has sent since its last report.
@@ -98,9 +137,10 @@ impl Path {
         state.period.add(packets);
         if packets.lost > 0 {
             state.lost_at = Some(now);
+            state.back_off_if_full(now);
         }
         state.end_period_if_due(now);
-        if state.hold.as_ref().is_some_and(|hold| now < hold.ends) {
+        if state.backing_off.is_on(now) {
             Verdict::Full
         } else if state.lost_at.is_some_and(|at| now - at < CLEAN_AFTER) {
             Verdict::Lossy
@@ -109,12 +149,35 @@ impl Path {
         }
     }
 
+    pub fn note_long(&self) {
+        self.0.lock().is_long = true;
+    }
+
+    pub fn note_use_of_quic(&self, now: Instant) {
+        self.0.lock().used_quic_at = Some(now);
+    }
+
+    /// The peer has seen a loss.
+    pub fn suspect(&self, now: Instant) {
+        self.0.lock().lost_at = Some(now);
+    }
+
+    pub fn shun_quic(&self, now: Instant) {
+        self.0.lock().shunning_quic.begin(now, FIRST_SHUNNING, LONGEST_SHUNNING);
+    }
+
+    pub fn shuns_quic(&self, now: Instant) -> bool {
+        self.0.lock().shunning_quic.is_on(now)
+    }
+
     pub fn losses(&self, now: Instant) -> Losses {
         let mut state = self.0.lock();
         state.end_period_if_due(now);
         let (Packets { sent, lost }, recent) = (state.total, state.recent);
         let recent_share = recent.1 / (recent.0 + BENEFIT_OF_DOUBT_PACKETS);
-        Losses { sent_packets: sent, resent_packets: lost, recent_share }
+        let is_on_quic = state.used_quic_at.is_some_and(|at| now - at < 2 * FIRST_SHUNNING);
+        let is_long = state.is_long;
+        Losses { sent_packets: sent, resent_packets: lost, recent_share, is_long, is_on_quic }
     }
 }
 
@@ -129,21 +192,24 @@ impl State {
         let kept = (-length.div_duration_f64(MEMORY)).exp();
         self.recent = (self.recent.0 * kept + sent as f64, self.recent.1 * kept + lost as f64);
 
-        let carried = sent.saturating_sub(lost) as f64 / length.as_secs_f64();
-        let is_full = is_full(Packets { sent, lost });
-        match &mut self.hold {
-            Some(hold) if now < hold.ends => {
-                // Either the load has gone, or CUBIC is giving way to losses that are not ours.
-                if !is_full && carried < hold.capacity / 3.0 {
-                    self.hold = None;
-                }
-            }
-            last if is_full => {
-                let again = last.take().filter(|last| now - last.ends < LONGEST_HOLD);
-                let length = again.map_or(FIRST_HOLD, |it| (2 * it.length).min(LONGEST_HOLD));
-                *last = Some(Hold { length, ends: now + length, capacity: carried });
-            }
-            _ => {}
+        self.last_period = Packets { sent, lost };
+
+        // Either the load has gone, or CUBIC is giving way to losses that are not ours.
+        let is_wasted = self.backing_off.is_on(now)
+            && (sent as f64) < self.capacity * length.as_secs_f64() / 2.0;
+        self.wasted_periods = if is_wasted { self.wasted_periods + 1 } else { 0 };
+        if self.wasted_periods >= WASTED_PERIODS {
+            self.backing_off = Hold::default();
+        }
+    }
+
+    /// It does not wait for the period's end, since BBR doubles its rate with each round trip.
+    fn back_off_if_full(&mut self, now: Instant) {
+        let (sent, lost) = (self.period.sent.max(self.last_period.sent), self.period.lost);
+        if is_full(Packets { sent, lost }) && !self.backing_off.is_on(now) {
+            self.backing_off.begin(now, FIRST_HOLD, LONGEST_HOLD);
+            self.shunning_quic.begin(now, FIRST_SHUNNING, LONGEST_SHUNNING);
+            self.capacity = self.last_period.sent as f64 / PERIOD.as_secs_f64();
         }
     }
 }
@@ -188,19 +254,19 @@ mod tests {
     #[test]
     fn a_link_that_stays_full_is_tried_ever_more_seldom() {
         let mut path = Reporter::new();
-        let holds_s = [(); 6].map(|()| {
+        let holds_s = [(); 4].map(|()| {
             assert_eq!(path.period(5_000, 1_000), Full);
             path.lasts(Full, 4_000, 4).as_secs()
         });
-        assert_eq!(holds_s, [4, 8, 16, 32, 64, 64]);
+        assert_eq!(holds_s, [4, 16, 64, 64]);
     }
 
     #[test]
     fn backing_off_ends_when_it_leaves_the_link_mostly_unused() {
         let mut path = Reporter::new();
+        path.period(5_000, 0);
         assert_eq!(path.period(5_000, 1_000), Full);
-        assert_eq!(path.period(2_000, 2), Full);
-        assert_eq!(path.period(1_000, 1), Lossy);
+        assert_eq!(path.lasts(Full, 2_000, 2), PERIOD * WASTED_PERIODS);
     }
 
     #[test]

@@ -36,5 +36,7 @@ fn pins_links() {
     pins.bytes("frame", "receipt", crate::receipts::frame_of(receipt));
     let stamp = onetrip_protocol::node::Timestamp::new(7, 1_230_000);
     pins.bytes("frame", "timestamp", crate::receipts::frame_of_timestamp(stamp));
+    pins.sent::<crate::quic::Signal>("Signal");
+    pins.sent::<crate::quic::ParityHeader>("ParityHeader");
     pins.check();
 }

@@ -80,7 +80,7 @@ pub(crate) fn frame_of_timestamp(stamp: Timestamp) -> Vec<u8> {
     marked_frame(TIMESTAMP, &stamp)
 }
 
-fn marked_frame(first_byte: u8, content: &impl Serialize) -> Vec<u8> {
+pub(crate) fn marked_frame(first_byte: u8, content: &impl Serialize) -> Vec<u8> {
     let mut frame = [&[0; HEADER_BYTES][..], &[first_byte]].concat();
     codec::encode_into(content, &mut frame);
     frame::write_header(&mut frame);

@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsStream;
 
 use crate::beneath_tls::BeneathTls;
+use crate::quic::BUFFER_BYTES;
 
 /// About a gigabit a second over the longest round trip that we plan for.
 const WANTED_BUFFER_BYTES: u64 = 32 << 20;
@@ -227,6 +228,14 @@ fn warnings(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
             warnings.push(format!(
                 "TCP buffers stop growing at {bytes} bytes, which limits the rate between regions; \
                  run: sysctl -w {name}='4096 1048576 {WANTED_BUFFER_BYTES}'"
+            ));
+        }
+    }
+    for name in ["net.core.rmem_max", "net.core.wmem_max"] {
+        if let Some(bytes) = last_number(name).filter(|&bytes| bytes < BUFFER_BYTES as u64) {
+            warnings.push(format!(
+                "UDP buffers hold {bytes} bytes, which is too little for a busy link that loses \
+                 packets; run: sysctl -w {name}={BUFFER_BYTES}"
             ));
         }
     }

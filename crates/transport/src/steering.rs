@@ -11,7 +11,7 @@ use crate::socket::tcp_info;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Over a shorter round trip, a lost packet costs little, and a small window opens quickly.
-pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(4);
+const LONG_ROUND_TRIP_US: u32 = 4_000;
 /// Ten seconds after it began, BBR would all but stop for 200 ms to measure the round trip.
 const BEGIN_BBR_EVERY: Duration = Duration::from_secs(5);
 
@@ -19,6 +19,7 @@ pub struct Steering {
     pub path: Arc<Path>,
     /// As of the last look. A short path always counts as clean.
     pub verdict: Verdict,
+    pub packet_bytes: u32,
     looked_at: Instant,
     /// The kernel's counts of packets sent and resent, which wrap around.
     reported: (u32, u32),
@@ -28,7 +29,7 @@ pub struct Steering {
 impl Steering {
     pub fn new(path: Arc<Path>) -> Steering {
         let (verdict, looked_at) = (Verdict::Clean, Instant::now());
-        Steering { path, verdict, looked_at, reported: (0, 0), bbr_since: None }
+        Steering { path, verdict, packet_bytes: 0, looked_at, reported: (0, 0), bbr_since: None }
     }
 
     /// Call it whenever the connection is used. It seldom does anything.
@@ -38,12 +39,16 @@ impl Steering {
         }
         self.looked_at = now;
         let Ok(info) = tcp_info(tcp) else { return };
+        self.packet_bytes = info.tcpi_snd_mss;
         let counts = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
         let old = std::mem::replace(&mut self.reported, counts);
         let (sent, lost) = (counts.0.wrapping_sub(old.0), counts.1.wrapping_sub(old.1));
         let verdict = self.path.report(now, Packets { sent: sent.into(), lost: lost.into() });
-        let is_long = Duration::from_micros(info.tcpi_min_rtt.into()) >= LONG_ROUND_TRIP;
+        let is_long = is_long(&info);
         self.verdict = if is_long { verdict } else { Verdict::Clean };
+        if is_long {
+            self.path.note_long();
+        }
 
         if self.verdict != Verdict::Lossy {
             if self.bbr_since.take().is_some() {
@@ -54,6 +59,11 @@ impl Steering {
             begin(tcp, b"bbr");
         }
     }
+}
+
+/// The kernel gives the largest number while it has no measurement.
+pub fn is_long(info: &libc::tcp_info) -> bool {
+    (LONG_ROUND_TRIP_US..u32::MAX).contains(&info.tcpi_min_rtt)
 }
 
 /// The kernel begins an algorithm anew only if another came between. Every user may choose Reno,

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use crate::compression::{Compressor, Decompressor};
 use crate::frame::{self, HEADER_BYTES, MAX_FRAME_BYTES};
 use crate::hello::MAX_HELLO_BYTES;
+use crate::quic::Carrier;
 use crate::steering::Steering;
 use crate::traffic::TrafficCounter;
 use crate::{Error, Receipts, Socket};
@@ -36,6 +37,8 @@ pub struct Stream<S = Socket> {
     pub(crate) peer: Option<(NodeId, Arc<Receipts>)>,
     /// Set once it has been [steered](Stream::steer).
     pub(crate) steering: Option<Box<Steering>>,
+    /// Set between regions, for a link to take.
+    pub(crate) carrier: Option<Box<Carrier>>,
 }
 
 impl Stream {
@@ -83,8 +86,8 @@ impl Stream {
 
 impl<S> Stream<S> {
     fn over(socket: S, input: BytesMut, limit: usize, counter: TrafficCounter) -> Stream<S> {
-        let (compresses, bulk, peer, steering) = Default::default();
-        Stream { socket, input, limit, counter, compresses, bulk, peer, steering }
+        let (compresses, bulk, peer, steering, carrier) = Default::default();
+        Stream { socket, input, limit, counter, compresses, bulk, peer, steering, carrier }
     }
 }
 

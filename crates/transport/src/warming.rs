@@ -9,13 +9,14 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, Sleep};
 
 use crate::frame::HEADER_BYTES;
 use crate::socket::tcp_info;
-use crate::steering::LONG_ROUND_TRIP;
+use crate::steering::is_long;
 
 /// With packets of 1,500 bytes, that is 15 MB/s over 100 ms, and twice that a round trip later.
 const WARM_WINDOW_BYTES: u64 = 1_450_000;
@@ -31,8 +32,13 @@ pub struct Warming {
 }
 
 impl Warming {
-    pub fn new() -> Warming {
-        Warming { turn: None, next_round: Box::pin(tokio::time::sleep(Duration::ZERO)), rounds: 0 }
+    /// `None` if there is nothing to gain.
+    pub fn begin(tcp: &TcpStream) -> Option<Warming> {
+        padding_bytes(&tcp_info(tcp).ok()?)?;
+        // CUBIC would stop opening the window at the first few milliseconds of jitter.
+        _ = SockRef::from(tcp).set_tcp_congestion(b"reno");
+        let next_round = Box::pin(tokio::time::sleep(Duration::ZERO));
+        Some(Warming { turn: None, next_round, rounds: 0 })
     }
 
     /// How many bytes of padding to send now, or `None` once there is no more to gain.
@@ -50,6 +56,13 @@ impl Warming {
         }
         Some(bytes)
     }
+
+    pub fn end(self, tcp: &TcpStream) {
+        let socket = SockRef::from(tcp);
+        if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"reno")) {
+            _ = socket.set_tcp_congestion(b"cubic");
+        }
+    }
 }
 
 /// A window grows to twice what is in flight. A quarter of it is left free for messages.
@@ -57,7 +70,7 @@ fn padding_bytes(info: &libc::tcp_info) -> Option<usize> {
     let (window, packet_bytes) = (info.tcpi_snd_cwnd, u64::from(info.tcpi_snd_mss));
     let is_opening = window < info.tcpi_snd_ssthresh
         && u64::from(window) * packet_bytes < WARM_WINDOW_BYTES
-        && Duration::from_micros(info.tcpi_min_rtt.into()) >= LONG_ROUND_TRIP;
+        && is_long(info);
     let packets = (window - window / 4).saturating_sub(info.tcpi_unacked);
     let bytes = (u64::from(packets) * packet_bytes).saturating_sub(info.tcpi_notsent_bytes.into());
     is_opening.then_some(bytes as usize / HEADER_BYTES * HEADER_BYTES)

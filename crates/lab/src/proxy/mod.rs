@@ -7,6 +7,7 @@
 //! its sender has gone meanwhile are the held bytes lost, so a killed leader's log dies with it.
 
 mod child;
+mod datagrams;
 mod link;
 mod pipe;
 mod rules;
@@ -28,6 +29,7 @@ pub use rules::Rules;
 
 use crate::histogram::Histogram;
 use crate::topology::Topology;
+use datagrams::Relay;
 use worker::{Order, WorkerHandle};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +82,8 @@ impl LinkStats {
 pub struct Proxy {
     address: SocketAddr,
     workers: Vec<WorkerHandle>,
+    /// `None` if the port is taken for UDP, which is to the nodes as a firewall is.
+    relay: Option<Relay>,
 }
 
 impl Proxy {
@@ -92,7 +96,7 @@ impl Proxy {
         let workers = workers.collect::<Result<Vec<_>, _>>()?;
         let takers = workers.clone();
         std::thread::spawn(move || accept(&listener, &takers, locate));
-        Ok(Proxy { address, workers })
+        Ok(Proxy { address, workers, relay: Relay::start(config, address).ok() })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -101,6 +105,7 @@ impl Proxy {
 
     /// Returns once no thread can deliver another byte against `rules`.
     pub fn set_rules(&self, rules: &Rules) {
+        self.relay.iter().for_each(|relay| *relay.rules.write() = rules.clone());
         self.ask_all(|done| Order::Rules(rules.clone(), done));
     }
 

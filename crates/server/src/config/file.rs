@@ -8,7 +8,7 @@ use onetrip_gateway::{Limits, RedisAddress};
 use onetrip_protocol::ids::{NodeId, Region, Regions};
 use onetrip_protocol::node::{BootstrapConfig, ClusterMap, Member, MemberState};
 use onetrip_protocol::settings::{LocalReads, ReplicaSettings, WritePath};
-use onetrip_transport::{Secret, User};
+use onetrip_transport::{Secret, UseQuic, User};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Deserialize)]
@@ -20,6 +20,7 @@ pub struct Config {
     pub resp_listen: SocketAddr,
     pub resp_advertise: Option<String>,
     pub peer_listen: SocketAddr,
+    pub quic: UseQuic,
     pub http_listen: SocketAddr,
     pub regions: Vec<String>,
     pub nodes: Vec<BootstrapNode>,
@@ -117,6 +118,7 @@ impl Default for Config {
             cluster_secret: None,
             allow_no_password: false,
             compress_links: None,
+            quic: UseQuic::default(),
             write_path: None,
             local_reads: None,
             leader_regions: None,

@@ -225,6 +225,10 @@ async fn start_node(
     let pool = IoPool::start(resources.io_threads, config.batch_interval())?;
     let endpoint = Endpoint::new(identity, security.clone(), pool, resources.queues);
     endpoint.require_version(required_of_peers);
+    // A config of 0.5.0 may name a port whose UDP side is another program's.
+    if let Err(error) = endpoint.serve_quic(peer.local_addr()?, config.quic) {
+        tracing::warn!(%error, "cannot open `peer_listen` for UDP, so lossy links stay on TCP");
+    }
     let told = reverts::heed_peers(&endpoint, disk.clone(), fail_stop.clone());
     if let Some(map) = learned_map {
         // The id means nothing in another cluster, so the endpoint must admit only this one.

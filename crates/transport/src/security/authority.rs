@@ -62,7 +62,7 @@ impl Authority {
 }
 
 /// The library's default is P-384, whose handshakes take milliseconds of an IO thread.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
+pub(super) fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 

@@ -15,6 +15,7 @@ pub use blocking::MaybeTls;
 pub use error::SecurityError;
 pub use secret::Secret;
 pub use tls::{ClientTls, NodeTls};
+pub(crate) use tls::{passing_identity, trusting_only};
 pub use users::{Access, PasswordHash, User};
 
 /// One node's defences. The default has none, which suits loopback alone.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rcgen::CertificateParams;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
@@ -17,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::SecurityError;
+use super::authority::new_key;
 use crate::beneath_tls::BeneathTls;
 use crate::{Socket, read_text_file};
 
@@ -147,6 +149,23 @@ impl NodeTls {
         let tcp = BeneathTls::unbuffered(tcp);
         Ok(Socket::Tls(Box::new(self.acceptors().redis_port.accept(tcp).await?.into())))
     }
+}
+
+/// A new certificate, and a server that shows it. Only those to whom it is handed will trust it.
+pub(crate) fn passing_identity() -> Result<(CertificateDer<'static>, ServerConfig), SecurityError> {
+    let (key, mut parameters) = (new_key()?, CertificateParams::new([NodeTls::NODE_NAME.into()])?);
+    parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    let certificate = parameters.self_signed(&key)?.der().clone();
+    let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
+    let config = server_config().with_no_client_auth();
+    let config = config.with_single_cert(vec![certificate.clone()], key);
+    Ok((certificate, config.map_err(|error| SecurityError::BadCertificates(error.to_string()))?))
+}
+
+pub(crate) fn trusting_only(certificate: CertificateDer) -> Result<ClientConfig, rustls::Error> {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate)?;
+    Ok(client_config().with_root_certificates(roots).with_no_client_auth())
 }
 
 #[allow(

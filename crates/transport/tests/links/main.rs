@@ -1,6 +1,7 @@
 //! Endpoints on real loopback sockets.
 
 mod budgets;
+mod carriers;
 mod delivery;
 mod fuzz;
 mod harness;
