@@ -46,6 +46,12 @@ tests:
       - { series: 'onetrip_peer_up{instance="good", peer="bad"}', values: 1x10 0x40 }
       - { series: 'onetrip_peer_up{instance="bad", peer="bad"}', values: 1x50 }
 
+      # 10,000 packets a second, of which 0.002% or 0.01% are lost.
+      - { series: 'onetrip_peer_sent_packets_total{instance="good", peer="bad"}', values: 0+300000x50 }
+      - { series: 'onetrip_peer_sent_packets_total{instance="bad", peer="good"}', values: 0+300000x50 }
+      - { series: 'onetrip_peer_resent_packets_total{instance="good", peer="bad"}', values: 0+6x50 }
+      - { series: 'onetrip_peer_resent_packets_total{instance="bad", peer="good"}', values: 0x10 0+30x40 }
+
       - { series: 'onetrip_request_failures_total{instance="good", error="tryagain"}', values: 0+20x50 }
       - { series: 'onetrip_request_failures_total{instance="bad", error="tryagain"}', values: 0x10 0+20x40 }
       - { series: 'onetrip_request_failures_total{instance="bad", error="unknown"}', values: 0x10 0+20x40 }
@@ -99,6 +105,7 @@ tests:
           - { value: 1, labels: '{alertname="OnetripNodeDown", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripNodeCutOff", peer="bad"}' }
           - { value: 1, labels: '{alertname="OnetripNodeUnwell", instance="bad"}' }
+          - { value: 1, labels: '{alertname="OnetripLinkLossy", instance="bad", peer="good"}' }
           - { value: 1, labels: '{alertname="OnetripClockWrong", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripRequestsFailing", instance="bad"}' }
           - { value: 1, labels: '{alertname="OnetripWritesFarFromFloor", instance="bad"}' }

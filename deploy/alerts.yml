@@ -64,6 +64,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is stalled or slow, and others lead in its place"
 
+      - alert: OnetripLinkLossy
+        # A single outage resends much at once, and has left the window before the alert would fire.
+        expr: >
+          increase(onetrip_peer_resent_packets_total[2m])
+            / (increase(onetrip_peer_sent_packets_total[2m]) + 100000) > 0.00003
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "The link from {{ $labels.instance }} to {{ $labels.peer }} loses packets; `onetrip status` says how many"
+
       - alert: OnetripClockWrong
         expr: abs(onetrip_clock_error_seconds) + onetrip_date_unknown > 0
         for: 1m

@@ -44,6 +44,13 @@ impl Geography {
         self.set_rtt_us(a, b, self.rtt_us(a, b).unwrap_or(0).saturating_add(UNKNOWN_US as u32));
     }
 
+    /// Counts the round trip of a resend too, but never makes the link look cut.
+    pub fn count_twice(&mut self, a: Region, b: Region) {
+        if self.reaches(a, b) {
+            self.set_rtt_us(a, b, (2 * self.distance_us(a, b)).min(UNKNOWN_US - 1) as u32);
+        }
+    }
+
     /// The round trip. One that has not been measured counts as longer than any real one.
     pub fn distance_us(&self, a: Region, b: Region) -> u64 {
         self.rtt_us(a, b).map_or(UNKNOWN_US, u64::from)

@@ -80,6 +80,10 @@ pub struct NodeHealth {
     /// The operator wants it to lead nothing. Each host takes this from the cluster map.
     #[serde(skip)]
     pub is_cordoned: bool,
+    /// The peers to which it loses so many packets that writes wait for resends. It tells each host
+    /// that apart from its heartbeats.
+    #[serde(skip)]
+    pub lossy_links: Vec<NodeId>,
 }
 
 impl NodeHealth {
@@ -94,6 +98,7 @@ impl NodeHealth {
         unreachable: Vec::new(),
         freeze: None,
         is_cordoned: false,
+        lossy_links: Vec::new(),
     };
 
     /// Whether it is so short of cores or network that it cannot keep up.
@@ -133,6 +138,11 @@ impl Health {
     /// See [`NodeHealth::is_cordoned`].
     pub fn cordon(&mut self, node: NodeId) {
         self.0.entry(node).or_default().is_cordoned = true;
+    }
+
+    /// See [`NodeHealth::lossy_links`].
+    pub fn note_lossy_link(&mut self, from: NodeId, to: NodeId) {
+        self.0.entry(from).or_default().lossy_links.push(to);
     }
 
     /// Whether its replicas can be expected to answer. If not, it should neither lead nor witness.

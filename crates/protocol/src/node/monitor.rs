@@ -146,6 +146,7 @@ impl Monitor {
             unreachable: peers,
             freeze: None,
             is_cordoned: false,
+            lossy_links: Vec::new(),
         }
     }
 }

@@ -64,6 +64,8 @@ pub struct ClusterStatus {
     pub regions: Vec<RegionStatus>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
+    #[serde(default)]
+    pub lossy_links: Vec<LossyLinkStatus>,
     /// The upper ends of the buckets of `write_latency`, which has one more for the rest.
     pub latency_bounds_ms: Vec<u64>,
 }
@@ -89,6 +91,17 @@ pub struct RegionStatus {
     pub floor_ms: Option<f64>,
     pub round_trips_ms: Vec<Option<f64>>,
     pub write_latency: Vec<u64>,
+}
+
+/// One direction of a link that has lately lost packets.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LossyLinkStatus {
+    pub from: String,
+    pub to: String,
+    pub lost_percent: f64,
+    pub on_quic: bool,
+    /// Leaders and witnesses keep off it where another way is quicker.
+    pub avoided: bool,
 }
 
 /// For a node that is down, the counts are zero.
@@ -264,7 +277,17 @@ impl ClusterStatus {
         let heard: Regions =
             reports.keys().filter_map(|&node| map.node(node)).map(|node| node.region).collect();
         let restoring = reports.values().any(|report| report.is_restoring);
+        let lossy_links = server.lossy_links.all().into_iter().filter_map(|(from, link)| {
+            Some(LossyLinkStatus {
+                from: map.node(from)?.name.clone(),
+                to: map.node(link.to)?.name.clone(),
+                lost_percent: f64::from(link.lost_per_million) / 1e4,
+                on_quic: link.is_on_quic,
+                avoided: link.is_avoided,
+            })
+        });
         Ok(ClusterStatus {
+            lossy_links: lossy_links.collect(),
             cluster: format!("{:016x}", map.cluster),
             map_version: map.version,
             active_version: config.versions.active,

@@ -118,6 +118,13 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
             problems.chain(node.disk_nearly_full.then(|| "has a disk that is nearly full".into()));
         text.extend(problems.map(|it| format!("\n{} {it}\n", node.name)));
     }
+    for (number, link) in status.lossy_links.iter().enumerate() {
+        let (from, to, percent) = (&link.from, &link.to, link.lost_percent);
+        let carrier = if link.on_quic { "QUIC" } else { "TCP" };
+        text += if number == 0 { "\n" } else { "" };
+        text += &format!("the link from {from} to {to} loses {percent:.3}% of its packets");
+        text += &format!(", on {carrier}{}\n", if link.avoided { ", and is avoided" } else { "" });
+    }
     if let Some(step) = status.next_upgrade_step() {
         text += &format!("\nthe active version is {}: {step}\n", status.active_version);
     }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use onetrip_pacing::Wait;
 use onetrip_protocol::health::Condition;
-use onetrip_protocol::ids::Regions;
+use onetrip_protocol::ids::{MAX_REGIONS, Regions};
 use onetrip_protocol::replica::{Counters, Status};
-use onetrip_transport::TrafficReport;
+use onetrip_transport::{Losses, TrafficReport};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -27,6 +27,11 @@ pub fn render(server: &Server, feed: &Feed) -> String {
         node_state: server.node_state(),
         network_threads: server.endpoint.pool().busy_threads(),
         id: server.id,
+        losses: server.endpoint.losses(),
+        sent_by_region: Regions::all(MAX_REGIONS)
+            .iter()
+            .map(|it| server.endpoint.sent_to(it))
+            .collect(),
         limits: limits(server),
         nearly_full: server.full_disks.nearly_full(),
         feed_reach: feed.retention.reach(),
@@ -73,6 +78,8 @@ struct Reading {
     node_state: Arc<NodeState>,
     network_threads: usize,
     id: u16,
+    losses: Vec<(u16, Losses)>,
+    sent_by_region: Vec<[u64; TrafficReport::LANE_NAMES.len()]>,
     nearly_full: BTreeSet<u16>,
     limits: Vec<(&'static str, &'static str, Option<u64>)>,
     feed_reach: std::time::Duration,
@@ -86,6 +93,7 @@ impl Collector for Reading {
         self.waits(&mut out)?;
         self.replicas(&mut out)?;
         self.cluster(&mut out)?;
+        self.links(&mut out)?;
         for &(name, help, value) in &self.limits {
             value.map_or(Ok(()), |value| out.gauge(name, help, value as f64))?;
         }
@@ -323,6 +331,32 @@ impl Reading {
             ),
             None => Ok(()),
         }
+    }
+
+    fn links(&self, out: &mut Out) -> fmt::Result {
+        let Some(map) = &self.node_state.map else { return Ok(()) };
+        let peers = || {
+            let losses = |id| self.losses.iter().find(|it| it.0 == id).map(|it| it.1);
+            map.present().map(move |node| (&*node.name, losses(node.id).unwrap_or_default()))
+        };
+        let help = "Packets with data that were sent to that node.";
+        let sent = peers().map(|(name, losses)| (name, losses.sent_packets));
+        out.counters("peer_sent_packets", help, "peer", sent)?;
+        let help = "Those of them that were lost, and so were sent again.";
+        let resent = peers().map(|(name, losses)| (name, losses.resent_packets));
+        out.counters("peer_resent_packets", help, "peer", resent)?;
+        let on_quic = peers().map(|(name, losses)| (name, f64::from(losses.is_on_quic)));
+        out.gauges("peer_on_quic", "1 while the link to that node uses QUIC.", "peer", on_quic)?;
+        let help = "Bytes sent to the nodes of that region, without the headers of packets.";
+        let mut family =
+            out.0.encode_descriptor("region_sent_bytes", help, None, MetricType::Counter)?;
+        for (region, by_lane) in map.regions.iter().zip(&self.sent_by_region) {
+            for (lane, bytes) in TrafficReport::LANE_NAMES.into_iter().zip(by_lane) {
+                let labels = [("to", &**region), ("lane", lane)];
+                family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(bytes, None)?;
+            }
+        }
+        Ok(())
     }
 
     fn machine(&self, out: &mut Out) -> fmt::Result {

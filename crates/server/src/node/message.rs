@@ -11,6 +11,7 @@ use onetrip_protocol::spare::Spare;
 use onetrip_storage::Capacity;
 use serde::{Deserialize, Serialize};
 
+use super::lossy_links::LossyLink;
 use super::recent::Latencies;
 use super::report::{DigestReport, NodeReport};
 use crate::feed::Place;
@@ -33,6 +34,8 @@ pub enum NodeMessage {
     DiskCanSpare(Spare),
     /// The sender has come to lead these shards.
     HasTakenOver(Vec<ShardId>),
+    /// The sender's links that lose packets.
+    LossyLinks(Vec<LossyLink>),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.

@@ -16,6 +16,7 @@ mod event;
 mod full_disks;
 mod gates;
 mod in_force;
+mod lossy_links;
 mod message;
 mod polls;
 pub mod recent;
@@ -28,6 +29,7 @@ pub use ask::{ask_all, ask_each, find_cursor, may_use_libraries_older_than, redi
 pub use cluster_note::ClusterNote;
 pub use event::Event;
 pub use full_disks::FullDisks;
+pub use lossy_links::LossyLinks;
 pub use message::{Answer, NodeCall, NodeMessage, PageRequest, Question, Wanted};
 pub use report::{DigestReport, NodeReport, clock_problem};
 pub use server::Server;

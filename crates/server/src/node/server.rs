@@ -24,6 +24,7 @@ use super::cluster_note::ClusterNote;
 use super::event::Event;
 use super::full_disks::FullDisks;
 use super::in_force::InForce;
+use super::lossy_links::LossyLinks;
 use super::message::NodeMessage;
 use super::polls::Polls;
 use super::recent::Recent;
@@ -44,6 +45,7 @@ pub struct Server {
     pub directory: Arc<Directory>,
     pub cursors: Cursors,
     pub full_disks: FullDisks,
+    pub lossy_links: LossyLinks,
     pub tracking: Arc<Tracking>,
     pub watch_turns: WatchTurns,
     pub libraries: Arc<onetrip_gateway::LibrariesCopies>,
@@ -95,6 +97,7 @@ impl Server {
             directory,
             cursors: Cursors::default(),
             full_disks: FullDisks::default(),
+            lossy_links: LossyLinks::default(),
             tracking: Arc::default(),
             watch_turns: WatchTurns::default(),
             libraries: Arc::default(),

@@ -46,6 +46,7 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::HasTakenOver(shards)) => {
                 server.client().inspect(|client| client.note_new_leader(&shards));
             }
+            Ok(NodeMessage::LossyLinks(links)) => server.lossy_links.hear(from, links),
             Ok(NodeMessage::WatchClaim(claim)) => _ = server.watch_turns.hear(claim),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),

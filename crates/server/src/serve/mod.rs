@@ -55,7 +55,7 @@ use self::joining::Unlisted;
 use crate::admin::{AdminCommands, Unformed};
 use crate::config::{ClusterConfig, Config, Resources, Versions};
 use crate::feed::Feed;
-use crate::node::{FullDisks, Server};
+use crate::node::{FullDisks, LossyLinks, Server};
 use crate::shards::{Shards, ShardsSettings, Stop};
 
 /// Heartbeats beyond this are dropped; the next ones say it all again.
@@ -151,6 +151,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     server.endpoint.pool().spawn(announce::keep_announcing(server.clone()));
     tokio::spawn(crate::admin::seed_if_lacking(server.clone()));
     tokio::spawn(FullDisks::keep_watching(server.clone()));
+    tokio::spawn(LossyLinks::keep_watching(server.clone()));
     let sampled = server.clone();
     tokio::spawn(async move { sampled.recent.keep_sampling(&client).await });
     gateway.serve(resp, server.endpoint.pool())?;

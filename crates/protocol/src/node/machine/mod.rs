@@ -219,7 +219,7 @@ impl Node {
     pub fn health(&self, now_us: u64) -> Health {
         let of_peer = |peer: &Peer| match self.monitor.is_recent(now_us, peer.heard_us) {
             true => peer.health.clone(),
-            false => NodeHealth { unreachable: Vec::new(), ..peer.health },
+            false => NodeHealth { unreachable: Vec::new(), ..peer.health.clone() },
         };
         let peers = self.peers.iter().map(|(&id, peer)| (id, of_peer(peer)));
         peers.chain([(self.settings.id, self.own_health.clone())]).collect()

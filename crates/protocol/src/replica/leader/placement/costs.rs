@@ -7,7 +7,7 @@
 use super::spreading::{self, Assignment};
 use crate::geography::Geography;
 use crate::health::{Condition, Load, NodeHealth};
-use crate::ids::{Region, Regions, majority};
+use crate::ids::{Region, Regions, ReplicaId, majority};
 use crate::replica::{Context, Core};
 
 /// Gains smaller than these may be noise in the measurements.
@@ -48,10 +48,24 @@ pub fn reached_from(core: &Core, cx: &Context, from: Region) -> Regions {
     reached.map(|voter| voter.region()).collect()
 }
 
-/// The distances between regions, with the links between those of `up` that are down cut. Links to
+/// The distances between regions, with the resends that a lossy link between their voters needs.
+pub fn distances(core: &Core, cx: &Context) -> Geography {
+    let (voters, mut geography) =
+        (&core.committed.members.voters, cx.surroundings.geography.clone());
+    let loses = |from: &ReplicaId, to: &ReplicaId| {
+        cx.surroundings.health.of(from.node()).lossy_links.contains(&to.node())
+    };
+    for (place, a) in voters.iter().enumerate() {
+        let lossy = voters[..place].iter().filter(|b| loses(a, b) || loses(b, a));
+        lossy.for_each(|b| geography.count_twice(a.region(), b.region()));
+    }
+    geography
+}
+
+/// The [`distances`], with the links between those of `up` that are down cut. Links to
 /// other regions are left alone: a dead voter says nothing of the gateways beside it.
 pub fn geography(core: &Core, cx: &Context, up: Regions) -> Geography {
-    let mut geography = cx.surroundings.geography.clone();
+    let mut geography = distances(core, cx);
     for a in up.iter() {
         up.without(reached_from(core, cx, a))
             .iter()

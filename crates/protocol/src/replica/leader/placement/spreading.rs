@@ -7,7 +7,7 @@
 //! many commands span shards, a node must be full before leaders spread, since those commands pay
 //! for the distance between leaders.
 
-use super::costs::{health_of, reached_from};
+use super::costs::{distances, health_of, reached_from};
 use crate::assignment::leading_region;
 use crate::geography::noise_us;
 use crate::health::{Condition, Load};
@@ -126,10 +126,9 @@ fn is_spread(core: &Core, cx: &Context, free: Regions) -> bool {
 /// Those of `regions` that are about as good a place for the leader as the best of them.
 fn ties(core: &Core, cx: &Context, regions: Regions, tolerance: Tolerance) -> Regions {
     let all = Regions::all(core.settings.regions);
-    let cost = |region| {
-        cx.surroundings.geography.leader_cost(region, false, all, majority(all.len()), |_| 0.0)
-            as u64
-    };
+    let distances = distances(core, cx);
+    let cost =
+        |region| distances.leader_cost(region, false, all, majority(all.len()), |_| 0.0) as u64;
     let least = regions.iter().map(cost).min().unwrap_or(0);
     regions.iter().filter(|&it| cost(it) <= least + tolerance.tie * noise_us(least)).collect()
 }
@@ -139,12 +138,9 @@ fn ties(core: &Core, cx: &Context, regions: Regions, tolerance: Tolerance) -> Re
 fn free(core: &Core, cx: &Context, up: Regions, tolerance: Tolerance) -> Regions {
     let (pinned, all) = (core.settings.leader_regions, Regions::all(core.settings.regions));
     match pinned.is_empty() {
-        true => cx.surroundings.geography.free_regions(
-            all,
-            up,
-            majority(all.len()),
-            tolerance.beyond_floor,
-        ),
+        true => {
+            distances(core, cx).free_regions(all, up, majority(all.len()), tolerance.beyond_floor)
+        }
         false => pinned,
     }
 }

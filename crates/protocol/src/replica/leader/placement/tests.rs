@@ -46,6 +46,25 @@ fn a_witness_that_the_home_cannot_reach_is_replaced_however_slow_the_others_are(
 }
 
 #[test]
+fn leaders_and_witnesses_keep_off_a_lossy_link() {
+    let (mut host, all) = (Host::new(), Regions::all(5));
+    for (a, b) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
+        let rtt_us = 50_000 + 5_000 * u32::from(a + b);
+        host.surroundings.geography.set_rtt_us(a, b, rtt_us);
+    }
+    let places = |host: &mut Host| {
+        host.step(|core, cx| {
+            let (geography, nearest) = (costs::geography(core, cx, all), Regions::all(3));
+            let witnesses = costs::better_witnesses(core, cx, &geography, 2, nearest, (all, all));
+            (costs::rank(core, cx, all, |_| 0.2)[0].0, witnesses)
+        })
+    };
+    assert_eq!(places(&mut host), (0, None));
+    Arc::make_mut(&mut host.surroundings.health).note_lossy_link(voter(0).node(), voter(2).node());
+    assert_eq!(places(&mut host), (1, Some(Regions::from_iter([1, 2, 3]))));
+}
+
+#[test]
 fn a_stalled_leader_waits_for_news_then_hands_off_or_else_resigns() {
     let (mut host, mut rebalancer, mut shard, followers) = stalled(0);
     let timeout_us = host.core.settings.election_timeout_us;
