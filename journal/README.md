@@ -142,7 +142,8 @@ repository.
   repeats pipelines over the Redis port.
 - [workers-own-sessions](workers-own-sessions.md): one owner for a shard's replica and sessions, and
   what 256 shards cost.
-- [pacing-once](pacing-once.md): one round for a whole node, on as few threads as the load needs.
+- [one-kind-of-thread](one-kind-of-thread.md): a thread that reads, works and then writes.
+- [pacing-once](pacing-once.md): one round for a whole node. **Replaced** by one-kind-of-thread.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
 - [profile-guided-build](profile-guided-build.md): a build guided by a profile takes 18% less
   processor time. How the release build comes to use one.

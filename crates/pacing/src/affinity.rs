@@ -36,36 +36,39 @@ pub struct Affinity {
     claim: Option<UnixDatagram>,
     clock: ThreadClock,
     reviewed: (Instant, ThreadTimes),
-    /// The share of its time in which the thread has lately waited for a core.
-    pub(crate) waiting: f32,
 }
 
 impl Affinity {
     /// It must be used only on the calling thread.
     pub fn of_this_thread() -> Affinity {
         let clock = ThreadClock::of_this_thread();
-        Affinity { claim: None, reviewed: (Instant::now(), clock.read()), clock, waiting: 0.0 }
+        Affinity { claim: None, reviewed: (Instant::now(), clock.read()), clock }
     }
 
-    /// Call often.
-    pub fn review(&mut self, now: Instant) {
-        if now >= self.reviewed.0 + REVIEW_EVERY {
-            let times = self.clock.read();
-            let (then, before) = std::mem::replace(&mut self.reviewed, (now, times));
-            self.follow(times.since(before), now - then);
+    /// Call often. Now and then it says how much longer the thread has waited for a core.
+    pub fn review(&mut self, now: Instant) -> Duration {
+        if now < self.reviewed.0 + REVIEW_EVERY {
+            return Duration::ZERO;
         }
+        let times = self.clock.read();
+        let (then, before) = std::mem::replace(&mut self.reviewed, (now, times));
+        self.follow(times.since(before), now - then);
+        times.since(before).waited
+    }
+
+    /// Call before a long sleep.
+    pub fn give_up_core(&mut self) {
+        self.claim.take().inspect(|_| run_on_any_core());
     }
 
     fn follow(&mut self, recent: ThreadTimes, over: Duration) {
         let share = recent.ran.div_duration_f32(over);
-        self.waiting = recent.waited.div_duration_f32(over);
         // Another program may be bound to the same core, or the host may be withholding it.
         let is_crowded = recent.waited > recent.ran;
         if self.claim.is_none() && share >= BUSY_SHARE && CLAIMS_CORES.load(Relaxed) {
             self.claim = claim_a_core();
-        } else if self.claim.is_some() && (is_crowded || share < BUSY_SHARE / 2.0) {
-            self.claim = None;
-            run_on_any_core();
+        } else if is_crowded || share < BUSY_SHARE / 2.0 {
+            self.give_up_core();
         }
     }
 }

@@ -1,294 +1,300 @@
-//! Runs a fixed set of jobs on as few threads as their load allows.
+//! Keeps as many threads at work as the load needs, even if some of them get stuck.
 //!
 //! Each thread that is woken in a round costs as much as several requests do. So the number of
-//! threads follows the load, and not the number of cores. A job moves whole, with its queues, so
-//! nothing in it is lost or overtaken. A thread that has no job ends, which gives its allocator's
-//! memory to the others.
+//! *seats* follows the load, and not the number of cores. A thread owns nothing, but takes its jobs
+//! afresh in each round, so any thread can fill any seat. One that is stuck in a job, or that stays
+//! with a costly one, loses its seat to a spare. A thread that has long been spare ends, which
+//! gives its allocator's memory to the others.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
-use std::thread::{self, JoinHandle};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::affinity::{Affinity, run_on_any_core};
-use crate::packing::{Packing, by_thread};
 use crate::thread_times::thread_cpu_time;
+use crate::{Effort, Pacer};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
-/// Each review moves a job's share by this part of the way to what was just measured.
-const SHARE_MOVES_BY: f32 = 0.15;
-/// A job's share is of processor time, since more threads only waste a machine that is full. But at
-/// least this part of its time by the clock counts, so that a thread which is starved gets help.
-const LEAST_COUNTED: f32 = 0.5;
-/// A thread that runs for this share of its time cannot show how much more its jobs would take.
-const SATURATED_SHARE: f32 = 0.95;
-/// Nor can one that has had no rest for so many reviews. In fewer, it may only have lost its core.
-const RESTLESS_REVIEWS: u8 = 3;
-/// Its jobs are taken to need this many times as much, so that a surge is met in one step.
-const SURGE_FACTOR: f32 = 2.5;
-/// See [`Member::set_apart`].
-const APART_FOR: Duration = Duration::from_secs(3);
+/// A thread that is found in the same job at two looks in a row is stuck. It holds up a busy node's
+/// sockets until then, but not a quiet one's, which is looked at only for each review.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+const SPARE_FOR: Duration = Duration::from_secs(10);
 /// Scripts recurse on the thread's own stack.
 const STACK_BYTES: usize = 8 << 20;
 
-/// The bits of an `f32`.
-static IDLE_CORES: AtomicU32 = AtomicU32::new(f32::INFINITY.to_bits());
-
-/// Says how many more cores the process could lately have used. Crews add no threads that would
-/// only take turns on the same cores, since each of those has its own cost of waking.
-pub fn set_idle_cores(cores: f32) {
-    IDLE_CORES.store(cores.to_bits(), Relaxed);
-}
-
-/// A crew that is `running` on so many cores may have a thread for each, for half of the `idle`
-/// ones, since a node has two crews, and one more.
-fn most_threads(running: f32, idle: f32) -> usize {
-    (running + idle / 2.0 + 1.0).round().max(2.0) as usize
-}
-
-/// The threads of one kind. Jobs and threads are numbered from zero, and thread 0 always runs.
+/// The threads that run a node's workers, and a busy node's sockets too.
 pub struct Crew {
-    name: &'static str,
+    pacer: Arc<Pacer>,
     run: Box<dyn Fn(Member) + Send + Sync>,
-    /// By job. It changes only under the lock on `state`.
-    thread_of: Box<[AtomicUsize]>,
     is_stopping: AtomicBool,
     state: Mutex<State>,
+    has_vacancy: Condvar,
 }
 
+#[derive(Default)]
 struct State {
-    /// Invariant: a thread that has a job is here, until the crew stops.
-    threads: Vec<Option<JoinHandle<()>>>,
-    /// By thread: the share of its time in which it has lately waited for a core.
-    waiting: Vec<f32>,
-    jobs: Vec<Job>,
-    reviewed: Instant,
-    /// `None` while each job keeps a thread of its own.
-    packing: Option<Packing>,
+    seats: Vec<Option<Holder>>,
+    /// It rises whenever a seat changes hands, or their number does.
+    seating: u64,
+    threads: Vec<JoinHandle<()>>,
+    /// How many of them would take a seat.
+    spares: usize,
 }
 
-#[derive(Clone, Default)]
-struct Job {
-    /// Since the last review.
-    took: Duration,
-    /// The same by the clock.
-    held: Duration,
-    share: f32,
-    /// In how many reviews in a row its thread has had no rest.
-    restless_reviews: u8,
-    apart_until: Option<Instant>,
+struct Holder {
+    thread: Thread,
+    /// It rises as the thread begins or ends a job, so it is odd during one.
+    steps: Arc<AtomicU64>,
+    steps_at_last_look: u64,
 }
 
-impl Job {
-    /// It has `held` its thread for so long, and `scale` times that counts as its processor time.
-    fn count(&mut self, held: Duration, scale: f32) {
-        self.held += held;
-        self.took += held.mul_f32(scale);
+/// A thread's place in its crew, for one round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Seat {
+    /// From zero.
+    pub number: usize,
+    of: usize,
+    seating: u64,
+}
+
+impl Seat {
+    /// Its part of so many jobs. A job that stays with one seat finds its memory in the cache.
+    pub fn own(self, jobs: usize) -> Range<usize> {
+        let start = |seat: usize| (seat * jobs).div_ceil(self.of);
+        start(self.number)..start(self.number + 1)
     }
-}
 
-/// Moves the jobs' shares towards what they have taken on these threads since the last call.
-fn update_shares(jobs: &mut [Job], threads: &[usize], elapsed: Duration) {
-    let take = |time: &mut Duration| std::mem::take(time).div_duration_f32(elapsed);
-    let (took, held): (Vec<_>, Vec<_>) =
-        jobs.iter_mut().map(|job| (take(&mut job.took), take(&mut job.held))).unzip();
-    let (running, busy) = (by_thread(&took, threads), by_thread(&held, threads));
-    let is_saturated = |load| matches!(load, (2.., SATURATED_SHARE..));
-    for ((job, took), &thread) in jobs.iter_mut().zip(took).zip(threads) {
-        job.share += (took - job.share) * SHARE_MOVES_BY;
-        job.restless_reviews =
-            if is_saturated(busy[thread]) { job.restless_reviews.saturating_add(1) } else { 0 };
-        if is_saturated(running[thread]) || job.restless_reviews >= RESTLESS_REVIEWS {
-            job.share = took * SURGE_FACTOR;
-        }
+    /// All the jobs: its own, and then the others', beginning with those they would come to last.
+    pub fn own_first(self, jobs: usize) -> impl Iterator<Item = usize> + Clone {
+        let own = self.own(jobs);
+        own.clone().chain((0..own.start).rev()).chain((own.end..jobs).rev())
     }
-}
-
-/// How busy a crew has lately been.
-#[derive(Clone, Copy)]
-pub struct Load {
-    /// The time since the last such figures.
-    pub(crate) elapsed: Duration,
-    /// In cores, for all its threads together.
-    pub(crate) running: f32,
-    /// The mean share of their time in which its threads waited for a core.
-    pub(crate) waiting: f32,
 }
 
 impl Crew {
-    /// Starts one thread, which has all the jobs. Each thread calls `run`, which must work for as
-    /// long as [`Member::take_jobs`] gives it any.
+    /// Starts with one seat, and has at most `most_seats`. Each thread calls `run`, which must work
+    /// for as long as [`Member::take_seat`] gives it one.
     pub fn start(
-        name: &'static str,
-        jobs: usize,
+        pacer: Arc<Pacer>,
+        most_seats: usize,
         run: impl Fn(Member) + Send + Sync + 'static,
     ) -> std::io::Result<Arc<Crew>> {
-        let crew = Arc::new(Crew {
-            name,
-            run: Box::new(run),
-            thread_of: (0..jobs).map(|_| AtomicUsize::new(0)).collect(),
-            is_stopping: AtomicBool::new(false),
-            state: Mutex::new(State {
-                threads: (0..jobs).map(|_| None).collect(),
-                waiting: vec![0.0; jobs],
-                jobs: vec![Job::default(); jobs],
-                reviewed: Instant::now(),
-                packing: Some(Packing::default()),
-            }),
-        });
-        crew.spawn(&mut crew.state.lock(), 0)?;
+        let (is_stopping, state, has_vacancy) = Default::default();
+        let crew = Arc::new(Crew { pacer, run: Box::new(run), is_stopping, state, has_vacancy });
+        crew.set_seats(1);
+        let watched = crew.clone();
+        let watcher = thread::Builder::new().name("crew".into());
+        let watcher = watcher.spawn(move || watched.watch(most_seats))?;
+        crew.state.lock().threads.push(watcher);
         Ok(crew)
     }
 
-    /// How many threads have jobs now.
+    /// How many threads are at work now, with a seat or without.
     pub fn size(&self) -> usize {
-        self.thread_of.iter().map(|thread| thread.load(Relaxed) + 1).max().unwrap_or(0)
+        let state = self.state.lock();
+        state.threads.iter().filter(|it| !it.is_finished()).count().saturating_sub(1 + state.spares)
     }
 
-    /// Gives each job to the thread of that number, until the load calls for another plan.
-    pub fn assign(self: &Arc<Crew>, plan: &[usize]) {
-        self.follow(&mut self.state.lock(), plan);
+    /// It has so many seats, until the next review.
+    pub fn set_seats(self: &Arc<Crew>, count: usize) {
+        let state = &mut *self.state.lock();
+        if state.seats.len() != count {
+            state.reseat();
+            state.seats.resize_with(count, || None);
+        }
+        self.fill(state);
     }
 
     /// Ends the threads, once they have finished their rounds. Blocks.
     pub fn stop(&self) {
+        let mut state = self.state.lock();
         self.is_stopping.store(true, Relaxed);
-        let threads = Vec::from_iter(self.state.lock().threads.iter_mut().filter_map(Option::take));
+        let threads = std::mem::take(&mut state.threads);
+        drop(state);
+        self.has_vacancy.notify_all();
         threads.iter().for_each(|handle| handle.thread().unpark());
         threads.into_iter().for_each(|handle| handle.join().expect("a panic ends the process"));
     }
 
-    /// If the system has no thread to give, the jobs stay where they are.
-    fn follow(self: &Arc<Crew>, state: &mut State, plan: &[usize]) {
-        assert!(plan.contains(&0), "the first thread always has a job");
-        if self.is_stopping.load(Relaxed) || plan.iter().any(|&it| self.spawn(state, it).is_err()) {
-            return;
+    fn watch(self: &Arc<Crew>, most_seats: usize) {
+        let (mut reviewed, mut had_rounds) = (Instant::now(), false);
+        while !self.is_stopping.load(Relaxed) {
+            thread::park_timeout(if had_rounds { LOOK_EVERY } else { REVIEW_EVERY });
+            self.replace_the_stuck();
+            let elapsed = reviewed.elapsed();
+            if elapsed >= REVIEW_EVERY {
+                reviewed += elapsed;
+                self.set_seats(self.pacer.review(elapsed, most_seats));
+                let has_rounds = self.pacer.has_rounds();
+                if std::mem::replace(&mut had_rounds, has_rounds) != has_rounds {
+                    self.state.lock().reseat();
+                }
+            }
         }
-        self.thread_of.iter().zip(plan).for_each(|(thread, &new)| thread.store(new, Relaxed));
-        state.threads.iter().flatten().for_each(|handle| handle.thread().unpark());
+        self.pacer.end_rounds();
     }
 
-    fn spawn(self: &Arc<Crew>, state: &mut State, number: usize) -> std::io::Result<()> {
-        if state.threads[number].is_none() {
-            let crew = self.clone();
-            let builder = thread::Builder::new().name(format!("{}-{number}", self.name));
-            state.threads[number] = Some(builder.stack_size(STACK_BYTES).spawn(move || {
-                run_on_any_core();
-                let (affinity, ran) = (Affinity::of_this_thread(), thread_cpu_time());
-                (crew.run)(Member { crew: crew.clone(), number, affinity, ran });
-            })?);
-        }
-        Ok(())
-    }
-
-    fn review(self: &Arc<Crew>, state: &mut State, now: Instant) -> Load {
-        let elapsed = now - std::mem::replace(&mut state.reviewed, now);
-        let present = Vec::from_iter(self.thread_of.iter().map(|thread| thread.load(Relaxed)));
-        let took = state.jobs.iter().map(|job| job.took).sum::<Duration>();
-        update_shares(&mut state.jobs, &present, elapsed);
-        let size = self.size();
-        let load = Load {
-            elapsed,
-            running: state.jobs.iter().map(|job| job.share).sum(),
-            waiting: state.waiting[..size].iter().sum::<f32>() / size as f32,
+    fn replace_the_stuck(self: &Arc<Crew>) {
+        let is_stuck = |holder: &mut Holder| {
+            let steps = holder.steps.load(Relaxed);
+            std::mem::replace(&mut holder.steps_at_last_look, steps) == steps && steps % 2 == 1
         };
-        let weight = |job: &Job| if job.apart_until > Some(now) { 1.0 } else { job.share };
-        let shares = Vec::from_iter(state.jobs.iter().map(weight));
-        let apart = state.jobs.iter().filter(|job| job.apart_until > Some(now)).count();
-        let idle = f32::from_bits(IDLE_CORES.load(Relaxed));
-        let most = most_threads(took.div_duration_f32(elapsed), idle).saturating_add(apart);
-        let packing = state.packing.as_mut();
-        if let Some(plan) = packing.and_then(|it| it.review(elapsed, &shares, &present, most)) {
-            self.follow(state, &plan);
+        self.vacate(is_stuck);
+    }
+
+    fn vacate(self: &Arc<Crew>, mut is_leaving: impl FnMut(&mut Holder) -> bool) {
+        let state = &mut *self.state.lock();
+        if state.seats.iter_mut().filter_map(|seat| seat.take_if(&mut is_leaving)).count() > 0 {
+            state.reseat();
+            self.fill(state);
         }
-        load
+    }
+
+    /// If the system has no thread to give, the next review tries again.
+    fn fill(self: &Arc<Crew>, state: &mut State) {
+        let vacancies = state.seats.iter().filter(|seat| seat.is_none()).count();
+        while state.spares < vacancies && !self.is_stopping.load(Relaxed) {
+            state.threads.retain(|it| !it.is_finished());
+            let (crew, name) = (self.clone(), format!("shard-{}", state.threads.len()));
+            let builder = thread::Builder::new().name(name).stack_size(STACK_BYTES);
+            let Ok(thread) = builder.spawn(move || (crew.run)(Member::new(crew.clone()))) else {
+                break;
+            };
+            state.threads.push(thread);
+            state.spares += 1;
+        }
+        (0..vacancies).for_each(|_| _ = self.has_vacancy.notify_one());
+    }
+}
+
+impl State {
+    /// Has each holder look at its seat again.
+    fn reseat(&mut self) {
+        self.seating += 1;
+        self.seats.iter().flatten().for_each(|holder| holder.thread.unpark());
     }
 }
 
 /// One thread's part in its crew.
 pub struct Member {
     crew: Arc<Crew>,
-    number: usize,
+    is_spare: bool,
+    steps: Arc<AtomicU64>,
     affinity: Affinity,
     /// The thread's processor time at the end of its last round.
     ran: Duration,
 }
 
 impl Member {
-    /// Whether the job is this thread's. Its last thread may still be finishing a round of it.
-    pub fn has(&self, job: usize) -> bool {
-        self.crew.thread_of[job].load(Relaxed) == self.number
+    fn new(crew: Arc<Crew>) -> Member {
+        run_on_any_core();
+        let (affinity, ran) = (Affinity::of_this_thread(), thread_cpu_time());
+        Member { crew, is_spare: true, steps: Arc::default(), affinity, ran }
     }
 
-    /// Lists this thread's jobs, each with no time spent. If this is false, the thread must end.
-    pub fn take_jobs(&self, jobs: &mut Vec<(usize, Duration)>) -> bool {
-        let mut list = || {
-            let own = (0..self.crew.thread_of.len()).filter(|&job| self.has(job));
-            jobs.clear();
-            jobs.extend(own.map(|job| (job, Duration::ZERO)));
-            !jobs.is_empty()
-        };
-        if !list() {
-            let mut state = self.crew.state.lock();
-            if !list() {
-                state.threads[self.number] = None;
-                return false;
+    /// Its seat, for which it may have to wait. If there is none, the thread must end.
+    pub fn take_seat(&mut self) -> Option<Seat> {
+        let mut state = self.crew.state.lock();
+        state.spares -= usize::from(std::mem::take(&mut self.is_spare));
+        let mut has_waited_long = false;
+        while !self.is_stopping() {
+            let is_own = |it: &Option<Holder>| it.as_ref().is_some_and(|it| self.is(it));
+            let own = state.seats.iter().position(is_own);
+            if let Some(number) = own.or_else(|| state.seats.iter().position(Option::is_none)) {
+                state.seats[number].get_or_insert_with(|| Holder {
+                    thread: thread::current(),
+                    steps: self.steps.clone(),
+                    steps_at_last_look: 0,
+                });
+                return Some(Seat { number, of: state.seats.len(), seating: state.seating });
             }
+            if has_waited_long {
+                break;
+            }
+            self.affinity.give_up_core();
+            state.spares += 1;
+            has_waited_long = self.crew.has_vacancy.wait_for(&mut state, SPARE_FOR).timed_out();
+            state.spares -= 1;
         }
-        !self.crew.is_stopping.load(Relaxed)
+        None
     }
 
-    /// Gives the job a thread of its own for a few seconds, because it holds the others up.
-    pub fn set_apart(&self, job: usize) {
-        self.crew.state.lock().jobs[job].apart_until = Some(Instant::now() + APART_FOR);
+    fn is(&self, holder: &Holder) -> bool {
+        Arc::ptr_eq(&holder.steps, &self.steps)
     }
 
-    /// While a crew is not packed, each job has a thread of its own.
-    pub fn set_packed(&self, is_packed: bool) {
-        let state = &mut *self.crew.state.lock();
-        if is_packed {
-            state.packing.get_or_insert_default();
-        } else if state.packing.take().is_some() || self.crew.size() < state.jobs.len() {
-            self.crew.follow(state, &Vec::from_iter(0..state.jobs.len()));
-        }
+    /// Whether the seats are still as they were when it took that one. If not, another thread may
+    /// have its jobs by now.
+    pub fn has(&self, seat: Seat) -> bool {
+        self.crew.state.lock().seating == seat.seating
     }
 
-    /// Takes how long each job took by the clock. Returns the processor time that the thread has
-    /// used since its last round, and now and then the whole crew's load.
-    pub fn end_round(
-        &mut self,
-        now: Instant,
-        jobs: &[(usize, Duration)],
-    ) -> (Duration, Option<Load>) {
-        self.affinity.review(now);
+    /// Gives its seat to another thread, and has all of them look at their jobs again.
+    pub fn leave_seat(&self) {
+        self.crew.vacate(|holder| self.is(holder));
+        self.crew.state.lock().reseat();
+    }
+
+    /// Whether the thread must end.
+    pub fn is_stopping(&self) -> bool {
+        self.crew.is_stopping.load(Relaxed)
+    }
+
+    /// Runs a job that may take long or never end, in which case the thread loses its seat.
+    pub fn watched<T>(&self, job: impl FnOnce() -> T) -> T {
+        let steps = self.steps.load(Relaxed);
+        self.steps.store(steps + 1, Relaxed);
+        let result = job();
+        self.steps.store(steps + 2, Relaxed);
+        result
+    }
+
+    /// What the thread has done since the last call. It has been at work since it `began`.
+    pub fn measure(&mut self, began: Instant) -> Effort {
+        let now = Instant::now();
+        let waited = self.affinity.review(now);
         let before = std::mem::replace(&mut self.ran, thread_cpu_time());
-        let ran = self.ran - before;
-        let took = jobs.iter().map(|&(_, took)| took).sum::<Duration>();
-        // Waking the thread counts too.
-        let scale = ran.div_duration_f32(took.max(Duration::from_nanos(1))).max(LEAST_COUNTED);
-        let state = &mut *self.crew.state.lock();
-        state.waiting[self.number] = self.affinity.waiting;
-        jobs.iter().for_each(|&(job, took)| state.jobs[job].count(took, scale));
-        (ran, (now >= state.reviewed + REVIEW_EVERY).then(|| self.crew.review(state, now)))
+        Effort { ran: self.ran - before, held: now - began, waited, useful: Duration::ZERO }
+    }
+
+    /// Counts that towards the load which the seats must carry.
+    pub fn count(&self, effort: Effort) {
+        self.crew.pacer.count(effort);
     }
 }
 
-#[test]
-fn a_full_thread_gets_help_at_once_but_one_that_loses_its_core_only_if_that_lasts() {
-    // Two jobs each run and hold their thread for so many milliseconds in each review.
-    let are_spread_after = |reviews: &[[u64; 2]]| {
-        let mut jobs = vec![Job { share: 0.3, ..Job::default() }; 2];
-        for review in reviews {
-            let [took, held] = review.map(Duration::from_millis);
-            jobs.iter_mut().for_each(|job| job.count(held, took.div_duration_f32(held)));
-            update_shares(&mut jobs, &[0, 0], REVIEW_EVERY);
-        }
-        let shares = [jobs[0].share, jobs[1].share];
-        Packing::default().review(REVIEW_EVERY, &shares, &[0, 0], 2) == Some(vec![0, 1])
-    };
-    let (full, starved, usual) = ([25, 25], [15, 25], [15, 16]);
-    assert!(are_spread_after(&[full]) && are_spread_after(&[starved; 3]));
-    assert!(!are_spread_after(&[starved, starved, usual, starved, starved]));
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn each_job_has_one_seat_and_the_others_come_to_it_from_behind() {
+        let seats = [0, 1, 2].map(|number| Seat { number, of: 3, seating: 0 });
+        assert_eq!(seats.map(|seat| seat.own(8)), [0..3, 3..6, 6..8]);
+        assert_eq!(seats.map(|seat| seat.own(1)), [0..1, 1..1, 1..1]);
+        assert_eq!(Vec::from_iter(seats[1].own_first(8)), [3, 4, 5, 2, 1, 0, 7, 6]);
+    }
+
+    #[test]
+    fn a_thread_that_is_stuck_in_a_job_loses_its_seat_to_another() {
+        let (job, (tell, seated)) = (Arc::new(Mutex::new(())), mpsc::channel());
+        let (blocked, blocker) = (job.clone(), job.lock());
+        let crew = Crew::start(Arc::default(), 1, move |mut member| {
+            while let Some(seat) = member.take_seat() {
+                _ = tell.send((seat.number, thread::current().id()));
+                member.watched(|| drop(blocked.lock()));
+                thread::park_timeout(REVIEW_EVERY);
+            }
+        });
+        let [first, second] = [(); 2].map(|()| seated.recv().unwrap());
+        assert!(first.0 == second.0 && first.1 != second.1);
+        drop(blocker);
+        crew.unwrap().stop();
+    }
 }

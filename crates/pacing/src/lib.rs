@@ -1,23 +1,23 @@
-//! How the threads on a write's path (network, shards, log) trade latency for processor time.
+//! How the threads on a write's path trade latency for processor time.
 //!
 //! Waking a thread, writing to a socket and syncing a file each cost as much as several requests
 //! do. So a busy node works in rounds, which one [`Pacer`] times, and on no more threads than its
-//! load needs, which is up to a [`Crew`]. `journal/pacing-once.md` has the measurements.
+//! load needs, which is up to a [`Crew`]. `journal/one-kind-of-thread.md` has the measurements.
 
 #![warn(missing_docs)]
 
 mod affinity;
 mod crew;
 mod pacer;
-mod packing;
 mod tempo;
 mod thread_times;
 mod uptime;
 mod waits;
 
 pub use self::affinity::{Affinity, allowed_cores, keep_threads_to_cores, run_on_any_core};
-pub use self::crew::{Crew, Load, Member, set_idle_cores};
-pub use self::pacer::Pacer;
+pub use self::crew::{Crew, Member, Seat};
+pub use self::pacer::{Pacer, Round};
+pub use self::tempo::{Effort, set_idle_cores};
 pub use self::thread_times::{cpu_time, note_yielding_thread, thread_cpu_time, yielding_cpu_time};
 pub use self::uptime::{Uptime, time_awake};
 pub use self::waits::{Wait, WaitCounts};

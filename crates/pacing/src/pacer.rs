@@ -1,29 +1,30 @@
-//! Times a node's rounds, in each of which every thread on a write's path is woken once.
+//! Times a busy node's rounds, and lets the threads of its [crew](crate::Crew) meet in them.
 //!
 //! ```text
-//! network threads   write, read . . . . . . . . write, read . . . .
-//! shard threads                 work                        work
-//! log thread                         sync                        sync
+//! first thread    read | work, replies                  read | work, replies . links
+//! second thread   read | work, replies . links          read | work, replies
+//! log thread                  sync                                  sync
 //! ```
 //!
-//! Only the network threads go by the clock. The last of them to finish reading wakes the shard
-//! threads that have input, and the last of those to finish wakes the log. So what was read in one
-//! round is usually answered at the start of the next. A node with little to do has no rounds, and
-//! each thread is woken as soon as it has input.
+//! The threads wake by the clock, and share the sockets between them. None begins to work until all
+//! have read, so it makes no difference which of them read a request. The last to end its work
+//! wakes the log, and writes the links once the log has synced. So what is read in a round is
+//! answered in the same round. No thread waits for another, or for the log, beyond half a round.
+//!
+//! A node with little to do has no rounds. Listeners then wait for its sockets, and a worker's
+//! thread is woken as soon as it has input.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::crew::Load;
-use crate::tempo::{Activity, Tempo};
+use crate::tempo::{Effort, Load, Tempo, idle_cores};
 
-/// A node is short of cores while its network threads wait for one in this share of their time.
+/// A node is short of cores while its threads wait for one in this share of their time.
 const STARVED_SHARE: f32 = 0.4;
-
 /// An overloaded node's commands queue for longer than this anyway, and larger batches cost less.
 const OVERLOADED_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -32,37 +33,59 @@ const OVERLOADED_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Pacer {
     batch_interval: Duration,
     is_overloaded: AtomicBool,
-    state: Mutex<State>,
-    /// The tempo's, for those who need no lock otherwise.
-    link_interval_us: AtomicU64,
-    link_writes: AtomicU32,
     is_short_of_cores: AtomicBool,
+    listening_ns: AtomicU64,
+    state: Mutex<State>,
+    has_been_read: Condvar,
+    has_synced: Condvar,
+    has_no_rounds: Condvar,
     wake_log: OnceLock<Box<dyn Fn() + Send + Sync>>,
+}
+
+/// Names a round. Later ones are greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Round(u64);
+
+impl Round {
+    /// The one after it.
+    pub fn next(self) -> Round {
+        Round(self.0 + 1)
+    }
 }
 
 #[derive(Default)]
 struct State {
     tempo: Tempo,
-    activity: Activity,
-    /// When the latest round began, or the next begins.
+    /// The crew's, since the last review.
+    effort: Effort,
+    /// The latest to have begun, and when it was due.
+    round: Round,
     beat: Option<Instant>,
-    /// How many network threads, and how many shard threads, are in the middle of a round.
+    /// It has left input behind, so the next begins at once.
+    is_behind: bool,
+    /// How many threads have yet to end their reading in it, and their work.
     reading: usize,
     working: usize,
-    /// When the shard threads were last woken.
-    released: Option<Instant>,
-    /// Shard threads that have input. Invariant: it is empty while there are no rounds.
+    /// The latest round whose reading has ended, and when.
+    read: Round,
+    read_at: Option<Instant>,
+    /// Threads outside the rounds that have input. Invariant: it is empty while there are none.
     held: Vec<Thread>,
+    /// How many batches of saves the log has been given, and how many it has synced.
+    saves: u64,
+    synced: u64,
+    /// How long one has lately taken.
+    sync_time: Duration,
 }
 
 impl Pacer {
-    /// A round lasts a part of `batch_interval`. It is longer if the node is short of cores, has
-    /// many busy links, or is overloaded.
+    /// A round lasts a part of `batch_interval`. It is longer if the node is short of cores, or is
+    /// overloaded.
     pub fn new(batch_interval: Duration) -> Pacer {
         Pacer { batch_interval, ..Pacer::default() }
     }
 
-    /// Says how to have the log write what the shard threads have queued. Call it once.
+    /// Says how to have the log write what the workers have queued. Call it once.
     pub fn set_log(&self, wake: impl Fn() + Send + Sync + 'static) {
         assert!(self.wake_log.set(Box::new(wake)).is_ok(), "a node has one log");
     }
@@ -82,69 +105,155 @@ impl Pacer {
         self.is_overloaded.store(is_overloaded, Relaxed);
     }
 
-    /// Takes the network threads' load.
-    pub fn review(&self, load: Load) {
-        self.is_short_of_cores.store(load.waiting >= STARVED_SHARE, Relaxed);
-        let mut state = self.state.lock();
-        let link_writes = self.link_writes.swap(0, Relaxed);
-        let activity = Activity { link_writes, ..std::mem::take(&mut state.activity) };
+    /// Parks a listener for as long as the node has rounds.
+    pub fn wait_until_quiet(&self) {
+        self.has_no_rounds.wait_while(&mut self.state.lock(), |it| !it.tempo.round.is_zero());
+    }
+
+    /// A listener has used so much more processor time.
+    pub fn count_listening(&self, ran: Duration) {
+        self.listening_ns.fetch_add(ran.as_nanos() as u64, Relaxed);
+    }
+
+    pub(crate) fn count(&self, effort: Effort) {
+        self.state.lock().effort += effort;
+    }
+
+    /// Follows the load of the time that has `elapsed`, and says how many threads it needs.
+    pub(crate) fn review(&self, elapsed: Duration, most_threads: usize) -> usize {
+        let listening = Duration::from_nanos(self.listening_ns.swap(0, Relaxed));
         let is_stretched = self.is_overloaded.load(Relaxed) && !self.batch_interval.is_zero();
         let least = if is_stretched { OVERLOADED_INTERVAL } else { Duration::ZERO };
-        state.tempo.review(self.batch_interval.max(least), load, activity);
-        self.link_interval_us.store(state.tempo.link_interval.as_micros() as u64, Relaxed);
-        if state.tempo.round.is_zero() {
-            self.release(state);
-        }
-    }
-
-    /// A network thread sleeps until the round after the one that it `began` then. It must call
-    /// [`Pacer::end_reading`] when it has done its part.
-    pub fn begin_reading(&self, began: Instant) {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        let beat = match state.beat {
-            Some(beat) if beat > began => beat,
-            Some(beat) => now.max(beat + state.tempo.round),
-            None => now,
-        };
-        state.beat = Some(beat);
-        MutexGuard::unlocked(&mut state, || thread::sleep(beat.saturating_duration_since(now)));
-        state.reading += 1;
-    }
-
-    /// The thread last `ended` its reading then. It waits for a slower one only once.
-    pub fn end_reading(&self, ended: Instant) {
         let mut state = self.state.lock();
-        state.reading -= 1;
-        if state.reading == 0 || state.released.is_none_or(|at| at + state.tempo.round / 4 < ended)
-        {
-            self.release(state);
+        let crew = std::mem::take(&mut state.effort);
+        let load = Load { elapsed, crew, listening, idle_cores: idle_cores() };
+        state.tempo.review(self.batch_interval.max(least), load, most_threads);
+        self.is_short_of_cores.store(state.tempo.waiting >= STARVED_SHARE, Relaxed);
+        let threads = 1 + state.tempo.extra_threads;
+        if state.tempo.round.is_zero() {
+            self.end_rounds_of(state);
+        }
+        threads
+    }
+
+    /// Gives the sockets back to the listeners, until the next review.
+    pub(crate) fn end_rounds(&self) {
+        self.end_rounds_of(self.state.lock());
+    }
+
+    fn end_rounds_of(&self, mut state: MutexGuard<State>) {
+        state.tempo.round = Duration::ZERO;
+        self.release(state);
+        self.has_no_rounds.notify_all();
+    }
+
+    /// Sleeps until a round after the thread's `last`, unless the node has none. The thread must
+    /// then call [`Pacer::end_reading`] and [`Pacer::end_work`].
+    ///
+    /// A thread that would find no sockets left to read sleeps on until the others have read them,
+    /// unless they are late.
+    pub fn begin_round(&self, last: Round, has_sockets: bool) -> Option<Round> {
+        let mut state = self.state.lock();
+        loop {
+            let (length, now) = (state.tempo.round, Instant::now());
+            if length.is_zero() {
+                return None;
+            }
+            let due = state.beat.filter(|_| !state.is_behind).map_or(now, |beat| beat + length);
+            let is_open = state.round > last && state.working > 0;
+            if now >= due && (has_sockets || state.is_behind) || now >= due + length / 2 {
+                state.round = state.round.next();
+                state.beat = Some(if now < due + length / 2 { due } else { now });
+                (state.reading, state.working, state.is_behind) = (0, 0, false);
+            } else if !is_open && has_sockets {
+                MutexGuard::unlocked(&mut state, || thread::sleep(due - now));
+                continue;
+            } else if !is_open || !has_sockets && state.read < state.round {
+                self.has_been_read.wait_until(&mut state, due + length / 2);
+                continue;
+            }
+            state.reading += 1;
+            state.working += 1;
+            return Some(state.round);
         }
     }
 
-    /// A network thread has looked at its sockets, in a round or outside one.
-    pub fn count_round(&self, has_written: bool) {
-        let activity = &mut self.state.lock().activity;
-        activity.rounds += 1;
-        activity.useful_rounds += u32::from(has_written);
+    /// Waits for the other threads to have read too.
+    pub fn end_reading(&self, round: Round) {
+        let mut state = self.state.lock();
+        state.reading -= usize::from(state.round == round);
+        if state.round == round && state.reading > 0 {
+            let patience = state.tempo.round / 2;
+            self.has_been_read.wait_while_for(&mut state, |it| it.read < round, patience);
+        }
+        if state.read < round {
+            (state.read, state.read_at) = (round, Some(Instant::now()));
+            self.release(state);
+        }
     }
 
     fn release(&self, mut state: MutexGuard<State>) {
-        state.released = Some(Instant::now());
         let held = std::mem::take(&mut state.held);
         drop(state);
-        // Saves are left over if a shard thread is still busy with an earlier round.
-        self.wake_log.get().inspect(|wake| wake());
+        self.has_been_read.notify_all();
         held.iter().for_each(Thread::unpark);
     }
 
-    /// Whether a link that was last written so long ago may have another short write now.
-    pub fn allows_link_write(&self, since_last: Duration) -> bool {
-        let is_allowed = since_last.as_micros() as u64 >= self.link_interval_us.load(Relaxed);
-        self.link_writes.fetch_add(is_allowed.into(), Relaxed);
-        is_allowed
+    /// The thread has queued its saves and messages, and may have left input `behind`. True if it
+    /// is the last of its round, or the next has begun. It must then write the links.
+    pub fn end_work(&self, round: Round, is_behind: bool) -> bool {
+        let mut state = self.state.lock();
+        state.is_behind |= is_behind;
+        state.working -= usize::from(state.round == round);
+        let is_last = state.round > round || state.working == 0;
+        drop(state);
+        if is_last {
+            self.wake_log();
+        }
+        is_last
     }
 
-    /// Unparks a shard thread that has input, once the rest of the round's has been read.
+    /// Has the log write the saves that are queued.
+    pub fn wake_log(&self) {
+        self.wake_log.get().inspect(|wake| wake());
+    }
+
+    /// A batch of saves is about to be queued.
+    pub fn count_save(&self) {
+        self.state.lock().saves += 1;
+    }
+
+    /// One has been synced after so long, and the answers that waited for it are queued.
+    pub fn count_sync(&self, took: Duration) {
+        let mut state = self.state.lock();
+        state.synced += 1;
+        // One slow sync says little of the next.
+        state.sync_time = (7 * state.sync_time + took.min(state.tempo.round)) / 8;
+        if state.synced >= state.saves {
+            drop(state);
+            self.has_synced.notify_all();
+        }
+    }
+
+    /// Until when the links should wait for the log. They do not if it has nothing to sync, or is
+    /// so slow that all messages would lose more than the witnesses' answers gain.
+    pub fn sync_deadline(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        let patience = state.tempo.round / 2;
+        (state.synced < state.saves && state.sync_time < patience && !state.is_behind)
+            .then(|| Instant::now() + patience)
+    }
+
+    /// Returns once the log has synced all that it was given, or at the `deadline`.
+    pub fn wait_for_sync(&self, deadline: Instant) {
+        self.has_synced.wait_while_until(
+            &mut self.state.lock(),
+            |it| it.synced < it.saves,
+            deadline,
+        );
+    }
+
+    /// Unparks a thread outside the rounds that has input, once the rest has been read.
     pub fn wake_for_work(&self, thread: Thread) {
         let mut state = self.state.lock();
         if state.tempo.round.is_zero() {
@@ -155,11 +264,11 @@ impl Pacer {
         }
     }
 
-    /// Parks a shard thread, whose last work `began` then, until it should work again. Its timers
+    /// Parks such a thread, whose last work `began` then, until it should work again. Its timers
     /// are `due_in` so long, but those wait a little for a round that would wake it anyway.
     pub fn wait_for_work(&self, began: Instant, has_input: bool, due_in: Duration) {
         let state = self.state.lock();
-        let (round, has_missed_its_call) = (state.tempo.round, state.released > Some(began));
+        let (round, has_missed_its_call) = (state.tempo.round, state.read_at > Some(began));
         drop(state);
         if has_input && has_missed_its_call {
             return;
@@ -169,84 +278,96 @@ impl Pacer {
         }
         thread::park_timeout(due_in + 2 * round);
     }
-
-    /// A shard thread begins its part of a round. Returns when the round's reading ended, if the
-    /// node has rounds.
-    pub fn begin_work(&self) -> Option<Instant> {
-        let mut state = self.state.lock();
-        state.working += 1;
-        state.released.filter(|_| !state.tempo.round.is_zero())
-    }
-
-    /// A shard thread has queued its saves.
-    pub fn end_work(&self) {
-        let mut state = self.state.lock();
-        state.working -= 1;
-        if state.working == 0 || state.tempo.round.is_zero() {
-            drop(state);
-            self.wake_log.get().inspect(|wake| wake());
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::sync::atomic::AtomicU32;
 
     use super::*;
 
-    fn load(running: f32) -> Load {
-        Load { elapsed: Duration::from_secs(1), running, waiting: 0.0 }
-    }
+    const NEVER: Duration = Duration::from_secs(100_000);
 
     /// With a count of the times that it has woken the log.
-    fn busy_pacer() -> (Pacer, Arc<AtomicU32>) {
-        let (pacer, syncs) = (Pacer::new(Duration::from_micros(30)), Arc::new(AtomicU32::new(0)));
+    fn busy_pacer(round: Duration) -> (Pacer, Arc<AtomicU32>) {
+        let (pacer, syncs) = (Pacer::default(), Arc::new(AtomicU32::new(0)));
         let counted = syncs.clone();
         pacer.set_log(move || _ = counted.fetch_add(1, Relaxed));
-        pacer.count_round(true);
-        pacer.review(load(1.0));
+        pacer.state.lock().tempo.round = round;
         (pacer, syncs)
     }
 
-    fn holds_a_thread(pacer: &Pacer) -> bool {
-        !pacer.state.lock().held.is_empty()
+    fn join(pacer: &Pacer) -> Round {
+        pacer.begin_round(Round::default(), true).unwrap()
     }
 
     #[test]
-    fn shard_threads_wait_for_the_last_network_thread_but_not_for_one_that_is_stuck() {
-        let ((pacer, _), start) = (busy_pacer(), Instant::now());
-        pacer.release(pacer.state.lock());
-        (0..2).for_each(|_| pacer.begin_reading(start));
-        pacer.wake_for_work(thread::current());
-        pacer.end_reading(start);
-        assert!(holds_a_thread(&pacer));
-        pacer.begin_reading(start);
-        pacer.end_reading(Instant::now() + pacer.batch_interval);
-        assert!(!holds_a_thread(&pacer));
+    fn nobody_works_until_all_have_read_and_the_last_to_work_wakes_the_log() {
+        let (pacer, syncs) = busy_pacer(NEVER);
+        let (round, has_read) = (join(&pacer), AtomicBool::new(false));
+        assert_eq!(join(&pacer), round);
+        thread::scope(|scope| {
+            let reader = scope.spawn(|| (pacer.end_reading(round), has_read.load(Relaxed)).1);
+            let helper = scope.spawn(|| {
+                let joined = pacer.begin_round(Round::default(), false);
+                pacer.end_reading(round);
+                (joined, has_read.load(Relaxed))
+            });
+            while pacer.state.lock().reading > 1 {}
+            has_read.store(true, Relaxed);
+            pacer.end_reading(round);
+            assert!(reader.join().unwrap());
+            assert_eq!(helper.join().unwrap(), (Some(round), true));
+        });
+        let ends = [(); 3].map(|()| (pacer.end_work(round, false), syncs.load(Relaxed)));
+        assert_eq!(ends, [(false, 0), (false, 0), (true, 1)]);
     }
 
     #[test]
-    fn the_log_waits_for_the_last_shard_thread_but_not_beyond_the_next_round() {
-        let (pacer, syncs) = busy_pacer();
-        (0..2).for_each(|_| _ = pacer.begin_work());
-        pacer.end_work();
-        assert_eq!(syncs.load(Relaxed), 0);
-        pacer.begin_reading(Instant::now());
-        pacer.end_reading(Instant::now());
-        assert_eq!(syncs.load(Relaxed), 1);
-        pacer.end_work();
-        assert_eq!(syncs.load(Relaxed), 2);
+    fn rounds_go_on_without_a_thread_that_is_stuck_and_it_writes_when_it_is_back() {
+        let (pacer, _) = busy_pacer(NEVER);
+        let (stuck, first) = (join(&pacer), join(&pacer));
+        pacer.state.lock().tempo.round = Duration::from_millis(1);
+        pacer.end_reading(first);
+        assert!(!pacer.end_work(first, false));
+        let second = pacer.begin_round(first, false).unwrap();
+        pacer.end_reading(second);
+        pacer.end_reading(stuck);
+        assert!(second > first && pacer.end_work(stuck, false) && pacer.end_work(second, false));
+    }
+
+    #[test]
+    fn links_wait_for_a_quick_log_but_not_for_a_slow_one() {
+        let (pacer, _) = busy_pacer(NEVER);
+        let waits_after = |sync_time| {
+            for _ in 0..20 {
+                pacer.count_save();
+                pacer.count_sync(sync_time);
+            }
+            assert!(pacer.sync_deadline().is_none());
+            pacer.count_save();
+            let deadline = pacer.sync_deadline();
+            thread::scope(|scope| {
+                scope.spawn(|| pacer.count_sync(sync_time));
+                deadline.inspect(|&deadline| pacer.wait_for_sync(deadline)).is_some()
+            })
+        };
+        assert_eq!([NEVER / 4, NEVER, NEVER / 4].map(waits_after), [true, false, true]);
     }
 
     #[test]
     fn nobody_is_left_waiting_when_the_rounds_end() {
-        let (pacer, syncs) = busy_pacer();
+        let (pacer, _) = busy_pacer(NEVER);
+        let round = join(&pacer);
         pacer.wake_for_work(thread::current());
-        assert!(holds_a_thread(&pacer));
-        pacer.review(load(0.0));
+        assert_eq!(pacer.state.lock().held.len(), 1);
+        thread::scope(|scope| {
+            scope.spawn(|| pacer.wait_until_quiet());
+            scope.spawn(|| assert_eq!(pacer.begin_round(round, false), None));
+            pacer.end_rounds();
+        });
         pacer.wake_for_work(thread::current());
-        assert!(!holds_a_thread(&pacer) && !pacer.has_rounds());
-        assert_eq!(syncs.load(Relaxed), 1);
+        assert!(pacer.state.lock().held.is_empty());
     }
 }

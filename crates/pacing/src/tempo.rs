@@ -1,74 +1,145 @@
-//! Decides whether a node works in rounds, how long they are, and how often a link is written.
+//! Decides whether a node works in rounds, how long they are, and how many threads share them.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use crate::crew::Load;
-
-/// Rounds begin once the network threads use this share of a core,
+/// Rounds begin once the listeners use this share of a core,
 const ROUNDS_FROM: f32 = 0.15;
-/// and end once they have used less than this,
-const ROUNDS_UNTIL: f32 = 0.03;
+/// and end once those that write anything have used less than this,
+const ROUNDS_UNTIL: f32 = 0.06;
 /// for this long.
 const QUIET_FOR: Duration = Duration::from_millis(500);
-/// While cores are to spare, a round is at most this part of the batch interval.
+/// While cores are to spare, a round is at most this part of the batch interval,
 const USUAL_PART: f32 = 1.0 / 3.0;
-/// A round grows by the share of time that threads wait for cores, and by so many times its square.
-/// Some waiting is usual, but much of it means that only larger batches can carry the load.
-const CROWDING_WEIGHT: f32 = 5.0;
-/// A crowded machine, or a node with many busy links, gathers for up to so many batch intervals,
+/// which it reaches when the node uses so many cores.
+const USUAL_FROM_CORES: f32 = 1.0;
+/// Threads that wait for a core in more than this share of their time are short of cores, and only
+/// larger batches can carry the load. Some waiting is usual on a machine that is 70% busy.
+const CROWDED_FROM: f32 = 0.1;
+/// The round then grows by so many batch intervals for each further share,
+const CROWDING_WEIGHT: f32 = 4.0;
+/// up to so many,
 const MOST_INTERVALS: f32 = 2.5;
-/// but an interval is not stretched beyond this.
+/// but it is not stretched beyond this.
 const MOST_STRETCHED: Duration = Duration::from_millis(10);
-/// A node of a large cluster has dozens of busy links, and a packet costs its network as much as
-/// several requests do. So beyond this many writes a second, links skip rounds.
-const LINK_WRITES_PER_S: f32 = 12_000.0;
-/// The more links share those writes, the less each write carries. So their number falls as the
-/// links' interval grows, and would be half at this one.
-const HALF_THE_WRITES_AT: Duration = Duration::from_millis(8);
-/// More rounds than this between two writes to a link would gain a request little.
-const ROUNDS_A_LINK_WRITE: u32 = 2;
-const LEAST_LINK_INTERVAL: Duration = Duration::from_micros(50);
+/// A thread is added once each works for this share of its time,
+const FULL_SHARE: f32 = 0.85;
+/// and given up once the others would have worked for less than this,
+const ROOMY_SHARE: f32 = 0.7;
+/// for this long.
+const NEEDLESS_FOR: Duration = Duration::from_secs(1);
+/// A thread that runs for this share of its time cannot show how much more is wanted of it.
+const SATURATED_SHARE: f32 = 0.95;
+/// Load is processor time, since more threads only waste a machine that is full. But at least this
+/// part of the time by the clock counts, so that a thread which is starved gets help.
+const LEAST_COUNTED: f32 = 0.75;
+/// Each review moves the load by this part of the way to what was just measured.
+const LOAD_MOVES_BY: f32 = 0.25;
 
-/// What the network threads have done since the last review.
+/// The bits of an `f32`.
+static IDLE_CORES: AtomicU32 = AtomicU32::new(f32::INFINITY.to_bits());
+
+/// Says how many more cores the process could lately have used. A node adds no threads that would
+/// only take turns on the same cores, since each of those has its own cost of waking.
+pub fn set_idle_cores(cores: f32) {
+    IDLE_CORES.store(cores.to_bits(), Relaxed);
+}
+
+pub(crate) fn idle_cores() -> f32 {
+    f32::from_bits(IDLE_CORES.load(Relaxed))
+}
+
+/// What some threads have done in some time.
 #[derive(Clone, Copy, Default)]
-pub struct Activity {
-    pub rounds: u32,
-    /// Those in which anything was written.
-    pub useful_rounds: u32,
-    pub link_writes: u32,
+pub struct Effort {
+    /// Their processor time.
+    pub ran: Duration,
+    /// How long they were at work, by the clock.
+    pub held: Duration,
+    /// How long they waited for a core.
+    pub waited: Duration,
+    /// The part of `ran` that went on rounds in which something was written.
+    pub useful: Duration,
+}
+
+impl std::ops::AddAssign for Effort {
+    fn add_assign(&mut self, more: Effort) {
+        self.ran += more.ran;
+        self.held += more.held;
+        self.waited += more.waited;
+        self.useful += more.useful;
+    }
+}
+
+/// All that a review goes by.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    /// The time since the last review.
+    pub elapsed: Duration,
+    pub crew: Effort,
+    /// The processor time of the threads that wait for a quiet node's sockets.
+    pub listening: Duration,
+    pub idle_cores: f32,
 }
 
 #[derive(Default)]
-pub struct Tempo {
+pub(crate) struct Tempo {
     /// Zero while input is handled as it comes.
     pub round: Duration,
-    /// The least time between two short writes to one link.
-    pub link_interval: Duration,
+    /// How many threads the crew needs beside its first.
+    pub extra_threads: usize,
+    /// The share of their time in which its threads have lately waited for a core.
+    pub waiting: f32,
+    /// The cores that the crew has lately used.
+    cores: f32,
     quiet_for: Duration,
+    needless_for: Duration,
 }
 
 impl Tempo {
-    pub fn review(&mut self, batch_interval: Duration, load: Load, activity: Activity) {
-        // Rounds that find nothing to do must not count as a reason for more of them.
-        let useful = load.running * activity.useful_rounds as f32 / activity.rounds.max(1) as f32;
-        self.quiet_for =
-            if useful < ROUNDS_UNTIL { self.quiet_for + load.elapsed } else { Duration::ZERO };
-        if self.quiet_for >= QUIET_FOR || self.round.is_zero() && useful < ROUNDS_FROM {
-            (self.round, self.link_interval) = Default::default();
-            return;
+    pub fn review(&mut self, batch_interval: Duration, load: Load, most_threads: usize) {
+        let share = |time: Duration| time.div_duration_f32(load.elapsed);
+        let (ran, threads) = (share(load.crew.ran), (1 + self.extra_threads) as f32);
+        let cores = ran.max(LEAST_COUNTED * share(load.crew.held));
+        self.cores += (cores - self.cores) * LOAD_MOVES_BY;
+        self.waiting += (share(load.crew.waited) / threads - self.waiting) * LOAD_MOVES_BY;
+        if ran >= SATURATED_SHARE * threads {
+            self.cores = 2.0 * FULL_SHARE * threads;
         }
-        // Gathering lowers both shares, so they and the round settle by themselves on any machine.
-        let crowding = load.waiting + CROWDING_WEIGHT * load.waiting.powi(2);
-        let part = ((load.running / 2.0).min(USUAL_PART) + crowding).max(ROUNDS_UNTIL);
+
+        // Rounds that find nothing to do must not count as a reason for more of them.
+        let is_quiet = share(load.crew.useful + load.listening) < ROUNDS_UNTIL;
+        self.quiet_for = if is_quiet { self.quiet_for + load.elapsed } else { Duration::ZERO };
+        let has_rounds = match self.round.is_zero() {
+            true => share(load.listening) >= ROUNDS_FROM,
+            false => self.quiet_for < QUIET_FOR,
+        };
+        if has_rounds && self.round.is_zero() && !batch_interval.is_zero() {
+            self.cores = self.cores.max(ran + share(load.listening));
+        }
+        self.round = if has_rounds { self.round_of(batch_interval) } else { Duration::ZERO };
+
+        let with_cores = (ran + load.idle_cores + 0.5).round().max(2.0) as usize;
+        self.review_threads(load.elapsed, most_threads.min(with_cores));
+    }
+
+    /// Gathering lowers both the load and the waiting, so they and the round settle by themselves.
+    fn round_of(&self, batch_interval: Duration) -> Duration {
+        let usual = USUAL_PART * (self.cores / USUAL_FROM_CORES).clamp(ROUNDS_UNTIL, 1.0);
+        let crowding = CROWDING_WEIGHT * (self.waiting - CROWDED_FROM).max(0.0);
         let longest =
             batch_interval.mul_f32(MOST_INTERVALS).min(MOST_STRETCHED).max(batch_interval);
-        let allowed =
-            LINK_WRITES_PER_S / (1.0 + self.link_interval.div_duration_f32(HALF_THE_WRITES_AT));
-        let excess = activity.link_writes as f32 / load.elapsed.as_secs_f32() / allowed;
-        let interval = self.link_interval.max(LEAST_LINK_INTERVAL).mul_f32(excess.min(2.0));
-        self.link_interval = interval.min(longest);
-        self.round =
-            batch_interval.mul_f32(part).clamp(self.link_interval / ROUNDS_A_LINK_WRITE, longest);
+        batch_interval.mul_f32(usual + crowding).min(longest)
+    }
+
+    fn review_threads(&mut self, elapsed: Duration, most: usize) {
+        let extra_at = |share: f32| ((self.cores / share).ceil() as usize).clamp(1, most) - 1;
+        self.extra_threads = self.extra_threads.max(extra_at(FULL_SHARE));
+        let is_needless = extra_at(ROOMY_SHARE) < self.extra_threads;
+        self.needless_for = if is_needless { self.needless_for + elapsed } else { Duration::ZERO };
+        if self.needless_for >= NEEDLESS_FOR {
+            (self.extra_threads, self.needless_for) = (extra_at(ROOMY_SHARE), Duration::ZERO);
+        }
     }
 }
 
@@ -77,24 +148,51 @@ mod tests {
     use super::*;
 
     const INTERVAL: Duration = Duration::from_millis(3);
+    const REVIEW: Duration = Duration::from_millis(50);
 
-    /// Runs for a second, and returns the round and the links' interval in tenths of a millisecond.
-    fn settle(tempo: &mut Tempo, (running, waiting): (f32, f32), activity: Activity) -> [u128; 2] {
-        let load = Load { elapsed: Duration::from_millis(50), running, waiting };
-        (0..20).for_each(|_| tempo.review(INTERVAL, load, activity));
-        [tempo.round, tempo.link_interval].map(|time| (time.as_micros() + 50) / 100)
+    /// The crew uses so many cores, all of it usefully.
+    fn busy(cores: f32) -> Load {
+        let ran = REVIEW.mul_f32(cores);
+        let crew = Effort { ran, held: ran, useful: ran, waited: Duration::ZERO };
+        Load { elapsed: REVIEW, crew, listening: Duration::ZERO, idle_cores: 8.0 }
+    }
+
+    /// The round in tenths of a millisecond, and the number of threads, after so many reviews.
+    fn after(tempo: &mut Tempo, reviews: usize, load: Load) -> (u128, usize) {
+        (0..reviews).for_each(|_| tempo.review(INTERVAL, load, 16));
+        ((tempo.round.as_micros() + 50) / 100, 1 + tempo.extra_threads)
     }
 
     #[test]
     fn rounds_follow_the_load_and_the_want_of_cores_and_end_when_they_find_nothing_to_do() {
         let tempo = &mut Tempo::default();
-        let busy = Activity { rounds: 50, useful_rounds: 50, link_writes: 200 };
-        assert_eq!(settle(tempo, (0.1, 0.0), busy), [0, 0]);
-        assert_eq!(settle(tempo, (2.0, 0.0), busy), [10, 0]);
-        assert_eq!(settle(tempo, (2.0, 0.2), busy), [22, 0]);
-        assert_eq!(settle(tempo, (2.0, 0.9), busy), [75, 0]);
-        assert_eq!(settle(tempo, (2.0, 0.0), Activity { link_writes: 2000, ..busy }), [38, 75]);
-        assert_eq!(settle(tempo, (0.14, 0.0), busy), [2, 0]);
-        assert_eq!(settle(tempo, (0.1, 0.0), Activity { useful_rounds: 2, ..busy }), [0, 0]);
+        let listening = |cores| Load { listening: REVIEW.mul_f32(cores), ..busy(0.1) };
+        let with = |cores, crew: fn(Effort) -> Effort| Load {
+            crew: crew(busy(cores).crew),
+            ..busy(cores)
+        };
+        assert_eq!(after(tempo, 40, listening(0.1)), (0, 1));
+        assert_eq!(after(tempo, 1, listening(0.2)), (3, 1));
+        assert_eq!(after(tempo, 40, busy(0.8)), (8, 1));
+        assert_eq!(after(tempo, 60, busy(1.5)), (10, 2));
+        assert_eq!(after(tempo, 40, with(1.5, |it| Effort { waited: REVIEW / 6, ..it })), (10, 2));
+        assert_eq!(after(tempo, 40, with(1.5, |it| Effort { waited: REVIEW, ..it })), (58, 2));
+        assert_eq!(after(tempo, 40, with(1.5, |it| Effort { waited: 3 * REVIEW, ..it })), (75, 2));
+        assert_eq!(after(tempo, 40, with(0.1, |it| Effort { useful: it.ran / 4, ..it })), (0, 1));
+    }
+
+    #[test]
+    fn threads_are_added_at_once_and_given_up_slowly() {
+        let tempo = &mut Tempo::default();
+        let phases = [(40, 0.5), (1, 1.0), (1, 2.0), (40, 2.5), (15, 0.5), (30, 0.5)];
+        let threads = phases.map(|(reviews, cores)| after(tempo, reviews, busy(cores)).1);
+        assert_eq!(threads, [1, 2, 4, 4, 4, 1]);
+    }
+
+    #[test]
+    fn full_threads_get_no_help_while_there_are_no_cores_for_more() {
+        let tempo = &mut Tempo::default();
+        assert_eq!(after(tempo, 40, Load { idle_cores: 0.0, ..busy(1.95) }).1, 2);
+        assert_eq!(after(tempo, 1, busy(1.95)).1, 4);
     }
 }

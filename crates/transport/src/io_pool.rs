@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
-use onetrip_pacing::{Crew, Pacer};
+use onetrip_pacing::Pacer;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::reactor::{EndingIdleness, Output, Reactor};
 use crate::rounds;
 
-/// The network threads. Clones share them.
+/// A node's sockets and their tasks. Clones share them.
 #[derive(Clone)]
 pub struct IoPool(Arc<Pool>);
 
@@ -21,12 +21,12 @@ struct Pool {
     threads: Vec<IoThread>,
     next: AtomicUsize,
     pacer: Arc<Pacer>,
-    crew: Option<Arc<Crew>>,
+    reactors: &'static [Reactor],
 }
 
 impl IoPool {
-    /// Starts up to `threads` threads, for the life of the process. See [`Pacer`] for
-    /// `batch_interval`.
+    /// Starts `threads` runtimes, each with its listener, for the life of the process. See
+    /// [`Pacer`] for `batch_interval`.
     pub fn start(threads: usize, batch_interval: Duration) -> io::Result<IoPool> {
         let pacer = Arc::new(Pacer::new(batch_interval));
         let reactors = (0..threads.max(1)).map(|_| Reactor::new(pacer.clone()));
@@ -35,15 +35,18 @@ impl IoPool {
             .iter()
             .map(|it| IoThread { runtime: it.handle(), reactor: Some(it) })
             .collect();
-        let crew = Crew::start("io", reactors.len(), |member| rounds::run(reactors, member))?;
-        Ok(IoPool(Arc::new(Pool { threads, next: AtomicUsize::new(0), pacer, crew: Some(crew) })))
+        for (number, reactor) in reactors.iter().enumerate() {
+            let listener = std::thread::Builder::new().name(format!("io-{number}"));
+            listener.spawn(|| rounds::listen(reactor))?;
+        }
+        Ok(IoPool(Arc::new(Pool { threads, next: AtomicUsize::new(0), pacer, reactors })))
     }
 
     /// Uses the caller's tokio runtime instead of threads of our own.
     pub fn current() -> IoPool {
         let threads = vec![IoThread { runtime: Handle::current(), reactor: None }];
-        let (next, pacer, crew) = Default::default();
-        IoPool(Arc::new(Pool { threads, next, pacer, crew }))
+        let (next, pacer, reactors) = Default::default();
+        IoPool(Arc::new(Pool { threads, next, pacer, reactors }))
     }
 
     /// What times the rounds of these threads, and of those that they feed.
@@ -51,9 +54,13 @@ impl IoPool {
         &self.0.pacer
     }
 
-    /// How many of the system's threads it has now.
+    /// How many listeners are at work now.
     pub fn busy_threads(&self) -> usize {
-        self.0.crew.as_ref().map_or(0, |crew| crew.size())
+        if self.0.pacer.has_rounds() { 0 } else { self.0.reactors.len() }
+    }
+
+    pub(crate) fn reactors(&self) -> &[Reactor] {
+        self.0.reactors
     }
 
     /// All of its threads. There is at least one.
@@ -80,8 +87,8 @@ impl IoPool {
     }
 }
 
-/// A share of the pool's sockets and tasks, which run one at a time. While the load allows, one of
-/// the system's threads serves several of these.
+/// A share of the pool's sockets and tasks, which run one at a time. Any of the system's threads
+/// may be the one that runs them.
 #[derive(Clone)]
 pub struct IoThread {
     runtime: Handle,
@@ -101,12 +108,8 @@ impl IoThread {
     /// Whether the calling task should write to its link now. If not, it is woken to ask again.
     /// `since_last` is the time since the last write, unless gathering more would save no packet.
     pub(crate) fn may_write_link(&self, since_last: Option<Duration>, task: &Waker) -> bool {
-        let Some((reactor, since_last)) = self.reactor.zip(since_last) else { return true };
-        let is_allowed = reactor.pacer.allows_link_write(since_last);
-        if !is_allowed {
-            reactor.wake(Output::Link, task.clone());
-        }
-        is_allowed
+        let gathering = self.reactor.filter(|it| since_last.is_some() && it.is_gathering());
+        gathering.inspect(|reactor| reactor.wake(Output::Link, task.clone())).is_none()
     }
 
     /// For a library that spawns tasks of its own.
@@ -123,7 +126,7 @@ impl IoThread {
         self.wake_for(Output::Replies, task);
     }
 
-    /// The same for a link's task, which goes first.
+    /// The same for a link's task.
     pub(crate) fn wake_link(&self, task: Waker) {
         self.wake_for(Output::Link, task);
     }

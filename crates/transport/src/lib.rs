@@ -73,6 +73,7 @@ pub use link::Link;
 pub use log_limiter::LogLimiter;
 pub use path::Losses;
 pub use quic::UseQuic;
+pub use reactor::Output;
 pub use receipts::{Receipts, Timekeeper};
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,

@@ -5,49 +5,65 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use onetrip_pacing::{Pacer, Wait, run_on_any_core};
+use onetrip_pacing::{Pacer, Round, Wait, run_on_any_core};
 use onetrip_protocol::prefetch::{prefetch_at, prefetch_value};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::yield_now;
 
 /// About the size of a Redis connection's task.
 const TASK_BYTES: usize = 1 << 10;
+/// Input arrives at any time, so a long gap between two reads holds up more of it. A gap counts as
+/// one wait for each time that this fits in it.
+const GAP_A_WAIT: Duration = Duration::from_micros(100);
 
 /// What a task has to write.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Output {
+    /// Messages for another node.
     Link,
+    /// Replies on a Redis connection.
     Replies,
 }
 
 pub struct Reactor {
     runtime: Runtime,
-    writers: Mutex<Writers>,
+    state: Mutex<State>,
+    /// Set during the passes of a round in which links must leave their queues alone.
+    is_gathering: AtomicBool,
     pub pacer: Arc<Pacer>,
 }
 
-/// The tasks that have something to write. They are woken together, when it is time to.
 #[derive(Default)]
-struct Writers {
-    links: Vec<Waker>,
-    replies: Vec<Waker>,
-    /// When the first of `replies` came.
+struct State {
+    /// The tasks that have something to write, by [`Output`]. They are woken together.
+    writers: [Vec<Waker>; 2],
+    /// An empty list, to put in the place of one of those.
+    spare: Vec<Waker>,
+    /// When the first of the replies came.
     replies_since: Option<Instant>,
-    /// Set during [`Reactor::wait_for_work`].
+    /// A thread is running its tasks. That one makes the passes that others ask for meanwhile.
+    is_taken: bool,
+    is_write_due: [bool; 2],
+    is_read_due: bool,
+    /// The latest round in which it was to be read, and when it last was.
+    round: Round,
+    read_at: Option<Instant>,
+    /// Set while its listener waits.
     idle: Option<Waker>,
 }
 
 thread_local! {
-    /// Set during [`Reactor::wait_for_work`], and taken by the first task that runs.
+    /// Set while a listener waits, and taken by the first task that runs.
     static IDLE: Cell<Option<Waker>> = const { Cell::new(None) };
 }
 
 pin_project_lite::pin_project! {
-    /// The same task, but each poll of it ends [`Reactor::wait_for_work`].
+    /// The same task, but each poll of it ends the listener's wait.
     pub struct EndingIdleness<F> {
         #[pin]
         pub task: F,
@@ -72,88 +88,145 @@ impl Reactor {
             .event_interval(1024)
             .on_thread_start(run_on_any_core)
             .build()?;
-        Ok(Reactor { runtime, writers: Mutex::default(), pacer })
+        Ok(Reactor { runtime, state: Mutex::default(), is_gathering: false.into(), pacer })
     }
 
     pub fn handle(&self) -> Handle {
         self.runtime.handle().clone()
     }
 
-    /// It makes a system call only if the reactor is idle.
+    /// Whether a link's task should leave what is queued until it is woken to write it.
+    pub fn is_gathering(&self) -> bool {
+        self.is_gathering.load(Relaxed)
+    }
+
+    /// It makes a system call only if the reactor's listener waits.
     pub fn wake(&self, output: Output, task: Waker) {
-        let mut writers = self.writers.lock();
-        if output == Output::Link {
-            writers.links.push(task);
-        } else {
-            writers.replies_since.get_or_insert_with(Instant::now);
-            writers.replies.push(task);
+        let mut state = self.state.lock();
+        state.writers[output as usize].push(task);
+        if output == Output::Replies {
+            state.replies_since.get_or_insert_with(Instant::now);
         }
-        let idle = writers.idle.take();
-        drop(writers);
+        Reactor::end_idleness(state);
+    }
+
+    /// Runs the tasks that have input, unless that has been done in this round.
+    pub fn read(&self, round: Round) {
+        let mut state = self.state.lock();
+        if state.round < round {
+            (state.round, state.is_read_due) = (round, true);
+            self.serve(state);
+        }
+    }
+
+    /// Runs the tasks that have such output. False if there are none.
+    pub fn write(&self, output: Output) -> bool {
+        let mut state = self.state.lock();
+        let has_writers = !state.writers[output as usize].is_empty();
+        if has_writers {
+            state.is_write_due[output as usize] = true;
+            self.serve(state);
+        }
+        has_writers
+    }
+
+    /// Returns once a task has run, or has been given something to write and has written it.
+    pub fn listen(&self) {
+        let mut state = self.state.lock();
+        if state.is_taken {
+            // The last round has yet to end.
+            drop(state);
+            return std::thread::sleep(GAP_A_WAIT);
+        }
+        (state.is_taken, state.read_at) = (true, None);
+        MutexGuard::unlocked(&mut state, || self.wait_for_work());
+        (state.is_taken, state.is_write_due) = (false, [true; 2]);
+        self.serve(state);
+    }
+
+    fn end_idleness(mut state: MutexGuard<State>) {
+        let idle = state.idle.take();
+        drop(state);
         idle.into_iter().for_each(Waker::wake);
     }
 
-    /// Runs the tasks that are ready, and then looks at the sockets and timers without waiting.
-    /// The tasks that this wakes run in the next pass.
-    pub fn pass(&self) {
-        self.runtime.block_on(yield_now());
-    }
-
-    /// A pass in which the links are written, and then the replies if that is the `last` output
-    /// wanted. False, with nothing done, if there are none.
-    pub fn write(&self, last: Output, tasks: &mut Vec<Waker>) -> bool {
-        let mut writers = self.writers.lock();
-        tasks.append(&mut writers.links);
-        let mut replies_since = None;
-        if last == Output::Replies {
-            tasks.append(&mut writers.replies);
-            replies_since = writers.replies_since.take();
-        }
-        drop(writers);
-        if tasks.is_empty() {
-            return false;
-        }
-        replies_since.inspect(|since| Wait::Reply.record(since.elapsed()));
-        // A waker points to its task, which has left the processor's cache since it last ran.
-        tasks.iter().for_each(|task| prefetch_at(task.data().cast(), TASK_BYTES));
-        self.runtime.block_on(async {
-            tasks.drain(..).for_each(Waker::wake);
-            yield_now().await;
-        });
-        true
-    }
-
-    /// Returns once a task has run or has been given something to write.
-    ///
-    /// A thread may begin to wait just as the reactor is given to another, and it then has other
-    /// reactors to serve. So as soon as two threads wait for one reactor, both return.
-    pub fn wait_for_work(&self) {
+    fn wait_for_work(&self) {
         let mut has_waited = false;
+        self.is_gathering.store(false, Relaxed);
         self.runtime.block_on(poll_fn(|cx| {
-            let mut writers = self.writers.lock();
-            let is_idle = writers.links.is_empty() && writers.replies.is_empty();
-            let waker = (is_idle && !has_waited).then(|| cx.waker().clone());
+            let mut state = self.state.lock();
+            let is_idle = state.writers.iter().all(Vec::is_empty) && !state.is_read_due;
+            state.idle = (is_idle && !has_waited).then(|| cx.waker().clone());
             has_waited = true;
-            IDLE.set(waker.clone());
-            let earlier = std::mem::replace(&mut writers.idle, waker);
-            if writers.idle.is_none() {
-                return Poll::Ready(());
-            }
-            earlier.into_iter().for_each(Waker::wake);
-            Poll::Pending
+            IDLE.set(state.idle.clone());
+            if state.idle.is_none() { Poll::Ready(()) } else { Poll::Pending }
         }));
+    }
+
+    /// Makes the passes that are due, or leaves them to the thread that has the reactor.
+    fn serve(&self, mut state: MutexGuard<State>) {
+        if std::mem::replace(&mut state.is_taken, true) {
+            return Reactor::end_idleness(state);
+        }
+        while state.is_read_due || state.is_write_due.contains(&true) {
+            for output in [Output::Link, Output::Replies] {
+                if std::mem::take(&mut state.is_write_due[output as usize]) {
+                    self.run_writers(&mut state, output);
+                }
+            }
+            if std::mem::take(&mut state.is_read_due) {
+                self.run_readers(&mut state);
+            }
+        }
+        state.is_taken = false;
+    }
+
+    /// A pass runs the tasks that are ready, and then looks at the sockets and timers without
+    /// waiting. So it takes a second to run the tasks that this wakes.
+    fn run_readers(&self, state: &mut MutexGuard<State>) {
+        let now = Instant::now();
+        if let Some(gap) = state.read_at.replace(now).map(|before| now - before) {
+            Wait::Socket.record_many(gap / 2, gap.div_duration_f32(GAP_A_WAIT).ceil() as u64);
+        }
+        self.is_gathering.store(true, Relaxed);
+        MutexGuard::unlocked(state, || {
+            self.runtime.block_on(async {
+                yield_now().await;
+                yield_now().await;
+            })
+        });
+    }
+
+    fn run_writers(&self, state: &mut MutexGuard<State>, output: Output) {
+        if state.writers[output as usize].is_empty() {
+            return;
+        }
+        let spare = std::mem::take(&mut state.spare);
+        let mut tasks = std::mem::replace(&mut state.writers[output as usize], spare);
+        let replies_since = state.replies_since.take_if(|_| output == Output::Replies);
+        self.is_gathering.store(output != Output::Link, Relaxed);
+        MutexGuard::unlocked(state, || {
+            replies_since.inspect(|since| Wait::Reply.record(since.elapsed()));
+            // A waker points to its task, which has left the processor's cache since it last ran.
+            tasks.iter().for_each(|task| prefetch_at(task.data().cast(), TASK_BYTES));
+            self.runtime.block_on(async {
+                tasks.drain(..).for_each(Waker::wake);
+                yield_now().await;
+            })
+        });
+        state.spare = tasks;
     }
 }
 
 #[test]
-fn a_thread_that_has_lost_its_reactor_does_not_go_on_waiting_for_it() {
-    let reactor = Arc::new(Reactor::new(Arc::default()).unwrap());
-    let (tell, returned) = std::sync::mpsc::channel();
-    for (reactor, tell) in std::iter::repeat_n((reactor, tell), 2) {
-        std::thread::spawn(move || {
-            reactor.wait_for_work();
-            tell.send(())
-        });
-    }
-    (0..2).for_each(|_| returned.recv_timeout(std::time::Duration::from_secs(60)).unwrap());
+fn a_listener_gives_its_reactor_up_to_the_first_round() {
+    let pacer = Arc::new(Pacer::default());
+    let reactor = Reactor::new(pacer).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| reactor.listen());
+        while reactor.state.lock().idle.is_none() {}
+        reactor.read(Round::default().next());
+    });
+    let state = reactor.state.lock();
+    assert!(!state.is_taken && !state.is_read_due && state.read_at.is_some());
 }

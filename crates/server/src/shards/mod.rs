@@ -1,7 +1,7 @@
 //! Runs this node's replicas on real threads, sockets and disks.
 //!
 //! ```text
-//!  IO threads ── frames ──▶ inbox ──▶ worker ── one batch a destination ──▶ IO threads
+//!     sockets ── frames ──▶ inbox ──▶ worker ── one batch a destination ──▶ links
 //!                             ▲         ├── one batch of saves ──▶ log thread ──┐
 //!                             │         ├── apply batches ───────▶ store threads┤
 //!                             │         └── cold reads, digests, snapshots ─────┤
@@ -13,7 +13,7 @@
 //!
 //! - [`worker`]: a worker's round. [`inbox`] and [`event`] are its input, and [`outgoing`] its
 //!   output.
-//! - [`threads`]: which thread runs which workers.
+//! - [`threads`]: what a thread does in a round. [`shift`] takes its workers through it.
 //! - [`round`] and [`hosted`]: what the protocol's worker is lent, and how its tasks are done.
 //! - [`stand_in`]: who runs a worker's sessions while it is stuck.
 //! - [`host`]: what all workers share.
@@ -40,6 +40,7 @@ mod outgoing;
 mod pool;
 mod round;
 mod services;
+mod shift;
 mod snapshot;
 mod stand_in;
 mod status;

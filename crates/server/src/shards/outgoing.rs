@@ -180,15 +180,18 @@ impl Outgoing {
         let synced = mem::take(&mut self.once_synced);
         let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
         let (disk, host, queued) = (&host.disk, host.clone(), Instant::now());
+        self.endpoint.pool().pacer().count_save();
         // On the log's thread, so that no later save is reported first.
         disk.queue_save(mem::take(&mut self.saves), records, move || {
-            Wait::Log.record(queued.elapsed());
+            let took = queued.elapsed();
+            Wait::Log.record(took);
             if changes_members && let Err(error) = host.note_file.save() {
                 return (host.on_stop)(Stop::NoteIsStale(error.to_string()));
             }
             to_clients.send(|client, batch| host.endpoint.send_to_client(client, batch));
             tell_workers(&host, &own_answers, |answer| answer.shard, Event::Accepted);
             tell_workers(&host, &synced, |save| save.shard, Event::Synced);
+            host.endpoint.pool().pacer().count_sync(took);
         });
     }
 }

@@ -176,7 +176,8 @@ impl Worker {
     }
 
     /// The second part of a round. It reads the clock again, since other workers may have run.
-    pub fn run_replicas(&mut self, thread: &mut ThreadState) {
+    /// True if another round should follow at once.
+    pub fn run_replicas(&mut self, thread: &mut ThreadState) -> bool {
         let Worker { host, machine, replicas, input, .. } = self;
         let (round, time) = (&mut thread.round(replicas), host.clock.time());
         let earlier_saves = round.outgoing.save_count();
@@ -223,6 +224,7 @@ impl Worker {
         if is_ticking {
             self.end_tick(now_us);
         }
+        self.due_us() <= now_us
     }
 
     fn end_tick(&mut self, now_us: u64) {

@@ -69,7 +69,7 @@ fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<
     let endpoint = Endpoint::new(
         identity,
         Security::default(),
-        IoPool::start(1, Duration::ZERO).unwrap(),
+        IoPool::start(2, Duration::from_millis(2)).unwrap(),
         Default::default(),
     );
     let settings = ShardsSettings {
@@ -164,6 +164,19 @@ fn eventually(mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Has the node take itself for busy, until the result is dropped.
+fn keep_in_rounds(shards: &Shards) -> Sender<()> {
+    let (pacer, (keep, ended)) = (shards.host.endpoint.pool().pacer(), mpsc::channel());
+    let (told, every) = (pacer.clone(), Duration::from_millis(10));
+    thread::spawn(move || {
+        while ended.recv_timeout(every) == Err(mpsc::RecvTimeoutError::Timeout) {
+            told.count_listening(every);
+        }
+    });
+    eventually(|| pacer.has_rounds());
+    keep
+}
+
 /// Probes the last shard.
 fn probe(shards: &Shards, ticket: u64) {
     shards.client_frame(
@@ -182,10 +195,16 @@ fn a_worker_that_moves_to_an_extra_thread_and_back_loses_no_message() {
     eventually(|| serves(&shards));
 
     let (mut sent, mut answered) = (Vec::new(), Vec::new());
-    for thread_of_second_worker in [1, 0].repeat(10) {
+    let mut rounds = None;
+    for (step, seats) in [2, 1].repeat(20).into_iter().enumerate() {
+        match step {
+            20 => rounds = Some(keep_in_rounds(&shards)),
+            30 => drop(rounds.take()),
+            _ => {}
+        }
         for number in 0..200 {
             if number == 100 {
-                shards.threads.assign(&[0, thread_of_second_worker]);
+                shards.threads.set_seats(seats);
             }
             probe(&shards, sent.len() as u64);
             sent.push(sent.len() as u64);
@@ -197,7 +216,7 @@ fn a_worker_that_moves_to_an_extra_thread_and_back_loses_no_message() {
         assert_eq!(answered, sent);
     }
     // The node stops with both threads running.
-    shards.threads.assign(&[0, 1]);
+    shards.threads.set_seats(2);
     shards.stop();
 }
 

@@ -28,6 +28,29 @@ fn start_clients(nodes: &[Arc<Shards>], peers: Vec<Peer>) {
 
 #[tokio::test]
 async fn a_node_whose_workers_are_stuck_still_runs_its_commands_through_the_others() {
+    commands_run_after(|shards| shards.threads.stop()).await;
+}
+
+/// Here the threads that get stuck are those that serve the sockets.
+#[tokio::test]
+async fn a_busy_node_whose_threads_get_stuck_in_their_workers_keeps_its_sockets_going() {
+    commands_run_after(|shards| {
+        let (rounds, host) = (keep_in_rounds(shards), shards.host.clone());
+        let (release, released) = mpsc::channel::<()>();
+        thread::spawn(move || {
+            // Each worker waits for its report at its next tick.
+            let _reports = Vec::from_iter(host.reports.iter().map(Mutex::lock));
+            _ = released.recv();
+        });
+        let last_round_us = || shards.host.sessions[0].lock().last_round_us;
+        eventually(|| shards.host.clock.read().mono_us > last_round_us() + 1_000_000);
+        (release, rounds)
+    })
+    .await;
+}
+
+/// The workers of the first node, which leads, are stuck until what `stick` returns is dropped.
+async fn commands_run_after<T>(stick: impl FnOnce(&Arc<Shards>) -> T) {
     let dir = tempfile::tempdir().unwrap();
     let (nodes, peers) = start_three(dir.path());
     start_clients(&nodes, peers);
@@ -49,8 +72,9 @@ async fn a_node_whose_workers_are_stuck_still_runs_its_commands_through_the_othe
             Arc::default(),
         );
     }
-    nodes[0].threads.stop();
+    let stuck = stick(&nodes[0]);
     assert_eq!(run(["INCR", "gold"]).await, Reply::Int(2));
     assert_eq!(run(["GET", "gold"]).await, Reply::Bulk("2".into()));
+    drop(stuck);
     nodes.iter().for_each(|shards| shards.stop());
 }

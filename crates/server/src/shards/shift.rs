@@ -1,0 +1,243 @@
+//! Takes workers through one round, on the calling thread.
+//!
+//! A worker often has only a request or two in a round. So a thread runs the sessions of all the
+//! workers that it can get, and then their replicas, and hands the dispatcher, each link and the
+//! log one batch after each part.
+//!
+//! Invariant: a worker stays locked until its output has been handed over. Otherwise its next
+//! thread could answer a repeated write before the first copy's record was on its way to the disk.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use onetrip_commands::Executor;
+use onetrip_pacing::{Effort, Member, Round};
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+
+use super::host::Host;
+use super::round::ThreadState;
+use super::worker::Worker;
+use super::worker_time::WorkerTime;
+
+/// A worker's replicas take at least this long if they run a costly request.
+const COSTLY_FROM: Duration = Duration::from_millis(1);
+/// In a longer round than this, the first workers' output does not wait for the last.
+const DISPATCH_EVERY: Duration = Duration::from_millis(1);
+/// A worker that takes this share of a core would leave a thread too little time for the sockets.
+const HOT_SHARE: f32 = 0.6;
+const SHARE_OVER: Duration = Duration::from_millis(100);
+/// How often a thread looks at a worker that is its own, but that another still holds.
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// A worker, for any thread to take.
+#[repr(align(128))]
+pub struct Job {
+    /// Only the thread that set this may take the worker. It changes only under the lock.
+    is_apart: AtomicBool,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    /// The latest round in which its sessions ran.
+    round: Round,
+    /// Its replicas have yet to follow them.
+    is_half_done: bool,
+    /// When its share of a core was last worked out, and its processor time until then.
+    reviewed: (Instant, Duration),
+    worker: Worker,
+}
+
+impl Job {
+    pub fn new(host: &Arc<Host>, number: usize) -> Job {
+        let progress = Progress {
+            round: Round::default(),
+            is_half_done: false,
+            reviewed: (Instant::now(), Duration::ZERO),
+            worker: Worker::new(host.clone(), number),
+        };
+        Job { is_apart: AtomicBool::new(false), progress: Mutex::new(progress) }
+    }
+}
+
+impl Progress {
+    /// Adds to the worker's time. Now and then it finds that the worker fills most of a core.
+    fn is_hot_after(&mut self, busy: Duration, on_core: f32, now: Instant) -> bool {
+        let spent = &mut self.worker.time_spent;
+        *spent = *spent + WorkerTime { busy, running: busy.mul_f32(on_core) };
+        if now < self.reviewed.0 + SHARE_OVER {
+            return false;
+        }
+        let (then, ran) = std::mem::replace(&mut self.reviewed, (now, spent.running));
+        (spent.running - ran).div_duration_f32(now - then) >= HOT_SHARE
+    }
+}
+
+/// One thread's work on the workers.
+pub struct Shift<'a> {
+    host: &'a Host,
+    jobs: &'a [Job],
+    thread: ThreadState,
+    /// The workers whose output has yet to be handed over.
+    held: Vec<MutexGuard<'a, Progress>>,
+    /// The last reading of the clock.
+    now: Instant,
+    /// The share of its last round that the thread spent on a core.
+    on_core: f32,
+    /// The worker that it has set apart, and when that last gave a reason.
+    apart: Option<(usize, Instant)>,
+}
+
+impl<'a> Shift<'a> {
+    pub fn new(host: &'a Arc<Host>, jobs: &'a [Job]) -> Shift<'a> {
+        let executor =
+            Executor::paced().sampled_into(host.activity.clone()).heeding(host.awaited.clone());
+        let thread = ThreadState::new(host.clone(), executor);
+        Shift {
+            host,
+            jobs,
+            thread,
+            held: Vec::new(),
+            now: Instant::now(),
+            on_core: 1.0,
+            apart: None,
+        }
+    }
+
+    pub fn workers(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// Runs those of the workers that no other thread has, or has had in this `round`. Says whether
+    /// any has left work behind.
+    pub fn work(
+        &mut self,
+        member: &Member,
+        round: Option<Round>,
+        workers: impl Iterator<Item = usize> + Clone,
+    ) -> bool {
+        self.now = Instant::now();
+        let has_more = member.watched(|| self.run_sessions(round, workers.clone()));
+        let (mut is_due, mut dispatched) = (false, self.now);
+        for number in workers {
+            if let Some(progress) = self.take(number).filter(|it| it.is_half_done) {
+                is_due |= member.watched(|| self.run_replicas(progress));
+                if self.now > dispatched + DISPATCH_EVERY {
+                    member.watched(|| self.dispatch());
+                    dispatched = self.now;
+                }
+            }
+        }
+        member.watched(|| self.dispatch());
+        self.thread.executor.end_round();
+        has_more || is_due
+    }
+
+    fn take(&self, number: usize) -> Option<MutexGuard<'a, Progress>> {
+        let job = &self.jobs[number];
+        let is_own = self.apart() == Some(number);
+        let is_free = || is_own || !job.is_apart.load(Relaxed);
+        is_free().then(|| job.progress.try_lock())?.filter(|_| is_free())
+    }
+
+    /// A replica may wait for the disk, so the sessions' output is handed over before any runs.
+    fn run_sessions(&mut self, round: Option<Round>, workers: impl Iterator<Item = usize>) -> bool {
+        let (is_log_behind, mut has_more) = (self.host.disk.is_log_behind(), false);
+        let (mut locked, mut latest) = (SmallVec::<[_; 16]>::new(), None);
+        for number in workers {
+            let is_new = |it: &MutexGuard<Progress>| round.is_none_or(|round| it.round < round);
+            let Some(mut progress) = self.take(number).filter(is_new) else { continue };
+            let (mut sessions, is_behind) = progress.worker.take_input(self.host, is_log_behind);
+            let time = *latest.insert(self.host.clock.time());
+            sessions.last_round_us = time.now.mono_us;
+            progress.worker.run_sessions(&mut self.thread, &mut sessions, time);
+            progress.round = round.unwrap_or(progress.round);
+            progress.is_half_done = progress.worker.has_work_for_replicas(time.now.mono_us);
+            has_more |= is_behind;
+            locked.push(sessions);
+            self.hold(progress, false);
+        }
+        latest.inspect(|&time| self.thread.hand_over_outcomes(time));
+        drop(locked);
+        self.dispatch();
+        has_more
+    }
+
+    /// True if they have more to do at once.
+    fn run_replicas(&mut self, mut progress: MutexGuard<'a, Progress>) -> bool {
+        progress.is_half_done = false;
+        let is_due = progress.worker.run_replicas(&mut self.thread);
+        // Costly requests get only a share of a thread, so they would never fill this one.
+        let executor = &self.thread.executor;
+        let is_costly = self.now.elapsed() > COSTLY_FROM
+            && !(executor.has_time_for_heavy() && executor.has_time_for_long());
+        self.hold(progress, is_costly);
+        is_due
+    }
+
+    /// Charges the worker for the time since the last one.
+    fn hold(&mut self, mut progress: MutexGuard<'a, Progress>, is_costly: bool) {
+        let before = std::mem::replace(&mut self.now, Instant::now());
+        let is_hot = progress.is_hot_after(self.now - before, self.on_core, self.now);
+        let number = progress.worker.number;
+        if (is_hot || is_costly) && self.apart().is_none_or(|apart| apart == number) {
+            self.jobs[number].is_apart.store(true, Relaxed);
+            self.apart = Some((number, self.now));
+        }
+        self.held.push(progress);
+    }
+
+    fn dispatch(&mut self) {
+        if !self.held.is_empty() {
+            self.thread.dispatch();
+            self.held.clear();
+        }
+    }
+
+    /// Takes what the thread has done in its last round.
+    pub fn note_effort(&mut self, effort: Effort) {
+        self.on_core = effort.ran.div_duration_f32(effort.held).min(1.0);
+    }
+
+    /// The worker that this thread must stay with.
+    pub fn apart(&self) -> Option<usize> {
+        self.apart.map(|(number, _)| number)
+    }
+
+    /// For how long that one has been neither hot nor costly.
+    pub fn calm_for(&self) -> Duration {
+        self.apart.map_or(Duration::MAX, |(_, since)| since.elapsed())
+    }
+
+    /// Lets any thread take it again.
+    pub fn give_back(&mut self) {
+        if let Some((number, _)) = self.apart.take() {
+            let _locked = self.jobs[number].progress.lock();
+            self.jobs[number].is_apart.store(false, Relaxed);
+        }
+    }
+
+    /// Says whether any of the workers has input, and how soon one is due. If none has, their next
+    /// input unparks the calling thread, provided that they `are_own` still.
+    pub fn await_input(
+        &self,
+        workers: impl Iterator<Item = usize>,
+        are_own: impl Fn() -> bool,
+    ) -> (bool, Duration) {
+        let (is_log_behind, mut has_input) = (self.host.disk.is_log_behind(), false);
+        let (now, mut due) = (self.host.clock.started().elapsed(), Duration::from_secs(1));
+        for number in workers {
+            match self.take(number) {
+                // Under the lock, or a thread that has lost the worker could take its next wake-up.
+                Some(mut it) if !has_input && are_own() => {
+                    has_input = it.is_half_done || !it.worker.awaits_input(is_log_behind);
+                    due = due.min(Duration::from_micros(it.worker.due_us()).saturating_sub(now));
+                }
+                None if self.jobs[number].is_apart.load(Relaxed) => {}
+                _ => due = due.min(LOOK_EVERY),
+            }
+        }
+        (has_input, due)
+    }
+}
