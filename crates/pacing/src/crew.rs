@@ -12,16 +12,19 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::affinity::{Affinity, run_on_any_core};
 use crate::thread_times::thread_cpu_time;
 use crate::{Effort, Pacer};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
-/// A thread that is found in the same job at two looks in a row is stuck. It holds up a busy node's
-/// sockets until then, but not a quiet one's, which is looked at only for each review.
-const LOOK_EVERY: Duration = Duration::from_millis(5);
+const LOOK_EVERY: Duration = Duration::from_millis(4);
+/// A thread is stuck once one job has taken it so many rounds. Those are longer on a crowded
+/// machine, where it may only have lost its core, and another thread would be no better off.
+const STUCK_AFTER_ROUNDS: u32 = 6;
+/// The same on a quiet node, whose sockets it does not hold up.
+const STUCK_AFTER: Duration = Duration::from_millis(50);
 const SPARE_FOR: Duration = Duration::from_secs(10);
 /// Scripts recurse on the thread's own stack.
 const STACK_BYTES: usize = 8 << 20;
@@ -49,7 +52,8 @@ struct Holder {
     thread: Thread,
     /// It rises as the thread begins or ends a job, so it is odd during one.
     steps: Arc<AtomicU64>,
-    steps_at_last_look: u64,
+    /// The last value of that which was seen, and when it first was.
+    seen: (u64, Instant),
 }
 
 /// A thread's place in its crew, for one round.
@@ -77,26 +81,28 @@ impl Seat {
 
 impl Crew {
     /// Starts with one seat, and has at most `most_seats`. Each thread calls `run`, which must work
-    /// for as long as [`Member::take_seat`] gives it one.
+    /// for as long as [`Member::take_seat`] gives it one. `interrupt` is called every few
+    /// milliseconds, for jobs that must look at the clock now and then.
     pub fn start(
         pacer: Arc<Pacer>,
         most_seats: usize,
+        interrupt: fn(),
         run: impl Fn(Member) + Send + Sync + 'static,
     ) -> std::io::Result<Arc<Crew>> {
         let (is_stopping, state, has_vacancy) = Default::default();
         let crew = Arc::new(Crew { pacer, run: Box::new(run), is_stopping, state, has_vacancy });
         crew.set_seats(1);
         let watched = crew.clone();
-        let watcher = thread::Builder::new().name("crew".into());
-        let watcher = watcher.spawn(move || watched.watch(most_seats))?;
-        crew.state.lock().threads.push(watcher);
+        thread::Builder::new()
+            .name("crew".into())
+            .spawn(move || watched.watch(most_seats, interrupt))?;
         Ok(crew)
     }
 
     /// How many threads are at work now, with a seat or without.
     pub fn size(&self) -> usize {
         let state = self.state.lock();
-        state.threads.iter().filter(|it| !it.is_finished()).count().saturating_sub(1 + state.spares)
+        state.threads.iter().filter(|it| !it.is_finished()).count().saturating_sub(state.spares)
     }
 
     /// It has so many seats, until the next review.
@@ -113,20 +119,23 @@ impl Crew {
     pub fn stop(&self) {
         let mut state = self.state.lock();
         self.is_stopping.store(true, Relaxed);
-        let threads = std::mem::take(&mut state.threads);
-        drop(state);
         self.has_vacancy.notify_all();
-        threads.iter().for_each(|handle| handle.thread().unpark());
-        threads.into_iter().for_each(|handle| handle.join().expect("a panic ends the process"));
+        state.threads.iter().for_each(|handle| handle.thread().unpark());
+        while state.threads.iter().any(|it| !it.is_finished()) {
+            MutexGuard::unlocked(&mut state, || thread::sleep(LOOK_EVERY));
+        }
     }
 
-    fn watch(self: &Arc<Crew>, most_seats: usize) {
+    fn watch(self: &Arc<Crew>, most_seats: usize, interrupt: fn()) {
         let (mut reviewed, mut had_rounds) = (Instant::now(), false);
-        while !self.is_stopping.load(Relaxed) {
-            thread::park_timeout(if had_rounds { LOOK_EVERY } else { REVIEW_EVERY });
+        while !self.is_stopping.load(Relaxed) || self.size() > 0 {
+            thread::sleep(LOOK_EVERY);
+            interrupt();
             self.replace_the_stuck();
             let elapsed = reviewed.elapsed();
-            if elapsed >= REVIEW_EVERY {
+            if self.is_stopping.load(Relaxed) {
+                self.pacer.end_rounds();
+            } else if elapsed >= REVIEW_EVERY {
                 reviewed += elapsed;
                 self.set_seats(self.pacer.review(elapsed, most_seats));
                 let has_rounds = self.pacer.has_rounds();
@@ -139,11 +148,15 @@ impl Crew {
     }
 
     fn replace_the_stuck(self: &Arc<Crew>) {
-        let is_stuck = |holder: &mut Holder| {
+        let (round, now) = (self.pacer.round(), Instant::now());
+        let patience = if round.is_zero() { STUCK_AFTER } else { STUCK_AFTER_ROUNDS * round };
+        self.vacate(|holder| {
             let steps = holder.steps.load(Relaxed);
-            std::mem::replace(&mut holder.steps_at_last_look, steps) == steps && steps % 2 == 1
-        };
-        self.vacate(is_stuck);
+            if steps != holder.seen.0 {
+                holder.seen = (steps, now);
+            }
+            steps % 2 == 1 && now >= holder.seen.1 + patience
+        });
     }
 
     fn vacate(self: &Arc<Crew>, mut is_leaving: impl FnMut(&mut Holder) -> bool) {
@@ -208,7 +221,7 @@ impl Member {
                 state.seats[number].get_or_insert_with(|| Holder {
                     thread: thread::current(),
                     steps: self.steps.clone(),
-                    steps_at_last_look: 0,
+                    seen: (0, Instant::now()),
                 });
                 return Some(Seat { number, of: state.seats.len(), seating: state.seating });
             }
@@ -285,13 +298,18 @@ mod tests {
     fn a_thread_that_is_stuck_in_a_job_loses_its_seat_to_another() {
         let (job, (tell, seated)) = (Arc::new(Mutex::new(())), mpsc::channel());
         let (blocked, blocker) = (job.clone(), job.lock());
-        let crew = Crew::start(Arc::default(), 1, move |mut member| {
-            while let Some(seat) = member.take_seat() {
-                _ = tell.send((seat.number, thread::current().id()));
-                member.watched(|| drop(blocked.lock()));
-                thread::park_timeout(REVIEW_EVERY);
-            }
-        });
+        let crew = Crew::start(
+            Arc::default(),
+            1,
+            || {},
+            move |mut member| {
+                while let Some(seat) = member.take_seat() {
+                    _ = tell.send((seat.number, thread::current().id()));
+                    member.watched(|| drop(blocked.lock()));
+                    thread::park_timeout(REVIEW_EVERY);
+                }
+            },
+        );
         let [first, second] = [(); 2].map(|()| seated.recv().unwrap());
         assert!(first.0 == second.0 && first.1 != second.1);
         drop(blocker);

@@ -1,20 +1,18 @@
 //! Times a busy node's rounds, and lets the threads of its [crew](crate::Crew) meet in them.
 //!
 //! ```text
-//! first thread    read | work, replies                  read | work, replies . links
-//! second thread   read | work, replies . links          read | work, replies
-//! log thread                  sync                                  sync
+//! first thread    read | work, replies . . . . . . . . . read | work, sync, links, replies
+//! second thread   read | work . , sync, links . . . . . . read | work, replies
 //! ```
 //!
 //! The threads wake by the clock, and share the sockets between them. None begins to work until all
-//! have read, so it makes no difference which of them read a request. The last to end its work
-//! wakes the log, and writes the links once the log has synced. So what is read in a round is
-//! answered in the same round. No thread waits for another, or for the log, beyond half a round.
+//! have read, so it makes no difference which of them read a request. The last to end its work has
+//! the log synced, and writes the links. So what is read in a round is answered in the same round.
+//! No thread waits for another for more than half a round.
 //!
 //! A node with little to do has no rounds. Listeners then wait for its sockets, and a worker's
 //! thread is woken as soon as it has input.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -27,6 +25,8 @@ use crate::tempo::{Effort, Load, Tempo, idle_cores};
 const STARVED_SHARE: f32 = 0.4;
 /// An overloaded node's commands queue for longer than this anyway, and larger batches cost less.
 const OVERLOADED_INTERVAL: Duration = Duration::from_millis(10);
+/// To sleep and be woken costs about this much processor time in a virtual machine.
+const SPIN_FOR: Duration = Duration::from_micros(25);
 
 /// There is one for each node. The default one never has rounds.
 #[derive(Default)]
@@ -36,10 +36,10 @@ pub struct Pacer {
     is_short_of_cores: AtomicBool,
     listening_ns: AtomicU64,
     state: Mutex<State>,
+    /// A copy of the state's, for threads that spin.
+    read: AtomicU64,
     has_been_read: Condvar,
-    has_synced: Condvar,
     has_no_rounds: Condvar,
-    wake_log: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 /// Names a round. Later ones are greater.
@@ -71,11 +71,6 @@ struct State {
     read_at: Option<Instant>,
     /// Threads outside the rounds that have input. Invariant: it is empty while there are none.
     held: Vec<Thread>,
-    /// How many batches of saves the log has been given, and how many it has synced.
-    saves: u64,
-    synced: u64,
-    /// How long one has lately taken.
-    sync_time: Duration,
 }
 
 impl Pacer {
@@ -85,14 +80,14 @@ impl Pacer {
         Pacer { batch_interval, ..Pacer::default() }
     }
 
-    /// Says how to have the log write what the workers have queued. Call it once.
-    pub fn set_log(&self, wake: impl Fn() + Send + Sync + 'static) {
-        assert!(self.wake_log.set(Box::new(wake)).is_ok(), "a node has one log");
-    }
-
     /// Whether the node is busy enough to work in rounds.
     pub fn has_rounds(&self) -> bool {
-        !self.state.lock().tempo.round.is_zero()
+        !self.round().is_zero()
+    }
+
+    /// How long one is, or zero.
+    pub(crate) fn round(&self) -> Duration {
+        self.state.lock().tempo.round
     }
 
     /// Whether the node should do without work that only saves traffic.
@@ -182,12 +177,18 @@ impl Pacer {
     pub fn end_reading(&self, round: Round) {
         let mut state = self.state.lock();
         state.reading -= usize::from(state.round == round);
-        if state.round == round && state.reading > 0 {
-            let patience = state.tempo.round / 2;
+        if state.round == round && state.reading > 0 && state.read < round {
+            let (patience, end) = (state.tempo.round / 2, Instant::now() + SPIN_FOR);
+            MutexGuard::unlocked(&mut state, || {
+                while self.read.load(Relaxed) < round.0 && Instant::now() < end {
+                    std::hint::spin_loop();
+                }
+            });
             self.has_been_read.wait_while_for(&mut state, |it| it.read < round, patience);
         }
         if state.read < round {
             (state.read, state.read_at) = (round, Some(Instant::now()));
+            self.read.store(round.0, Relaxed);
             self.release(state);
         }
     }
@@ -199,58 +200,21 @@ impl Pacer {
         held.iter().for_each(Thread::unpark);
     }
 
-    /// The thread has queued its saves and messages, and may have left input `behind`. True if it
-    /// is the last of its round, or the next has begun. It must then write the links.
-    pub fn end_work(&self, round: Round, is_behind: bool) -> bool {
+    /// The thread has queued its saves and messages, and may have left input `behind`.
+    ///
+    /// If it is the last of its round, or the next has begun, it must see to the log and then write
+    /// the links, and is told how long it may take over the log. With more than half a round, all
+    /// messages would lose more than the witnesses' answers gain.
+    pub fn end_work(&self, round: Round, is_behind: bool) -> Option<Duration> {
         let mut state = self.state.lock();
         state.is_behind |= is_behind;
         state.working -= usize::from(state.round == round);
-        let is_last = state.round > round || state.working == 0;
-        drop(state);
-        if is_last {
-            self.wake_log();
-        }
-        is_last
-    }
-
-    /// Has the log write the saves that are queued.
-    pub fn wake_log(&self) {
-        self.wake_log.get().inspect(|wake| wake());
-    }
-
-    /// A batch of saves is about to be queued.
-    pub fn count_save(&self) {
-        self.state.lock().saves += 1;
-    }
-
-    /// One has been synced after so long, and the answers that waited for it are queued.
-    pub fn count_sync(&self, took: Duration) {
-        let mut state = self.state.lock();
-        state.synced += 1;
-        // One slow sync says little of the next.
-        state.sync_time = (7 * state.sync_time + took.min(state.tempo.round)) / 8;
-        if state.synced >= state.saves {
-            drop(state);
-            self.has_synced.notify_all();
-        }
-    }
-
-    /// Until when the links should wait for the log. They do not if it has nothing to sync, or is
-    /// so slow that all messages would lose more than the witnesses' answers gain.
-    pub fn sync_deadline(&self) -> Option<Instant> {
-        let state = self.state.lock();
-        let patience = state.tempo.round / 2;
-        (state.synced < state.saves && state.sync_time < patience && !state.is_behind)
-            .then(|| Instant::now() + patience)
-    }
-
-    /// Returns once the log has synced all that it was given, or at the `deadline`.
-    pub fn wait_for_sync(&self, deadline: Instant) {
-        self.has_synced.wait_while_until(
-            &mut self.state.lock(),
-            |it| it.synced < it.saves,
-            deadline,
-        );
+        let length = state.tempo.round;
+        let is_in_time = state.round == round
+            && !state.is_behind
+            && state.beat.is_some_and(|beat| beat.elapsed() < length);
+        let time_for_log = if is_in_time { length / 2 } else { Duration::ZERO };
+        (state.round > round || state.working == 0).then_some(time_for_log)
     }
 
     /// Unparks a thread outside the rounds that has input, once the rest has been read.
@@ -282,20 +246,14 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::AtomicU32;
-
     use super::*;
 
     const NEVER: Duration = Duration::from_secs(100_000);
 
-    /// With a count of the times that it has woken the log.
-    fn busy_pacer(round: Duration) -> (Pacer, Arc<AtomicU32>) {
-        let (pacer, syncs) = (Pacer::default(), Arc::new(AtomicU32::new(0)));
-        let counted = syncs.clone();
-        pacer.set_log(move || _ = counted.fetch_add(1, Relaxed));
+    fn busy_pacer(round: Duration) -> Pacer {
+        let pacer = Pacer::default();
         pacer.state.lock().tempo.round = round;
-        (pacer, syncs)
+        pacer
     }
 
     fn join(pacer: &Pacer) -> Round {
@@ -303,8 +261,8 @@ mod tests {
     }
 
     #[test]
-    fn nobody_works_until_all_have_read_and_the_last_to_work_wakes_the_log() {
-        let (pacer, syncs) = busy_pacer(NEVER);
+    fn nobody_works_until_all_have_read_and_the_last_to_work_sees_to_the_log() {
+        let pacer = busy_pacer(NEVER);
         let (round, has_read) = (join(&pacer), AtomicBool::new(false));
         assert_eq!(join(&pacer), round);
         thread::scope(|scope| {
@@ -320,45 +278,36 @@ mod tests {
             assert!(reader.join().unwrap());
             assert_eq!(helper.join().unwrap(), (Some(round), true));
         });
-        let ends = [(); 3].map(|()| (pacer.end_work(round, false), syncs.load(Relaxed)));
-        assert_eq!(ends, [(false, 0), (false, 0), (true, 1)]);
+        let ends = [(); 3].map(|()| pacer.end_work(round, false));
+        assert_eq!(ends, [None, None, Some(NEVER / 2)]);
     }
 
     #[test]
     fn rounds_go_on_without_a_thread_that_is_stuck_and_it_writes_when_it_is_back() {
-        let (pacer, _) = busy_pacer(NEVER);
+        let pacer = busy_pacer(NEVER);
         let (stuck, first) = (join(&pacer), join(&pacer));
         pacer.state.lock().tempo.round = Duration::from_millis(1);
         pacer.end_reading(first);
-        assert!(!pacer.end_work(first, false));
+        assert_eq!(pacer.end_work(first, false), None);
         let second = pacer.begin_round(first, false).unwrap();
         pacer.end_reading(second);
         pacer.end_reading(stuck);
-        assert!(second > first && pacer.end_work(stuck, false) && pacer.end_work(second, false));
+        assert_eq!(pacer.end_work(stuck, false), Some(Duration::ZERO));
+        assert!(second > first && pacer.end_work(second, false).is_some());
     }
 
     #[test]
-    fn links_wait_for_a_quick_log_but_not_for_a_slow_one() {
-        let (pacer, _) = busy_pacer(NEVER);
-        let waits_after = |sync_time| {
-            for _ in 0..20 {
-                pacer.count_save();
-                pacer.count_sync(sync_time);
-            }
-            assert!(pacer.sync_deadline().is_none());
-            pacer.count_save();
-            let deadline = pacer.sync_deadline();
-            thread::scope(|scope| {
-                scope.spawn(|| pacer.count_sync(sync_time));
-                deadline.inspect(|&deadline| pacer.wait_for_sync(deadline)).is_some()
-            })
-        };
-        assert_eq!([NEVER / 4, NEVER, NEVER / 4].map(waits_after), [true, false, true]);
+    fn a_round_that_leaves_input_behind_is_followed_at_once_and_has_no_time_for_the_log() {
+        let pacer = busy_pacer(NEVER);
+        let round = join(&pacer);
+        pacer.end_reading(round);
+        assert_eq!(pacer.end_work(round, true), Some(Duration::ZERO));
+        assert_eq!(pacer.begin_round(round, true), Some(round.next()));
     }
 
     #[test]
     fn nobody_is_left_waiting_when_the_rounds_end() {
-        let (pacer, _) = busy_pacer(NEVER);
+        let pacer = busy_pacer(NEVER);
         let round = join(&pacer);
         pacer.wake_for_work(thread::current());
         assert_eq!(pacer.state.lock().held.len(), 1);

@@ -278,6 +278,12 @@ impl Disk {
         self.log.wake();
     }
 
+    /// As [`Disk::wake_log`], but if the log has lately taken less than `time` to sync, the caller
+    /// writes them itself. So it may block, for however long the disk takes this time.
+    pub fn write_log_within(&self, time: Duration) {
+        self.log.write_within(time);
+    }
+
     /// Whether so much waits to be saved that callers should take on no more. If they do, `save`
     /// will soon block.
     pub fn is_log_behind(&self) -> bool {

@@ -56,15 +56,19 @@ static BLANK: LazyLock<Image> = LazyLock::new(|| {
     opened.unwrap_or_else(|_| panic!("Lua's libraries open"))
 });
 
-/// Starts the thread that interrupts running scripts, without which no stopwatch is looked at.
+/// Has each running script look at its stopwatch. Call it every few milliseconds.
+pub fn interrupt_scripts() {
+    GUEST.module().engine().increment_epoch();
+}
+
+/// Starts a thread that does that.
 pub fn start_ticking() {
     static STARTED: Once = Once::new();
     STARTED.call_once(|| {
-        let engine = GUEST.module().engine();
-        let tick = move || {
+        let tick = || {
             loop {
                 std::thread::sleep(TICK);
-                engine.increment_epoch();
+                interrupt_scripts();
             }
         };
         std::thread::Builder::new()

@@ -163,7 +163,7 @@ impl Outgoing {
         }
     }
 
-    /// The log's thread sends the witnesses' answers itself, so they wait for no round of ours.
+    /// The log's writer sends the witnesses' answers itself, so they wait for no round of ours.
     fn hand_to_log(&mut self, host: &Arc<Host>) {
         let (records, answers) = self.records.take().unzip();
         if self.saves.is_empty() && records.is_none() {
@@ -180,18 +180,15 @@ impl Outgoing {
         let synced = mem::take(&mut self.once_synced);
         let changes_members = self.saves.iter().any(|it| it.save.last_change.is_some());
         let (disk, host, queued) = (&host.disk, host.clone(), Instant::now());
-        self.endpoint.pool().pacer().count_save();
-        // On the log's thread, so that no later save is reported first.
+        // By the log's writer, so that no later save is reported first.
         disk.queue_save(mem::take(&mut self.saves), records, move || {
-            let took = queued.elapsed();
-            Wait::Log.record(took);
+            Wait::Log.record(queued.elapsed());
             if changes_members && let Err(error) = host.note_file.save() {
                 return (host.on_stop)(Stop::NoteIsStale(error.to_string()));
             }
             to_clients.send(|client, batch| host.endpoint.send_to_client(client, batch));
             tell_workers(&host, &own_answers, |answer| answer.shard, Event::Accepted);
             tell_workers(&host, &synced, |save| save.shard, Event::Synced);
-            host.endpoint.pool().pacer().count_sync(took);
         });
     }
 }

@@ -91,8 +91,9 @@ pub struct Shift<'a> {
 
 impl<'a> Shift<'a> {
     pub fn new(host: &'a Arc<Host>, jobs: &'a [Job]) -> Shift<'a> {
-        let executor =
-            Executor::paced().sampled_into(host.activity.clone()).heeding(host.awaited.clone());
+        let executor = Executor::paced_by_caller()
+            .sampled_into(host.activity.clone())
+            .heeding(host.awaited.clone());
         let thread = ThreadState::new(host.clone(), executor);
         Shift {
             host,

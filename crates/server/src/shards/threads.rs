@@ -2,7 +2,7 @@
 //!
 //! In each [round](onetrip_pacing::Pacer) a thread reads, runs workers, and writes. It begins with
 //! the jobs of its [seat](onetrip_pacing::Crew), and goes on to any that another thread has yet to
-//! begin. So a thread that is late, or has a busy worker, holds up nothing but the job in its hands.
+//! begin. So a thread that is late, or has a busy worker, holds up only the job in its hands.
 //!
 //! A worker that would make every round long is *set apart*: its thread leaves the rounds, and runs
 //! only that worker until it has calmed down.
@@ -10,7 +10,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use onetrip_commands::interrupt_scripts;
 use onetrip_pacing::{Crew, Effort, Member, Pacer, Round, Seat, Wait};
+use onetrip_storage::Disk;
 use onetrip_transport::{IoPool, Output};
 
 use super::host::Host;
@@ -24,13 +26,12 @@ pub const WORKERS_A_THREAD: usize = 2;
 const APART_FOR: Duration = Duration::from_secs(3);
 
 pub fn start(host: &Arc<Host>) -> Arc<Crew> {
-    let (pool, disk) = (host.endpoint.pool(), Arc::downgrade(&host.disk));
-    pool.pacer().set_log(move || disk.upgrade().iter().for_each(|it| it.wake_log()));
+    let pool = host.endpoint.pool();
     let jobs = Vec::from_iter((0..host.inboxes.len()).map(|number| Job::new(host, number)));
     let (most_seats, host) = (jobs.len() + pool.threads().len(), host.clone());
-    Crew::start(pool.pacer().clone(), most_seats, move |member| {
+    Crew::start(pool.pacer().clone(), most_seats, interrupt_scripts, move |member| {
         let (pool, shift) = (host.endpoint.pool(), Shift::new(&host, &jobs));
-        Thread { member, shift, pool, pacer: pool.pacer() }.run()
+        Thread { member, shift, pool, pacer: pool.pacer(), disk: &host.disk }.run()
     })
     .expect("the system can start threads")
 }
@@ -40,6 +41,7 @@ struct Thread<'a> {
     shift: Shift<'a>,
     pool: &'a IoPool,
     pacer: &'a Pacer,
+    disk: &'a Disk,
 }
 
 impl Thread<'_> {
@@ -60,30 +62,22 @@ impl Thread<'_> {
     }
 
     fn take_part(&mut self, round: Round, seat: Seat) {
-        let Thread { member, shift, pool, pacer } = self;
+        let Thread { member, shift, pool, pacer, disk } = self;
         let began = Instant::now();
         pool.read(round, seat);
         pacer.end_reading(round);
 
         let read = Instant::now();
         let is_behind = shift.work(member, Some(round), seat.own_first(shift.workers()));
-        let is_last = pacer.end_work(round, is_behind);
         Wait::Worker.record(read.elapsed());
 
-        // Replies need no sync, so they are written during it.
-        let (deadline, mut has_written) = (pacer.sync_deadline().filter(|_| is_last), false);
-        if is_last && deadline.is_none() {
-            has_written |= pool.write(Output::Link, seat);
+        let mut has_written = false;
+        if let Some(time_for_log) = pacer.end_work(round, is_behind) {
+            member.watched(|| disk.write_log_within(time_for_log));
+            has_written = pool.write(Output::Link, seat);
         }
         has_written |= pool.write(Output::Replies, seat);
-        let mut slept = Duration::ZERO;
-        if let Some(deadline) = deadline {
-            let waiting = Instant::now();
-            pacer.wait_for_sync(deadline);
-            slept = waiting.elapsed();
-            has_written |= pool.write(Output::Link, seat);
-        }
-        let effort = member.measure(began + slept);
+        let effort = member.measure(began);
         shift.note_effort(effort);
         member.count(Effort { useful: effort.ran * u32::from(has_written), ..effort });
     }
@@ -119,7 +113,7 @@ impl Thread<'_> {
         workers: impl Iterator<Item = usize> + Clone,
     ) -> (bool, Effort) {
         let is_behind = self.shift.work(&self.member, None, workers);
-        self.pacer.wake_log();
+        self.disk.wake_log();
         let effort = self.member.measure(began);
         Wait::Worker.record(effort.held);
         self.shift.note_effort(effort);

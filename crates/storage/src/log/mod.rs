@@ -37,6 +37,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_protocol::ids::{Index, ShardId, Term};
@@ -75,7 +76,8 @@ pub(crate) struct Log {
     shared: Arc<Shared>,
     files: Arc<Files>,
     unused_cells: CellsId,
-    writer: Option<JoinHandle<()>>,
+    writer: Arc<Mutex<Writer>>,
+    thread: Option<JoinHandle<()>>,
     fetchers: Fetchers,
     /// Each replica takes its own as it is loaded.
     prefetched: Mutex<Prefetched>,
@@ -148,10 +150,11 @@ impl Log {
             stopwatch: Stopwatch::default(),
             alarm,
         });
-        let writer = Writer::new(shared.clone(), catalog, watermark);
-        let purged = shared.clone();
-        let writer = thread::Builder::new().name("log-write".into()).spawn(move || writer.run());
-        let writer = Some(writer.expect("the system can start a thread"));
+        let writer = Arc::new(Mutex::new(Writer::new(shared.clone(), catalog, watermark)));
+        let (purged, written) = (shared.clone(), (shared.clone(), writer.clone()));
+        let run = move || writer::run(&written.0, &written.1);
+        let thread = thread::Builder::new().name("log-write".into()).spawn(run);
+        let thread = Some(thread.expect("the system can start a thread"));
         let settings = settings.clone();
         let _purging = BackgroundThread::start("log-purge", move |sleeper| {
             purging::run(&purged, &settings, sleeper)
@@ -165,6 +168,7 @@ impl Log {
             files,
             unused_cells,
             writer,
+            thread,
             _purging,
         })
     }
@@ -259,6 +263,13 @@ impl Log {
     pub fn wake(&self) {
         if !self.shared.queue.lock().waiters.is_empty() {
             self.shared.has_work.notify_one();
+        }
+    }
+
+    /// Writes it on the calling thread, unless the writer is busy or needs more `time`.
+    pub fn write_within(&self, time: Duration) {
+        if !writer::write_within(&self.writer, time) {
+            self.wake();
         }
     }
 
@@ -368,6 +379,6 @@ impl Drop for Log {
         self.shared.queue.lock().closed = true;
         self.shared.has_work.notify_one();
         // A thread that panicked has said so already.
-        let _ = self.writer.take().map(JoinHandle::join);
+        let _ = self.thread.take().map(JoinHandle::join);
     }
 }

@@ -1,8 +1,11 @@
 //! Group commit: whatever was submitted during one fsync shares the next.
 //!
-//! One thread takes all queued changes, turns them into raft-engine batches, syncs each, and only
+//! The writer takes all queued changes, turns them into raft-engine batches, syncs each, and only
 //! then tells the submitters. Every batch also rewrites the catalog's head, which holds its log
 //! sequence number (LSN).
+//!
+//! It has a thread of its own. But waking that, and being woken by it, takes as long as a quick
+//! disk's sync, so a submitter that would only wait may run the writer itself.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -15,6 +18,7 @@ use onetrip_pacing::Affinity;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::replica::raft::Entry;
 use onetrip_protocol::replica::{StreamBatch, StreamIndex};
+use parking_lot::{Mutex, MutexGuard};
 use raft_engine::{Command, LogBatch};
 
 use super::catalog::{Catalog, ReplicaRecord, STREAM_GROUP, entry_group};
@@ -42,12 +46,49 @@ fn clean(group: u64) -> Deletion {
     (group, Command::Clean)
 }
 
+/// What the log's own thread does.
+pub fn run(shared: &Shared, writer: &Mutex<Writer>) {
+    // However it ends, nobody is left waiting for it.
+    let _refusing = Refusing(shared);
+    let mut affinity = Affinity::of_this_thread();
+    loop {
+        let mut queue = shared.queue.lock();
+        shared.has_work.wait_while(&mut queue, |queue| queue.waiters.is_empty() && !queue.closed);
+        if queue.waiters.is_empty() {
+            return;
+        }
+        drop(queue);
+        writer.lock().write_queued();
+        affinity.review(Instant::now());
+    }
+}
+
+/// Does that on the calling thread, if the writer is free and has lately needed less than `time`.
+pub fn write_within(writer: &Mutex<Writer>, time: Duration) -> bool {
+    let is_quick = |it: &MutexGuard<Writer>| {
+        it.usual_time < time && !it.shared.is_held.load(Ordering::Relaxed)
+    };
+    writer.try_lock().filter(is_quick).map(|mut it| it.write_queued()).is_some()
+}
+
+struct Refusing<'a>(&'a Shared);
+
+impl Drop for Refusing<'_> {
+    fn drop(&mut self) {
+        self.0.refuse_changes();
+    }
+}
+
 pub struct Writer {
     shared: Arc<Shared>,
     catalog: Catalog,
     watermark: LsnWatermark,
     batch: LogBatch,
     last_sync: Duration,
+    /// A running mean of how long it takes to write all that is queued.
+    usual_time: Duration,
+    /// The lists that take the place of the queue's.
+    emptied: (VecDeque<Change>, Vec<Synced>),
     sizes: GroupSizes,
     history: History,
     stream: StreamIndex,
@@ -68,6 +109,8 @@ impl Writer {
             watermark,
             batch,
             last_sync,
+            usual_time: Duration::ZERO,
+            emptied: Default::default(),
             sizes,
             history,
             stream,
@@ -75,30 +118,26 @@ impl Writer {
         }
     }
 
-    pub fn run(mut self) {
-        let (mut changes, mut waiters) = (VecDeque::new(), Vec::new());
-        let mut affinity = Affinity::of_this_thread();
-        while self.take_work(&mut changes, &mut waiters) {
-            if let Err(error) = self.commit(&mut changes) {
-                self.shared.alarm.raise(error);
-                return;
-            }
-            waiters.drain(..).for_each(|synced| synced());
-            affinity.review(Instant::now());
-        }
-    }
-
-    fn take_work(&mut self, changes: &mut VecDeque<Change>, waiters: &mut Vec<Synced>) -> bool {
+    /// Writes what is queued, and tells the submitters.
+    fn write_queued(&mut self) {
+        let (mut changes, mut waiters) = mem::take(&mut self.emptied);
         let mut queue = self.shared.queue.lock();
-        self.shared
-            .has_work
-            .wait_while(&mut queue, |queue| queue.waiters.is_empty() && !queue.closed);
-        mem::swap(changes, &mut queue.changes);
-        mem::swap(waiters, &mut queue.waiters);
+        mem::swap(&mut changes, &mut queue.changes);
+        mem::swap(&mut waiters, &mut queue.waiters);
         queue.bytes = 0;
         self.has_removal = mem::take(&mut queue.has_removal);
+        drop(queue);
         self.shared.has_room.notify_all();
-        !waiters.is_empty()
+        if !waiters.is_empty() {
+            let began = Instant::now();
+            if let Err(error) = self.commit(&mut changes) {
+                self.shared.alarm.raise(error);
+                return self.shared.refuse_changes();
+            }
+            self.usual_time = (31 * self.usual_time + began.elapsed()) / 32;
+        }
+        waiters.drain(..).for_each(|synced| synced());
+        self.emptied = (changes, waiters);
     }
 
     fn commit(&mut self, changes: &mut VecDeque<Change>) -> Result<(), StorageError> {
@@ -397,13 +436,6 @@ impl Writer {
         self.sizes.release(&self.shared.totals, group, span.next - index, is_in_vain);
         (mem::replace(&mut span.first, index) < index)
             .then_some((group, Command::Compact { index }))
-    }
-}
-
-/// However the writer ends, nobody is left waiting for it.
-impl Drop for Writer {
-    fn drop(&mut self) {
-        self.shared.refuse_changes();
     }
 }
 
