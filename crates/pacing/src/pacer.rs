@@ -13,7 +13,7 @@
 //! A node with little to do has no rounds. Listeners then wait for its sockets, and a worker's
 //! thread is woken as soon as it has input.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -35,6 +35,7 @@ pub struct Pacer {
     is_overloaded: AtomicBool,
     is_short_of_cores: AtomicBool,
     listening_ns: AtomicU64,
+    link_writes: AtomicU32,
     state: Mutex<State>,
     /// A copy of the state's, for threads that spin.
     read: AtomicU64,
@@ -74,8 +75,8 @@ struct State {
 }
 
 impl Pacer {
-    /// A round lasts a part of `batch_interval`. It is longer if the node is short of cores, or is
-    /// overloaded.
+    /// A round lasts a part of `batch_interval`. It is longer if the node is short of cores, has
+    /// many busy links, or is overloaded.
     pub fn new(batch_interval: Duration) -> Pacer {
         Pacer { batch_interval, ..Pacer::default() }
     }
@@ -110,6 +111,11 @@ impl Pacer {
         self.listening_ns.fetch_add(ran.as_nanos() as u64, Relaxed);
     }
 
+    /// A link has been given a write that more gathering could have saved.
+    pub fn count_link_write(&self) {
+        self.link_writes.fetch_add(1, Relaxed);
+    }
+
     pub(crate) fn count(&self, effort: Effort) {
         self.state.lock().effort += effort;
     }
@@ -121,7 +127,8 @@ impl Pacer {
         let least = if is_stretched { OVERLOADED_INTERVAL } else { Duration::ZERO };
         let mut state = self.state.lock();
         let crew = std::mem::take(&mut state.effort);
-        let load = Load { elapsed, crew, listening, idle_cores: idle_cores() };
+        let link_writes = self.link_writes.swap(0, Relaxed);
+        let load = Load { elapsed, crew, listening, link_writes, idle_cores: idle_cores() };
         state.tempo.review(self.batch_interval.max(least), load, most_threads);
         self.is_short_of_cores.store(state.tempo.waiting >= STARVED_SHARE, Relaxed);
         let threads = 1 + state.tempo.extra_threads;

@@ -22,6 +22,12 @@ const CROWDING_WEIGHT: f32 = 4.0;
 const MOST_INTERVALS: f32 = 2.5;
 /// but it is not stretched beyond this.
 const MOST_STRETCHED: Duration = Duration::from_millis(10);
+/// A node of a large cluster has dozens of busy links, and a packet costs its network as much as
+/// several requests do. So rounds grow until links are written only this often in a second.
+const LINK_WRITES_PER_S: f32 = 12_000.0;
+/// The more links share those writes, the less each write carries. So their number falls as the
+/// round grows, and would be half at this length.
+const HALF_THE_WRITES_AT: Duration = Duration::from_millis(8);
 /// A thread is added once each works for this share of its time,
 const FULL_SHARE: f32 = 0.85;
 /// and given up once the others would have worked for less than this,
@@ -79,6 +85,8 @@ pub(crate) struct Load {
     pub crew: Effort,
     /// The processor time of the threads that wait for a quiet node's sockets.
     pub listening: Duration,
+    /// Those that were too short to fill a packet.
+    pub link_writes: u32,
     pub idle_cores: f32,
 }
 
@@ -92,6 +100,8 @@ pub(crate) struct Tempo {
     pub waiting: f32,
     /// The cores that the crew has lately used.
     cores: f32,
+    /// The shortest round that the links allow.
+    for_links: Duration,
     quiet_for: Duration,
     needless_for: Duration,
 }
@@ -106,6 +116,9 @@ impl Tempo {
         if ran >= SATURATED_SHARE * threads {
             self.cores = 2.0 * FULL_SHARE * threads;
         }
+        let allowed = LINK_WRITES_PER_S / (1.0 + self.round.div_duration_f32(HALF_THE_WRITES_AT));
+        let excess = load.link_writes as f32 / load.elapsed.as_secs_f32() / allowed;
+        self.for_links = (self.for_links + self.round.mul_f32(excess.min(2.0))) / 2;
 
         // Rounds that find nothing to do must not count as a reason for more of them.
         let is_quiet = share(load.crew.useful + load.listening) < ROUNDS_UNTIL;
@@ -129,7 +142,7 @@ impl Tempo {
         let crowding = CROWDING_WEIGHT * (self.waiting - CROWDED_FROM).max(0.0);
         let longest =
             batch_interval.mul_f32(MOST_INTERVALS).min(MOST_STRETCHED).max(batch_interval);
-        batch_interval.mul_f32(usual + crowding).min(longest)
+        batch_interval.mul_f32(usual + crowding).max(self.for_links).min(longest)
     }
 
     fn review_threads(&mut self, elapsed: Duration, most: usize) {
@@ -154,7 +167,7 @@ mod tests {
     fn busy(cores: f32) -> Load {
         let ran = REVIEW.mul_f32(cores);
         let crew = Effort { ran, held: ran, useful: ran, waited: Duration::ZERO };
-        Load { elapsed: REVIEW, crew, listening: Duration::ZERO, idle_cores: 8.0 }
+        Load { elapsed: REVIEW, crew, listening: Duration::ZERO, link_writes: 0, idle_cores: 8.0 }
     }
 
     /// The round in tenths of a millisecond, and the number of threads, after so many reviews.
@@ -179,6 +192,20 @@ mod tests {
         assert_eq!(after(tempo, 40, with(1.5, |it| Effort { waited: REVIEW, ..it })), (58, 2));
         assert_eq!(after(tempo, 40, with(1.5, |it| Effort { waited: 3 * REVIEW, ..it })), (75, 2));
         assert_eq!(after(tempo, 40, with(0.1, |it| Effort { useful: it.ran / 4, ..it })), (0, 1));
+    }
+
+    #[test]
+    fn a_node_with_many_busy_links_has_longer_rounds() {
+        let tempo = &mut Tempo::default();
+        after(tempo, 1, Load { listening: REVIEW, ..busy(0.5) });
+        let settled = [8, 24, 8].map(|links: u32| {
+            let mut review = || {
+                let link_writes = (links * REVIEW).div_duration_f32(tempo.round) as u32;
+                after(tempo, 1, Load { link_writes, ..busy(1.5) }).0
+            };
+            [(); 60].map(|()| review())[59]
+        });
+        assert_eq!(settled, [10, 27, 10]);
     }
 
     #[test]

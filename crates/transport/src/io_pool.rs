@@ -108,8 +108,13 @@ impl IoThread {
     /// Whether the calling task should write to its link now. If not, it is woken to ask again.
     /// `since_last` is the time since the last write, unless gathering more would save no packet.
     pub(crate) fn may_write_link(&self, since_last: Option<Duration>, task: &Waker) -> bool {
-        let gathering = self.reactor.filter(|it| since_last.is_some() && it.is_gathering());
-        gathering.inspect(|reactor| reactor.wake(Output::Link, task.clone())).is_none()
+        let Some(reactor) = self.reactor.filter(|_| since_last.is_some()) else { return true };
+        let is_gathering = reactor.is_gathering();
+        match is_gathering {
+            true => reactor.wake(Output::Link, task.clone()),
+            false => reactor.pacer.count_link_write(),
+        }
+        !is_gathering
     }
 
     /// For a library that spawns tasks of its own.
