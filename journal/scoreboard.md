@@ -8,7 +8,7 @@ After the first of four submissions. Speed work had not begun.
 |---|---|---|
 | Function libraries are in the shards, and change at one instant | met | No old code ran after new in 45,000 checked calls beside 500 changes. |
 | Waiters are in the shards, and no pop answers nil beside an element | met | The simulator follows each element, and a tester lost none in 19 loads. |
-| No waiter is overtaken | **missed** | Four known cases are fixed. A write that has been held for 3 s [still overtakes](bugs/W6000-held-write-overtakes-a-waiter.md). |
+| No waiter is overtaken | met | All known cases are fixed, the last being [a write that was held for 3 s](bugs/W6000-held-write-overtakes-a-waiter.md). |
 | The other fixable dangers are fixed, with plain writes at the floor beside trades | met | With 5% trades, the simulated p99 is 1 ms over the floor, where the review's fix gave 49. |
 | The four scripts on promises pass, and the leads are traced | met, but for one lead | Five jobs that one record lacked are still untraced. |
 | A key with no tag keeps its place | met, at a cost | An unlock overtook its gift in 0 tries of 30, from 19. A multiplexing client takes 288 ms for 152, and ten of them on shared keys 1,560 for 164. Some heavy pipelines now time out. |

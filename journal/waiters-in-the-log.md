@@ -55,10 +55,10 @@ all the timers, only makes things happen.
 | The test of W2984 | The new leader's usher read the key behind the held DEL. 0.5.0 had met this too, and we had dropped its fix as needless. | A held write shows the usher what it has found. |
 | An outside test | A younger BLMPOP with COUNT took the older waiter's element as well. | A try must leave one element for each older waiter. |
 | The same tester, by reading | Ties were ordered by arrival in each key. Two waiters could then stand in opposite orders in two keys, and hold each other up. | One order for all lines, and a repeat takes its place from any line that has it. |
-| A trial of the upgrade | With waiters for one key and for several mixed, a DEL overtook the latter after 3 s, in 0.5.0 too. Their transactions waited in the usher's stream behind tries that were stuck behind that DEL. | Still open, if the DEL comes through the leader's node. Two streams, between which the usher kept the order, cured it. But 100 such waiters then took 12.1 s in place of 0.6, so that was undone. |
+| A trial of the upgrade | With waiters for one key and for several mixed, a DEL overtook the latter after 3 s, in 0.5.0 too. Their transactions waited in the usher's stream behind tries that were stuck behind that DEL. | [Fixed later](bugs/W6000-held-write-overtakes-a-waiter.md). Two streams, between which the usher kept the order, cured it. But 100 such waiters then took 12.1 s in place of 0.6, so that was undone. |
 | An outside load in Celery's shape | Its keys were never empty, so most timeouts held pushes up. A push's p90 rose from 0.19 to 1.2 s. | Such a pop waits 6 s longer first, in which it is likely to be served. One to which a later key's element is owed no longer holds pushes at all. With 400 workers on five regions, a push's median fell from 2,057 to 239 ms. |
 
-The simulator found none of these. Its judge excuses a write that was held for the full 3 s, and its
+The simulator found none of these. Its judge then excused a write that was held for the full 3 s, and its
 pops have no COUNT. It notices the breaks `WaiterIsOvertaken`,
 `RepeatLosesItsPlace` and `NewLeaderOvertakes` within its first two seeds.
 
@@ -77,7 +77,6 @@ Times are in ms, and the queues had 60 workers. This was before the last two row
 
 ## What is left
 
-- A write is still held for 3 s at most. Beside a key that never empties, a DEL then overtakes.
 - The simulator runs the shard's rules, `Wait` and `Usher`. It stands in for the lines between nodes,
   and does not run the doubt about tokens or the putting back, which are as they were.
 - Pops that wait at the finalizing are in no line for up to a second, in which a DEL overtook 22 of 100.

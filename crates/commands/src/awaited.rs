@@ -1,7 +1,8 @@
 //! Which requests would get ahead of the pops that wait for their keys.
 //!
 //! Redis serves a waiter before it runs the next command. Here the waiter is first asked whether it
-//! is still there, so whatever would take its element away meanwhile must wait for it.
+//! is still there, so whatever would take its element away meanwhile must wait for it. If its
+//! deadline comes first, it is refused. It is not starved, since younger pushes wait behind it.
 //!
 //! Waiters are *listed* in their keys' [lines](crate::turn). A node's services show its leaders the
 //! others in [`Awaited`]: those for whom a line has no room, and those of release 0.5.0.
@@ -10,19 +11,21 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 
 use crate::blocking::{self, Source, lengths_of};
 use crate::date::Date;
-use crate::keyspace::line::Line;
+use crate::keyspace::line::Hold;
 use crate::keyspace::{Fields, Header, Slot, Value};
 use crate::program::{Call, Program};
 use crate::table::Verb;
 use crate::turn::{self, View};
-use crate::{Cells, Command, Key, limits};
+use crate::{Cells, Command, Effects, Key};
 
-/// Nothing is held back for longer than this, since a waiter's node may be silent.
+/// Nothing is held back for longer than this by a [put-back](Overtaken::PutBack), or by the waiters
+/// of release 0.5.0.
 pub const LONGEST_WAIT_MS: u64 = 3_000;
 
 /// Names a waiter's place in one key's line, within its leader's node.
@@ -46,6 +49,11 @@ struct State {
     overflows: HashMap<Source, usize>,
     /// What the commands that have been held back lately have found in attended keys.
     held_views: HashMap<Source, View>,
+    /// The keys whose lines a request has met while nobody attended them, and who waits for those.
+    unattended: HashSet<Source>,
+    waker: Option<Waker>,
+    /// That of a flush, which is on every key that has a line.
+    flush: Option<Hold>,
     /// Those of release 0.5.0.
     waiters: HashMap<Source, BTreeSet<WaiterId>>,
     /// Each with whether the leader has run it.
@@ -63,15 +71,17 @@ pub struct Try {
     pub places: Vec<(Source, WaiterId)>,
 }
 
-/// Whom a command would get ahead of.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// Whom a command would get ahead of. If there are several, the last of these counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Overtaken {
+    /// An element that may yet be put back, since the command gives its key another type.
+    PutBack,
+    /// A write or a waiter that needs a key's elements to be gone, since the command adds to them.
+    Hold,
     /// The waiters for one of its keys.
     Waiters,
     /// The same, by a blocking pop, which can join their line.
     Line,
-    /// An element that may yet be put back, since the command gives its key another type.
-    PutBack,
 }
 
 impl Awaited {
@@ -118,6 +128,49 @@ impl Awaited {
         }
         let awaited = Vec::from_iter(keys.iter().filter(|key| self.all_waiters(key) > 0).cloned());
         self.lock().held_keys.extend(awaited);
+    }
+
+    /// Has somebody attend to the key's line, whose waiters may all have died.
+    pub(crate) fn note_line(&self, slot: &Slot) {
+        if slot.header.line.is_empty() {
+            return;
+        }
+        let state = &mut *self.lock();
+        for source in Source::both(slot.key.clone()) {
+            if slot.header.line.waiters(source.is_sorted_set).next().is_some()
+                && !state.attended.contains(&source)
+            {
+                state.unattended.insert(source);
+                state.waker.take().into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+
+    /// Takes the keys whose lines need an usher, once there are any.
+    pub fn poll_unattended(&self, cx: &mut Context) -> Poll<HashSet<Source>> {
+        let state = &mut *self.lock();
+        if state.unattended.is_empty() {
+            state.waker = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(std::mem::take(&mut state.unattended))
+    }
+
+    /// Whether a flush must wait, since a key of this shard has elements for its waiters. Younger
+    /// pushes are held until it [has begun](Awaited::note_flushed), also for other shards' sake.
+    pub(crate) fn delays_flush(&self, cells: &dyn Cells, now_ms: u64) -> bool {
+        let keys = {
+            let state = &mut *self.lock();
+            let hold = state.flush.filter(|it| it.is_in_force(now_ms));
+            state.flush = Some(Hold::renewed(None, hold.map_or(now_ms, |it| it.sent_ms), now_ms));
+            let sources = state.attended.iter().chain(state.waiters.keys());
+            Vec::from_iter(sources.map(|source| source.key.clone()))
+        };
+        self.is_serving(&keys, cells)
+    }
+
+    pub(crate) fn note_flushed(&self) {
+        self.lock().flush = None;
     }
 
     /// The attended keys that have [held commands back](Awaited::note_held) since the last call.
@@ -176,7 +229,19 @@ impl Awaited {
     /// Whether the key is past its time, but is kept for its waiters.
     pub fn delays_expiry(&self, key: &Key, cells: &dyn Cells, now_ms: u64) -> bool {
         let slot = Slot::load(key, cells);
-        outlasts_deadline(&slot, self.waiters_for(&slot), now_ms)
+        self.keeps(&slot, now_ms)
+    }
+
+    /// Whether a key that is past its time is still there for the tries of its waiters. They began
+    /// before that time, since every other command waits until the key has gone. So their pops can
+    /// count as having come before it too.
+    pub(crate) fn keeps(&self, slot: &Slot, now_ms: u64) -> bool {
+        let late_ms = slot.expire_at_ms().map_or(0, |at_ms| now_ms.saturating_sub(at_ms));
+        let is_attended =
+            || Source::both(slot.key.clone()).iter().any(|it| self.lock().attended.contains(it));
+        late_ms > 0
+            && self.waiters_for(slot) > 0
+            && (late_ms < LONGEST_WAIT_MS || listed_for(&slot.header) > 0 || is_attended())
     }
 
     /// Whether any of the keys has elements for its waiters.
@@ -184,17 +249,11 @@ impl Awaited {
         keys.iter().any(|key| self.waiters_for(&Slot::load(key, cells)) > 0)
     }
 
-    /// The keys that have waiters, in any shard, as far as one request may read them.
-    pub(crate) fn keys(&self) -> Vec<Key> {
-        let state = self.lock();
-        let sources = state.attended.iter().chain(state.waiters.keys());
-        sources.take(limits::REQUEST_KEYS).map(|source| source.key.clone()).collect()
-    }
-
     /// How many wait for the elements that the key has.
-    pub(crate) fn waiters_for(&self, slot: &Slot) -> usize {
+    fn waiters_for(&self, slot: &Slot) -> usize {
         let kind = lengths_of(&slot.header.value).iter().position(|&length| length > 0);
         let source = |kind| Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
+        self.note_line(slot);
         listed_for(&slot.header) + kind.map_or(0, |kind| self.waiters(&source(kind)))
     }
 
@@ -260,14 +319,6 @@ impl AwaitedSlot {
     }
 }
 
-/// Whether a key that is past its time is still there for the tries of its `waiters`. They began
-/// before that time, since every other command waits until the key has gone. So their pops can
-/// count as having come before it too.
-pub(crate) fn outlasts_deadline(slot: &Slot, waiters: usize, now_ms: u64) -> bool {
-    let late_ms = slot.expire_at_ms().map(|at_ms| now_ms.saturating_sub(at_ms));
-    waiters > 0 && late_ms.is_some_and(|late_ms| (1..LONGEST_WAIT_MS).contains(&late_ms))
-}
-
 /// How many elements the program must leave for so many waiters. A pop may have those that are
 /// over. But a trim would drop elements for which there is room once the waiters have been served.
 fn reserved(program: &Program, waiters: usize) -> usize {
@@ -280,7 +331,7 @@ fn reserved(program: &Program, waiters: usize) -> usize {
     if waiters > 0 && program.calls.iter().any(may_trim) { usize::MAX } else { waiters }
 }
 
-/// Whether the program is a try that may [outlast](outlasts_deadline) the key's deadline.
+/// Whether the program is a try that may have a key that is [kept](Awaited::keeps).
 pub(crate) fn has_waited_for(program: &Program, key: &Key) -> bool {
     program.has_waited && blocking::rank_of_source(program, key).is_some()
 }
@@ -292,16 +343,15 @@ pub(crate) fn listed_for(header: &Header) -> usize {
 }
 
 /// For a program that has found a key with this header and these edits, and has left it as `slot`.
-/// A replay knows of no `unlisted` waiters.
+/// A replay has no `awaited`, and knows of no `unlisted` waiters.
 ///
-/// A write that gets ahead of the line goes by the date, since only a leader's clock can say that
-/// it has waited for long enough. So it is never fast, and a replay drops it.
+/// A write that would get ahead of the line goes by the date, so that a replay drops it.
 pub(crate) fn overtaken(
     program: &Program,
     (found, found_edits): (&Header, &Fields),
     slot: &Slot,
     date: &Date,
-    unlisted: Option<impl FnOnce(&Source) -> usize>,
+    awaited: Option<(&Awaited, impl FnOnce(&Source) -> usize)>,
 ) -> Option<Overtaken> {
     if !slot.changed || program.has_waited {
         return None;
@@ -323,30 +373,66 @@ pub(crate) fn overtaken(
     };
 
     // A try that has a turn has heeded the line itself.
-    let passes_urgent = |kind| after[kind] > before[kind] && listed(kind).any(|it| it.is_urgent);
-    if !found.line.is_empty()
-        && program.turn.is_none()
-        && (taken.is_some_and(|kind| leaves_too_few(kind, 0)) || (0..2).any(passes_urgent))
+    if !found.line.is_empty() && program.turn.is_none() {
+        awaited.as_ref().inspect(|(awaited, _)| awaited.note_line(slot));
+        if taken.is_some_and(|kind| leaves_too_few(kind, 0)) {
+            date.go_by();
+            return Some(whom);
+        }
+        if let Some(kind) = (0..2).find(|&kind| after[kind] > before[kind]) {
+            let is_older = |hold: &Hold| hold.sent_ms < program.moment.now_ms;
+            let (hold, is_urgent) =
+                (found.line.hold().filter(is_older), listed(kind).any(|it| it.is_urgent));
+            if hold.is_some() || is_urgent {
+                date.go_by();
+            }
+            let flush = awaited.as_ref().and_then(|(it, _)| it.lock().flush).filter(is_older);
+            if is_urgent || hold.iter().chain(&flush).any(|it| it.is_in_force(date.now_ms)) {
+                return Some(Overtaken::Hold);
+            }
+        }
+    }
+
+    let (_, unlisted) = awaited?;
+    if let Some(kind) = taken
+        && let unlisted @ 1.. =
+            unlisted(&Source { key: slot.key.clone(), is_sorted_set: kind == 1 })
+        && leaves_too_few(kind, unlisted)
     {
-        date.go_by();
         return Some(whom);
     }
-
-    let (unlisted, loan) = (unlisted?, slot.header.fresh_loan(date.now_ms));
-    if slot.exists() && loan.is_some_and(|it| after[it.is_of_sorted_set as usize] == 0) {
-        return Some(Overtaken::PutBack);
-    }
-    let kind = taken?;
-    let unlisted = unlisted(&Source { key: slot.key.clone(), is_sorted_set: kind == 1 });
-    (unlisted > 0 && leaves_too_few(kind, unlisted)).then_some(whom)
+    let loan = slot.header.fresh_loan(date.now_ms);
+    (slot.exists() && loan.is_some_and(|it| after[it.is_of_sorted_set as usize] == 0))
+        .then_some(Overtaken::PutBack)
 }
 
-/// For a key whose waiters a write gets ahead of. That is logged only once it has waited in vain,
-/// so if the line has not moved meanwhile, nobody serves it. It must not hold up the next write.
-pub(crate) fn drop_idle_line(slot: &mut Slot, date: &Date) {
+/// Has younger pushes wait behind a write of that time. Returns whether that changes the key.
+pub(crate) fn hold(slot: &mut Slot, sent_ms: u64, now_ms: u64) -> bool {
     let line = &slot.header.line;
-    if !line.is_empty() && date.now_ms >= line.changed_ms().saturating_add(LONGEST_WAIT_MS) {
-        date.go_by();
-        slot.set_line(Line::default());
+    let held = line.with_hold(Some(Hold::renewed(line.hold(), sent_ms, now_ms)));
+    let is_changed = held != *line;
+    slot.set_line(held);
+    is_changed
+}
+
+/// The effects that have younger pushes wait behind a write that must wait, on each of its keys.
+pub fn hold_pushes(write: &Command, now_ms: u64, cells: &dyn Cells) -> Effects {
+    let mut effects = Effects::new();
+    for mut slot in write.keys.iter().map(|key| Slot::load(key, cells)) {
+        if slot.header.holder.is_none() && hold(&mut slot, write.clock_ms(), now_ms) {
+            slot.flush(&mut effects);
+        }
+    }
+    effects
+}
+
+/// Ends the write's own hold, now that it runs. So it does one that has run out, if it has had to
+/// go by the date anyway.
+pub(crate) fn end_hold(write: &Program, slot: &mut Slot, date: &Date) {
+    let ends = |hold: Hold| {
+        hold.sent_ms == write.moment.now_ms || date.has_mattered() && !hold.is_in_force(date.now_ms)
+    };
+    if slot.header.line.hold().is_some_and(ends) {
+        slot.set_line(slot.header.line.with_hold(None));
     }
 }

@@ -82,6 +82,11 @@ impl<'a> Date<'a> {
         }
     }
 
+    /// Whether the run has gone by the date so far.
+    pub fn has_mattered(&self) -> bool {
+        self.has_mattered.get()
+    }
+
     pub fn dating(&self) -> Dating {
         Dating {
             has_mattered: self.has_mattered.get(),

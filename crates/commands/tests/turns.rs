@@ -2,8 +2,10 @@
 
 mod common;
 
+use std::task::{Context, Poll, Waker};
+
 use common::{Shard, ops};
-use onetrip_commands::awaited::{Awaited, Try};
+use onetrip_commands::awaited::{self, Awaited, Try};
 use onetrip_commands::blocking::{BlockingPop, ENDED, answer_of};
 use onetrip_commands::turn::{self, View, Wait};
 use onetrip_commands::{Command, Key, Once, Reply, Version, limits};
@@ -168,12 +170,74 @@ fn a_line_that_nobody_serves_goes() {
     }
     shard.now_ms += limits::WATCH_ABSENT_MS;
     assert_eq!((shard.sweep(), shard.cells.len()), (1, 0));
+}
 
+#[test]
+fn a_write_that_meets_a_line_which_nobody_serves_calls_for_an_usher() {
+    let shard = &mut Shard::default();
     begin(shard, "BLPOP k 0");
     shard.run("RPUSH k a");
-    shard.now_ms += onetrip_commands::awaited::LONGEST_WAIT_MS;
-    shard.run("LPOP k");
-    assert_eq!(listed(shard, "k"), []);
+    let (awaited, cx) = (shard.executor.awaited().clone(), &mut Context::from_waker(Waker::noop()));
+    _ = awaited.poll_unattended(cx);
+    shard.now_ms += 60_000;
+    assert!(is_held(shard, "LPOP k"));
+    assert_eq!(awaited.poll_unattended(cx), Poll::Ready(pop("BLPOP k 0").sources().collect()));
+}
+
+/// Does what a leader does when it holds the write back.
+fn hold(shard: &mut Shard, line: &str) -> Command {
+    assert!(is_held(shard, line));
+    let write = Command::single(&ops(&[line])[0], None, shard.moment()).unwrap();
+    shard.apply(awaited::hold_pushes(&write, shard.now_ms, &shard.cells));
+    shard.now_ms += 1;
+    write
+}
+
+#[test]
+fn younger_pushes_wait_behind_a_held_write_until_it_runs_or_is_given_up() {
+    for is_given_up in [false, true] {
+        let shard = &mut Shard::default();
+        let [mut first, _] = ["BLPOP k 0"; 2].map(|line| begin(shard, line));
+        shard.run("RPUSH k a");
+        let write = hold(shard, "DEL k");
+        assert!(is_held(shard, "RPUSH k b"));
+        assert_eq!(try_again(shard, &mut first), served("k", "a"));
+        assert!(is_held(shard, "RPUSH k b"));
+        if is_given_up {
+            shard.now_ms += 2_000;
+            assert_eq!(shard.run("RPUSH k b"), Reply::Int(1));
+            assert_eq!(shard.executor.take_overtaken(), None);
+        } else {
+            assert_eq!(shard.submit(&write), Reply::Int(0));
+        }
+        assert!(!is_held(shard, "RPUSH k c"));
+    }
+}
+
+#[test]
+fn a_waiter_that_holds_a_write_up_has_its_earlier_keys_emptied() {
+    let shard = &mut Shard::default();
+    let [mut older, mut younger] = ["BLPOP a 0", "BLPOP a b 0"].map(|line| begin(shard, line));
+    ["RPUSH a 1", "RPUSH b 2"].into_iter().for_each(|line| _ = shard.run(line));
+    hold(shard, "DEL b");
+    assert_eq!(try_again(shard, &mut younger), None);
+    assert!(is_held(shard, "RPUSH a 3"));
+    assert_eq!(try_again(shard, &mut older), served("a", "1"));
+    assert_eq!(try_again(shard, &mut younger), served("b", "2"));
+    assert!(!is_held(shard, "RPUSH a 3") && !is_held(shard, "DEL b"));
+}
+
+#[test]
+fn a_key_is_kept_past_its_time_for_as_long_as_it_owes_an_element() {
+    let shard = &mut Shard::default();
+    let mut wait = begin(shard, "BLPOP k 0");
+    ["RPUSH k a b", "PEXPIRE k 5"].into_iter().for_each(|line| _ = shard.run(line));
+    shard.now_ms += 500;
+    assert_eq!(shard.sweep(), 0);
+    shard.now_ms += 60_000;
+    assert_eq!(shard.sweep(), 0);
+    assert_eq!(try_again(shard, &mut wait), served("k", "a"));
+    assert_eq!(shard.run("LLEN k"), Reply::Int(0));
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! An element leaves its key only by a pop, so a line decides only who may go when. A try is one
 //! step on all its keys, which the models of shards and transactions justify. Waiters are numbered
 //! by age, and an element is *owed* to a waiter whose rank in the line is below the key's length.
+//!
+//! A deletion of what is owed is held, and holds pushes to its key up. It may be given up at any
+//! time, but never goes ahead. A waiter for which it waits holds up pushes to its earlier keys.
 
 use stateright::{Model, Property};
 
@@ -24,6 +27,10 @@ enum Break {
     EndsAtOnce,
     EndsWithoutSeeingEmpty,
     EndsWhileOwed,
+    HeldDeletionGoesAhead,
+    PushPassesHeldDeletion,
+    /// A waiter lets its earlier key stay busy while a deletion waits for it.
+    WaiterIsNeverUrgent,
 }
 
 struct Waiters {
@@ -51,9 +58,14 @@ struct State {
     /// The waiters that have found all their keys empty at one instant.
     have_seen_empty: u8,
     pushes: u8,
+    /// The keys whose deletion is held.
+    held: u8,
+    /// By key, the waiters that hold its pushes up.
+    urgent: [u8; KEYS],
     /// For the judge: how many of each key's elements were there when a waiter's time was up.
     in_time: [[usize; KEYS]; WAITERS],
     was_overtaken: bool,
+    has_put_off_deletion: bool,
     has_skipped_a_key: bool,
     has_wrong_nil: bool,
     has_nil_beside_others: bool,
@@ -63,6 +75,8 @@ struct State {
 enum Step {
     Push(usize),
     Delete(usize),
+    /// The held deletion's deadline has come.
+    Refuse(usize),
     Try(usize),
     TimeIsUp(usize),
     Die(usize),
@@ -86,7 +100,7 @@ impl State {
     }
 
     fn leave(&mut self, waiter: usize) {
-        self.lines.iter_mut().for_each(|line| *line &= !(1 << waiter));
+        self.lines.iter_mut().chain(&mut self.urgent).for_each(|line| *line &= !(1 << waiter));
     }
 }
 
@@ -119,6 +133,22 @@ impl Waiters {
             state.stages[waiter] = Stage::Done;
             return;
         }
+        let is_waited_on = |key| has(state.held, key) || state.urgent[key] != 0;
+        let awaited =
+            keys.iter().rposition(|&key| is_waited_on(key) && has(state.owed_in(&[key]), waiter));
+        for (position, &key) in keys.iter().enumerate() {
+            if position >= awaited.unwrap_or(0) || self.breaks(Break::WaiterIsNeverUrgent) {
+                state.urgent[key] &= !(1 << waiter);
+            } else if state.lengths[key] > 0 && !has(state.owed_in(&[key]), waiter) {
+                state.urgent[key] |= 1 << waiter;
+            }
+        }
+        // Pushes to the key that is in its way would put the deletion off for ever.
+        state.has_put_off_deletion |= first.is_some_and(|first| {
+            let holds_up =
+                |&key: &usize| has(state.held, key) && has(state.owed_in(&[key]), waiter);
+            keys.iter().any(holds_up) && state.urgent[first] == 0
+        });
         state.have_seen_empty |= u8::from(first.is_none()) << waiter;
         if let Stage::Ending(up_to) = state.stages[waiter] {
             self.try_to_end(state, waiter, up_to);
@@ -161,9 +191,11 @@ impl Model for Waiters {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for key in 0..KEYS {
-            steps.extend((state.pushes < self.pushes).then_some(Step::Push(key)));
-            let is_held = state.owed_in(&[key]) != 0 && !self.breaks(Break::DeletionIgnoresLine);
-            steps.extend((!is_held).then_some(Step::Delete(key)));
+            let is_held = has(state.held, key) && !self.breaks(Break::PushPassesHeldDeletion);
+            let may_push = state.pushes < self.pushes && !is_held && state.urgent[key] == 0;
+            steps.extend(may_push.then_some(Step::Push(key)));
+            steps.push(Step::Delete(key));
+            steps.extend(has(state.held, key).then_some(Step::Refuse(key)));
         }
         for (waiter, &stage) in state.stages.iter().enumerate() {
             if matches!(stage, Stage::Waiting | Stage::Ending(_)) {
@@ -180,8 +212,18 @@ impl Model for Waiters {
             Step::Push(key) => {
                 state.lengths[key] += 1;
                 state.pushes += 1;
+                state.has_put_off_deletion |= has(state.held, key);
             }
-            Step::Delete(key) => {
+            Step::Delete(key)
+                if state.owed_in(&[key]) != 0 && !self.breaks(Break::DeletionIgnoresLine) =>
+            {
+                state.held |= 1 << key;
+            }
+            Step::Refuse(key) if !self.breaks(Break::HeldDeletionGoesAhead) => {
+                state.held &= !(1 << key)
+            }
+            Step::Delete(key) | Step::Refuse(key) => {
+                state.held &= !(1 << key);
                 state.was_overtaken |= state.owed_in(&[key]) != 0;
                 state.take(key, state.lengths[key]);
             }
@@ -199,6 +241,9 @@ impl Model for Waiters {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("no waiter is overtaken", |_, state| !state.was_overtaken),
+            Property::<Self>::always("no push puts a held deletion off", |_, state| {
+                !state.has_put_off_deletion
+            }),
             Property::<Self>::always("a pop takes from its first key that has any", |_, state| {
                 !state.has_skipped_a_key
             }),
@@ -232,6 +277,9 @@ pub fn checks() -> Vec<Check> {
         Break::EndsAtOnce,
         Break::EndsWithoutSeeingEmpty,
         Break::EndsWhileOwed,
+        Break::HeldDeletionGoesAhead,
+        Break::PushPassesHeldDeletion,
+        Break::WaiterIsNeverUrgent,
     ];
     let model = |pops, pushes| move |broken| Waiters { pops, pushes, broken };
     let (apart, crossed) = (model([&[1], &[0], &[0, 1]], 2), model([&[1, 0], &[0, 1], &[1, 0]], 4));

@@ -44,7 +44,7 @@ pub struct Submission<T> {
 /// The one shard that is to run a command of `stream`, unless it spans several.
 pub fn shard_of(command: &Command, stream: u64, shards: u16) -> Option<ShardId> {
     match command.placement(shards) {
-        Placement::Shard(shard) => Some(shard),
+        Placement::Shard(shard) => Some(shard).filter(|_| stream != transaction::TRIES_STREAM),
         Placement::Anywhere => Some((stream % u64::from(shards)) as ShardId),
         Placement::Several => None,
     }

@@ -259,6 +259,8 @@ breaks! {
     RepeatLosesItsPlace,
     /// A new leader holds no write back for waiters before its barrier.
     NewLeaderOvertakes,
+    /// A write that has been held back for waiters for 3 s runs all the same.
+    HeldWriteGoesAhead,
     /// A request expires a key before the barrier, where the date of that cannot be logged.
     EarlyExpiryIsUndated,
     /// A scan hides an overdue key, and logs no date for that.

@@ -66,6 +66,7 @@ enum State {
 struct Guest {
     id: WaiterId,
     since_ms: u64,
+    spans_shards: bool,
     state: State,
     /// Since when the line has been seen to lack it.
     unlisted_us: Option<u64>,
@@ -93,14 +94,25 @@ pub struct Usher {
     /// such offer is replaced by two.
     wasted: usize,
     is_crowded: bool,
+    /// A guest has had keys in several shards since the key was last empty.
+    runs_transactions: bool,
     renew_at_us: Option<u64>,
     is_settled: bool,
 }
 
 impl Usher {
     /// Takes a guest, with its [ticket](onetrip_commands::turn::Wait::ticket).
-    pub fn handle_attend(&mut self, seat: Seat, (id, since_ms): (WaiterId, u64)) {
-        self.guests.insert(seat, Guest { id, since_ms, state: State::Idle(0), unlisted_us: None });
+    pub fn handle_attend(
+        &mut self,
+        seat: Seat,
+        (id, since_ms): (WaiterId, u64),
+        spans_shards: bool,
+    ) {
+        self.runs_transactions |= spans_shards;
+        self.guests.insert(
+            seat,
+            Guest { id, since_ms, spans_shards, state: State::Idle(0), unlisted_us: None },
+        );
     }
 
     /// The guest has gone. Its place in the line is kept for a while.
@@ -161,7 +173,13 @@ impl Usher {
 
     /// Whether it has no guests, and nobody left to pass over.
     pub fn is_finished(&self) -> bool {
-        self.guests.is_empty() && self.view.as_ref().is_none_or(|view| view.waiters.is_empty())
+        self.guests.is_empty() && self.view.as_ref().map_or(!self.leads, |it| it.waiters.is_empty())
+    }
+
+    /// Whether its tries go in the [`TRIES_STREAM`](crate::transaction::TRIES_STREAM). They keep
+    /// their order, so one across shards would otherwise wait for a plain one behind a held write.
+    pub fn runs_transactions(&self) -> bool {
+        self.runs_transactions
     }
 
     /// Whether only an event or the line's renewal can give [`Usher::poll`] anything to do.
@@ -232,6 +250,7 @@ impl Usher {
     fn order(&mut self, now_us: u64, view: &View) -> Vec<Place> {
         self.wasted = if view.length == 0 { 0 } else { self.wasted };
         let (owed, is_empty) = (view.length + self.wasted, view.length == 0);
+        self.runs_transactions &= !is_empty || self.guests.values().any(|it| it.spans_shards);
         let mut order = Vec::from_iter((0..).zip(&view.waiters).map(|(rank, it)| {
             (it.since_ms, Place { id: it.id, is_due: rank < owed || it.is_urgent && is_empty })
         }));

@@ -143,6 +143,7 @@ pub struct Guest {
     /// When the caller began to wait, by the cluster's time, and a number that tells it from its
     /// node's other waits.
     pub since: (u64, u64),
+    pub spans_shards: bool,
 }
 
 /// Tells a follower's node that a caller waits for these keys of one shard.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::line::Line;
 use super::{Header, Slot, garbage, layout, timer};
-use crate::awaited::{self, Awaited};
+use crate::awaited::Awaited;
 use crate::meter::Meter;
 use crate::{
     Cells, Deadlines, Effects, Key, Spared, Sweep, blocking, late, limits, panics, transaction,
@@ -51,10 +51,6 @@ fn remove(mut slot: Slot, meter: &Meter, effects: &mut Effects) {
     slot.flush_expired(effects);
 }
 
-fn is_awaited(slot: &Slot, awaited: &Awaited, now_ms: u64) -> bool {
-    awaited::outlasts_deadline(slot, awaited.waiters_for(slot), now_ms)
-}
-
 impl Spared<'_> {
     /// Whether it is a loan or a pop's token, for which its node cannot come just now.
     fn keeps(&self, slot: &Slot) -> bool {
@@ -78,7 +74,7 @@ pub fn expire_among(keys: &[Key], awaited: &Awaited, now_ms: u64, cells: &dyn Ce
         or_skip(&mut sweep, |sweep| {
             let slot = Slot::load(key, cells);
             _ = loading.charge_store(slot.load_steps());
-            if slot.header.is_overdue(now_ms) && !is_awaited(&slot, awaited, now_ms) {
+            if slot.header.is_overdue(now_ms) && !awaited.keeps(&slot, now_ms) {
                 remove(slot, &meter, &mut sweep.effects);
                 sweep.expired.push(key.clone());
             }
@@ -141,9 +137,7 @@ pub fn sweep(
                 Deadlines::Timers => timer::is_current(header, &value).then_some(0),
             };
             match ends_ms {
-                Some(_)
-                    if deadlines == Deadlines::Expiries && is_awaited(&slot, awaited, now_ms) =>
-                {
+                Some(_) if deadlines == Deadlines::Expiries && awaited.keeps(&slot, now_ms) => {
                     awaited_cell = Some(cell);
                     return;
                 }

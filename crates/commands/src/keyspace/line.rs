@@ -3,6 +3,7 @@
 //! The line belongs to the key's name and not to its value. So it outlasts a deletion, a flush and
 //! an expiry, and a RENAME does not take it along.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,36 @@ impl Waiter {
     }
 }
 
+/// A write waits for a key's waiters, and younger pushes wait behind it. Otherwise a busy queue
+/// would always owe an element, and the write would never run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Hold {
+    /// The write's own time.
+    pub sent_ms: u64,
+    /// The date at which it ends unless it is renewed, since the write may have been given up.
+    pub until_ms: u64,
+}
+
+/// A hold outlasts the time between two attempts of a transaction.
+const HOLD_MS: u64 = 1_500;
+
+impl Hold {
+    /// What becomes of `hold` if a write of that time has to wait. The oldest write has it.
+    pub fn renewed(hold: Option<Hold>, sent_ms: u64, now_ms: u64) -> Hold {
+        let stays = |it: &Hold| match it.sent_ms.cmp(&sent_ms) {
+            Ordering::Less => it.is_in_force(now_ms),
+            Ordering::Equal => it.is_in_force(now_ms + HOLD_MS * 2 / 3),
+            Ordering::Greater => false,
+        };
+        hold.filter(stays).unwrap_or(Hold { sent_ms, until_ms: now_ms + HOLD_MS })
+    }
+
+    /// One that a wrong date has made must not stick.
+    pub fn is_in_force(&self, now_ms: u64) -> bool {
+        (now_ms + 1..now_ms + 2 * HOLD_MS).contains(&self.until_ms)
+    }
+}
+
 /// Most keys have none, which takes one word.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Line(Option<Arc<Occupied>>);
@@ -48,6 +79,7 @@ struct Occupied {
     changed_ms: u64,
     /// Invariant: there is one at least, the oldest is first, and each id is there once.
     waiters: Vec<Waiter>,
+    hold: Option<Hold>,
 }
 
 impl Line {
@@ -57,6 +89,20 @@ impl Line {
 
     pub fn changed_ms(&self) -> u64 {
         self.0.as_ref().map_or(0, |line| line.changed_ms)
+    }
+
+    pub fn hold(&self) -> Option<Hold> {
+        self.0.as_ref()?.hold
+    }
+
+    /// The line with that hold, unless it is empty.
+    pub fn with_hold(&self, hold: Option<Hold>) -> Line {
+        Line(self.0.as_deref().map(|line| Arc::new(Occupied { hold, ..line.clone() })))
+    }
+
+    /// Whether a write or an urgent waiter waits for the key's elements to go.
+    pub fn is_waited_on(&self) -> bool {
+        self.hold().is_some() || self.all().iter().any(|it| it.is_urgent)
     }
 
     fn all(&self) -> &[Waiter] {
@@ -96,16 +142,17 @@ impl Line {
             *count += 1;
             *count <= limits::LINE_WAITERS || it.is_urgent
         });
-        if waiters == self.all() { self.clone() } else { Line::of(waiters, now_ms) }
+        if waiters == self.all() { self.clone() } else { Line::of(waiters, now_ms, self.hold()) }
     }
 
     /// The line without these waiters. It counts as changed even if it had none of them.
     pub fn without(&self, ids: &[WaiterId], now_ms: u64) -> Line {
-        Line::of(self.all().iter().filter(|it| !ids.contains(&it.id)).copied().collect(), now_ms)
+        let waiters = self.all().iter().filter(|it| !ids.contains(&it.id));
+        Line::of(waiters.copied().collect(), now_ms, self.hold())
     }
 
-    fn of(waiters: Vec<Waiter>, changed_ms: u64) -> Line {
-        Line((!waiters.is_empty()).then(|| Arc::new(Occupied { changed_ms, waiters })))
+    fn of(waiters: Vec<Waiter>, changed_ms: u64, hold: Option<Hold>) -> Line {
+        Line((!waiters.is_empty()).then(|| Arc::new(Occupied { changed_ms, waiters, hold })))
     }
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
@@ -118,6 +165,8 @@ impl Line {
             out.put_number(waiter.serial.into());
             out.push(u8::from(waiter.is_for_sorted_set) | u8::from(waiter.is_urgent) << 1);
         }
+        out.put_number(self.hold().map_or(0, |it| it.until_ms));
+        self.hold().inspect(|it| out.put_number(it.sent_ms));
     }
 
     pub(super) fn decode(reader: &mut Reader) -> Option<Line> {
@@ -129,7 +178,11 @@ impl Line {
             let (is_for_sorted_set, is_urgent) = (flags & 1 != 0, flags & 2 != 0);
             waiters.push(Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent });
         }
-        Some(Line::of(waiters, changed_ms))
+        let hold = match reader.number()? {
+            0 => None,
+            until_ms => Some(Hold { sent_ms: reader.number()?, until_ms }),
+        };
+        Some(Line::of(waiters, changed_ms, hold))
     }
 }
 

@@ -13,6 +13,8 @@ struct Filled {
     /// Its place among the pop's keys.
     position: usize,
     has_one_for_us: bool,
+    /// A write, an expiry or another waiter waits for its elements to go.
+    is_waited_on: bool,
     /// When the oldest and the youngest of the waiters to whom its elements are owed began.
     owed_ms: (u64, u64),
 }
@@ -37,7 +39,7 @@ pub fn reply_unless_in_turn(
             .find(id)
             .map_or(us, |it| Waiter { is_urgent: false, ..*it });
     }
-    let mut filled = Vec::new();
+    let (mut filled, date) = (Vec::new(), scope.date);
     for (position, &key) in pop.sources().iter().enumerate() {
         let slot = scope.slot(key)?;
         let length = lengths_of(&slot.header.value)[usize::from(is_for_sorted_set)];
@@ -49,7 +51,8 @@ pub fn reply_unless_in_turn(
             if filled.is_empty() && length.saturating_sub(pop.most_taken()) >= rank {
                 return Ok(None);
             }
-            filled.push(Filled { position, has_one_for_us: rank < length, owed_ms });
+            let is_waited_on = line.is_waited_on() || slot.header.is_overdue(date.now_ms);
+            filled.push(Filled { position, has_one_for_us: rank < length, is_waited_on, owed_ms });
         } else if slot.exists() && filled.is_empty() && !program.has_waited {
             // The pop itself says that the key has another type.
             return Ok(None);
@@ -64,12 +67,18 @@ pub fn reply_unless_in_turn(
     if may_end && !filled.iter().any(|it| it.has_one_for_us) {
         return Ok(Some(ENDED));
     }
-    let (needs_empty_keys, now_ms) = (turn.stage == Stage::Insisting, program.moment.now_ms);
+    // It can take what a later key owes it only once the earlier ones are empty.
+    let awaited = filled.iter().rev().find(|it| it.has_one_for_us && it.is_waited_on);
+    let must_be_empty = match turn.stage {
+        Stage::Insisting => pop.sources().len(),
+        _ => awaited.map_or(0, |it| it.position),
+    };
+    let now_ms = program.moment.now_ms;
     for (position, &key) in pop.sources().iter().enumerate() {
         let is_in_the_way = filled.iter().any(|it| it.position == position && !it.has_one_for_us);
         let slot = scope.slot(key)?;
         let was_urgent = slot.header.line.find(id).is_some_and(|it| it.is_urgent);
-        let is_urgent = needs_empty_keys && (is_in_the_way || was_urgent);
+        let is_urgent = position < must_be_empty && (is_in_the_way || was_urgent);
         slot.set_line(slot.header.line.with(Waiter { is_urgent, ..us }, now_ms));
     }
     let youngest_ms = filled.iter().map(|it| it.owed_ms.1).max();

@@ -17,7 +17,7 @@ use super::{
     ShardLock, StepReply, Stop, Wanted, built_keys, can_run, earliest_stamp_ms, encode, hash,
     horizon, is_question, is_record, is_too_long, is_watch, lock, require,
 };
-use crate::awaited::{AwaitedSlot, Overtaken};
+use crate::awaited::{self, AwaitedSlot, Overtaken};
 use crate::functions::Edition;
 use crate::header::Release;
 use crate::keyspace::{Slot, Value};
@@ -114,9 +114,11 @@ impl<'a> Run<'a> {
         if meter.running().is_err() {
             return Ok(StepReply::TooLarge);
         }
-        let is_overdue = |slot: &&Slot| self.has_expired(slot, self.date.now_ms, requests);
-        if let Some(slot) = slots.iter().find(is_overdue) {
+        if let Some(slot) = slots.iter().find(|slot| self.has_expired(slot, self.date.now_ms)) {
             return Err(Stop::Overdue(slot.key.clone()));
+        }
+        if let Some((0, key)) = Run::first_behind_expiry(requests, &slots, self.date.now_ms) {
+            return Err(Stop::Overdue(key));
         }
         let (mut blocker, mut claimed_bytes) = (None, 0);
         for slot in &mut slots {
@@ -145,15 +147,17 @@ impl<'a> Run<'a> {
         let now_ms = self.date.now_ms;
         let date_ms =
             expiries_ms.map(|ms| crate::expiry_date_ms(now_ms, ms)).fold(now_ms, u64::max);
-        if slots.iter().any(|slot| self.has_expired(slot, date_ms, requests)) {
+        let end = Run::first_behind_expiry(requests, &slots, date_ms).map(|(end, _)| end);
+        if end == Some(0) || slots.iter().any(|slot| self.has_expired(slot, date_ms)) {
             return Err(Stop::Lapsed);
         }
         slots.sort_by_key(|slot| slot.key);
         require(slots.is_sorted_by(|left, right| left.key < right.key))?;
+        let due = &requests[..end.unwrap_or(requests.len())];
         let (replies, mut missing) =
-            self.run_requests(requests, &mut slots, &stand_ins, Some(id), lua)?;
+            self.run_requests(due, &mut slots, &stand_ins, Some(id), lua)?;
         if let Some(missing) = missing.as_mut().filter(|_| id.is_for_pipelines()) {
-            self.look_ahead(&requests[replies.len()..], &slots, &stand_ins, missing, lua);
+            self.look_ahead(&due[replies.len()..], &slots, &stand_ins, missing, lua);
         }
 
         // The next change of functions may be decided before this one's release comes here.
@@ -309,7 +313,11 @@ impl<'a> Run<'a> {
             }
             // An earlier request may have left another value that is already past its time. Only
             // its leader can expire it, so the rest must wait for another attempt.
-            let mut ends_ms = indexes.iter().filter_map(|&index| slots[index].expire_at_ms());
+            let is_as_found = |slot: &Slot| slot.expire_at_ms() == slot.stored().expire_at_ms;
+            let is_kept =
+                |slot: &Slot| is_as_found(slot) && awaited::has_waited_for(&program, slot.key);
+            let unkept = indexes.iter().map(|&index| &slots[index]).filter(|slot| !is_kept(slot));
+            let mut ends_ms = unkept.filter_map(Slot::expire_at_ms);
             if !replies.is_empty()
                 && ends_ms.any(|at_ms| self.date.has_reached(at_ms.saturating_add(1), self.now_ms))
             {
@@ -344,16 +352,28 @@ impl<'a> Run<'a> {
             if has_built_a_key || missing.is_some() && decision.is_some() {
                 break;
             }
-            match self.overtaken_by(&program, (&originals, &mut copies)) {
+            match self.overtaken_by(&program, (&originals, &copies)) {
                 None => {}
                 Some(Overtaken::Line) => {
                     replies.push(blocking::DEFERRED.encode());
                     continue;
                 }
-                // The leader can only refuse a whole decision, so it must be the first of its
-                // batch.
-                Some(_) if !replies.is_empty() => break,
-                overtaken => self.overtaken.set(overtaken),
+                Some(whom) => {
+                    let (sent_ms, now_ms) = (program.moment.now_ms, self.date.now_ms);
+                    let held = indexes.iter().filter(|&&index| {
+                        whom == Overtaken::Waiters
+                            && awaited::hold(&mut slots[index], sent_ms, now_ms)
+                    });
+                    // The leader can only refuse a whole decision, which must then have done
+                    // nothing else.
+                    if held.count() > 0 || !replies.is_empty() {
+                        break;
+                    }
+                    self.overtaken.set(Some(whom));
+                }
+            }
+            for copy in copies.iter_mut().filter(|_| !request.read_only) {
+                awaited::end_hold(&program, copy, self.date);
             }
             steps += steps_of_copying(request, &copies);
             indexes.into_iter().zip(copies).for_each(|(index, copy)| slots[index] = copy);

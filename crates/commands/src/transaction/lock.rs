@@ -49,7 +49,7 @@ impl Run<'_> {
         let (mut slots, mut carried, mut bytes, mut blocker) = (Vec::new(), Vec::new(), 0, None);
         for key in self.keys {
             let mut slot = Slot::load(key, self.cells);
-            if self.has_expired(&slot, self.date.now_ms, &[]) {
+            if self.has_expired(&slot, self.date.now_ms) {
                 return Err(Stop::Overdue(key.clone()));
             }
             if spare_busy && slot.header.traffic.is_busy(self.now_ms) {
@@ -68,6 +68,7 @@ impl Run<'_> {
                     return Ok(StepReply::TooLarge);
                 };
                 bytes += value.size();
+                self.awaited.inspect(|it| it.note_line(&slot));
                 let waiters = self.waiters(key);
                 carried.push(Carried { waiters, ..value.with_times(&slot, wanted, self.date) });
             }
@@ -83,10 +84,10 @@ impl Run<'_> {
         }
         self.enter_keys(id, self.keys)?;
         slots.into_iter().for_each(|slot| slot.flush(&mut self.effects));
+        if is_whole_shard && ShardLock::is_for_flush(&self.keys[0]) {
+            self.note_flush(blocker.is_none());
+        }
         if is_whole_shard && blocker.is_none() {
-            if ShardLock::is_for_flush(&self.keys[0]) {
-                self.note_flush();
-            }
             self.effects.push(ShardLock::effect(&self.keys[0], true, self.cells));
         }
         Ok(blocker.map_or(StepReply::Granted(carried), StepReply::Blocked))
@@ -135,6 +136,9 @@ impl Run<'_> {
             slot.header.claimant.take_if(|claimant| claimant == id);
             if slot.header.holder.take_if(|holder| holder == id).is_some() {
                 if ShardLock::is_key(key) {
+                    if update.is_some() && ShardLock::is_for_flush(key) {
+                        self.awaited.inspect(|it| it.note_flushed());
+                    }
                     self.effects.push(ShardLock::effect(key, false, self.cells));
                     self.effects.extend(
                         update.iter().flat_map(|(header, _)| {

@@ -5,7 +5,7 @@
 //! ordered path.
 
 use super::Run;
-use crate::awaited::{self, Overtaken};
+use crate::awaited::{self, Awaited, Overtaken};
 use crate::keyspace::Slot;
 use crate::program::Program;
 use crate::{Command, Key};
@@ -17,29 +17,46 @@ impl Run<'_> {
         self.carried_waiters.get(key).copied().unwrap_or_else(|| awaited.all_waiters(key))
     }
 
-    /// Whether the key is past its time at `date_ms`, unless it is kept for its waiters, and each
-    /// of the `requests` is one of theirs.
-    pub(super) fn has_expired(&self, slot: &Slot, date_ms: u64, requests: &[Command]) -> bool {
+    /// Whether the key is past its time at `date_ms`, and is not kept for its waiters. Another
+    /// shard's leader has kept one if it has locked it.
+    pub(super) fn has_expired(&self, slot: &Slot, date_ms: u64) -> bool {
         if !slot.header.is_overdue(date_ms) {
             return false;
         }
-        let has_waited = |request: &Command| {
-            Program::decode(&request.program)
-                .is_some_and(|it| awaited::has_waited_for(&it, slot.key))
-        };
-        let waiters = self.waiters(slot.key) + awaited::listed_for(&slot.header);
         let is_kept = slot.header.value.members() > 0
-            && awaited::outlasts_deadline(slot, waiters, date_ms)
-            && requests.iter().all(has_waited);
+            && (self.carried_waiters.contains_key(slot.key)
+                || awaited::listed_for(&slot.header) > 0
+                    && self.keys.binary_search(slot.key).is_err()
+                || self.awaited.is_some_and(|it| it.keeps(slot, date_ms)));
         if is_kept {
             self.date.go_by();
         }
         !is_kept
     }
 
+    /// The first of the `requests` that must wait until one of the `slots` has expired, with its
+    /// key. Only its waiters' tries may have a key that is kept.
+    pub(super) fn first_behind_expiry(
+        requests: &[Command],
+        slots: &[Slot],
+        date_ms: u64,
+    ) -> Option<(usize, Key)> {
+        let kept = slots.iter().filter(|slot| slot.header.is_overdue(date_ms));
+        let first_for = |slot: &Slot| {
+            let is_behind = |request: &Command| {
+                request.keys.binary_search(slot.key).is_ok()
+                    && !Program::decode(&request.program)
+                        .is_some_and(|it| awaited::has_waited_for(&it, slot.key))
+            };
+            Some((requests.iter().position(is_behind)?, slot.key.clone()))
+        };
+        kept.filter_map(first_for).min()
+    }
+
     /// A lock on the whole shard keeps the waiters' pops out until it is flushed.
-    pub(super) fn note_flush(&self) {
-        if self.awaited.is_some_and(|it| it.is_serving(&it.keys(), self.cells)) {
+    pub(super) fn note_flush(&self, is_granted: bool) {
+        let must_wait = |it: &Awaited| it.delays_flush(self.cells, self.date.now_ms);
+        if self.awaited.is_some_and(must_wait) && is_granted {
             self.overtaken.set(Some(Overtaken::Waiters));
         }
     }
@@ -48,18 +65,12 @@ impl Run<'_> {
     pub(super) fn overtaken_by(
         &self,
         program: &Program,
-        (originals, copies): (&[&Slot], &mut [Slot]),
+        (originals, copies): (&[&Slot], &[Slot]),
     ) -> Option<Overtaken> {
-        let mut overtaken = None;
-        for (found, slot) in originals.iter().zip(copies) {
-            let unlisted = self.awaited.map(|_| |_: &_| self.waiters(found.key));
-            let found = (&found.header, &found.edits);
-            if let Some(whom) = awaited::overtaken(program, found, slot, self.date, unlisted) {
-                overtaken.get_or_insert(whom);
-                awaited::drop_idle_line(slot, self.date);
-                self.date.go_by();
-            }
-        }
-        overtaken
+        let whom = originals.iter().zip(copies).filter_map(|(found, slot)| {
+            let awaited = self.awaited.map(|it| (it, |_: &_| self.waiters(found.key)));
+            awaited::overtaken(program, (&found.header, &found.edits), slot, self.date, awaited)
+        });
+        whom.max().inspect(|_| _ = self.date.go_by())
     }
 }

@@ -23,6 +23,7 @@ mod full_disks;
 mod gray_failures;
 mod guides;
 mod harness;
+mod held_writes;
 mod lab;
 mod late_commands;
 mod load;

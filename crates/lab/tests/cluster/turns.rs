@@ -11,7 +11,7 @@ use crate::lost_waiters::{self, FAR, LEADER, WEST, assert_served_or_kept, send};
 use crate::queues::{answer, block, let_news_spread, wait_for_blocked};
 
 /// Has a connection to the far node wait in each of these pops.
-fn crowd(cluster: &TestCluster, pops: impl Iterator<Item = String>) -> Vec<Client> {
+pub fn crowd(cluster: &TestCluster, pops: impl Iterator<Item = String>) -> Vec<Client> {
     let waiters = Vec::from_iter(pops.map(|pop| {
         let mut waiter = cluster.client(FAR);
         send(&mut waiter, &[&pop]);

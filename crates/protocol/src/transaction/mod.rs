@@ -60,7 +60,7 @@ use self::places::{KeptPlaces, Place};
 use self::progress::KeptProgress;
 use self::queue::{Job, JobId, Queue};
 pub use self::sessions::{Sessions, Token};
-use crate::client::{Completion, Failure, Refusal};
+use crate::client::{Completion, Failure, Refusal, USER_SHIFT};
 use crate::deadline::{NEVER_US, is_ahead};
 use crate::ids::{ClientId, Now, ShardId};
 use crate::line::Line;
@@ -68,6 +68,9 @@ use crate::settings::{ClientSettings, LiveSettings};
 
 /// The coordinator serves all shards, so it may hold this many times what one shard's client may.
 const SHARDS_OF_ROOM: usize = 4;
+/// The stream of the waiters' tries that an [usher](crate::usher) runs as transactions. A held
+/// write may wait for them, so they go before all other jobs, and never into a plain session.
+pub const TRIES_STREAM: u64 = (1 << USER_SHIFT) - 2;
 const NO_KEYS_IN_TIME: &str = "the transaction could not get its keys in time";
 
 /// How many times what one shard's client may hold the coordinator takes of chains. Their commands
@@ -268,6 +271,7 @@ impl<T> Coordinator<T> {
         let kept = self
             .places
             .take(&command)
+            .filter(|_| stream != TRIES_STREAM)
             .filter(|_| link.is_none() && command.placement(self.shards) == Placement::Several);
         let job = self.queue.push(Now { mono_us: taken_us, ..now }, kept, stream, command, token);
         self.queue[job].unstamped_since_us = (!is_stamped).then_some(sent_us);
@@ -399,13 +403,17 @@ impl<T> Coordinator<T> {
             self.progress.keep(cx.now, &self.queue[id]);
         }
         let usable_us = self.usable_us(id);
-        let Job { command, born, open_checks, token, chained, .. } = self.queue.remove(id);
+        let Job { command, born, open_checks, token, chained, stream, .. } = self.queue.remove(id);
         chained.inspect(|it| self.note_end_in_chain(it.chain, id, &result));
         if cx.now.mono_us >= born.mono_us + usable_us {
             self.too_long_until_us = cx.now.mono_us + self.settings.give_up_after_us;
         }
         // The answer to an open check would be taken for the repeat's.
-        if matches!(result, Err(Failure::TryAgain(_))) && open_checks == 0 && chained.is_none() {
+        if matches!(result, Err(Failure::TryAgain(_)))
+            && open_checks == 0
+            && chained.is_none()
+            && stream != TRIES_STREAM
+        {
             self.places.keep(cx.now, &command, Place { id, since: born });
         }
         if let Some(token) = token {

@@ -8,9 +8,9 @@ use onetrip_commands::transaction::{Survey, Tries, Wanted};
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
-use super::Serial;
 use super::chain::Chained;
 use super::places::Place;
+use super::{Serial, TRIES_STREAM};
 use crate::client::UsersParts;
 use crate::deadline::NEVER_US;
 use crate::ids::Now;
@@ -23,6 +23,9 @@ const TRIES_AWAY: u8 = 5;
 
 /// In order of arrival, of a repeat's first send if that has [kept its place](super::places).
 pub type JobId = u64;
+
+/// The numbers below this are those of the [`TRIES_STREAM`].
+const FIRST_ORDINARY: JobId = 1 << 62;
 
 /// One command that the coordinator has yet to finish.
 pub struct Job<T> {
@@ -48,6 +51,8 @@ pub struct Job<T> {
     pub has_started: bool,
     /// Since when it could have started, had it not waited for its [crowd](super::crowds).
     pub held_since_us: Option<u64>,
+    /// It has locked every shard in vain, and leaves them to others until then.
+    pub rests_until_us: u64,
     pub wanted: Wanted,
     pub tries: Tries,
     pub survey: Survey,
@@ -200,8 +205,8 @@ impl<T> Queue<T> {
         token: T,
     ) -> JobId {
         let is_alone = || Line::all(stream, &command.keys).all(|it| self.first_in(it).is_none());
-        let Place { id, since } =
-            kept.filter(|_| is_alone()).unwrap_or(Place { id: self.next_id, since: now });
+        let id = self.next_id + if stream == TRIES_STREAM { 0 } else { FIRST_ORDINARY };
+        let Place { id, since } = kept.filter(|_| is_alone()).unwrap_or(Place { id, since: now });
         self.next_id += 1;
         self.list(id, stream, &command);
         Line::all(stream, &command.keys).for_each(|line| self.by_line.insert(line, id));
@@ -223,6 +228,7 @@ impl<T> Queue<T> {
                 attempt: None,
                 has_started: false,
                 held_since_us: None,
+                rests_until_us: 0,
                 wanted,
                 tries: Tries::default(),
                 survey: Survey::default(),
@@ -393,12 +399,14 @@ impl<T> Queue<T> {
 
     /// The job that has so many before it.
     pub fn nth_oldest(&self, before: usize) -> Option<JobId> {
-        self.jobs.keys().nth(before).copied()
+        self.jobs.range(FIRST_ORDINARY..).nth(before).map(|(&id, _)| id)
     }
 
     /// The jobs that arrived by that time, and whose callers are still waiting.
     pub fn unanswered_since(&self, born_by_us: u64) -> Vec<JobId> {
-        let old = self.jobs.iter().take_while(|(_, job)| job.born.mono_us <= born_by_us);
+        let old = [0..FIRST_ORDINARY, FIRST_ORDINARY..JobId::MAX].into_iter().flat_map(|ids| {
+            self.jobs.range(ids).take_while(|(_, job)| job.born.mono_us <= born_by_us)
+        });
         old.filter(|(_, job)| job.token.is_some() && job.arrived_us <= born_by_us)
             .map(|(&id, _)| id)
             .collect()

@@ -17,7 +17,7 @@ use onetrip_commands::{Key, Placement};
 
 use super::attempt::Attempt;
 use super::queue::{Job, JobId};
-use super::{Context, Coordinator, NO_KEYS_IN_TIME, Serial, stamp};
+use super::{Context, Coordinator, NO_KEYS_IN_TIME, Serial, TRIES_STREAM, stamp};
 use crate::client::{Failure, is_readers};
 use crate::ids::{Now, ShardId};
 use crate::line::Line;
@@ -101,13 +101,14 @@ impl<T> Coordinator<T> {
         let job = &self.queue[id];
         // A command within one shard was here only to stay behind a transaction.
         if let Placement::Shard(shard) = job.command.placement(self.shards)
+            && job.stream != TRIES_STREAM
             && self.queue.predecessors(id).next().is_none()
         {
             self.lock_reads_between_writes(id);
             return self.pass_on(cx, id, shard);
         }
         // The answers take a moment, and bear on the choice of its home.
-        if job.open_checks > 0 {
+        if job.open_checks > 0 || cx.now.mono_us < job.rests_until_us {
             return;
         }
         if self.reads_without_locks(id) {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::Command;
 use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::turn::{self, Wait};
+use onetrip_commands::{Command, Placement};
 use onetrip_driver::{Error, Pending, Sent, Uptime};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
@@ -74,8 +74,15 @@ impl Call {
         let (node, caller) = (self.waiters.node.clone(), self.caller.clone());
         let waiting = Arc::new(Waiting { node, caller, wait: Mutex::new(wait), news: sender });
         let mut tasks = JoinSet::new();
+        let spans_shards =
+            self.attempt.placement(self.client().map().shards()) == Placement::Several;
         for source in HashSet::<_>::from_iter(self.request.pop.sources()) {
-            tasks.spawn(waiting.clone().attend(Guest { source, id, since: self.since }));
+            tasks.spawn(waiting.clone().attend(Guest {
+                source,
+                id,
+                since: self.since,
+                spans_shards,
+            }));
         }
         if let Some(first) = first {
             let outcome = tokio::select! {

@@ -48,9 +48,17 @@ impl Call {
             let [gate_in, token_in] = until_look.map(|due| {
                 due.map_or(Duration::MAX, |(after, last)| after.saturating_sub(last.elapsed()))
             });
-            match timeout(gate_in.min(token_in), news.recv()).await.ok().flatten() {
+            let mut heard = timeout(gate_in.min(token_in), news.recv()).await.ok().flatten();
+            if heard.is_none() && gate_in >= token_in {
+                // The read may be stuck behind a write that waits for us to accept an offer.
+                tokio::select! {
+                    looked = self.look_at_token() => looked?,
+                    Some(news) = news.recv() => heard = Some(news),
+                }
+            }
+            match heard {
                 None if gate_in < token_in => self.look_at_gate().await?,
-                None => self.look_at_token().await?,
+                None => {}
                 Some(News::Lost) => {
                     self.unlisted.has_failed_try |= has_accepted;
                     self.look_at_token().await?;

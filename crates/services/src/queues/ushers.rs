@@ -1,11 +1,12 @@
 //! Runs an [`Usher`] for each key that pops wait for at this node.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::awaited::{self, LONGEST_WAIT_MS, Try, TryId};
+use onetrip_commands::awaited::{self, Try, TryId};
 use onetrip_commands::blocking::Source;
 use onetrip_commands::restore::{GATE_CELL, Gate, GateState};
 use onetrip_commands::turn::{self, View};
@@ -13,6 +14,7 @@ use onetrip_commands::{Command, Placement};
 use onetrip_driver::{Sent, StreamId, Uptime};
 use onetrip_protocol::entry;
 use onetrip_protocol::ids::{NodeId, ShardId};
+use onetrip_protocol::transaction::TRIES_STREAM;
 use onetrip_protocol::usher::{Action, Seat, Tried, Usher};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -90,8 +92,8 @@ pub(super) fn show_to_leader(
 ) -> Option<TryId> {
     let client = &node.client;
     let Placement::Shard(shard) = command.placement(client.map().shards()) else { return None };
-    let longest = Duration::from_millis(LONGEST_WAIT_MS).min(client.request_timeout());
-    let until_ms = client.date_ms() + longest.saturating_sub(offered.elapsed()).as_millis() as u64;
+    let left = client.request_timeout().saturating_sub(offered.elapsed());
+    let until_ms = client.date_ms() + left.as_millis() as u64;
     let attempt = command.clone().dated(client.date_ms());
     Some(node.host.awaited().add_try(shard, Try { attempt, until_ms, places }))
 }
@@ -120,7 +122,7 @@ impl Ushers {
     pub fn handle_attend(&self, line: &Arc<Line>, number: u64, guest: Guest) {
         self.handle(|state| {
             let (seat, usher) = ((line.id, number), state.ushers.entry(guest.source.clone()));
-            usher.or_default().handle_attend(seat, (guest.id, guest.since.0));
+            usher.or_default().handle_attend(seat, (guest.id, guest.since.0), guest.spans_shards);
             state.woken.insert(guest.source.clone());
             state.guests.insert(seat, (line.clone(), guest));
         });
@@ -167,8 +169,15 @@ impl Ushers {
     pub async fn keep_serving(self: Arc<Self>) {
         let (mut ticked, mut polled_all, mut pause) = (Uptime::now(), Uptime::now(), TICK);
         loop {
-            _ = timeout(pause, self.has_work.notified()).await;
+            let unattended = tokio::select! {
+                sources = poll_fn(|cx| self.node.host.awaited().poll_unattended(cx)) => sources,
+                _ = timeout(pause, self.has_work.notified()) => HashSet::new(),
+            };
             let state = &mut *self.state.lock();
+            for source in unattended {
+                state.ushers.entry(source.clone()).or_default();
+                state.woken.insert(source);
+            }
             self.learn_from_log(state);
             if !state.ushers.is_empty() && ticked.elapsed() >= TICK {
                 ticked = Uptime::now();
@@ -234,6 +243,7 @@ impl Ushers {
         let leads = state.leaders.get(&shard) == Some(&self.node.identity.node);
         usher.set_leading(leads);
         let actions = usher.poll(self.now_us(), |seat| state.guests[&seat].0.is_responsive());
+        let stream = if usher.runs_transactions() { StreamId(TRIES_STREAM) } else { self.stream };
         let overflow = (!usher.is_finished()).then(|| usher.overflow());
         self.node.host.awaited().set_overflow(&source, overflow);
         {
@@ -261,12 +271,12 @@ impl Ushers {
                 }
                 Action::Run(seat, attempt, offered_us) => {
                     let offered = self.began + Duration::from_micros(offered_us);
-                    self.run_try(seat, state.guests[&seat].clone(), attempt, offered);
+                    self.run_try(seat, state.guests[&seat].clone(), (stream, attempt), offered);
                 }
                 Action::Dismiss(seat) => state.remove(seat, Some(Answer::Elsewhere(None))),
                 Action::PassOver(ids) => {
                     let command = turn::pass_over(&source.key, &ids, self.node.client.date_ms());
-                    tokio::spawn(self.submit(command, Uptime::now()));
+                    tokio::spawn(self.submit(self.stream, command, Uptime::now()));
                 }
             }
         }
@@ -276,14 +286,21 @@ impl Ushers {
     /// deadline counts from `offered`.
     fn submit(
         &self,
+        stream: StreamId,
         command: Command,
         offered: Uptime,
     ) -> impl Future<Output = (Option<Bytes>, bool)> + use<> {
         let (node, sent) = (self.node.clone(), Sent::after(offered));
-        let shown = show_to_leader(&node, &command, Vec::new(), offered);
-        let pending = node.client.submit_on_at(self.stream, command, sent);
+        let is_plain = stream == self.stream;
+        let shown =
+            is_plain.then(|| show_to_leader(&node, &command, Vec::new(), offered)).flatten();
+        let pending = node.client.submit_on_at(stream, command, sent);
         async move {
             let reply = final_reply(pending.await);
+            if reply.is_none() {
+                // Held writes may have filled the session, and then only the leader can run it.
+                sleep(RETRY_AFTER).await;
+            }
             (reply, shown.is_some_and(|shown| !node.host.awaited().remove_try(shown)))
         }
     }
@@ -292,10 +309,10 @@ impl Ushers {
         self: &Arc<Self>,
         seat: Seat,
         (line, guest): (Arc<Line>, Guest),
-        attempt: Command,
+        (stream, attempt): (StreamId, Command),
         offered: Uptime,
     ) {
-        let (ushers, pending) = (self.clone(), self.submit(attempt.clone(), offered));
+        let (ushers, pending) = (self.clone(), self.submit(stream, attempt.clone(), offered));
         tokio::spawn(async move {
             // The leader's own run may have come after one that has missed.
             let (reply, was_run) = pending.await;
@@ -306,10 +323,7 @@ impl Ushers {
                     (Tried::Elsewhere, Answer::Served(reply.clone()))
                 }
                 Some(reply) => (Tried::Ended, Answer::Served(reply.clone())),
-                None => {
-                    sleep(RETRY_AFTER).await;
-                    (Tried::Ended, Answer::Elsewhere(None))
-                }
+                None => (Tried::Ended, Answer::Elsewhere(None)),
             };
             ushers.handle(|state| {
                 line.send(&Message::Answer(seat.1, answer));

@@ -7,7 +7,9 @@ use onetrip_commands::{Command, Reply};
 use super::judge::{self, Kind, Record, Waiting};
 use super::{KEYS, Pops, Purpose, blocking_pop, op, token};
 
-const RETRY_US: u64 = 100_000;
+pub const RETRY_US: u64 = 100_000;
+/// A repeat may be in line already, so it attends once its first try has taken this long.
+const STUCK_AFTER_US: u64 = 250_000;
 
 pub struct Caller {
     pub gateway: usize,
@@ -19,7 +21,8 @@ pub struct Caller {
     /// When it next sends the request itself.
     send_at_us: Option<u64>,
     is_sending: bool,
-    /// From the reply to its first try until it ends or repeats.
+    sent_us: u64,
+    /// From the reply to its first try, or from when that seems stuck, until it ends or repeats.
     pub is_attending: bool,
     /// When it next leaves and begins again, as a package does.
     repeat_at_us: u64,
@@ -97,6 +100,7 @@ impl Pops<'_, '_> {
             wait: None,
             send_at_us: Some(now_us),
             is_sending: false,
+            sent_us: now_us,
             is_attending: false,
             repeat_at_us,
             hang_up_at_us,
@@ -119,6 +123,7 @@ impl Pops<'_, '_> {
         }
         let mut command = None;
         if let Kind::Wait(waiting) = self.records[number].kind {
+            caller.is_attending |= caller.is_sending && now_us >= caller.sent_us + STUCK_AFTER_US;
             if caller.is_attending && !caller.is_sending && now_us >= caller.repeat_at_us {
                 let again_us = now_us + self.dice.between(0..=400_000);
                 (caller.is_attending, caller.wait) = (false, None);
@@ -140,7 +145,7 @@ impl Pops<'_, '_> {
                 Some((wait, false)) => wait.first_try(),
                 None => caller.command.clone(),
             };
-            caller.is_sending = true;
+            (caller.is_sending, caller.sent_us) = (true, now_us);
             let (gateway, stream) = (caller.gateway, caller.stream);
             self.records[number].open_sends_us.push(now_us);
             self.submit(gateway, stream, command, Purpose::Own(number, now_us));

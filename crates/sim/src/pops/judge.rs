@@ -6,13 +6,9 @@
 use std::collections::BTreeMap;
 
 use onetrip_commands::Reply;
-use onetrip_commands::awaited::LONGEST_WAIT_MS;
 use onetrip_commands::blocking::ENDED;
 
 use crate::check::{Promise, Violation};
-
-/// A write that has taken this long may have waited for waiters in vain.
-const HELD_US: u64 = LONGEST_WAIT_MS * 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -157,17 +153,12 @@ impl Element<'_> {
     }
 }
 
-/// `remains` are the keys' elements at the end. A leader's clocks may have cut a write's wait short
-/// by `spread_us`.
-pub fn check(
-    records: &[Record],
-    remains: &BTreeMap<usize, Vec<usize>>,
-    spread_us: u64,
-) -> Result<(), Violation> {
+/// `remains` are the keys' elements at the end.
+pub fn check(records: &[Record], remains: &BTreeMap<usize, Vec<usize>>) -> Result<(), Violation> {
     let elements = follow_elements(records, remains)?;
     for (number, record) in records.iter().enumerate() {
         if record.count_taken() > 0 {
-            check_turn(number, records, &elements, spread_us)?;
+            check_turn(number, records, &elements)?;
         }
         if record.is_nil {
             check_nil(number, records, &elements)?;
@@ -213,27 +204,16 @@ fn check_turn(
     number: usize,
     records: &[Record],
     elements: &BTreeMap<usize, Element>,
-    spread_us: u64,
 ) -> Result<(), Violation> {
     let taker = &records[number];
     let (from_us, until_us) = (taker.sent_us(), taker.answered_us);
     let key = elements[&taker.taken.as_ref().expect("it has taken")[0]].key();
-    // Such a write may have had the line dropped too.
-    let overtakes = records.iter().filter(|it| {
-        it.waiting().is_none()
-            && it.has_run
-            && it.keys == [key]
-            && it.began_us <= until_us
-            && it.answered_us - it.began_us + spread_us >= HELD_US
-    });
-    let overtaken_us = overtakes.map(|it| it.answered_us).max().unwrap_or(0);
     let is_passed = |(_, other): &(usize, &Record)| {
         other.waiting().is_some_and(|waiting| {
             waiting.listed_us.is_some_and(|listed_us| listed_us < from_us)
                 && !waiting.is_excused
                 && taker.waiting().is_none_or(|it| waiting.since_ms < it.since_ms)
         }) && other.keys.contains(&key)
-            && other.began_us > overtaken_us
             && other.sent_us().min(other.left_us) > until_us
     };
     let passed = Vec::from_iter(records.iter().enumerate().filter(is_passed).map(|it| it.0));

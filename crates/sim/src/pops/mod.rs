@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::awaited::{LONGEST_WAIT_MS, TryId};
+use onetrip_commands::awaited::TryId;
 use onetrip_commands::blocking::{BlockingPop, ENDED, Source};
 use onetrip_commands::{Command, Executor, Moment, Once, Op, Reply};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::usher::{Seat, Usher};
 
-use self::callers::Caller;
+use self::callers::{Caller, RETRY_US};
 use self::judge::{Kind, Record};
 use self::ushers::{Guest, Mail};
 use crate::assorted::draw_setup;
@@ -35,6 +35,7 @@ use crate::world::{Agenda, Notice, World};
 /// The first two share a tag.
 const KEYS: [&str; 4] = ["{q}a", "{q}b", "x", "y"];
 const POLL_US: u64 = 10_000;
+const REQUEST_TIMEOUT_US: u64 = 10_000_000;
 const MAX_REQUESTS: usize = 300;
 /// In a calm cluster, a waiter must be served within this.
 const SERVED_WITHIN_US: u64 = 30_000_000;
@@ -89,8 +90,8 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     let mut dice = Dice::new(seed);
     let is_focused = dice.chance(0.7);
     let mut setup = draw_setup(&mut dice, options, is_focused);
-    // A write waits for waiters only for as long as its deadline allows.
-    (setup.client.give_up_after_us, setup.replica.request_timeout_us) = (10_000_000, 10_000_000);
+    (setup.client.give_up_after_us, setup.replica.request_timeout_us) =
+        (REQUEST_TIMEOUT_US, REQUEST_TIMEOUT_US);
     (setup.hardships.mixed_settings, setup.finalized_us) = (false, 0);
     (setup.replica.tail_bytes, setup.replica.witness_bytes) = (32 << 20, 32 << 20);
     setup.clock_skew_ms = setup.clock_skew_ms.min(20);
@@ -196,6 +197,9 @@ impl Pops<'_, '_> {
         let reply = reply.filter(|reply| !Reply::decode(reply).is_error());
         match (purpose, reply) {
             (Purpose::Own(number, sent_us), reply) => self.hear_own(number, sent_us, reply),
+            (Purpose::Called(number, sent_us, guest, shown), None) => self
+                .mail
+                .plan(self.now_us() + RETRY_US, Mail::Failed(number, sent_us, guest, shown)),
             (Purpose::Called(number, sent_us, guest, shown), reply) => {
                 self.hear_called((number, sent_us), guest, shown, reply)
             }
@@ -265,8 +269,7 @@ impl Pops<'_, '_> {
         self.world.env.coverage.add(Stat::WaitersServed, served.count() as u64);
         let nils = self.records.iter().filter(|it| matches!(it.kind, Kind::Wait(_)) && it.is_nil());
         self.world.env.coverage.add(Stat::WaitsTimedOut, nils.count() as u64);
-        let drift_us = self.world.env.setup.clock_drift * LONGEST_WAIT_MS;
-        judge::check(&self.records, &self.remains, self.world.clock_spread_ms() * 1000 + drift_us)
+        judge::check(&self.records, &self.remains)
     }
 
     fn read_remains(&mut self) {

@@ -2,14 +2,15 @@
 //! while either end is paused, and is lost with the node's process.
 
 use bytes::Bytes;
-use onetrip_commands::awaited::{LONGEST_WAIT_MS, Try, TryId};
+use onetrip_commands::awaited::{Try, TryId};
 use onetrip_commands::turn::{self, View};
 use onetrip_commands::{Command, Placement};
 use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::transaction::TRIES_STREAM;
 use onetrip_protocol::usher::{Action, Seat, Tried, Usher};
 
 use super::judge::Kind;
-use super::{Pops, Purpose};
+use super::{KEYS, Pops, Purpose, REQUEST_TIMEOUT_US};
 use crate::world::EPOCH_MS;
 
 /// A waiter that has been absent for less must not be passed over.
@@ -32,6 +33,8 @@ pub enum Mail {
     Take(Guest, Command),
     /// That node's usher of that key reads, as it has asked to at that time.
     Read(NodeId, usize, u64),
+    /// A [called](Purpose::Called) try has had no reply, and the leader has had time to run it.
+    Failed(usize, u64, Guest, Option<TryId>),
 }
 
 impl Pops<'_, '_> {
@@ -56,6 +59,9 @@ impl Pops<'_, '_> {
         let guest = match mail {
             Mail::Attend(guest) | Mail::Offer(guest) | Mail::Take(guest, _) => guest,
             Mail::Read(node, key, asked_us) => return self.read_view(node, key, asked_us),
+            Mail::Failed(number, sent_us, guest, shown) => {
+                return self.hear_called((number, sent_us), guest, shown, None);
+            }
         };
         let Guest { seat, node, key, number } = guest;
         if !self.guests.contains_key(&seat) {
@@ -68,11 +74,15 @@ impl Pops<'_, '_> {
         {
             return self.mail.plan(self.now_us() + 50_000, mail);
         }
+        let spans_shards =
+            caller.command.placement(self.world.env.setup.shards) == Placement::Several;
         match mail {
-            Mail::Attend(_) => self.usher(node, key).handle_attend(seat, wait.ticket()),
+            Mail::Attend(_) => {
+                self.usher(node, key).handle_attend(seat, wait.ticket(), spans_shards)
+            }
             Mail::Offer(_) => self.post(guest, Mail::Take(guest, wait.next_try())),
             Mail::Take(_, attempt) => self.usher(node, key).handle_accept(seat, attempt),
-            Mail::Read(..) => unreachable!("it has no guest"),
+            Mail::Read(..) | Mail::Failed(..) => unreachable!("it has no guest"),
         }
     }
 
@@ -125,6 +135,8 @@ impl Pops<'_, '_> {
         }
         let running = self.world.machines.iter().filter(|it| it.process.is_some());
         let nodes = Vec::from_iter(running.map(|it| it.id));
+        // A real node has an usher without guests only once a request has met the key's line.
+        nodes.iter().for_each(|&node| (0..KEYS.len()).for_each(|key| _ = self.usher(node, key)));
         for number in 0..self.callers.len() {
             let keys = if self.callers[number].is_attending {
                 &self.records[number].keys[..]
@@ -138,7 +150,6 @@ impl Pops<'_, '_> {
                 if self.guests.range((place, 0)..(place + 1, 0)).next().is_none() {
                     self.serial += 1;
                     let guest = Guest { seat: (place, self.serial as u64), node, key, number };
-                    self.usher(node, key);
                     self.guests.insert(guest.seat, guest);
                     self.post(guest, Mail::Attend(guest));
                 }
@@ -152,11 +163,15 @@ impl Pops<'_, '_> {
             Action::Read(asked_us) => self.read_view(node, key, asked_us),
             Action::Offer(seat) => self.post(self.guests[&seat], Mail::Offer(self.guests[&seat])),
             Action::Run(seat, attempt, _) => {
-                let (guest, shown) = (self.guests[&seat], self.show_to_leader(node, &attempt));
+                let (stream, shown) = match self.usher(node, key).runs_transactions() {
+                    true => (TRIES_STREAM, None),
+                    false => (1, self.show_to_leader(node, &attempt)),
+                };
+                let guest = self.guests[&seat];
                 self.records[guest.number].open_sends_us.push(now_us);
                 self.submit(
                     gateway,
-                    1,
+                    stream,
                     attempt,
                     Purpose::Called(guest.number, now_us, guest, shown),
                 );
@@ -191,7 +206,8 @@ impl Pops<'_, '_> {
         };
         let error_ms = self.world.machines[usize::from(node)].clock.date_error_ms;
         let date_ms = (EPOCH_MS + self.now_us() / 1000).saturating_add_signed(error_ms);
-        let (attempt, until_ms) = (command.clone().dated(date_ms), date_ms + LONGEST_WAIT_MS);
+        let (attempt, until_ms) =
+            (command.clone().dated(date_ms), date_ms + REQUEST_TIMEOUT_US / 1000);
         let accepted = Try { attempt, until_ms, places: Vec::new() };
         Some(self.world.env.executor.awaited().add_try(shard, accepted))
     }

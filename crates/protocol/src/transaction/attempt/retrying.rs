@@ -19,6 +19,9 @@ const RENEW_AFTER_US: u64 = 1_500_000;
 /// may itself be waiting, by way of other clients, for those very locks. It is three times what
 /// they took to get, and at most this.
 const READY_TIMEOUT_US: u64 = 500_000;
+/// A flush that has given way rests for as long as it has been trying, but for this at most, which
+/// its hold on pushes outlasts. The waiters' tries may need several shards at once.
+const LONGEST_REST_US: u64 = 800_000;
 /// Wrong guesses must not bring a script near its limit on built keys.
 const KEYS_WITH_GUESSES: usize = limits::KEYS_WITH_BUILT / 4;
 
@@ -87,7 +90,11 @@ impl<T> Coordinator<T> {
     pub(super) fn handle_gave_way(&mut self, cx: &mut Context<T>, serial: Serial) {
         let attempt = self.attempt(serial);
         let pauses = !attempt.is_first_try && cx.now.mono_us < attempt.began_us + QUICK_REPLY_US;
-        let jobs = self.release(cx, serial);
+        let (locks_shards, jobs) = (attempt.locks_shards, self.release(cx, serial));
+        for &id in jobs.iter().filter(|_| locks_shards) {
+            let (job, now_us) = (&mut self.queue[id], cx.now.mono_us);
+            job.rests_until_us = now_us + LONGEST_REST_US.min(now_us - job.arrived_us);
+        }
         self.requeue(cx, &jobs);
         if pauses {
             jobs.iter().for_each(|job| _ = self.woken.remove(job));

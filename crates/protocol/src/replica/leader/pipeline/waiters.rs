@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use onetrip_commands::awaited::{LONGEST_WAIT_MS, Overtaken};
+use onetrip_commands::awaited::{self, LONGEST_WAIT_MS, Overtaken};
 use onetrip_commands::transaction::{Step, StepReply};
-use onetrip_commands::{Command, Key, blocking};
+use onetrip_commands::{Command, Effects, Key, blocking};
 
 use super::{ExecutionMode, Pipeline};
 use crate::deadline::TermTime;
@@ -13,10 +13,13 @@ use crate::ids::{Now, RequestId, SessionId};
 use crate::replica::leader::parked::{Blocker, Write};
 use crate::replica::leader::shard::Output;
 use crate::sabotage::{Break, broken};
+use crate::version::Version;
 
-/// A write waits no longer once its deadline is this near.
+/// A wait that is [limited](Pipeline::is_limited) ends once the write's deadline is this near.
 const DEADLINE_MARGIN_MS: u64 = 500;
 
+/// Times the waits that are limited.
+///
 /// A pipeline's writes wait behind one another. Those behind a write whose waiters were served get
 /// their time anew. Those behind one that waited in vain do not, so that the session moves on.
 #[derive(Default)]
@@ -53,29 +56,56 @@ impl Pipeline<'_, '_> {
         if overtaken.is_none() {
             self.throttles.holds.note_unhindered(write.request.id, self.cx.now);
         }
-        let born_ms =
-            overtaken.and_then(|_| Step::heading(write.command())).map(|it| it.id.born_ms());
-        let may_wait = match born_ms {
-            Some(born_ms) => self.cx.now.wall_ms.abs_diff(born_ms) < LONGEST_WAIT_MS,
-            // A job has waited before it began.
-            None => self.shard.job.as_ref().is_none_or(|job| job.writer != write.request.id),
+        let Some(whom) = overtaken.filter(|_| !output.effects.is_empty()) else {
+            return Ok(output);
         };
+        let born_ms = Step::heading(write.command()).map(|it| it.id.born_ms());
+        // A job has waited before it began.
+        if self.shard.job.as_ref().is_some_and(|job| job.writer == write.request.id)
+            || self.is_limited(whom) && !self.has_time_left(write, born_ms)
+            || !self.phase.has_logged_barrier() && broken(Break::NewLeaderOvertakes)
+            || broken(Break::WaiterIsOvertaken)
+        {
+            return Ok(output);
+        }
         // A successor may not know of these waiters, so its replay could take the element.
         let refusal = |reply| Output {
             depends_on_our_clock: !broken(Break::DeferralIsFast),
             ..Output::reply_only(reply)
         };
-        match overtaken.filter(|_| !output.effects.is_empty() && may_wait && self.may_wait(write)) {
-            None => Ok(output),
-            Some(_) if broken(Break::WaiterIsOvertaken) => Ok(output),
-            Some(Overtaken::Line) => Ok(refusal(blocking::DEFERRED.encode())),
+        match whom {
+            Overtaken::Line => Ok(refusal(blocking::DEFERRED.encode())),
             // A decision must free its locks, or the waiters could not be served.
-            Some(_) if born_ms.is_some() => Ok(refusal(StepReply::GaveWay.encode())),
-            Some(_) => {
-                self.throttles.holds.held_us.insert(write.request.id, self.cx.now.mono_us);
+            _ if born_ms.is_some() => Ok(refusal(StepReply::GaveWay.encode())),
+            _ => {
+                if self.is_limited(whom) {
+                    self.throttles.holds.held_us.insert(write.request.id, self.cx.now.mono_us);
+                }
+                if whom == Overtaken::Waiters {
+                    self.hold_pushes(write.command());
+                }
                 Err(Blocker::Waiters)
             }
         }
+    }
+
+    /// Whether a write that has waited for long goes ahead. Otherwise it waits until its deadline,
+    /// and is then refused like any other.
+    fn is_limited(&self, whom: Overtaken) -> bool {
+        whom == Overtaken::PutBack
+            || !self.core.settings.version.has(Version::V0_6)
+            || broken(Break::HeldWriteGoesAhead)
+    }
+
+    /// Has younger pushes to the write's keys wait behind it.
+    fn hold_pushes(&mut self, write: &Command) {
+        if !self.phase.is_serving(self.core) || !self.may_log_on(write) {
+            return;
+        }
+        self.cx.store.allow_disk_reads(true);
+        let cells = &self.shard.tail.over(self.cx.store);
+        let effects = awaited::hold_pushes(write, self.cx.now.wall_ms, cells);
+        self.log_unasked(write, effects);
     }
 
     /// Whether a key that is past its time must not be removed yet.
@@ -89,10 +119,14 @@ impl Pipeline<'_, '_> {
     /// A job keeps the waiters' pops off its keys, so it must not begin before they have run.
     pub(super) fn keep_job_behind_waiters(&mut self, command: &Command) -> Result<(), Blocker> {
         let cells = &self.shard.tail.over(self.cx.store);
-        let waits = self.cx.now.wall_ms.abs_diff(command.clock_ms()) < LONGEST_WAIT_MS
-            && self.cx.executor.awaited().is_serving(&command.keys, cells);
+        let is_late = self.cx.now.wall_ms.abs_diff(command.clock_ms()) >= LONGEST_WAIT_MS;
+        let is_serving = self.cx.executor.awaited().is_serving(&command.keys, cells);
         self.shard.warming.check(self.cx)?;
-        if waits { Err(Blocker::Waiters) } else { Ok(()) }
+        if !is_serving || is_late && self.is_limited(Overtaken::Waiters) {
+            return Ok(());
+        }
+        self.hold_pushes(command);
+        Err(Blocker::Waiters)
     }
 
     /// Runs the pops that have accepted an offer. Returns whether any has got its element.
@@ -104,9 +138,10 @@ impl Pipeline<'_, '_> {
             && awaited.run_tries(self.core.shard, now_ms, |attempt| self.run_try(attempt))
     }
 
-    fn may_wait(&self, write: &Write) -> bool {
+    /// For a limited wait. `born_ms` is that of a transaction's step.
+    fn has_time_left(&self, write: &Write, born_ms: Option<u64>) -> bool {
         let now = self.core.deadline_clock(self.cx.now);
-        (self.phase.has_logged_barrier() || !broken(Break::NewLeaderOvertakes))
+        born_ms.is_none_or(|born_ms| self.cx.now.wall_ms.abs_diff(born_ms) < LONGEST_WAIT_MS)
             && (!write.wait.has_lasted(LONGEST_WAIT_MS * 1000, self.cx.now)
                 || self.throttles.holds.served_us.contains_key(&write.request.id.session))
             && !write
@@ -115,23 +150,29 @@ impl Pipeline<'_, '_> {
                 .is_overdue(TermTime { ms: now.ms + DEADLINE_MARGIN_MS, ..now })
     }
 
-    /// Like an expiry, it has no session and no witness, and nobody is told of it. The try's own
-    /// request later gets the reply from its token, or else does the work.
+    /// The try's own request later gets the reply from its token, or else does the work.
     fn run_try(&mut self, attempt: &Command) -> Option<(Bytes, bool)> {
-        let is_in_job = |key| self.shard.keys_of_job().contains(key);
-        if !self.transactions.passable_locks(attempt).is_empty()
-            || attempt.keys.iter().any(is_in_job)
-            || self.shard.tail.is_full(self.core)
-        {
+        if !self.may_log_on(attempt) {
             return None;
         }
         let mode = ExecutionMode { may_read_disk: true, is_long: false };
-        let Output { mut effects, reply, .. } = self.execute(attempt, None, mode).ok()?;
+        let Output { effects, reply, .. } = self.execute(attempt, None, mode).ok()?;
         let has_effects = !effects.is_empty();
-        if has_effects {
-            self.shard.tail.log_timers_and_tokens(self.core, self.cx.now, &mut effects);
-            self.shard.log_removal(self.core, self.cx, &attempt.keys, effects);
-        }
+        self.log_unasked(attempt, effects);
         Some((reply, has_effects))
+    }
+
+    fn may_log_on(&mut self, command: &Command) -> bool {
+        self.transactions.passable_locks(command).is_empty()
+            && !command.keys.iter().any(|key| self.shard.keys_of_job().contains(key))
+            && !self.shard.tail.is_full(self.core)
+    }
+
+    /// Like an expiry, such a change has no session and no witness, and nobody is told of it.
+    fn log_unasked(&mut self, command: &Command, mut effects: Effects) {
+        if !effects.is_empty() {
+            self.shard.tail.log_timers_and_tokens(self.core, self.cx.now, &mut effects);
+            self.shard.log_removal(self.core, self.cx, &command.keys, effects);
+        }
     }
 }

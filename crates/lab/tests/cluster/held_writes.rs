@@ -1,0 +1,90 @@
+//! A write that would take a waiter's element never does, and is not starved either.
+
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use onetrip_lab::Fault;
+use onetrip_lab::resp::Value;
+
+use crate::harness::{TestCluster, eventually, is_unsettled};
+use crate::lost_waiters::{self, FAR, LEADER, WEST, send};
+use crate::queues::{answer, block};
+use crate::turns::crowd;
+
+/// Runs `test` while a job is pushed to `key` every 20 ms, up to `most` jobs.
+fn beside_pushes(cluster: &TestCluster, key: &str, most: usize, test: impl FnOnce() + Send) {
+    let mut producer = cluster.client(LEADER);
+    thread::scope(|scope| {
+        let test = scope.spawn(|| {
+            sleep(Duration::from_millis(200));
+            test()
+        });
+        for _ in (0..most).take_while(|_| !test.is_finished()) {
+            send(&mut producer, &[&format!("RPUSH {key} other")]);
+            sleep(Duration::from_millis(20));
+        }
+    });
+}
+
+#[test]
+fn a_deletion_through_the_leaders_node_waits_for_pops_within_and_across_shards() {
+    let cluster = lost_waiters::start();
+    for (key, deletion) in [("q", "DEL q"), ("r", "DEL r a z")] {
+        let pop = |number: usize| format!("BLPOP {}{key} 0", ["", "a b c "][number % 2]);
+        let waiters = crowd(&cluster, (0..8).map(pop));
+        let mut producer = cluster.client(LEADER);
+        send(&mut producer, &[&format!("RPUSH {key} {}", ["job"; 8].join(" ")), deletion]);
+        assert_eq!([(); 2].map(|()| answer(&mut producer)), ["8", "0"]);
+        for mut waiter in waiters {
+            assert_eq!(answer(&mut waiter), format!(r#"["{key}", "job"]"#));
+        }
+    }
+}
+
+#[test]
+fn a_waiter_whose_first_key_stays_busy_gets_what_its_second_is_about_to_lose() {
+    let cluster = lost_waiters::start();
+    for (a, b, removal) in [("a", "b", "DEL b"), ("c", "d", "PEXPIRE d 500"), ("e", "f", "FLUSHDB")]
+    {
+        let older = crowd(&cluster, (0..250).map(|_| format!("BLPOP {a} 0")));
+        let mut youngest = block(&cluster, WEST, a, &format!("BLPOP {a} {b} 0"));
+        let mut producer = cluster.client(WEST);
+        beside_pushes(&cluster, a, older.len(), || {
+            send(&mut producer, &[&format!("RPUSH {b} job"), removal]);
+            let [_, removed] = [(); 2].map(|()| producer.receive().unwrap());
+            assert!(!is_unsettled(&removed), "{removal}: {removed}");
+            assert_eq!(answer(&mut youngest), format!(r#"["{b}", "job"]"#));
+        });
+    }
+}
+
+#[test]
+fn a_queue_that_always_owes_an_element_can_be_deleted_and_flushed() {
+    let cluster = lost_waiters::start();
+    for (keys, removal) in [("a", "DEL a"), ("b", "DEL b c d"), ("e f g", "FLUSHDB")] {
+        let waiters = crowd(&cluster, (0..600).map(|_| format!("BLPOP {keys} 0")));
+        let mut remover = cluster.client(FAR);
+        beside_pushes(&cluster, &keys[..1], waiters.len(), || {
+            send(&mut remover, &[removal]);
+            let removed = answer(&mut remover);
+            assert!(["0", "OK"].contains(&&removed[..]), "{removal}: {removed}");
+        });
+    }
+}
+
+#[test]
+fn waiters_that_died_with_their_leader_hold_up_nothing_for_good() {
+    let cluster = lost_waiters::start();
+    let _waiters =
+        ["a", "b", "c"].map(|key| block(&cluster, LEADER, key, &format!("BLPOP {key} 0")));
+    cluster.apply(Fault::kill([LEADER]));
+    for key in ["a", "b", "c"] {
+        cluster.insist(WEST, &["ONCE", key, "RPUSH", key, "job"]);
+    }
+    cluster.insist(WEST, &["PEXPIRE", "c", "500"]);
+    assert_eq!(cluster.insist(WEST, &["ONCE", "one", "DEL", "a"]), Value::Int(1));
+    assert_eq!(cluster.insist(FAR, &["ONCE", "two", "DEL", "b", "x", "y"]), Value::Int(1));
+    eventually("c has expired", || {
+        (cluster.insist(FAR, &["LLEN", "c"]) == Value::Int(0)).then_some(())
+    });
+}
