@@ -3,12 +3,15 @@
 //! Requests come through its own gateway, which shares its clock, or through another machine's.
 //! All are on one key. The leader's clock stands for both its term's clock and its date. Messages
 //! may take any time, but the bound that a timestamp gives is exact here.
+//! The own gateway's reads may run at once, and are believed if a prompt answer shows no freeze.
 
 use stateright::{Model, Property};
 
 use crate::check::{Check, Checkable, Size};
 
-const TIMEOUT: u8 = 2;
+const TIMEOUT: u8 = 3;
+/// By how much a deadline is brought forward.
+const MARGIN: u8 = 1;
 const LAST_MOMENT: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,6 +22,10 @@ enum Break {
     OwnLeaderRunsAtOnce,
     /// The answer to any probe releases a request, though it may be from before the freeze.
     EarlierProbeReleases,
+    /// A read's early value is believed although the clock has been set forward since.
+    ReadOutlivesFreeze,
+    /// It is believed although the answer to its probe took longer than the margin.
+    LateAnswerProvesRead,
 }
 
 struct Freezes {
@@ -38,6 +45,8 @@ enum Stage {
     /// By the leader's clock.
     RanAt(u8),
     Refused,
+    /// Its early run, at this time on the leader's clock, is believed.
+    ReadAt(u8),
 }
 
 #[derive(Clone, Hash, PartialEq)]
@@ -47,6 +56,18 @@ struct Request {
     /// By the leader's clock.
     deadline: u8,
     stage: Stage,
+    early: Option<EarlyRun>,
+}
+
+/// A read that the leader has run before its probe was answered.
+#[derive(Clone, Copy, Hash, PartialEq)]
+struct EarlyRun {
+    /// By the leader's clock.
+    at: u8,
+    /// That clock has been set forward since.
+    is_spoilt: bool,
+    /// A write has run since whose caller had given it up before the read was sent.
+    is_overwritten: bool,
 }
 
 #[derive(Clone, Default, Hash, PartialEq)]
@@ -64,21 +85,48 @@ enum Step {
     Tick { is_frozen: bool },
     Heartbeat,
     Send { is_own: bool },
+    Read,
     AnswerProbe(usize),
     Deliver(usize),
     Run(usize),
 }
 
+impl State {
+    fn catch_up(&mut self, timestamp: u8) {
+        if self.leaders_clock < timestamp {
+            self.leaders_clock = timestamp;
+            self.requests
+                .iter_mut()
+                .flat_map(|it| &mut it.early)
+                .for_each(|it| it.is_spoilt = true);
+        }
+    }
+}
+
 impl Freezes {
+    /// `clock` is the leader's, once it has taken the answer's timestamp.
+    fn believes(&self, run: EarlyRun, clock: u8) -> bool {
+        match run.is_spoilt {
+            true => self.broken == Some(Break::ReadOutlivesFreeze),
+            false => clock <= run.at + MARGIN || self.broken == Some(Break::LateAnswerProvesRead),
+        }
+    }
+
     fn deliver(&self, state: &mut State, at: usize) {
         let (timestamp, missing) = match state.requests[at].stage {
             Stage::Probed(timestamp) => (timestamp, Break::AnswerHasNoTimestamp),
             _ => (state.requests[at].sent, Break::RequestHasNoTimestamp),
         };
         if self.broken != Some(missing) {
-            state.leaders_clock = state.leaders_clock.max(timestamp);
+            state.catch_up(timestamp);
         }
-        state.requests[at].stage = Stage::Released;
+        state.requests[at].stage = match state.requests[at].early.take() {
+            Some(run) if self.believes(run, state.leaders_clock) => {
+                state.has_overwritten |= run.is_overwritten;
+                Stage::ReadAt(run.at)
+            }
+            _ => Stage::Released,
+        };
         if self.broken == Some(Break::EarlierProbeReleases) {
             let held = state.requests.iter_mut().filter(|it| it.stage == Stage::Held);
             held.for_each(|it| it.stage = Stage::Released);
@@ -102,6 +150,7 @@ impl Model for Freezes {
         }
         if state.requests.len() < self.requests {
             steps.extend([false, true].map(|is_own| Step::Send { is_own }));
+            steps.push(Step::Read);
         }
         steps.extend((state.leaders_clock < state.now).then_some(Step::Heartbeat));
         for (at, request) in state.requests.iter().enumerate() {
@@ -109,7 +158,7 @@ impl Model for Freezes {
                 Stage::Held => steps.push(Step::AnswerProbe(at)),
                 Stage::OnItsWay | Stage::Probed(_) => steps.push(Step::Deliver(at)),
                 Stage::Released => steps.push(Step::Run(at)),
-                Stage::RanAt(_) | Stage::Refused => {}
+                Stage::RanAt(_) | Stage::Refused | Stage::ReadAt(_) => {}
             }
         }
     }
@@ -122,7 +171,7 @@ impl Model for Freezes {
                 state.leaders_clock += u8::from(!is_frozen);
                 state.has_frozen |= is_frozen;
             }
-            Step::Heartbeat => state.leaders_clock = state.now,
+            Step::Heartbeat => state.catch_up(state.now),
             Step::Send { is_own } => {
                 // Another machine may have counted on from a reading of before the freeze.
                 let (since, stage) = match is_own {
@@ -132,7 +181,14 @@ impl Model for Freezes {
                     }
                     true => (state.leaders_clock, Stage::Held),
                 };
-                state.requests.push(Request { sent: state.now, deadline: since + TIMEOUT, stage });
+                let (sent, deadline) = (state.now, since + TIMEOUT - MARGIN);
+                state.requests.push(Request { sent, deadline, stage, early: None });
+            }
+            Step::Read => {
+                let (sent, at) = (state.now, state.leaders_clock);
+                let early = Some(EarlyRun { at, is_spoilt: false, is_overwritten: false });
+                let deadline = at + TIMEOUT - MARGIN;
+                state.requests.push(Request { sent, deadline, stage: Stage::Held, early });
             }
             Step::AnswerProbe(at) => state.requests[at].stage = Stage::Probed(state.now),
             Step::Deliver(at) => self.deliver(&mut state, at),
@@ -141,9 +197,12 @@ impl Model for Freezes {
             }
             Step::Run(at) => {
                 let given_up = state.requests[at].sent + TIMEOUT;
-                let is_later =
-                    |it: &Request| matches!(it.stage, Stage::RanAt(_)) && it.sent >= given_up;
+                let is_later = |it: &Request| {
+                    matches!(it.stage, Stage::RanAt(_) | Stage::ReadAt(_)) && it.sent >= given_up
+                };
                 state.has_overwritten |= state.requests.iter().any(is_later);
+                let later = state.requests.iter_mut().filter(|it| it.sent >= given_up);
+                later.flat_map(|it| &mut it.early).for_each(|it| it.is_overwritten = true);
                 state.requests[at].stage = Stage::RanAt(state.leaders_clock);
             }
         }
@@ -160,6 +219,11 @@ impl Model for Freezes {
                 let is_early = |it: &Request| matches!(it.stage, Stage::RanAt(at) if at < it.sent);
                 !state.requests.iter().any(is_early)
             }),
+            Property::<Self>::always("no early read is out by more than the margin", |_, state| {
+                let is_early =
+                    |it: &Request| matches!(it.stage, Stage::ReadAt(at) if at + MARGIN < it.sent);
+                !state.requests.iter().any(is_early)
+            }),
             Property::<Self>::sometimes("a request runs after a freeze", |_, state| {
                 let ran_last = |it: &Request| it.stage == Stage::RanAt(LAST_MOMENT);
                 state.has_frozen && state.requests.iter().any(ran_last)
@@ -174,6 +238,8 @@ pub fn checks() -> Vec<Check> {
         Break::AnswerHasNoTimestamp,
         Break::OwnLeaderRunsAtOnce,
         Break::EarlierProbeReleases,
+        Break::ReadOutlivesFreeze,
+        Break::LateAnswerProvesRead,
     ];
     Check::family("freezes: 3 requests", Size::Quick, &breaks, |broken| Freezes {
         requests: 3,

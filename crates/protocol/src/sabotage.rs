@@ -290,7 +290,11 @@ breaks! {
     OwnLeaderRunsAtOnce,
     /// A held request goes to its own leader as soon as any one other machine has answered.
     FirstAnswerReleases,
-    /// It does so with the witness on its own machine.
+    /// A read that its own leader has run at once is believed, though those answers show a freeze.
+    ReadOutlivesFreeze,
+    /// It is believed though they took so long that they may hide one.
+    LateAnswerProvesRead,
+    /// A write with a time to live goes to the witness on its own machine at once.
     OwnWitnessRecordsAtOnce,
     /// A script that gives a time to live without naming one may complete by the fast path.
     UnannouncedSpanIsFast,

@@ -76,6 +76,11 @@ impl Step {
         body(command).is_some()
     }
 
+    /// Whether the command has a leader read keys in several shards, without locks.
+    pub fn is_read(command: &Command) -> bool {
+        matches!(body(command), Some([tag::READ, ..]))
+    }
+
     pub fn is_stage(command: &Command) -> bool {
         matches!(body(command), Some([tag::STAGE, ..]))
     }

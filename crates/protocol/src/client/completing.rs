@@ -82,7 +82,7 @@ impl<T> ShardClient<T> {
                 }
             }
             ClientBody::ReadValue { ticket, result, position, logged_up_to, should_be_logged } => {
-                let Some(&Pending { kind: Kind::Read { logged_as }, born_ms, .. }) =
+                let Some(&Pending { kind: Kind::Read { logged_as, .. }, born_ms, .. }) =
                     self.pending.get(Id::Read(ticket))
                 else {
                     return;
@@ -106,7 +106,7 @@ impl<T> ShardClient<T> {
                 }
             }
             ClientBody::Probed { ticket, term } => {
-                self.release(from.region(), ticket, out);
+                self.release(now, from.region(), ticket, out);
                 let term = if broken(Break::ProbeAnyTerm) { self.term() } else { term };
                 self.confirm_reads(ticket, from, term, out);
             }
@@ -313,7 +313,7 @@ impl<T> ShardClient<T> {
 
     /// By which path the request is complete, if by any.
     fn path(&self, id: Id) -> Option<Path> {
-        let pending = self.pending.get(id)?;
+        let pending = self.pending.get(id).filter(|it| it.hold.allows_completion())?;
         let (_, position) = pending.answer.as_ref()?;
         assert_eq!(position.view.term, self.term(), "a reply is dropped with its term");
         let committed = self.progress.committed(position.commit_rule);
@@ -332,7 +332,7 @@ impl<T> ShardClient<T> {
     }
 
     /// Completes `first` if it can, and then whatever was waiting only for it.
-    fn try_complete(&mut self, first: Id, out: &mut Outbox<T>) {
+    pub(super) fn try_complete(&mut self, first: Id, out: &mut Outbox<T>) {
         let (mut first, mut followers) = (Some(first), smallvec::SmallVec::<[Id; 4]>::new());
         while let Some(id) = first.take().or_else(|| followers.pop()) {
             let Some(path) = self.path(id) else { continue };

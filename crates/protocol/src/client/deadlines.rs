@@ -16,6 +16,13 @@ use crate::sabotage::{Break, broken};
 /// Longer than a one-way trip between two regions.
 pub const LONGEST_MARGIN_US: u64 = 250_000;
 
+/// By how much a write's deadline is brought forward. A leader's [freeze](crate::node::Timestamp)
+/// is made up for only to within a one-way trip, and a shorter one looks just like a slow message.
+/// A timeout lasts for eight such trips at least.
+pub(super) fn margin_of_us(timeout_us: u64) -> u64 {
+    LONGEST_MARGIN_US.min(timeout_us / 8)
+}
+
 /// One write's deadline, by our clock and by the leader's.
 pub struct WriteDeadline {
     /// From when it counts on our clock.
@@ -46,11 +53,8 @@ impl WriteDeadline {
         }
     }
 
-    /// A leader's [freeze](crate::node::Timestamp) is made up for only to within a one-way trip,
-    /// and a shorter one looks just like a slow message. A timeout lasts for eight such trips at
-    /// least.
     fn margin_us(&self) -> u64 {
-        let margin_us = LONGEST_MARGIN_US.min(self.at_us.saturating_sub(self.since_us) / 8);
+        let margin_us = margin_of_us(self.at_us.saturating_sub(self.since_us));
         if broken(Break::DeadlineHasNoMargin) { 0 } else { margin_us }
     }
 

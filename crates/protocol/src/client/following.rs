@@ -55,7 +55,7 @@ impl<T> ShardClient<T> {
     pub(super) fn open_read(&self, line: u64) -> Option<u64> {
         let ticket = self.open_reads.get(line)?;
         let read = self.pending.get(Id::Read(ticket))?;
-        matches!(read.kind, Kind::Read { logged_as: None }).then_some(ticket)
+        matches!(read.kind, Kind::Read { logged_as: None, .. }).then_some(ticket)
     }
 
     fn line_end(&self, line: u64) -> Option<Seq> {

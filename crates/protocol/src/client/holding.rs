@@ -11,14 +11,21 @@
 //! those voters anyway, so it takes no longer. The ordered path through the own leader takes one
 //! more trip.
 //!
+//! A read across shards takes a round trip of its own, but leaves nothing to take back. So the own
+//! leader runs it at once. Its value is believed if the majority's answers were prompt, and did not
+//! set the clock forward. Only a freeze within the deadlines' margin can hide behind those.
+//! Otherwise the read runs again. `journal/held-requests.md` says why no write can do the same.
+//!
 //! A near leader's abridged entry may come before that. So the own witness is shown a held write at
 //! once, and keeps its bytes without recording it.
 
 use std::collections::VecDeque;
 
-use super::pending::Id;
+use super::deadlines::margin_of_us;
+use super::pending::{Id, Kind};
 use super::{Outbox, ShardClient};
-use crate::ids::{NodeId, Region, majority};
+use crate::ids::{NodeId, Now, Region, majority};
+use crate::message::Read;
 use crate::sabotage::{Break, broken};
 
 /// How far a request has got with the replica of its own machine.
@@ -27,8 +34,21 @@ pub enum Hold {
     /// It has not needed that replica yet.
     Unneeded,
     Held,
+    /// It is a read that the own leader has been sent, when the machine had slept for this long.
+    Unproven {
+        slept_us: u64,
+    },
     /// A majority has answered since the request began.
     Released,
+    /// It is a read that may have run by an old time, and only its logged copy can answer it.
+    Spoilt,
+}
+
+impl Hold {
+    /// Whether an answer to the request may be believed.
+    pub fn allows_completion(self) -> bool {
+        !matches!(self, Hold::Unproven { .. } | Hold::Spoilt)
+    }
 }
 
 /// The held requests, oldest first, each with the ticket of the probe that releases it. Some may
@@ -37,7 +57,7 @@ pub type HeldRequests = VecDeque<(u64, Id)>;
 
 impl<T> ShardClient<T> {
     /// Holds the request if it has to be, and then returns the node that it must not be sent to.
-    pub(super) fn hold(&mut self, id: Id, out: &mut Outbox<T>) -> Option<NodeId> {
+    pub(super) fn hold(&mut self, now: Now, id: Id, out: &mut Outbox<T>) -> Option<NodeId> {
         let (own, view) = (self.settings.own_node?, self.view.as_ref()?);
         let pending = self.pending.get_mut(id)?;
         if pending.hold != Hold::Unneeded {
@@ -51,15 +71,17 @@ impl<T> ShardClient<T> {
         if !(has_timestamps && is_at_risk) {
             return None;
         }
-        pending.hold = Hold::Held;
+        let is_held =
+            self.are_holds_slow || !matches!(pending.kind, Kind::Read { may_run_early: true, .. });
+        pending.hold = if is_held { Hold::Held } else { Hold::Unproven { slept_us: now.slept_us } };
         self.held.push_back((self.next_ticket, id));
         self.next_ticket += 1;
         self.probe_for_new_ticket(out);
-        Some(own)
+        is_held.then_some(own)
     }
 
     /// A replica in `region` has answered the probe with that ticket, in whatever term.
-    pub(super) fn release(&mut self, region: Region, ticket: u64, out: &mut Outbox<T>) {
+    pub(super) fn release(&mut self, now: Now, region: Region, ticket: u64, out: &mut Outbox<T>) {
         let (Some(view), Some(heard)) = (&self.view, self.heard.get_mut(usize::from(region)))
         else {
             return;
@@ -71,12 +93,37 @@ impl<T> ShardClient<T> {
         let needed =
             if broken(Break::FirstAnswerReleases) { 2 } else { majority(view.voters.len()) };
         let through = highest_first[needed - 1];
+        // The rest of the margin is for the coarseness of timestamps.
+        let prompt_us = margin_of_us(self.settings.timeout_us()) * 4 / 5;
         while let Some((_, id)) = self.held.pop_front_if(|it| it.0 <= through) {
-            if let Some(pending) = self.pending.get_mut(id) {
-                pending.hold = Hold::Released;
-                let own = self.settings.own_node;
-                self.send_request_as(id, |node, it| (Some(node) == own).then_some(it), out);
+            let Some(pending) = self.pending.get_mut(id) else { continue };
+            self.are_holds_slow = now.mono_us > pending.began_us + prompt_us;
+            match std::mem::replace(&mut pending.hold, Hold::Released) {
+                Hold::Unproven { slept_us }
+                    if slept_us != now.slept_us && !broken(Break::ReadOutlivesFreeze)
+                        || self.are_holds_slow && !broken(Break::LateAnswerProvesRead) =>
+                {
+                    self.read_again(now, id, out)
+                }
+                Hold::Unproven { .. } => self.try_complete(id, out),
+                _ => {
+                    let own = self.settings.own_node;
+                    self.send_request_as(id, |node, it| (Some(node) == own).then_some(it), out);
+                }
             }
         }
+    }
+
+    /// Begins a read anew, under a ticket that no answer to its early run has.
+    fn read_again(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
+        let pending = self.pending.get_mut(id).expect("it has just been released");
+        // It might see what has been pipelined behind it.
+        if let Kind::Read { logged_as: Some(_), .. } = pending.kind {
+            return pending.hold = Hold::Spoilt;
+        }
+        let pending = self.remove(id).expect("it has just been released");
+        let Read { command, origin, .. } = pending.read();
+        let footprint = self.footprint(pending.stream, &command.keys);
+        self.begin_read(now, (&footprint, command), origin, pending.waiter, out);
     }
 }

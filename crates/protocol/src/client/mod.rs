@@ -162,6 +162,8 @@ pub struct ShardClient<T> {
     probed: ByVoter<u64>,
     reserve: Reserve,
     held: HeldRequests,
+    /// The last request that was released had waited so long that an early run would be wasted.
+    are_holds_slow: bool,
     /// The highest ticket whose probe each region has answered.
     heard: [u64; MAX_REGIONS],
     hints: Hints,
@@ -210,6 +212,7 @@ impl<T> ShardClient<T> {
             awaiting_order: VecDeque::new(),
             reserve: Reserve::default(),
             held: HeldRequests::new(),
+            are_holds_slow: false,
             heard: Default::default(),
             progress: Progress::default(),
             probed: Default::default(),
@@ -327,7 +330,7 @@ impl<T> ShardClient<T> {
     /// first.
     fn log_read(&mut self, now: Now, ticket: u64, out: &mut Outbox<T>) {
         let pending = self.pending.get_mut(Id::Read(ticket)).expect("an open read is pending");
-        let Kind::Read { logged_as } = &mut pending.kind else {
+        let Kind::Read { logged_as, .. } = &mut pending.kind else {
             unreachable!("tickets name reads")
         };
         assert!(logged_as.replace(self.next_seq).is_none(), "a read is logged once");
@@ -354,9 +357,13 @@ impl<T> ShardClient<T> {
         }
         let follows = self.follows(footprint);
         let (session, began_at) = (self.session.id(), self.next_seq);
+        // One that follows a held write would wait in the leader.
+        let may_run_early = Step::is_read(&command)
+            && follows.is_empty()
+            && origin.as_ref().is_none_or(|it| it.follows.is_empty());
         let read = Read { session, ticket, began_at, follows, origin, command };
         let request = out.encoder.encode(&read, read.command.program.len());
-        let (id, kind) = (Id::Read(ticket), Kind::Read { logged_as: None });
+        let (id, kind) = (Id::Read(ticket), Kind::Read { logged_as: None, may_run_early });
         self.begin(now, id, (kind, request), (footprint, read.follows), waiter);
         self.send_request(now, id, out);
         // A read that is held has had its probes.

@@ -106,5 +106,7 @@ pub enum Kind {
     Read {
         /// The sequence number of its logged copy, once a command is pipelined behind it.
         logged_as: Option<Seq>,
+        /// A leader on the own machine need not wait for it to be [released](super::holding).
+        may_run_early: bool,
     },
 }

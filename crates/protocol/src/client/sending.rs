@@ -51,12 +51,12 @@ impl<T> ShardClient<T> {
             return self.ask_for_view(now, out);
         }
         if self.take_credit(id, out) {
-            self.send_with_credit(id, out);
+            self.send_with_credit(now, id, out);
         }
     }
 
-    pub(super) fn send_with_credit(&mut self, id: Id, out: &mut Outbox<T>) {
-        let held_from = self.hold(id, out);
+    pub(super) fn send_with_credit(&mut self, now: Now, id: Id, out: &mut Outbox<T>) {
+        let held_from = self.hold(now, id, out);
         let unless_held = |node, message| match message {
             _ if Some(node) != held_from => Some(message),
             ToReplica::Write { request, execute: None, .. } => {

@@ -79,7 +79,7 @@ impl<T> ShardClient<T> {
                 if let Kind::Write { deadline, .. } = &mut pending.kind {
                     deadline.renew(now, &self.leader_clock, &mut pending.request);
                 }
-                self.send_with_credit(id, out);
+                self.send_with_credit(now, id, out);
             }
         }
     }

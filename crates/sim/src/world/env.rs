@@ -89,6 +89,9 @@ pub struct Env<'a> {
     /// By shard: the last entry saved, as its term and index, that has more in it than a cutoff.
     /// Those never stop.
     pub last_news: Vec<(Term, Index)>,
+    /// By node: how often it has started, or has set its clock forward. A gateway that is part of
+    /// it would have noticed.
+    pub leaps: HashMap<NodeId, u64>,
     /// Some shard has had a leader.
     pub has_had_leader: bool,
     /// The operator's last request for a cluster.
@@ -125,6 +128,7 @@ impl<'a> Env<'a> {
             executor,
             awaited: Vec::new(),
             last_news: vec![(0, 0); setup.shards.into()],
+            leaps: HashMap::default(),
             executed_by: vec![0; setup.shards.into()],
             notices: Vec::new(),
             watched: Vec::new(),

@@ -60,6 +60,7 @@ impl World<'_> {
         };
         let (machine, env) = (&mut self.machines[usize::from(to)], &mut self.env);
         machine.clock.slept_us += mono_us - now.mono_us;
+        *env.leaps.entry(to).or_default() += 1;
         if machine.process.as_mut().is_some_and(|it| it.long_freeze.is_shown_by(now, mono_us))
             && env.setup.regions() > 1
             && !env.setup.sleepers_go_on

@@ -288,7 +288,10 @@ impl Gateway {
         thread: usize,
         input: impl FnOnce(&mut Worker<Ticket>, &mut Round),
     ) {
-        let time = self.time(env);
+        let mut time = self.time(env);
+        // Sessions only look whether it has changed.
+        let leaps = env.setup.node_of(self.number).and_then(|node| env.leaps.get(&node));
+        time.now.slept_us += leaps.unwrap_or(&0);
         let Thread { worker, news, is_late, .. } = &mut self.threads[thread];
         let mut round = Round::of_gateway(env, self.client);
         worker.begin_round(time);

@@ -138,6 +138,7 @@ impl Machine {
         env.note(format_args!("n{} starts", self.id));
         (self.life, self.has_stopped_cleanly) = (self.life + 1, false);
         (self.clock.started_us, self.clock.slept_us) = (env.now_us, 0);
+        *env.leaps.entry(self.id).or_default() += 1;
         let mut actions = Vec::new();
         let version = ActiveVersion::new(Version::OLDEST);
         let settings = NodeSettings {
