@@ -19,6 +19,7 @@ repository.
 - [order-without-tags](order-without-tags.md): keeping the place of a command whose key has no tag.
 - [deadlines](deadlines.md): why a write that was held up cannot overwrite a later one.
 - [held-sends](held-sends.md): counting that deadline from the client's send, on slow links too.
+- [held-requests](held-requests.md): what it costs to hold requests back from a machine that may have been frozen.
 - [forwarding](forwarding.md): how a region's gateways came to share one session for each shard.
 - [homes](homes.md): when a player's home region moves.
 - [stalls](stalls.md): what latency and memory do while the log is stalled.
