@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use super::holding::Hold;
 use super::pending::{Id, Kind, Pending, Waiter};
 use super::voters::ByVoter;
 use super::{Completion, Failure, Outbox, Path, Role, ShardClient};
@@ -178,8 +179,13 @@ impl<T> ShardClient<T> {
             .values_mut()
             .for_each(|pending| pending.confirmed = view.reindex(&old, pending.confirmed));
         self.recount_matched(out);
-        if view.leader != old.leader && self.is_unheard(now) {
-            self.send_again(now, out, |_, pending| pending.answer.is_none());
+        if view.leader != old.leader {
+            // The old leader passes on what it has, but not what we have held back from it.
+            let was_own = Some(old.leader.node()) == self.settings.own_node;
+            let is_unheard = self.is_unheard(now);
+            self.send_again(now, out, |_, it| {
+                it.answer.is_none() && (is_unheard || was_own && it.hold == Hold::Held)
+            });
         }
         let has_new_voter = view.voters.iter().any(|&voter| old.voter_index(voter).is_none());
         if std::mem::take(&mut self.has_dropped_read_value) || has_new_voter {
