@@ -80,8 +80,7 @@ pub struct Outage {
 }
 
 impl Outage {
-    /// Strikes a minority of regions, often the leader's. At most one of them loses links, since
-    /// with links down at two there may be no place for a leader that everyone reaches.
+    /// Strikes a minority of regions, often the leader's. At most one of them loses links.
     pub fn draw(world: &World, dice: &mut Dice) -> Outage {
         let regions = world.env.setup.regions();
         let shard = dice.below(world.env.setup.shards.into()) as ShardId;
@@ -120,6 +119,26 @@ impl Outage {
         Outage { faults, healthy }
     }
 
+    /// Cuts links anywhere, so that there may be no place for a leader that everyone reaches.
+    pub fn draw_cut_links(world: &World, dice: &mut Dice) -> Outage {
+        let all = Regions::all(world.env.setup.regions());
+        let pairs = all.iter().flat_map(|a| (0..a).map(move |b| (a, b)));
+        let cut: Vec<_> = pairs.filter(|_| dice.chance(0.35)).collect();
+        let reaches_majority = |&region: &Region| {
+            let lost = cut.iter().filter(|&&(a, b)| a == region || b == region).count();
+            all.len() - lost >= majority(all.len())
+        };
+        let healthy = all.iter().filter(reaches_majority).collect();
+        let fault = |&(a, b): &(Region, Region)| {
+            let both = Lasting::CutLink(a, b);
+            dice.pick(&[both, both, Lasting::CutOneWay(a, b), Lasting::CutOneWay(b, a)])
+        };
+        match healthy == Regions::NONE {
+            true => Outage { faults: Vec::new(), healthy: all },
+            false => Outage { faults: cut.iter().map(fault).collect(), healthy },
+        }
+    }
+
     /// The same outage, except that its first node restarts beside the other faults. A restart on
     /// top of them all could leave no sure majority, and then nothing is owed.
     pub fn with_restart(&self) -> Option<Outage> {
@@ -155,6 +174,13 @@ impl Outage {
             ];
             cuts.iter().any(|cut| self.faults.contains(cut))
         };
+        // With links down at several regions, the leader may not reach the witnesses that a home does.
+        let regions = Regions::all(world.env.setup.regions());
+        let others = |a| regions.iter().filter(move |&b| b != a);
+        let has_all_cuts = |end| others(end).all(|a| others(end).all(|b| !is_cut(a, b)));
+        if !regions.iter().any(has_all_cuts) {
+            return None;
+        }
         self.healthy.iter().find_map(|home| {
             let is_useless = |&witness: &Region| {
                 is_cut(home, witness) || is_faulty(view.voters[usize::from(witness)].node())

@@ -313,6 +313,25 @@ fn verify_resumes_an_interrupted_comparison_and_outlives_a_restart() {
 }
 
 #[test]
+fn every_region_writes_while_no_region_reaches_all_the_others() {
+    let cluster = TestCluster::on("five-regions");
+    under_load(&cluster, |_| {
+        for (a, b) in [("us-east", "sa"), ("us-west", "eu"), ("eu", "asia")] {
+            cluster.apply(Fault::cut_link(a, b));
+        }
+        for name in cluster.names() {
+            for key in (0..8).map(|key| format!("{{{key}}}{name}")) {
+                assert!(cluster.insist(&name, &["ONCE", &key, "SET", &key, "1"]).is_ok());
+            }
+            let trade =
+                ["ONCE", &name, "MSET", "{ann}gold", "1", "{bob}gold", "1", "{cy}gold", "1"];
+            assert!(cluster.insist(&name, &trade).is_ok());
+        }
+        cluster.apply(Fault::Heal);
+    });
+}
+
+#[test]
 fn every_gateway_writes_while_a_link_to_the_leaders_is_down() {
     let topology = Some("three-regions".into());
     let cluster =

@@ -127,7 +127,8 @@ impl<T> ShardClient<T> {
             ClientBody::Committed { .. }
             | ClientBody::Script { .. }
             | ClientBody::Local { .. }
-            | ClientBody::Credit(_) => {}
+            | ClientBody::Credit(_)
+            | ClientBody::FromLeader(_) => {}
             // With nothing pending, it is about the client's other session, or it is stale.
             ClientBody::Full if self.pending.is_empty() => {}
             ClientBody::Full => self.admission.note_full(now),

@@ -90,6 +90,7 @@ use crate::message::{Origin, Read, Request, ToReplica, View};
 use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
 use crate::settings::ClientSettings;
+use crate::version::Version;
 
 /// What a pending request is charged beyond its command.
 const PENDING_OVERHEAD: usize = 384;
@@ -250,6 +251,11 @@ impl<T> ShardClient<T> {
     /// The node that leads the shard, as far as this client knows.
     pub fn leader(&self) -> Option<NodeId> {
         self.view.as_ref().map(|view| view.leader.node())
+    }
+
+    /// The nodes that may pass a message on to the leader. The previous release's cannot.
+    pub(crate) fn possible_relays(&self) -> impl Iterator<Item = NodeId> {
+        self.owners.iter().copied().filter(|_| self.settings.version.has(Version::V0_6))
     }
 
     /// The node that has the shard's voter in this client's region, as far as it knows.

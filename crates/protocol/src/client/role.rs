@@ -39,6 +39,7 @@ impl Role {
             | ClientBody::Script { .. }
             | ClientBody::Credit(_)
             | ClientBody::WaitingForKeys
+            | ClientBody::FromLeader(_)
             | ClientBody::Full => None,
         }
     }

@@ -106,6 +106,8 @@ pub enum ClientBody {
     WaitingForKeys,
     /// From any replica's worker: how much more the client may send to that node.
     Credit(Grant),
+    /// From a follower that acts as a relay: the leader's encoded [`ToClient`].
+    FromLeader(Bytes),
 }
 
 /// What the leader made of a request.

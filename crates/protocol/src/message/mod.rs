@@ -320,6 +320,11 @@ pub enum ToReplica<B = Bytes> {
     Complete(CompleteWrite),
     /// Asks the replica's worker how much more the client may send to this node.
     AskCredit(Ask),
+    /// Asks a follower to act as a relay, since the leader does not answer directly.
+    ForLeader {
+        /// An encoded [`ToReplica`].
+        message: B,
+    },
 }
 
 /// The first eight bytes of a script's SHA-1.
@@ -358,6 +363,9 @@ impl<B> ToReplica<B> {
                 ToReplica::LocalReads { ticket, commands: convert(commands), sent }
             }
             ToReplica::Complete(ref write) => ToReplica::Complete(write.clone()),
+            ToReplica::ForLeader { ref message } => {
+                ToReplica::ForLeader { message: convert(message) }
+            }
             ToReplica::Script { ref source } => ToReplica::Script { source: convert(source) },
             ToReplica::AbridgedWrite { ref before, script, ref after, record, execute } => {
                 let (before, after) = (convert(before), convert(after));

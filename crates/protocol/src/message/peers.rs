@@ -206,6 +206,20 @@ pub enum PeerBody {
     Relayed(Bytes),
     /// Entries for a restarted candidate, from a voter with a longer log whose disk hangs.
     Extension(#[serde(with = "crate::codec::proto")] raft::Message),
+    /// To the leader, from a follower that acts as a client's relay.
+    FromClient {
+        /// Who sent it.
+        client: ClientId,
+        /// An encoded [`ToReplica`].
+        message: Bytes,
+    },
+    /// From the leader, to a follower that acts as a client's relay.
+    ForClient {
+        /// Whom it is for.
+        client: ClientId,
+        /// An encoded [`ToClient`](super::ToClient).
+        message: Bytes,
+    },
 }
 
 /// A new leader's question for a page of a witness's list.
@@ -323,6 +337,8 @@ impl PeerBody {
             | PeerBody::FetchRecords { .. }
             | PeerBody::Records { .. }
             | PeerBody::Forwarded { .. }
+            | PeerBody::FromClient { .. }
+            | PeerBody::ForClient { .. }
             | PeerBody::FromShard(_)
             | PeerBody::ForwardedFromShard(_) => Lane::Recovery,
             _ => Lane::Control,

@@ -379,6 +379,12 @@ impl Replica {
                 self.holder.handle_reads(core, cx, (from, ticket), sent, commands)
             }
             ToReplica::Complete(write) => self.holder.handle_complete(core, cx, from, write),
+            ToReplica::ForLeader { message } => {
+                if let Some(leader) = core.known_leader().filter(|&leader| leader != core.id) {
+                    let message = Bytes::copy_from_slice(message);
+                    core.tell_peer(cx, leader, PeerBody::FromClient { client: from, message });
+                }
+            }
             ToReplica::AskView => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_ask_view(core, cx, from);

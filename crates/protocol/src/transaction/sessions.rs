@@ -113,6 +113,11 @@ impl<T> Sessions<T> {
         self.plain.leader()
     }
 
+    /// The nodes that may pass a message on to the leader.
+    pub fn possible_relays(&self) -> impl Iterator<Item = NodeId> {
+        self.plain.possible_relays()
+    }
+
     /// Whether a plain command of that line is incomplete.
     pub fn is_busy(&self, line: Line) -> bool {
         self.plain.is_busy(line) || self.forwarder.is_busy(line) || self.local.is_busy(line)

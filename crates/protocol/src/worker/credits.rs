@@ -40,9 +40,13 @@ impl<T> Worker<T> {
         let waited_us =
             if is_own { now_us.saturating_sub(ask.mark.at_us) } else { self.requests_wait_us.0 };
         let body = ClientBody::Credit(self.pool.grant(now_us, client, ask, waited_us));
+        let answer = ToClient { from, body };
+        if let Some(copy) = self.leaders_relays(shard).and_then(|it| it.copy(client, &answer)) {
+            host.send_to_peer(shard, copy);
+        }
         match is_own {
-            true => self.local.answers.push((shard, ToClient { from, body })),
-            false => host.send_answer(client, shard, ToClient { from, body }),
+            true => self.local.answers.push((shard, answer)),
+            false => host.send_answer(client, shard, answer),
         }
     }
 

@@ -13,6 +13,7 @@
 //! - `sessions` carries out the [dispatcher's](crate::dispatcher) orders.
 //! - `local` carries messages between the two, which therefore are never encoded.
 //! - `credits` grants credit for the replicas, and spends it for the sessions.
+//! - `relay` carries them between nodes whose link is down.
 //! - `scripts` leaves scripts' sources out of the writes that go to other nodes.
 //! - `clock` tells the time to the lease holders on the region's other nodes.
 //! - `parking` lets another worker run the sessions while a replica is stuck.
@@ -23,6 +24,7 @@ mod credits;
 mod io;
 mod local;
 mod parking;
+mod relay;
 mod replicas;
 mod reply_pause;
 mod requests;

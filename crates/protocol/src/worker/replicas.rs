@@ -1,10 +1,11 @@
 //! Steps a worker's replicas, and passes what they say to the host or to the node's own sessions.
 
+use super::relay::Relays;
 use super::reply_pause::ReplyPause;
 use super::{Host, Worker, take_each};
 use crate::entry::Marker;
 use crate::ids::{ClientId, ShardId, Term};
-use crate::message::{ClientBody, PeerMessage, ToClient, ToReplica};
+use crate::message::{ClientBody, PeerBody, PeerMessage, ToClient, ToReplica};
 use crate::prefetch::prefetch_value;
 use crate::replica::{Carried, Context, Replica, Surroundings, Task};
 use crate::settings::LiveSettings;
@@ -20,6 +21,7 @@ pub struct Hosted {
     /// nothing.
     last_digest: Option<(u64, Term)>,
     pause: Option<ReplyPause>,
+    relays: Relays,
 }
 
 impl Hosted {
@@ -36,9 +38,16 @@ impl<T> Worker<T> {
     pub fn open(&mut self, shard: ShardId, mut replica: Replica, surroundings: Surroundings) {
         self.live.inspect(|live| replica.follow(live));
         self.own.inspect(|&(_, client)| replica.share_machine_with(client));
-        let (due_us, last_digest, pause) = (None, None, None);
-        let hosted =
-            Hosted { replica, surroundings, is_unflushed: true, due_us, last_digest, pause };
+        let (due_us, last_digest, pause, relays) = Default::default();
+        let hosted = Hosted {
+            replica,
+            surroundings,
+            is_unflushed: true,
+            due_us,
+            last_digest,
+            pause,
+            relays,
+        };
         self.replicas.insert(shard, hosted);
         self.unflushed.push(shard);
     }
@@ -132,10 +141,24 @@ impl<T> Worker<T> {
             return;
         }
         let for_lost = || host.answer_for_lost(shard, self.replica(shard), &message);
-        match self.tell_time(&message).or_else(for_lost) {
-            Some(answer) => host.send_to_peer(shard, answer),
-            None => _ = self.step(host, shard, |replica, cx| replica.handle_peer(cx, message)),
+        if let Some(answer) = self.tell_time(&message).or_else(for_lost) {
+            return host.send_to_peer(shard, answer);
         }
+        match message.body {
+            PeerBody::FromClient { client, message: request } => {
+                self.take_relayed_request(host, (shard, message.from), client, &request)
+            }
+            PeerBody::ForClient { client, message } => {
+                self.relay_answer(host, shard, client, message)
+            }
+            _ => _ = self.step(host, shard, |replica, cx| replica.handle_peer(cx, message)),
+        }
+    }
+
+    /// `None` unless the shard's leader runs here.
+    pub(super) fn leaders_relays(&mut self, shard: ShardId) -> Option<&mut Relays> {
+        let hosted = self.replicas.get_mut(shard)?;
+        hosted.replica.leader_epoch().map(|_| &mut hosted.relays)
     }
 
     /// Tells a client that has just connected which of these shards the node leads.
@@ -259,6 +282,7 @@ impl<T> Worker<T> {
             pause.withheld.append(&mut out.to_clients);
             pause.withheld_from_shards.append(&mut out.to_shards);
         }
+        hosted.relays.copy_answers(self.time.now.mono_us, out);
         take_each(&mut out.to_peers, |message| host.send_to_peer(shard, message));
         take_each(&mut out.to_shards, |(shard, message)| host.send_to_peer(shard, message));
         if let Some(runs) = &mut out.runs {

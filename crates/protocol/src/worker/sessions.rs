@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::relay::Detour;
 use super::{Host, News, Order, Route, Worker, take_each};
 use crate::client::{Outbox, Role};
 use crate::forwarding::{Forwarding, ToGateway};
@@ -25,6 +26,7 @@ pub struct Client<T> {
     is_unfinished: bool,
     /// The last [`News::Condition`].
     reported: (Option<NodeId>, usize),
+    detour: Detour,
 }
 
 impl<T> Worker<T> {
@@ -33,7 +35,8 @@ impl<T> Worker<T> {
         match order {
             Order::Open(mut sessions) => {
                 self.client_out.lanes.open(shard, sessions.most_credit());
-                let (waits_for, probes, watched, is_unfinished, reported) = Default::default();
+                let (waits_for, probes, watched, is_unfinished, reported, detour) =
+                    Default::default();
                 let client = Client {
                     sessions: *sessions,
                     waits_for,
@@ -41,6 +44,7 @@ impl<T> Worker<T> {
                     watched,
                     is_unfinished,
                     reported,
+                    detour,
                 };
                 self.clients.insert(shard, client);
             }
@@ -83,6 +87,28 @@ impl<T> Worker<T> {
         if self.are_sessions_parked {
             return self.local.answers.push((shard, message));
         }
+        match &message.body {
+            ClientBody::FromLeader(answer) => {
+                return self.take_relayed_answer(host, (shard, message.from.node()), answer);
+            }
+            ClientBody::View(_) => {
+                self.detour(shard).into_iter().for_each(|it| *it = Detour::default())
+            }
+            _ => {}
+        }
+        self.take_answer(host, shard, message);
+    }
+
+    pub(super) fn detour(&mut self, shard: ShardId) -> Option<&mut Detour> {
+        self.clients.get_mut(shard).map(|client| &mut client.detour)
+    }
+
+    pub(super) fn take_answer(
+        &mut self,
+        host: &mut impl Host<T>,
+        shard: ShardId,
+        message: ToClient,
+    ) {
         if let ClientBody::Script { script, is_held } = message.body {
             let node = message.from.node();
             if self.sent_scripts.hear((node, shard), script, is_held) {
@@ -175,6 +201,12 @@ impl<T> Worker<T> {
         self.step_sessions(host, shard, |sessions, now, out| sessions.tick(now, out));
         let Some(client) = self.clients.get_mut(shard) else { return };
         client.sessions.take_room().into_iter().for_each(|news| host.report(shard, news));
+        if let Some(question) = client.detour.take_question(self.time.now.mono_us) {
+            let own = self.own.map(|(node, _)| node);
+            for node in client.sessions.possible_relays().filter(|&node| Some(node) != own) {
+                host.send_request(node, shard, question.clone());
+            }
+        }
         let (leader, pending) = (client.sessions.leader(), client.sessions.pending());
         if std::mem::replace(&mut client.reported, (leader, pending)) != (leader, pending) {
             host.report(shard, News::Condition { leader, pending });
@@ -225,6 +257,9 @@ impl<T> Worker<T> {
             ToReplica::Probe { ticket } => add_probe(&mut client.probes, node, ticket),
             _ if own == Some(node) => self.local.send_request(shard, message, now.mono_us),
             _ => {
+                if let Some((relay, copy)) = client.detour.copy(now.mono_us, node, &message) {
+                    host.send_request(relay, shard, copy);
+                }
                 let send = |message| host.send_request(node, shard, message);
                 self.sent_scripts.abridge((node, shard), message, now.mono_us, send)
             }

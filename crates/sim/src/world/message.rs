@@ -96,7 +96,7 @@ kinds! {
     Executed ReadValue Recorded Matched Committed Probed View Full Age ScriptHeld
     AskCredit Credit Forward Ended Check Working Room
     AskLease GrantLease AskTime Time LocalRead LocalAnswer Complete
-    PreVoted RealVote RealVoted LacksRecord LogLane
+    PreVoted RealVote RealVoted LacksRecord LogLane Relayed
 }
 
 impl Message {
@@ -112,8 +112,15 @@ impl Message {
         }
     }
 
-    /// The kind that it has besides, if it is a ballot or travels on the log's connections.
+    /// The kind that it has besides, if it is a ballot, travels on the log's connections, or is
+    /// between a client and its relay.
     pub fn second_kind(&self) -> Option<Kind> {
+        if let Message::Request(_, _, ToReplica::ForLeader { message }) = self {
+            return Some(Message::Request(0, 0, codec::decode(message).ok()?).kind());
+        }
+        if let Message::Answer(_, _, ToClient { body: ClientBody::FromLeader(answer), .. }) = self {
+            return Some(Message::Answer(0, None, codec::decode(answer).ok()?).kind());
+        }
         let Message::Peer(_, PeerMessage { body, .. }) = self else { return None };
         let PeerBody::Ballot(ballot) = body else {
             return (body.lane() == onetrip_protocol::message::Lane::Log).then_some(Kind::LogLane);
@@ -161,6 +168,7 @@ impl Message {
                 PeerBody::Records { .. } => Kind::Records,
                 PeerBody::Orphans { .. } => Kind::Orphans,
                 PeerBody::Forwarded { .. } => Kind::Forwarded,
+                PeerBody::FromClient { .. } | PeerBody::ForClient { .. } => Kind::Relayed,
                 PeerBody::FromShard(message) | PeerBody::ForwardedFromShard(message) => {
                     match message.body {
                         ShardBody::Lock { .. }
@@ -190,6 +198,7 @@ impl Message {
                 ToReplica::AskAge => Kind::AskAge,
                 ToReplica::LocalReads { .. } => Kind::LocalRead,
                 ToReplica::Complete(_) => Kind::Complete,
+                ToReplica::ForLeader { .. } => Kind::Relayed,
                 ToReplica::Script { .. } => Kind::Script,
                 ToReplica::AbridgedWrite { execute: Some(_), .. } => Kind::Execute,
                 ToReplica::AbridgedWrite { .. } => Kind::Record,
@@ -212,6 +221,7 @@ impl Message {
                 ClientBody::Full | ClientBody::WaitingForKeys => Kind::Full,
                 ClientBody::Credit(_) => Kind::Credit,
                 ClientBody::Age(_) => Kind::Age,
+                ClientBody::FromLeader(_) => Kind::Relayed,
                 ClientBody::Local { .. } => Kind::LocalAnswer,
                 ClientBody::Script { .. } => Kind::ScriptHeld,
             },
