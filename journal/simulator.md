@@ -290,7 +290,7 @@ At 6d1631d we ran 200,000 schedules with `--forgetful` and as many with `--local
 
 | Seed | What happened | Outcome |
 |---|---|---|
-| 41019317 | A leader was frozen for 1.7 s. One of the other two regions was cut off, and the other restarted meanwhile. The leader woke with its old time, and ran an overdue write. | This is the third case that [cannot be closed](frozen-machines.md#what-cannot-be-closed). It is now a test that is expected to fail. |
+| 41019317 | A leader was frozen for 1.7 s. One of the other two regions was cut off, and the other restarted meanwhile. The leader woke with its old time, and ran an overdue write. | This is the third case that [cannot be closed](frozen-machines.md#what-cannot-be-closed). That seed was a test that was expected to fail, until a change of the protocol gave it another story. A scripted story of the second case has taken its place. We could not script the third: a restarted partner forced a new term each time. |
 | 41108687 | A write was replayed behind a lock, after its deadline. | [W3640](bugs/W3640-replay-behind-a-lock-is-late-for-its-holder.md), which is open. |
 | 41135548 | After a cut of 5 s, with monotonic clocks up to a fifth out, a leader's date was 0.4 s ahead. A key expired 0.2 s early. | This is outside the assumption that those clocks run at the right speed, [as above](#monotonic-clocks-that-are-a-fifth-slow). We left the oracle as strict as it is. |
 | 41153993 | A node gave up an old disk, and a copy of the same disk was put back again. The node rightly gave that up too, but the simulator had forgotten how far the disk had got, and called it sound. | The simulator now takes that from the peers. |

@@ -37,6 +37,22 @@ fn four_regions_that_serve_without_the_fifth_can_lose_a_write() {
     assert_eq!(verdict("trust-disk n1 n2 n3 n4"), Err(Promise::Durable));
 }
 
+/// Why the promises assume that a woken machine hears a clock that has run.
+#[test]
+fn a_majority_that_is_frozen_together_can_run_an_overdue_write() {
+    let verdict = |sleepers: &str| {
+        let script = format!(
+            "cluster regions=3 idle_cutoffs=yes gateways_in_nodes=yes sleepers_go_on=yes\n\
+             crash n2\nwait 3s\nhold Execute from=c1\ndrop Record from=c1\nc1 append old to x\n\
+             wait 100ms\ncrash c1\ndrop AskView,AskAge from=c2\nfreeze {sleepers} 12s\nc0 read x\n\
+             wait 500ms\nallow Execute\nwait 1s\nend\n"
+        );
+        scenario::perform(&script, false).verdict.map_err(|violation| violation.promise)
+    };
+    assert_eq!(verdict("n0,c0"), Ok(()));
+    assert_eq!(verdict("n0,n1,c0,c1"), Err(Promise::Deadline));
+}
+
 fn assert_serves_after_a_cut_and_a_stop(then: &str) {
     let script = format!(
         "cluster regions=3\nwait 1s\ncut n2,c2\nwait 3s\nstop n1\nwait 5s\n{then}\nwait 5s\n\

@@ -149,13 +149,6 @@ fn a_write_that_is_replayed_behind_a_lock_is_in_time_for_the_locks_holder() {
     run_forgetful(41_108_687);
 }
 
-/// It breaks an assumption of the promises. The woken leader's partner has only its wall clock.
-#[test]
-#[should_panic(expected = "was overdue before")]
-fn a_frozen_leader_whose_only_partner_has_restarted_runs_no_overdue_write() {
-    run_forgetful(41_019_317);
-}
-
 fn run_forgetful(seed: u64) -> Coverage {
     run_all(seed..seed + 1, Options { forgetful: true, ..Options::default() })
 }
