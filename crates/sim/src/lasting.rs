@@ -174,7 +174,7 @@ impl Outage {
             ];
             cuts.iter().any(|cut| self.faults.contains(cut))
         };
-        // With links down at several regions, the leader may not reach the witnesses that a home does.
+        // With links down at several regions, the leader may not reach a home's best witnesses.
         let regions = Regions::all(world.env.setup.regions());
         let others = |a| regions.iter().filter(move |&b| b != a);
         let has_all_cuts = |end| others(end).all(|a| others(end).all(|b| !is_cut(a, b)));
