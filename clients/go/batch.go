@@ -2,12 +2,19 @@ package onetrip
 
 import (
 	"crypto/rand"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
 
 const firstPause = 50 * time.Millisecond
+
+// Whatever pause a refusal asks for, there is time for so many.
+const leastTries = 8
+
+var refusalForLoad = regexp.MustCompile(`^TRYAGAIN .*; retry after (\d{1,5}) ms$`)
 
 // A batch is written before any reply is read, and a node stops reading if too many are unread.
 const batchBytes, commandBytes = 4 << 20, 256
@@ -191,6 +198,19 @@ func (b *batch) noteReply(place int, reply frame) {
 		}
 		b.replies[place], b.lastReply = reply, time.Now()
 	}
+}
+
+// retryAfter is for how long a refusal for load has asked us to stay away, or else 0.
+func (b *batch) retryAfter() time.Duration {
+	if b.problem == nil {
+		return 0
+	}
+	found := refusalForLoad.FindStringSubmatch(b.problem.Error())
+	if found == nil {
+		return 0
+	}
+	ms, _ := strconv.Atoi(found[1])
+	return time.Duration(ms) * time.Millisecond
 }
 
 func inDoubt(why string) frame {

@@ -77,6 +77,7 @@ func (r *repeater) repeat(b *batch) error {
 			b.problem = err
 		}
 		end := earlier(b.lastReply.Add(r.repeatFor), r.deadline)
+		b.pause = max(b.pause, min(2*b.retryAfter(), r.repeatFor/leastTries, time.Until(end)/2))
 		isOver := b.pause > 0 && time.Until(end) < b.pause || err != nil && !isOutage(err) || r.life.Err() != nil
 		if isOver && !b.isAnswered() {
 			if r.socket != nil {

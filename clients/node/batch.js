@@ -9,6 +9,8 @@ const { Command, ReplyError } = require("ioredis");
 /** @typedef {PromiseSettledResult<unknown>} Outcome */
 
 const FIRST_PAUSE_MS = 5;
+/** Whatever pause a refusal asks for, there is time for so many. */
+const LEAST_TRIES = 8;
 /** Behind more bytes, a batch may be overdue when it has crossed a slow link. The node then keeps it for a repeat. */
 const KEEP_BYTES = 16 << 10;
 const DENIAL = "NOPERM this user has no permissions to run ";
@@ -151,6 +153,7 @@ class Batch {
 
   /** @param {number} repeatForMs */
   mayGoOn(repeatForMs) {
+    this.pauseMs = Math.max(this.pauseMs, Math.min(2 * retryAfterMs(this.problem), repeatForMs / LEAST_TRIES));
     const isLate = this.pauseMs > 0 && performance.now() + this.pauseMs > this.lastReply + repeatForMs;
     return this.unanswered.size > 0 && !this.isHopeless && !isLate;
   }
@@ -180,6 +183,14 @@ class Batch {
     this.knownAgeMs = Math.max(this.knownAgeMs, performance.now() - this.began, Date.now() - this.beganDate, byCluster);
     return Math.floor(this.knownAgeMs);
   }
+}
+
+/**
+ * For how long a refusal for load asks us to stay away, or else 0.
+ * @param {Error} error
+ */
+function retryAfterMs(error) {
+  return Number(/^TRYAGAIN .*; retry after (\d{1,5}) ms$/.exec(error.message)?.[1] ?? 0);
 }
 
 /** @param {Error} error */

@@ -378,6 +378,20 @@ def write_is_repeated_after_unknown_and_tryagain(do, stage):
 
 
 @case()
+def refusal_for_load_says_when_to_return(do, stage):
+    stage.relay.at("INCR", answer(b"+OK\r\n-TRYAGAIN busy; retry after 2000 ms\r\n"))
+    began_s = time.monotonic()
+    assert do("call", "INCR @") == "1"
+    assert time.monotonic() - began_s >= 2
+
+
+@case(repeat_for_s=8)
+def refusal_for_load_leaves_time_for_a_repeat(do, stage):
+    stage.relay.at("INCR", answer(b"+OK\r\n-TRYAGAIN busy; retry after 60000 ms\r\n"))
+    assert do("call", "INCR @") == "1"
+
+
+@case()
 def refused_message_goes_out_unless_an_earlier_send_may_have(do, stage):
     refuse = answer(b"+OK\r\n-TRYAGAIN busy\r\n")
     with stage.listening("@") as heard:

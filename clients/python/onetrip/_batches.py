@@ -11,11 +11,13 @@ from redis.exceptions import ConnectionError, RedisError, ResponseError
 
 from ._clock import Clock
 from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, prefixed, split, stand_in_for
-from ._errors import in_doubt, invites_repeat, is_denial, is_out_of_touch, is_outage, text_of
+from ._errors import in_doubt, invites_repeat, is_denial, is_out_of_touch, is_outage, retry_after_s, text_of
 
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0
 REPEAT_FOR_S = 60.0
+# Whatever pause a refusal asks for, there is time for so many.
+LEAST_TRIES = 8
 # A node takes a long batch only as fast as it runs it, so each write gets its own time.
 _WRITE_BYTES = 64 << 10
 # A batch is written before any reply is read, and a node stops reading if too many are unread.
@@ -86,7 +88,9 @@ class Batch:
 
     def may_go_on(self) -> bool:
         """Whether another try is needed and allowed."""
-        end_s = self.last_reply_s + self.conversation.repeat_for_s
+        repeat_for_s = self.conversation.repeat_for_s
+        self.pause_s = max(self.pause_s, min(2 * retry_after_s(self.problem), repeat_for_s / LEAST_TRIES))
+        end_s = self.last_reply_s + repeat_for_s
         is_late = self.pause_s and time.monotonic() + self.pause_s > end_s
         return not (self.is_hopeless or is_late or self.is_answered())
 

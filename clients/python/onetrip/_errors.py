@@ -1,5 +1,6 @@
 """Errors are judged by their text as it arrived, since redis-py's classes change with its versions."""
 
+import re
 from typing import Any
 
 from redis import exceptions
@@ -54,6 +55,12 @@ def text_of(reply: Any) -> str:
 
 def invites_repeat(reply: Any) -> bool:
     return text_of(reply).startswith(("TRYAGAIN ", "UNKNOWN "))
+
+
+def retry_after_s(reply: Any) -> float:
+    """For how long a refusal for load asks us to stay away, or else 0."""
+    found = re.fullmatch(r"TRYAGAIN .*; retry after (\d{1,5}) ms", text_of(reply))
+    return int(found[1]) / 1000 if found else 0.0
 
 
 def is_denial(reply: Any) -> bool:

@@ -30,7 +30,8 @@ impl Options {
 /// The settings of one client. Bounds are for one shard.
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
-    /// The longest pause before a repeat. The first pauses are shorter.
+    /// The longest pause before a repeat. The first pauses are shorter, and an overloaded node may
+    /// ask for longer ones.
     pub retry_after_us: u64,
     /// The caller is told of failure this long after its call. It should be well above the
     /// cluster's `request_timeout_ms`, which pipelined writes wait out after a node has failed.

@@ -73,6 +73,14 @@ fn is_missing_code(error: &str) -> bool {
     BEGINNINGS.iter().any(|beginning| error.starts_with(beginning))
 }
 
+/// What its refusal for load has asked for, and at random up to as much again. There is still time
+/// for a repeat afterwards.
+fn pause_asked_of(request: &Request, now: Now) -> Option<Duration> {
+    let least = onetrip_resp::split_retry_after(request.why).1?;
+    let left = request.give_up_at.min(request.message.send_by).saturating_duration_since(now.at);
+    Some(least.mul_f64(rand::random_range(1.0..2.0)).min(left / 2))
+}
+
 impl Chain {
     pub fn push(&mut self, request: Request) {
         self.requests.push_back(request);
@@ -163,10 +171,11 @@ impl Chain {
             Round::Checking => self.requests.iter().any(|it| it.fate.in_doubt_since().is_some()),
             _ => self.passed > 0,
         };
-        self.passed = 0;
+        let failed = self.requests.iter().take(std::mem::take(&mut self.passed));
         if has_failed {
-            let pause = FIRST_PAUSE * (1 << self.failed_rounds.min(16));
-            self.resume_at = Some(now.at + pause.min(now.longest_pause));
+            let pause = (FIRST_PAUSE * (1 << self.failed_rounds.min(16))).min(now.longest_pause);
+            let asked = failed.filter_map(|it| pause_asked_of(it, now)).min().unwrap_or_default();
+            self.resume_at = Some(now.at + pause.max(asked));
         }
         self.failed_rounds = if has_failed { self.failed_rounds.saturating_add(1) } else { 0 };
     }

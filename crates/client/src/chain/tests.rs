@@ -185,3 +185,17 @@ fn missing_code_is_reported_only_once_a_lost_send_can_no_longer_run() {
         assert_eq!(answer.try_recv(), Ok(Err(Error::Failed(why.into()))));
     }
 }
+
+#[test]
+fn a_refusal_for_load_keeps_the_chain_away_for_as_long_as_it_asks_if_there_is_time() {
+    let start = Instant::now();
+    for (left_ms, too_early_ms, late_enough_ms) in [(60_000, 1_999, 4_000), (2_000, 999, 1_000)] {
+        let after = |ms| start + Duration::from_millis(ms);
+        let (mut chain, (request, _answer)) = (Chain::default(), request(0, true, after(left_ms)));
+        chain.push(request);
+        chain.send(at(start), drop);
+        chain.handle(at(start), Err(Error::TryAgain("it is busy; retry after 2000 ms")));
+        assert!(!chain.is_ready(at(after(too_early_ms))));
+        assert!(chain.is_ready(at(after(late_enough_ms))));
+    }
+}

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.exceptions.JedisDataException;
@@ -14,6 +15,9 @@ import redis.clients.jedis.exceptions.JedisDataException;
 final class Batch {
     private static final Object UNANSWERED = new Object();
     private static final long FIRST_PAUSE_MS = 50;
+    /** Whatever pause a refusal asks for, there is time for so many. */
+    private static final int LEAST_TRIES = 8;
+    private static final Pattern REFUSAL_FOR_LOAD = Pattern.compile("TRYAGAIN .*; retry after (\\d{1,5}) ms");
     /** A longer batch may be overdue when it has crossed a slow link, so the node keeps it for a repeat. */
     private static final int KEEP_BYTES = 16 << 10;
 
@@ -63,6 +67,7 @@ final class Batch {
     }
 
     boolean mayGoOn(Duration repeatFor) {
+        pauseMs = Math.max(pauseMs, Math.min(2 * retryAfterMs(), repeatFor.toMillis() / LEAST_TRIES));
         var silence = Duration.ofNanos(System.nanoTime() - lastReplyNs).plusMillis(pauseMs);
         return !isHopeless && (pauseMs == 0 || silence.compareTo(repeatFor) <= 0);
     }
@@ -165,6 +170,12 @@ final class Batch {
     /** UNKNOWN is no JedisConnectionException, since libraries answer those by sending the command again. */
     private static JedisDataException inDoubt(String why) {
         return new JedisDataException("UNKNOWN it may or may not have been applied: " + why);
+    }
+
+    /** For how long a refusal for load has asked us to stay away, or else 0. */
+    private long retryAfterMs() {
+        var found = REFUSAL_FOR_LOAD.matcher(problem == null ? "" : String.valueOf(problem.getMessage()));
+        return found.matches() ? Long.parseLong(found.group(1)) : 0;
     }
 
     private long clusterDateMs() {
