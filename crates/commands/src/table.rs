@@ -236,15 +236,6 @@ impl Spec {
         verb_named(str::from_utf8(lower_case).ok()?).map(Verb::spec)
     }
 
-    /// The first key of a command that begins with these words, if it has one in a fixed place.
-    pub fn first_key<'a>(&self, words: &[&'a [u8]]) -> Option<&'a [u8]> {
-        let position = match self.is_script() {
-            true => words.get(2).filter(|&&count| count != b"0").map_or(0, |_| 3),
-            false => self.key_positions().0 as usize,
-        };
-        words.get(position).copied().filter(|_| position > 0 && !self.publishes())
-    }
-
     /// The first key, the last key and the step between keys, as COMMAND gives them.
     pub fn key_positions(&self) -> (i64, i64, i64) {
         match self.keys {

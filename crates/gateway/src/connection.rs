@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Buf;
 use onetrip_driver::Uptime;
 use onetrip_services::{Handover, MAX_SUBSCRIBER_BYTES};
 use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
@@ -19,12 +18,12 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::arrival::Arrival;
 use crate::budget::Permit;
+use crate::door::Backlog;
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::limiters::{Limiter, Limiters};
 use crate::resp::{Parsed, Parser};
 use crate::session::Session;
 use crate::shared::Shared;
-use crate::shedding::Backlog;
 use crate::users::Login;
 
 /// The most room that [`SPARE_OUTPUT`] keeps.
@@ -72,8 +71,7 @@ pub struct Connection {
     read_bytes: usize,
     input_ended: bool,
     received_bytes: u64,
-    /// The oldest input that is known to be waiting for the thread.
-    backlog: Option<Backlog>,
+    backlog: Backlog,
     arrival: Arrival,
     /// What `arrival` says of this turn's commands.
     arrived_after: Option<Uptime>,
@@ -130,7 +128,7 @@ impl Connection {
             read_bytes: MIN_READ_BYTES,
             input_ended: false,
             received_bytes: 0,
-            backlog: None,
+            backlog: Backlog::default(),
             parser: Parser::default(),
             output: Vec::new(),
             written: 0,
@@ -208,10 +206,11 @@ impl Connection {
         let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
         self.session.now = Uptime::now();
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
-        let mut starved = self.take_commands(cx, allowed, u64::MAX)?;
-        if allowed > 0 && self.session.is_logged_in() {
-            starved = self.watch_backlog(cx, allowed, starved)?;
+        let mut starved = self.take_commands(cx, allowed, false)?;
+        if !starved && self.has_stale_input() {
+            starved = self.take_commands(cx, REFUSED_PER_STARTED * allowed, true)?;
         }
+        self.watch_backlog(starved);
         if self.session.is_popping() && self.has_client_left(cx)? {
             return Poll::Ready(Ok(()));
         }
@@ -301,40 +300,28 @@ impl Connection {
         self.received_bytes - self.input.bytes.len() as u64
     }
 
-    /// Ends a turn: notes what had to be left waiting, and refuses it if it is stale. Returns
-    /// `starved` anew.
-    fn watch_backlog(
-        &mut self,
-        cx: &mut Context,
-        allowed: usize,
-        mut starved: bool,
-    ) -> io::Result<bool> {
-        let parsed_bytes = self.parsed_bytes();
-        self.backlog.take_if(|backlog| parsed_bytes >= backlog.end_bytes);
-        if let Some(backlog) =
-            self.backlog.filter(|&backlog| !starved && self.limiter.is_stale(backlog))
-        {
-            self.session.set_shedding(true);
-            let taken = self.take_commands(cx, REFUSED_PER_STARTED * allowed, backlog.end_bytes);
-            self.session.set_shedding(false);
-            starved = taken?;
-        }
-        // Input that waits for the connection's own replies is not waiting for the thread.
-        if starved || !self.wants_commands() {
-            self.backlog = None;
-        } else if self.backlog.is_none_or(|backlog| self.parsed_bytes() >= backlog.end_bytes) {
-            let end_bytes = self.received_bytes + self.socket.unread_bytes() as u64;
-            self.backlog = Some(Backlog { since: Uptime::now(), end_bytes });
-        }
-        Ok(starved)
+    fn has_stale_input(&mut self) -> bool {
+        let since = self.backlog.since(self.parsed_bytes() + 1);
+        since.is_some_and(|since| self.session.is_stale(since))
     }
 
-    /// Takes commands that begin before `end_bytes`. True if it stopped for lack of input.
+    /// Notes what a turn has had to leave waiting for the thread, or at the door.
+    fn watch_backlog(&mut self, starved: bool) {
+        if starved || !(self.wants_commands() || self.session.is_at_door()) {
+            return self.backlog.clear();
+        }
+        let arrived_bytes = || self.received_bytes + self.socket.unread_bytes() as u64;
+        self.backlog.note(self.session.now, arrived_bytes);
+    }
+
+    /// True if it stopped for lack of input. Beyond its share of the thread it takes only stale
+    /// commands, which are refused at a fraction of the cost. The share comes first, so the thread
+    /// never does nothing but refuse.
     fn take_commands(
         &mut self,
         cx: &mut Context,
         allowed: usize,
-        end_bytes: u64,
+        is_beyond_share: bool,
     ) -> io::Result<bool> {
         let began = self.session.now;
         self.session.resume(cx);
@@ -342,15 +329,8 @@ impl Connection {
         while steps < allowed
             && !starved
             && self.wants_commands()
-            && self.parsed_bytes() < end_bytes
+            && (!is_beyond_share || self.has_stale_input())
         {
-            if self.parser.is_between_requests()
-                && let refused_bytes @ 1.. = self.session.refuse_unparsed(&self.input.bytes)
-            {
-                self.input.bytes.advance(refused_bytes);
-                steps += 1 + refused_bytes / BYTES_A_STEP;
-                continue;
-            }
             let (parsed_bytes, held_bytes) = (self.parsed_bytes(), self.session.held_bytes());
             let parsed = match self.session.next_kept_request() {
                 None => self.parser.next(&mut self.input.bytes, self.session.request_limit()),
@@ -362,6 +342,7 @@ impl Connection {
             match parsed {
                 Ok(Some(request)) => {
                     self.session.set_arrival(self.arrived_after);
+                    self.session.set_wait(self.backlog.since(self.parsed_bytes()), is_beyond_share);
                     self.session.handle(request);
                 }
                 Ok(None) => starved = !self.read(cx)?,

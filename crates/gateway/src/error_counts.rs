@@ -20,15 +20,15 @@ impl ErrorCounts {
         self.0.lock().clone()
     }
 
-    pub fn note(&self, error: &str, times: u64) {
+    pub fn note(&self, error: &str) {
         let code = error.split(' ').next().unwrap_or_default();
         let mut counts = self.0.lock();
         if let Some(count) = counts.get_mut(code) {
-            return *count += times;
+            return *count += 1;
         }
         let is_plain = code.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
         let is_kept =
             is_plain && (1..=MAX_CODE_BYTES).contains(&code.len()) && counts.len() < MAX_CODES;
-        *counts.entry(if is_kept { code } else { "OTHER" }.into()).or_default() += times;
+        *counts.entry(if is_kept { code } else { "OTHER" }.into()).or_default() += 1;
     }
 }

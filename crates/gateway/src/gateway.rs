@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::budget::{Account, Budget};
 use crate::connection::Connection;
 use crate::directory::Directory;
+use crate::door::RefusedTokens;
 use crate::earlier_releases::EarlierReleases;
 use crate::error_counts::ErrorCounts;
 use crate::lease::Lease;
@@ -66,6 +67,7 @@ impl Gateway {
             buffer_warnings: Default::default(),
             refusal_warnings: Default::default(),
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(limits.places))),
+            refused_tokens: RefusedTokens::new(limits.refusals_bytes),
             limits,
             tls,
             users,

@@ -11,7 +11,8 @@
 //! - `order` and `guards`: when each command is sent, so that they take effect in order.
 //! - `replies`: keeps replies in the order of their commands.
 //! - `directory`: the slot map that cluster clients are given.
-//! - `limiters` and `shedding`: how connections share a busy thread, and when input is refused.
+//! - `limiters`: how connections share a busy thread.
+//! - `door`: where commands wait while the cluster is busy, and when they are refused.
 //! - `shared`: what all connections share, such as `scripts`, `cursors` and the `key_count`.
 //! - `scan`: SCAN and the other commands that walk the shards.
 //! - `room`: bounds what scans and polls gather.
@@ -31,6 +32,7 @@ mod command_counts;
 mod connection;
 mod cursors;
 mod directory;
+mod door;
 mod earlier_releases;
 mod error_counts;
 mod fair_semaphore;
@@ -54,7 +56,6 @@ mod scripts;
 mod session;
 mod settling;
 mod shared;
-mod shedding;
 mod starting;
 mod tracking;
 mod users;

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use onetrip_driver::{Client, Intake, Uptime};
+use onetrip_driver::{Client, Intake};
 use onetrip_transport::{FairnessLimiter, IoThread};
-use parking_lot::Mutex;
 
 use crate::arrival::Pulse;
 use crate::command_counts::ThreadCounts;
-use crate::shedding::{Backlog, Shedder};
+use crate::door::Door;
 
 /// Connections that have not logged in queue among themselves, so however many they are, they take
 /// one allowance in each pass and make no user's input stale.
@@ -16,6 +15,7 @@ use crate::shedding::{Backlog, Shedder};
 pub struct Limiters {
     pub thread: IoThread,
     pub intake: Arc<Intake>,
+    pub door: Arc<Door>,
     pub command_counts: ThreadCounts,
     pub users: Arc<Limiter>,
     pub strangers: Arc<Limiter>,
@@ -26,11 +26,12 @@ impl Limiters {
         let start = || {
             let (pulse, turns) =
                 (Pulse::start(thread, client.clone()), FairnessLimiter::start(thread));
-            Arc::new(Limiter { turns, pulse, shedder: Mutex::default() })
+            Arc::new(Limiter { turns, pulse })
         };
         let intake = client.intake(thread);
         Limiters {
             thread: thread.clone(),
+            door: Door::start(thread, client.clone(), intake.clone()),
             intake,
             command_counts,
             users: start(),
@@ -42,12 +43,4 @@ impl Limiters {
 pub struct Limiter {
     pub turns: Arc<FairnessLimiter>,
     pub pulse: Arc<Pulse>,
-    shedder: Mutex<Shedder>,
-}
-
-impl Limiter {
-    /// Whether the rest of `backlog` has waited so long that it should be refused.
-    pub fn is_stale(&self, backlog: Backlog) -> bool {
-        self.shedder.lock().is_stale(Uptime::now(), backlog, self.turns.queued())
-    }
 }

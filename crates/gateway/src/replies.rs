@@ -35,8 +35,6 @@ pub enum Purpose {
     OrderedRead(Arc<AtomicBool>),
     /// The bulk string is a part of an answer that is in the Redis protocol already.
     Encoded,
-    /// It is a `TRYAGAIN` that answers so many commands.
-    Refusals(usize),
     /// One key of a WATCH, the `last` of which answers it. `round` tells if it has since been
     /// unwatched.
     Mark {
@@ -167,8 +165,6 @@ pub struct Replies {
     expected_bytes: usize,
     /// A running mean of the replies' sizes.
     usual_bytes: usize,
-    /// Set whenever a command fails.
-    pub has_failure: bool,
     dropping: Dropping,
     inbox: Arc<Inbox>,
 }
@@ -207,7 +203,6 @@ impl Replies {
             bytes: 0,
             expected_bytes: 0,
             usual_bytes: 0,
-            has_failure: false,
             dropping: Dropping::default(),
             inbox,
         }
@@ -258,11 +253,6 @@ impl Replies {
 
     fn move_last_to(&mut self, index: usize) {
         self.bytes -= self.slots.swap_remove_back(index).expect("the place is held").bytes;
-    }
-
-    pub fn push_refusals(&mut self, refusal: Reply, count: usize, version: Version) {
-        let bytes = count * refusal.memory_bytes();
-        self.push_slot(State::Made(refusal), Purpose::Refusals(count), version, bytes);
     }
 
     /// Holds a place for the outcome that will be given to this recipient with this ticket.
@@ -356,7 +346,6 @@ impl Replies {
         }
         for (ticket, outcome) in arrived.into_iter().filter(|it| it.0 >= self.first_awaited) {
             outcome.iter().for_each(|completion| prefetch(&completion.reply));
-            self.has_failure |= outcome.is_err();
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
             slot.arrived = ticket.is_multiple_of(TIMED_EVERY).then(Instant::now);
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());

@@ -16,6 +16,7 @@ use crate::budget::{Account, Budget};
 use crate::command_counts::CommandCounts;
 use crate::cursors::Cursors;
 use crate::directory::Directory;
+use crate::door::RefusedTokens;
 use crate::earlier_releases::EarlierReleases;
 use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
@@ -38,6 +39,8 @@ pub struct Limits {
     pub buffer_bytes: usize,
     /// Bound on what TLS may hold for connections that have not logged in.
     pub stranger_bytes: usize,
+    /// Under overload it takes so much to remember which commands it has refused.
+    pub refusals_bytes: usize,
 }
 
 impl Default for Limits {
@@ -48,6 +51,7 @@ impl Default for Limits {
             places: max_connections,
             buffer_bytes: 1 << 30,
             stranger_bytes: 4 << 30,
+            refusals_bytes: 4 << 20,
         }
     }
 }
@@ -152,6 +156,7 @@ pub(crate) struct Shared {
     pub debts: Arc<()>,
     /// The same for each connection that is a bulk load.
     pub bulk_loads: Arc<()>,
+    pub refused_tokens: RefusedTokens,
     /// Set when a drain can wait no longer. `last_call` then wakes every connection.
     pub is_out_of_time: AtomicBool,
     pub last_call: Notify,
@@ -168,6 +173,10 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    pub fn is_draining(&self) -> bool {
+        self.draining.load(Relaxed)
+    }
+
     pub fn stats(&self) -> GatewayStats {
         GatewayStats {
             connections: self.connections.load(Relaxed) as u64,

@@ -2,7 +2,6 @@
 
 mod encode;
 mod error;
-mod glance;
 mod inline;
 mod parse;
 #[cfg(test)]
@@ -10,5 +9,4 @@ mod tests;
 
 pub use encode::{Version, encode, encode_push};
 pub use error::ProtocolError;
-pub use glance::{Glance, glance};
 pub use parse::{Parsed, Parser, RequestLimit, reuse_words};

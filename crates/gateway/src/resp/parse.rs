@@ -148,10 +148,6 @@ impl Parser {
         Ok(Some(Parsed::Nothing))
     }
 
-    pub fn is_between_requests(&self) -> bool {
-        self.words_left == 0 && self.bytes_left == 0
-    }
-
     /// About how much memory the unfinished request holds.
     pub fn held_bytes(&self) -> usize {
         let arrived = self

@@ -23,9 +23,10 @@ impl Session {
     pub fn give_up(&mut self, cx: &Context) {
         self.replies.give_up(cx, SHUTTING_DOWN);
         self.planner.clear();
+        let code = if self.is_at_door() { "TRYAGAIN" } else { "UNKNOWN" };
         // One that has yet to start gets its turn first.
         if self.suspended.take_if(|suspended| !suspended.behind_earlier).is_some() {
-            self.finish(Err(Reply::error(format!("UNKNOWN {SHUTTING_DOWN}"))));
+            self.finish(Err(Reply::error(format!("{code} {SHUTTING_DOWN}"))));
             cx.waker().wake_by_ref();
         }
     }
@@ -106,14 +107,6 @@ impl Session {
                     let is_behind_failure = has_failed.fetch_or(invites_repeat(&reply), Relaxed);
                     Some(if is_behind_failure { not_begun() } else { reply })
                 }
-                Purpose::Refusals(count) => {
-                    let start = output.len();
-                    resp::encode(&reply, version, output);
-                    let first = start..output.len();
-                    (1..count).for_each(|_| output.extend_from_within(first.clone()));
-                    self.shared.errors.note("TRYAGAIN", count as u64);
-                    None
-                }
                 Purpose::Popped(handover) => {
                     resp::encode(&reply, version, output);
                     handovers.push((output.len(), handover));
@@ -170,7 +163,7 @@ impl Session {
             self.kept.iter_mut().for_each(|it| it.note_reply(ticket, answer.as_ref(), self.now));
             answer.iter().for_each(|answer| self.note_end_of_attempt(ticket, answer));
             if let Some(Reply::Error(error)) = &answer {
-                self.shared.errors.note(error, 1);
+                self.shared.errors.note(error);
             }
             if answer.as_ref().is_some_and(invites_repeat) {
                 self.planner.note_failure(ticket);

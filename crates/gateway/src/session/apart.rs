@@ -160,9 +160,9 @@ impl Session {
             let take = on_outcome(move |outcome| own_guards.handle(&own_places, reply_of(outcome)));
             let (command, recipient) = self.attend_to(request, take, 0);
             // In a stream of its own, since it need not wait for anything.
-            let sender = (self.user().fresh_stream(), self.pace());
+            let stream = self.user().fresh_stream();
             match self.time_of_sending(false) {
-                Ok(sent) => _ = self.intake.submit(sender, None, command, sent, recipient, 0),
+                Ok(sent) => _ = self.intake.send(stream, None, command, sent, recipient, 0),
                 Err(refusal) => recipient.complete(0, Err(refusal)),
             }
         }

@@ -23,6 +23,7 @@ use super::publishing::Permission;
 use super::state::{Handled, Session};
 use super::unsent::{Part, Unsent, Volley};
 use super::verbs::Role;
+use super::waiting::Entry;
 use crate::replies::{Purpose, invites_repeat};
 use crate::settling::Place;
 
@@ -62,6 +63,7 @@ pub(super) struct Batch {
     lost_watch: Option<u64>,
     /// A command has got TRYAGAIN or UNKNOWN, so the client will send the batch again.
     pub has_failed: bool,
+    pub entry: Entry,
     /// It begins with a message, which has been refused. All the rest is then refused too, even
     /// MULTI and PING, so that the client knows that its next send may count as the first.
     pub is_void: bool,
@@ -160,6 +162,7 @@ impl Session {
         let (mut batch, age_ms) = Batch::parse(args, &self.watches).ok_or_else(|| {
             Reply::error(format!("ERR use {USAGE}, with a token of at most {TOKEN_BYTES} bytes"))
         })?;
+        self.note_repeats(true);
         batch.sent_ms.into_iter().for_each(|sent_ms| self.note_sent(sent_ms));
         let acceptance = batch.sent_ms.map_or(Reply::OK, |_| self.read_clock());
         // The other half of the tokens' life is for the way to this machine.
@@ -186,6 +189,15 @@ impl Session {
         } else {
             acceptance
         })
+    }
+
+    /// The answer to a command that is left to the repeat. Each of a batch that was refused for load
+    /// says when to return, since a client may go by any.
+    pub(super) fn refusal_of_batch(&self) -> Reply {
+        match self.batch.as_ref().map(|batch| &batch.entry) {
+            Some(Entry::Refused(refusal)) => refusal.clone().into(),
+            _ => not_begun(),
+        }
     }
 
     /// Adds a command on data to its group, as soon as it may join one. With a token of its own, it

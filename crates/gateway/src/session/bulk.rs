@@ -1,33 +1,29 @@
-//! How many commands a connection may have under way, and how bulk loads are slowed down.
+//! How many commands a connection may have under way, and which connections are bulk loads.
 //!
-//! A loader such as `redis-cli --pipe` sends as fast as TCP lets it, and repeats nothing. If one of
-//! its commands is refused for want of room, so are all behind it. So a connection that has much
-//! under way counts as a *bulk load*. Bulk loads share at most half of a shard's room, and their
-//! queue is not taken for an overload.
+//! A loader such as `redis-cli --pipe` sends as fast as TCP lets it, and repeats nothing. So a
+//! connection that has much under way counts as a *bulk load*. Its input is made to wait at its
+//! sender, where no deadline runs, and at the [door](crate::door) it gets the room that others leave.
 //!
-//! A client that sends ONCE tokens does repeat, and is better served by a quick refusal than by a
-//! long wait. So it is a bulk load only if its commands come without a break.
+//! A client that sends tokens does repeat, and may be many players behind one connection. It is a
+//! bulk load only if its commands come without a break, and the door treats it like any other.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_commands::Command;
-use onetrip_driver::{COMMAND_OVERHEAD_BYTES, Crowd, Pace, Uptime, rooms_for_chains};
+use onetrip_driver::{COMMAND_OVERHEAD_BYTES, Uptime, rooms_for_chains};
 
 use super::state::Session;
 
 const COMMANDS_BEFORE_LOGIN: usize = 16;
-/// A connection with this part of a shard's room begins a bulk load.
-const BULK_PART: usize = 16;
-/// In a crowded shard this part is enough, so that loads that begin together cannot fill it.
-const CROWDED_PART: usize = 4 * MOST_LOADS;
-/// More such connections at one node are an overload.
-const MOST_LOADS: usize = 64;
-const MOST_LOADS_WITH_TOKENS: usize = 16;
-/// Every load may have this many commands under way, unless they are large.
-const LEAST_DEPTH: usize = 16;
-/// A read with another command behind it on its tag is logged too, and both take room.
-const COPIES_OF_A_READ: usize = 2;
+/// A connection may have this part of all connections' buffers under way,
+const BUFFERS_PART: usize = 16;
+/// and this part of the commands that one shard takes.
+const COMMANDS_PART: usize = 2;
+/// With this part of either it begins a bulk load.
+const BULK_PART: usize = 8;
+/// Where there is no room to spare, so many commands are enough.
+const CROWDED_DEPTH: usize = 64;
 /// A long chain takes two round trips, so up to this size it may have a whole shard's room.
 const CHAIN_BYTES: usize = 2 << 20;
 /// A chain should take no more than this part of the timeout, since the next two wait for it.
@@ -38,9 +34,7 @@ const WEIGHTLESS_BYTES: usize = COMMAND_OVERHEAD_BYTES - 256;
 const FIRST_CHAIN_WEIGHT: usize = 160 << 10;
 /// Lighter chains would be no quicker where connections take turns at their keys.
 const LEAST_CHAIN_WEIGHT: usize = 64 << 10;
-/// In an outage, a command is refused if it has been held back for this part of the timeout.
-const HELD_PART: u32 = 4;
-/// A load that was slowed down is still one for this long, since a loader's input has gaps.
+/// A load is still one for this long after it has found no room, since a loader's input has gaps.
 const OUTLASTS_A_CROWD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -50,9 +44,7 @@ pub(super) struct Bulk {
     uses_tokens: bool,
     /// Set during a bulk load. See [`crate::shared::Shared::bulk_loads`].
     load: Option<Arc<()>>,
-    /// How many commands it may have under way, if the shard of its last one is crowded.
-    depth: Option<usize>,
-    slowed_at: Option<Uptime>,
+    crowded_at: Option<Uptime>,
     /// When its last chain was sent, and what that weighed.
     last_chain: Option<(Uptime, usize)>,
     /// What the next may weigh, going by the speed of the one before.
@@ -64,22 +56,23 @@ impl Session {
         self.bulk.load.is_some()
     }
 
-    pub(super) fn pace(&self) -> Pace {
-        match self.is_bulk_load() {
-            false => Pace::Free,
-            true if self.bulk.uses_tokens => Pace::Slowed,
-            true => Pace::OnlySlowed,
-        }
+    /// Whether its client is known to repeat what is refused.
+    pub(super) fn repeats(&self) -> bool {
+        self.bulk.uses_tokens
     }
 
-    /// A connection gets half of what the client takes for one shard, so that a deep pipeline is
-    /// slowed down before it, or anybody else, is refused.
+    pub(super) fn note_repeats(&mut self, has_token: bool) {
+        self.bulk.uses_tokens |= has_token;
+    }
+
+    pub(super) fn note_token(&mut self, command: &Command) {
+        self.note_repeats(command.keys.last().is_some_and(|key| key.is_token()));
+    }
+
     pub(super) fn has_room(&self) -> bool {
         let most_commands = if self.is_logged_in() { usize::MAX } else { COMMANDS_BEFORE_LOGIN };
         match self.planner.held(self.replies.first_ticket()) {
-            None => {
-                self.replies.len() < self.bulk.depth.unwrap_or(most_commands) && !self.holds_part(2)
-            }
+            None => self.replies.len() < most_commands && !self.holds_part(1),
             Some(held) => {
                 !self.planner.has_due() && !self.planner.has_enough() && self.has_room_to_hold(held)
             }
@@ -95,8 +88,7 @@ impl Session {
         let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
         let by_bytes = max_pending_bytes * self.replies.len() / self.replies.likely_bytes().max(1);
         let share = max_pending.min(by_bytes) / 2 / self.bulk_loads().max(1);
-        let depth = self.bulk.depth.map_or(share, |depth| depth.min(share)).max(1);
-        ticket - self.replies.first_ticket() < depth as u64
+        ticket - self.replies.first_ticket() < share.max(1) as u64
     }
 
     /// The next chain gathers while the last is under way, and takes no room until it is sent. A
@@ -134,89 +126,43 @@ impl Session {
         self.bulk.chain_weight = last.map(fitting);
     }
 
-    /// Whether its commands would take this part of one shard's room.
+    /// Whether it has this part of what it may have under way.
     fn holds_part(&self, part: usize) -> bool {
-        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
-        self.replies.len() >= max_pending / part
-            || self.replies.likely_bytes() >= max_pending_bytes / part
+        self.replies.len() * part >= self.shared.client.max_pending().0 / COMMANDS_PART
+            || self.replies.likely_bytes() * part >= self.shared.limits.buffer_bytes / BUFFERS_PART
     }
 
     /// Call when a turn has ended for lack of input.
     pub fn note_break(&mut self) {
+        self.doorway.end_turn();
         self.bulk.unbroken_from = self.replies.next_ticket();
-        self.replies.has_failure &= !self.replies.is_empty();
         if self.replies.is_empty() {
             (self.bulk.last_chain, self.bulk.chain_weight) = (None, None);
         }
-        let was_slowed = self.bulk.slowed_at.is_some_and(|at| self.now < at + OUTLASTS_A_CROWD);
-        if self.replies.is_empty() || !was_slowed && !self.holds_part(BULK_PART) {
-            (self.bulk.load, self.bulk.depth) = (None, None);
+        let was_crowded = self.bulk.crowded_at.is_some_and(|at| self.now < at + OUTLASTS_A_CROWD);
+        if self.replies.is_empty() || !was_crowded && !self.holds_part(BULK_PART) {
+            self.bulk.load = None;
         }
-    }
-
-    /// Whether it has been held back behind commands that have timed out in its shard.
-    ///
-    /// A command is given up a timeout after it is taken in, so each roomful of a deep pipeline
-    /// would wait for one of its own.
-    pub(super) fn has_waited_in_vain(&mut self, command: &Command) -> bool {
-        if !self.replies.has_failure {
-            return false;
-        }
-        let (since, stream) = (self.shared.client.request_timeout() / HELD_PART, self.stream());
-        self.arrived_after.is_none_or(|after| after + since < self.now)
-            && self.intake.has_timed_out_within(since, stream, command)
-    }
-
-    pub(super) fn note_token(&mut self, command: &Command) {
-        self.bulk.uses_tokens |= command.keys.last().is_some_and(|key| key.is_token());
     }
 
     fn bulk_loads(&self) -> usize {
         Arc::strong_count(&self.shared.bulk_loads) - 1
     }
 
-    pub(super) fn look_for_bulk_load(&mut self, is_crowded: bool) {
-        if !self.is_bulk_load() && self.begins_bulk_load(is_crowded) {
+    /// `is_crowded` tells whether its command's shard has no room to spare.
+    pub(super) fn look_for_bulk_load(&mut self, is_crowded: impl FnOnce(&Session) -> bool) {
+        let own = self.replies.len();
+        let unbroken = (self.replies.next_ticket() - self.bulk.unbroken_from) as usize;
+        let is_load = match self.repeats() {
+            true => unbroken >= CROWDED_DEPTH.max(own / 2) && self.holds_part(BULK_PART),
+            false if own.max(unbroken) >= CROWDED_DEPTH && is_crowded(self) => {
+                self.bulk.crowded_at = Some(self.now);
+                true
+            }
+            false => own > 1 && self.holds_part(BULK_PART),
+        };
+        if is_load && !self.is_bulk_load() {
             self.bulk.load = Some(self.shared.bulk_loads.clone());
         }
-    }
-
-    fn begins_bulk_load(&self, is_crowded: bool) -> bool {
-        let own = self.replies.len();
-        if self.bulk.uses_tokens {
-            let unbroken = (self.replies.next_ticket() - self.bulk.unbroken_from) as usize;
-            return self.holds_part(BULK_PART)
-                && unbroken >= LEAST_DEPTH.max(own / 2)
-                && self.bulk_loads() < MOST_LOADS_WITH_TOKENS;
-        }
-        own > 1
-            && self.holds_part(if is_crowded { CROWDED_PART } else { BULK_PART })
-            && self.bulk_loads() < MOST_LOADS
-    }
-
-    /// Call after each command, with the crowd in its shard.
-    pub(super) fn note_crowd(&mut self, crowd: Crowd, is_read: bool) {
-        let (max_pending, max_pending_bytes) = self.shared.client.max_pending();
-        let copies = if is_read { COPIES_OF_A_READ } else { 1 };
-        let (max_pending, max_pending_bytes) = (max_pending / copies, max_pending_bytes / copies);
-        let (places, bytes) = (crowd.bulk_places.min(max_pending / 2), max_pending_bytes / 2);
-        let is_crowded = crowd.commands >= places || crowd.bytes >= bytes;
-        self.look_for_bulk_load(is_crowded);
-        self.bulk.depth = None;
-        if !(is_crowded && self.is_bulk_load()) {
-            return;
-        }
-        let held = self.planner.held(self.replies.first_ticket()).unwrap_or(0);
-        let (own, loads) = (self.replies.len() - held, self.bulk_loads());
-        let by_bytes = bytes * self.replies.len() / self.replies.likely_bytes().max(1) / loads;
-        let mut share = places / loads;
-        // A newcomer grows into its share only as the others give theirs up.
-        if crowd.commands >= max_pending / 4 * 3 || crowd.bytes >= max_pending_bytes / 4 * 3 {
-            share = share.min(own);
-        }
-        let share = share.max(LEAST_DEPTH).min(by_bytes);
-        // It shrinks by degrees, since most of its commands may be in other shards.
-        self.bulk.depth = Some(share.max(own / 2).max(1));
-        self.bulk.slowed_at = Some(self.now);
     }
 }

@@ -30,7 +30,6 @@ mod ordering;
 mod pasted_calls;
 mod publishing;
 mod pubsub;
-mod refusing;
 mod requests;
 mod roles;
 mod scripting;
@@ -41,6 +40,7 @@ mod tokens;
 mod transaction;
 mod unsent;
 mod verbs;
+mod waiting;
 mod watching;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -91,7 +91,7 @@ impl Session {
                         if self.suspended.take().is_some_and(|it| it.ends_watch) {
                             self.watches.take();
                         }
-                        return self.finish(Err(not_begun()));
+                        return self.finish(Err(self.refusal_of_batch()));
                     }
                 }
             }
@@ -440,10 +440,20 @@ impl Session {
         }
         // A MULTI is never cut short: it would be refused with EXECABORT, which does not invite a
         // repeat. Nor is a batch's message refused, which its repeat might not publish.
-        if self.is_shedding && self.block.is_none() && !(self.batch.is_some() && op.publishes()) {
-            self.shared.client.note_refused(1);
-            return Err(refusing::GATEWAY_OVERLOADED.into());
+        match self.block.is_some() || op.publishes() {
+            true => self.start_admitted(op, once),
+            false => self.start_at_door(op, once),
         }
+    }
+
+    fn start_at_door(&mut self, op: Op, once: Option<Once>) -> Handled {
+        match self.ask_door(std::slice::from_ref(&op), once.as_ref())? {
+            Some(call) => self.ask_again(call, |session| session.start_at_door(op, once)),
+            None => self.start_admitted(op, once),
+        }
+    }
+
+    fn start_admitted(&mut self, op: Op, once: Option<Once>) -> Handled {
         if op.script_sha().is_some() {
             return match once {
                 Some(_) => self.unless_refused(|session| session.find_script(op, once)),

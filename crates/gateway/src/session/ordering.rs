@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use onetrip_commands::{Command, Key, Reply, is_option};
-use onetrip_driver::{Completion, Error, Intake, Link, Pace, Path, Recipient, Sent, StreamId};
+use onetrip_driver::{Completion, Error, Intake, Link, Path, Recipient, Sent, StreamId};
 use onetrip_protocol::version::Version;
 
 use super::batch::BATCH_HAS_FAILED;
@@ -70,11 +70,7 @@ impl Outgoing {
 }
 
 /// Submits each command behind the one before it, and refuses it if it depends on one that fails.
-pub(super) fn submit_chain(
-    intake: &Intake,
-    sender: (StreamId, Pace),
-    chain: Vec<(Outgoing, bool)>,
-) {
+pub(super) fn submit_chain(intake: &Intake, stream: StreamId, chain: Vec<(Outgoing, bool)>) {
     // Whether the chain has begun, and whether the commands that depend on each other up to here
     // have one in it, or one that has failed.
     let (mut has_begun, mut has_one_to_depend_on, mut has_failed) = (false, false, false);
@@ -100,7 +96,7 @@ pub(super) fn submit_chain(
             true => Link::After,
         };
         let is_taken =
-            intake.submit(sender, Some(link), it.command, sent, it.recipient, it.ticket).is_some();
+            intake.send(stream, Some(link), it.command, sent, it.recipient, it.ticket).is_some();
         (has_begun, has_one_to_depend_on, has_failed) =
             (has_begun || is_taken, is_taken, !is_taken);
     }
@@ -156,7 +152,7 @@ impl Session {
         match self.planner.admit(traits, it, self.replies.first_ticket()) {
             Some(it) => self.send_by_tag(it),
             // No shard can tell it of a crowd before all that it gathers is sent.
-            None => self.look_for_bulk_load(true),
+            None => self.look_for_bulk_load(|_| true),
         }
     }
 
@@ -177,8 +173,8 @@ impl Session {
             Run::Chain(chain) => {
                 let Some(chain) = self.unless_read_nearby(chain) else { return };
                 self.note_chain(chain.len());
-                let sender = (self.stream(), self.pace());
-                submit_chain(&self.intake, sender, chain);
+                let stream = self.stream();
+                submit_chain(&self.intake, stream, chain);
             }
         }
     }

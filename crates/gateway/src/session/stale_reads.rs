@@ -153,6 +153,11 @@ impl Session {
         may_be_stale.then(|| Tolerance(max_age, self.batch.as_deref().map(resumed)))
     }
 
+    /// Whether its reads are likely to need no leader.
+    pub(super) fn may_read_nearby(&self) -> bool {
+        self.stale_mode.as_ref().is_some_and(|mode| !mode.max_age.is_zero())
+    }
+
     /// Sends a command of a connection that has been in the mode.
     pub(super) fn send_in_stale_mode(&mut self, it: Outgoing, sent: Sent) {
         let Outgoing { command, recipient, ticket, is_ordered, tolerance, .. } = it;
@@ -229,11 +234,11 @@ impl Session {
             return Some(chain);
         };
         let (reads, intake) = (self.shared.services.stale_reads.clone(), self.intake.clone());
-        let sender = (self.stream(), self.pace());
+        let stream = self.stream();
         self.replies.thread().spawn(async move {
             let commands = chain.iter().map(|(it, _)| it.command.clone()).collect();
             let Some(replies) = reads.read(commands, max_age, since).await else {
-                submit_chain(&intake, sender, chain);
+                submit_chain(&intake, stream, chain);
                 return;
             };
             for ((it, _), reply) in chain.into_iter().zip(replies) {

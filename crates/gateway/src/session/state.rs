@@ -25,6 +25,7 @@ use super::pubsub::{Publisher, Subscriber};
 use super::scripting::LookUps;
 use super::sent::SendTimes;
 use super::stale_reads::StaleMode;
+use super::waiting::Doorway;
 use super::watching::WatchLoop;
 use crate::budget::Account;
 use crate::command_counts::{CommandNumber, ThreadCounts};
@@ -120,8 +121,7 @@ pub struct Session {
     pub(super) closing: bool,
     /// Its connection has ended, so its replies go nowhere.
     pub(super) is_detached: bool,
-    /// While set, commands on data are refused.
-    pub(super) is_shedding: bool,
+    pub(super) doorway: Doorway,
     pub(super) send_times: SendTimes,
     /// The command that is being handled arrived after this, and was sent after it too if its
     /// client says when. `None` if nobody can tell.
@@ -173,7 +173,7 @@ impl Session {
             command_bytes: 0,
             closing: false,
             is_detached: false,
-            is_shedding: false,
+            doorway: Doorway::new(limiters.door.clone()),
             send_times: SendTimes::new(),
             arrived_after: None,
             now: Uptime::now(),
@@ -202,11 +202,6 @@ impl Session {
             && !self.closing
             && self.suspended.is_none()
             && !self.has_unsent()
-    }
-
-    /// Has the following commands on data refused, or served again. See [`crate::shedding`].
-    pub fn set_shedding(&mut self, is_shedding: bool) {
-        self.is_shedding = is_shedding;
     }
 
     /// The next command of a repeat that has not brought its own, if one is being handled.
@@ -313,14 +308,9 @@ impl Session {
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
         self.note_token(&command);
-        if self.has_waited_in_vain(&command) {
-            self.shared.client.note_refused(1);
-            return recipient.complete(ticket, Err(Error::TryAgain("the shard did not answer")));
-        }
-        let (sender, is_read) = ((self.stream(), self.pace()), command.read_only);
-        if let Some(crowd) = self.intake.submit(sender, None, command, sent, recipient, ticket) {
-            self.note_crowd(crowd, is_read);
-        }
+        let stream = self.stream();
+        self.intake.send(stream, None, command, sent, recipient, ticket);
+        self.look_for_bulk_load(|_| false);
     }
 
     /// When the command that is being handled counts as sent, or why it may not be sent now.

@@ -5,7 +5,7 @@ use onetrip_commands::{Command, Once, Op, Reply, limits, sha1_hex};
 use onetrip_driver::moment;
 use onetrip_transport::Access;
 
-use super::batch::{SKIPPED, not_begun};
+use super::batch::SKIPPED;
 use super::block::{Block, Missing, Watches};
 use super::state::{Handled, Session, too_large};
 use super::verbs::Role;
@@ -62,7 +62,7 @@ impl Session {
             return self.answer(SKIPPED);
         }
         if self.batch.as_ref().is_some_and(|batch| batch.has_failed) {
-            return Err(not_begun());
+            return Err(self.refusal_of_batch());
         }
         if block.has_met_passing_failure {
             return Err(Reply::error("TRYAGAIN a command of the transaction could not be queued"));
@@ -74,6 +74,18 @@ impl Session {
         }
         if watches.broken {
             return Err(Reply::error("TRYAGAIN a WATCH failed, so the transaction was discarded"));
+        }
+        self.take_block_to_door(block, watches, once)
+    }
+
+    fn take_block_to_door(
+        &mut self,
+        block: Block,
+        watches: Watches,
+        once: Option<Once>,
+    ) -> Handled {
+        if let Some(call) = self.ask_door(&block.ops, once.as_ref())? {
+            return self.ask_again(call, |it| it.take_block_to_door(block, watches, once));
         }
         if block.calls().next().is_none() {
             return self.send_block(block, watches, once, None);

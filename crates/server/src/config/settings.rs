@@ -62,6 +62,7 @@ impl Config {
             places: resources.connections,
             buffer_bytes: resources.connection_bytes,
             stranger_bytes: resources.memory_bytes / 2,
+            refusals_bytes: resources.refusals_bytes,
         }
     }
 

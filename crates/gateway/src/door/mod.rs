@@ -1,0 +1,244 @@
+//! Where commands wait while their shard has no room, and the one place that refuses them for load.
+//!
+//! A connection whose next command finds no room is not read, so the rest waits in its socket, and
+//! costs nothing. Connections are called in the order in which they began to wait, each for a short
+//! turn. One that sends little is therefore not held up by one that sends much.
+//!
+//! A pause or a burst costs only that waiting. But once a command has waited for seconds, the node
+//! is in [debt]: it refuses what it cannot serve promptly, and says when to return. Repeats then
+//! get the room that new commands leave, as bulk loads always do.
+//!
+//! - `backlog` knows for how long a connection's input has waited.
+//! - `debt` says how long is too long, and when a refused command should return.
+//! - `refused` tells repeats from new commands.
+
+mod backlog;
+mod debt;
+mod refused;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use onetrip_driver::{Client, Error, Intake, Need, StreamId, Uptime};
+use onetrip_protocol::ids::ShardId;
+use onetrip_transport::IoThread;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+
+pub use self::backlog::Backlog;
+use self::debt::Debt;
+pub use self::refused::RefusedTokens;
+
+/// How often the shards are looked at while anybody waits and nobody can be called.
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+/// So many are called before the room that they have taken is looked at.
+const CALLED_AT_ONCE: usize = 16;
+/// Loads and repeats may take one place for so many of the others' commands, spare or not.
+const FAVOUR_COST: usize = 8;
+const MOST_FAVOURS: usize = 64;
+
+/// What the door asks about the shards.
+pub trait Rooms {
+    fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool;
+}
+
+impl Rooms for Intake {
+    fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
+        Intake::has_room(self, shard, stream, need)
+    }
+}
+
+/// For how long a command may wait.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    /// Its client repeats what is refused, and it has waited since then.
+    Since(Uptime),
+    /// It is such a repeat. During a debt it does not wait at all, since it would hold up the new
+    /// commands behind it.
+    Repeat(Uptime),
+    /// Its client may not repeat it, so it waits for as long as it could still be run.
+    Until(Uptime),
+    Endless,
+}
+
+/// A command at the door.
+#[derive(Clone, Copy)]
+pub struct Ask {
+    pub shard: ShardId,
+    pub stream: StreamId,
+    pub need: Need,
+    pub patience: Patience,
+    /// When its connection began to wait, which decides its place in the queue.
+    pub queued_at: Uptime,
+    /// Its connection has been called, and so need not queue again yet.
+    pub has_turn: bool,
+    /// The thread is too busy to have come to it, whatever room its shard has.
+    pub is_beyond_share: bool,
+}
+
+pub enum Verdict {
+    Pass,
+    /// It should ask again once this has ended.
+    Wait(oneshot::Receiver<()>),
+    Refuse(Error),
+}
+
+/// One for each network thread.
+pub struct Door {
+    queue: Mutex<Queue>,
+    client: Client,
+    intake: Arc<Intake>,
+    /// Somebody waits. It changes under the lock.
+    is_in_use: AtomicBool,
+    /// Only this thread counts here.
+    passed: AtomicU64,
+    first_waiter: Notify,
+}
+
+impl Door {
+    pub fn start(thread: &IoThread, client: Client, intake: Arc<Intake>) -> Arc<Door> {
+        let queue = Mutex::new(Queue::new(client.shards(), Uptime::now()));
+        let (is_in_use, passed, first_waiter) = Default::default();
+        let door = Arc::new(Door { queue, client, intake, is_in_use, passed, first_waiter });
+        thread.spawn(door.clone().call_waiters());
+        door
+    }
+
+    /// If so, any command may pass unasked, and is only counted.
+    pub fn is_open(&self) -> bool {
+        !self.is_in_use.load(Relaxed) && !self.intake.is_short()
+    }
+
+    pub fn note_passed(&self) {
+        self.passed.store(self.passed.load(Relaxed) + 1, Relaxed);
+    }
+
+    /// Whether input that has waited since then is to be refused, if its client repeats.
+    pub fn is_stale(&self, since: Uptime, now: Uptime) -> bool {
+        self.queue.lock().debt.is_stale(since, self.time(now))
+    }
+
+    pub fn ask(&self, ask: Ask, now: Uptime) -> Verdict {
+        let mut queue = self.queue.lock();
+        let verdict = queue.ask(ask, self.time(now), &*self.intake);
+        match verdict {
+            Verdict::Pass => self.note_passed(),
+            Verdict::Refuse(_) => self.client.note_refused(1),
+            Verdict::Wait(_) if self.is_in_use.swap(true, Relaxed) => {}
+            Verdict::Wait(_) => self.first_waiter.notify_one(),
+        }
+        verdict
+    }
+
+    fn time(&self, now: Uptime) -> Time {
+        Time { now, timeout: self.client.request_timeout(), passed: self.passed.load(Relaxed) }
+    }
+
+    async fn call_waiters(self: Arc<Self>) {
+        loop {
+            let (has_called, is_empty) = {
+                let mut queue = self.queue.lock();
+                let has_called = queue.call(self.time(Uptime::now()), &*self.intake);
+                self.is_in_use.store(!queue.waiters.is_empty(), Relaxed);
+                (has_called, queue.waiters.is_empty())
+            };
+            if has_called {
+                yield_now().await;
+            } else if is_empty {
+                self.first_waiter.notified().await;
+            } else {
+                sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Time {
+    now: Uptime,
+    /// The cluster's `request_timeout_ms`.
+    timeout: Duration,
+    /// How many commands have passed so far.
+    passed: u64,
+}
+
+/// The door's rules, without its clock and its task.
+struct Queue {
+    /// By [`Ask::queued_at`].
+    waiters: VecDeque<(Ask, oneshot::Sender<()>)>,
+    /// How many of them there are for each shard and [`Need`].
+    counts: Vec<[u32; 3]>,
+    /// See [`FAVOUR_COST`].
+    favours: usize,
+    debt: Debt,
+}
+
+impl Queue {
+    fn new(shards: u16, now: Uptime) -> Queue {
+        let counts = vec![[0; 3]; shards.into()];
+        Queue { waiters: VecDeque::new(), counts, favours: 0, debt: Debt::new(now) }
+    }
+
+    fn ask(&mut self, mut ask: Ask, time: Time, rooms: &impl Rooms) -> Verdict {
+        let is_put_last = matches!(ask.patience, Patience::Repeat(_)) && self.debt.lasts(time.now);
+        if is_put_last {
+            ask.need = Need::Spare;
+        }
+        let is_overdue = is_overdue(&ask, &self.debt, time);
+        let ahead = &mut self.counts[usize::from(ask.shard)][ask.need as usize];
+        if (ask.has_turn || *ahead == 0)
+            && !(ask.is_beyond_share && is_overdue)
+            && let Some(cost) = cost_of_place(&ask, self.favours, rooms)
+        {
+            let earned = usize::from(ask.need != Need::Spare);
+            self.favours = (self.favours - cost + earned).min(MOST_FAVOURS * FAVOUR_COST);
+            return Verdict::Pass;
+        }
+        if is_overdue || is_put_last {
+            let will_return = !matches!(ask.patience, Patience::Until(_));
+            return Verdict::Refuse(self.debt.refuse(time, will_return));
+        }
+        *ahead += 1;
+        let (call, called) = oneshot::channel();
+        let place = self.waiters.partition_point(|(it, _)| it.queued_at <= ask.queued_at);
+        self.waiters.insert(place, (ask, call));
+        Verdict::Wait(called)
+    }
+
+    /// Calls the first that have room, and all that are overdue. True if it has called any.
+    fn call(&mut self, time: Time, rooms: &impl Rooms) -> bool {
+        let (before, mut left) = (self.waiters.len(), CALLED_AT_ONCE);
+        self.waiters.retain(|(ask, call)| {
+            let has_place = left > 0 && cost_of_place(ask, self.favours, rooms).is_some();
+            left -= usize::from(has_place);
+            let is_called = has_place || is_overdue(ask, &self.debt, time) || call.is_closed();
+            self.counts[usize::from(ask.shard)][ask.need as usize] -= u32::from(is_called);
+            !is_called
+        });
+        self.waiters.len() < before
+    }
+}
+
+/// In favours. None if it can have no place now.
+fn cost_of_place(ask: &Ask, favours: usize, rooms: &impl Rooms) -> Option<usize> {
+    let has_room = |need| rooms.has_room(ask.shard, ask.stream, need);
+    if has_room(ask.need) {
+        return Some(0);
+    }
+    (ask.need == Need::Spare && favours >= FAVOUR_COST && has_room(Need::Write))
+        .then_some(FAVOUR_COST)
+}
+
+fn is_overdue(ask: &Ask, debt: &Debt, time: Time) -> bool {
+    match ask.patience {
+        Patience::Since(since) | Patience::Repeat(since) => debt.is_stale(since, time),
+        Patience::Until(end) => time.now >= end,
+        Patience::Endless => false,
+    }
+}

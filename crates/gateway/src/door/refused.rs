@@ -1,0 +1,40 @@
+//! The ONCE tokens that this node has lately refused for load.
+//!
+//! A repeat has the very bytes of its first send, so only this tells them apart. A newer token takes
+//! the place of an older one, and a mistake only changes who goes first.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+pub struct RefusedTokens {
+    /// Made at the first refusal. Each has a part of a token's hash, or zero.
+    places: OnceLock<Box<[AtomicU16]>>,
+    count: usize,
+    hasher: RandomState,
+}
+
+impl RefusedTokens {
+    pub fn new(bytes: usize) -> RefusedTokens {
+        let count = (bytes / size_of::<AtomicU16>()).max(1);
+        RefusedTokens { places: OnceLock::new(), count, hasher: RandomState::new() }
+    }
+
+    pub fn note(&self, token: &[u8]) {
+        let places = self.places.get_or_init(|| (0..self.count).map(|_| 0.into()).collect());
+        let (index, mark) = self.locate(token);
+        places[index].store(mark, Relaxed);
+    }
+
+    pub fn has(&self, token: &[u8]) -> bool {
+        self.places.get().is_some_and(|places| {
+            let (index, mark) = self.locate(token);
+            places[index].load(Relaxed) == mark
+        })
+    }
+
+    fn locate(&self, token: &[u8]) -> (usize, u16) {
+        let hash = self.hasher.hash_one(token);
+        ((hash >> u16::BITS) as usize % self.count, (hash as u16).max(1))
+    }
+}

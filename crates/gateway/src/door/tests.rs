@@ -1,0 +1,198 @@
+use std::cell::Cell;
+
+use onetrip_resp::split_retry_after;
+use tokio::sync::oneshot::error::TryRecvError;
+
+use super::*;
+
+/// Shard 0 has so much room. Shard 1 always has some to spare.
+#[derive(Clone, Copy, PartialEq)]
+enum Room {
+    None,
+    Some,
+    Spare,
+}
+
+impl Rooms for Cell<Room> {
+    fn has_room(&self, shard: ShardId, _: StreamId, need: Need) -> bool {
+        shard == 1 || self.get() == Room::Spare || self.get() == Room::Some && need != Need::Spare
+    }
+}
+
+struct Stage {
+    queue: Queue,
+    room: Cell<Room>,
+    time: Time,
+}
+
+impl Stage {
+    fn new() -> Stage {
+        let time = Time { now: Uptime::now(), timeout: Duration::from_secs(10), passed: 0 };
+        Stage { queue: Queue::new(2, time.now), room: Cell::new(Room::None), time }
+    }
+
+    fn in_debt() -> Stage {
+        let mut stage = Stage::new();
+        let old = stage.write();
+        stage.wait_ms(2_000);
+        assert!(matches!(stage.ask(old), Verdict::Refuse(_)));
+        stage
+    }
+
+    fn write(&self) -> Ask {
+        Ask {
+            shard: 0,
+            stream: StreamId(0),
+            need: Need::Write,
+            patience: Patience::Since(self.time.now),
+            queued_at: self.time.now,
+            has_turn: false,
+            is_beyond_share: false,
+        }
+    }
+
+    fn repeat(&self) -> Ask {
+        Ask { patience: Patience::Repeat(self.time.now), ..self.write() }
+    }
+
+    fn ask(&mut self, ask: Ask) -> Verdict {
+        self.queue.ask(ask, self.time, &self.room)
+    }
+
+    fn passes(&mut self, ask: Ask) -> bool {
+        matches!(self.ask(ask), Verdict::Pass)
+    }
+
+    fn queue_up(&mut self, ask: Ask) -> oneshot::Receiver<()> {
+        let Verdict::Wait(call) = self.ask(ask) else { panic!("it does not wait") };
+        call
+    }
+
+    fn wait_ms(&mut self, ms: u64) {
+        self.time.now = self.time.now + Duration::from_millis(ms);
+        self.queue.call(self.time, &self.room);
+    }
+}
+
+fn is_called(call: &mut oneshot::Receiver<()>) -> bool {
+    call.try_recv() == Err(TryRecvError::Closed)
+}
+
+#[test]
+fn waiters_are_called_in_order_and_no_newcomer_passes_them_but_in_another_shard() {
+    let mut stage = Stage::new();
+    let (first, mut calls) = (stage.write(), Vec::new());
+    for _ in 0..CALLED_AT_ONCE {
+        stage.wait_ms(1);
+        calls.push(stage.queue_up(stage.write()));
+    }
+    // It was called, found the room taken, and keeps its place.
+    calls.insert(0, stage.queue_up(Ask { has_turn: true, ..first }));
+    stage.room.set(Room::Some);
+    calls.push(stage.queue_up(stage.write()));
+    assert!(stage.passes(Ask { shard: 1, ..stage.write() }));
+    stage.wait_ms(1);
+    let called = Vec::from_iter(calls.iter_mut().map(is_called));
+    assert_eq!(called, [&[true; CALLED_AT_ONCE][..], &[false; 2]].concat());
+    stage.wait_ms(1);
+    assert!(stage.passes(stage.write()));
+}
+
+#[test]
+fn a_waiter_that_has_left_holds_nobody_up() {
+    let mut stage = Stage::new();
+    drop(stage.queue_up(stage.write()));
+    stage.wait_ms(1);
+    stage.room.set(Room::Some);
+    assert!(stage.passes(stage.write()));
+}
+
+#[test]
+fn only_a_long_wait_begins_a_debt_and_calm_ends_it() {
+    let mut stage = Stage::new();
+    for patience_ms in [2_000, 200, 200] {
+        let ask = stage.write();
+        let mut call = stage.queue_up(ask);
+        stage.wait_ms(patience_ms - 1);
+        assert!(!is_called(&mut call));
+        stage.wait_ms(1);
+        assert!(is_called(&mut call));
+        assert!(stage.passes(Ask { shard: 1, ..ask }), "what has room is served, however old");
+        assert!(matches!(stage.ask(ask), Verdict::Refuse(_)));
+    }
+    stage.wait_ms(2_000);
+    let mut call = stage.queue_up(stage.repeat());
+    stage.wait_ms(1_999);
+    assert!(!is_called(&mut call));
+}
+
+#[test]
+fn a_thread_that_is_behind_refuses_only_what_is_stale() {
+    let mut stage = Stage::new();
+    let ask = Ask { shard: 1, is_beyond_share: true, ..stage.write() };
+    assert!(stage.passes(ask));
+    stage.wait_ms(2_000);
+    assert!(matches!(stage.ask(ask), Verdict::Refuse(_)));
+}
+
+#[test]
+fn in_a_debt_repeats_get_the_spare_room_and_a_share_of_the_rest() {
+    let mut stage = Stage::in_debt();
+    stage.room.set(Room::Some);
+    let mut served = 0;
+    for _ in 0..100 * FAVOUR_COST {
+        assert!(stage.passes(stage.write()));
+        served += usize::from(stage.passes(stage.repeat()));
+    }
+    assert_eq!((served, stage.queue.waiters.len()), (100, 0));
+    stage.room.set(Room::Spare);
+    assert!(stage.passes(stage.repeat()));
+}
+
+#[test]
+fn a_load_waits_through_a_debt_until_its_last_chance_and_begins_none() {
+    let mut stage = Stage::in_debt();
+    let patience = Patience::Until(stage.time.now + Duration::from_secs(7));
+    let load = Ask { need: Need::Spare, patience, ..stage.write() };
+    stage.room.set(Room::Some);
+    let mut call = stage.queue_up(load);
+    stage.wait_ms(1_000);
+    assert!(!is_called(&mut call));
+    assert!((0..FAVOUR_COST).all(|_| stage.passes(stage.write())));
+    stage.wait_ms(1);
+    assert!(is_called(&mut call) && stage.passes(load));
+    stage.wait_ms(6_000);
+    assert!(matches!(stage.ask(load), Verdict::Refuse(_)));
+    assert!(!stage.queue.debt.lasts(stage.time.now));
+}
+
+#[test]
+fn refused_commands_are_told_to_return_about_as_fast_as_others_pass() {
+    let mut stage = Stage::in_debt();
+    stage.time.passed += 500;
+    stage.wait_ms(500);
+    let told_ms = Vec::from_iter((0..10_000).map(|_| {
+        let Verdict::Refuse(Error::TryAgain(why)) = stage.ask(stage.repeat()) else { panic!() };
+        split_retry_after(why).1.expect("it says when").as_millis()
+    }));
+    assert!(told_ms.is_sorted());
+    assert_eq!([0, 700, 1_500, 9_999].map(|at| told_ms[at]), [125, 500, 1_000, 4_000]);
+}
+
+#[test]
+fn input_has_waited_since_it_was_first_seen() {
+    let (start, mut backlog) = (Uptime::now(), Backlog::default());
+    let at = |ms| start + Duration::from_millis(ms);
+    for (ms, arrived_bytes) in [(0, 100), (10, 150), (500, 300)] {
+        backlog.note(at(ms), || arrived_bytes);
+    }
+    assert_eq!([100, 101, 301].map(|end| backlog.since(end)), [Some(at(0)), Some(at(500)), None]);
+}
+
+#[test]
+fn a_refused_token_is_known_at_its_repeat() {
+    let refused = RefusedTokens::new(1 << 20);
+    assert!(!refused.has(b"token"));
+    refused.note(b"token");
+    assert!(refused.has(b"token"));
+}

@@ -1,0 +1,159 @@
+//! Takes a connection's commands through the [door](crate::door).
+//!
+//! A command asks by its first key, before anything is made of it. A block asks at its EXEC. A batch
+//! can be refused only at its first command on data, and is then refused whole.
+
+use std::sync::Arc;
+
+use onetrip_commands::{Once, Op, Reply};
+use onetrip_driver::{Error, Need, Uptime};
+use tokio::sync::oneshot;
+
+use super::state::{Handled, Session};
+use crate::door::{Ask, Door, Patience, Verdict};
+
+/// A connection that is called may send so many commands before it queues again.
+const TURN_COMMANDS: usize = 16;
+/// A write that has waited for all but this part of its timeout would only run out of time.
+const LAST_PART: u32 = 4;
+
+pub(super) struct Doorway {
+    pub door: Arc<Door>,
+    /// Set while its command waits, or asks again.
+    queued_at: Option<Uptime>,
+    turn_left: usize,
+    /// The command that is being handled has waited in its socket at least since then.
+    waiting_since: Option<Uptime>,
+    is_beyond_share: bool,
+}
+
+impl Doorway {
+    pub fn new(door: Arc<Door>) -> Doorway {
+        Doorway { door, queued_at: None, turn_left: 0, waiting_since: None, is_beyond_share: false }
+    }
+
+    pub fn end_turn(&mut self) {
+        self.turn_left = 0;
+    }
+}
+
+/// How a batch has fared at the door.
+#[derive(Clone, Default, PartialEq)]
+pub(super) enum Entry {
+    #[default]
+    NotYet,
+    Passed,
+    Refused(Error),
+}
+
+impl Session {
+    /// Says what is known of the next command's wait. See [`Ask::is_beyond_share`].
+    pub fn set_wait(&mut self, since: Option<Uptime>, is_beyond_share: bool) {
+        (self.doorway.waiting_since, self.doorway.is_beyond_share) = (since, is_beyond_share);
+        self.doorway.queued_at = None;
+    }
+
+    pub fn is_at_door(&self) -> bool {
+        self.doorway.queued_at.is_some() && self.suspended.is_some()
+    }
+
+    /// Whether a command that has waited since then would be refused, unless it had room.
+    pub fn is_stale(&self, since: Uptime) -> bool {
+        self.repeats() && self.doorway.door.is_stale(since, self.now)
+    }
+
+    /// `None` if these may be sent now. Otherwise give the call to [`Session::ask_again`].
+    pub(super) fn ask_door(
+        &mut self,
+        ops: &[Op],
+        once: Option<&Once>,
+    ) -> Result<Option<oneshot::Receiver<()>>, Reply> {
+        let (queued_at, token) = (self.doorway.queued_at.take(), once.map(|once| &once.token[..]));
+        if let Some(Entry::Refused(refusal)) = self.batch.as_ref().map(|batch| &batch.entry) {
+            return Err(refusal.clone().into());
+        }
+        let is_open = self.doorway.door.is_open() && !self.doorway.is_beyond_share;
+        let queued_at = queued_at.unwrap_or(self.now);
+        let verdict = match (!is_open).then(|| self.ask_of(ops, token, queued_at)).flatten() {
+            Some(ask) => self.doorway.door.ask(ask, self.now),
+            None => {
+                self.doorway.door.note_passed();
+                Verdict::Pass
+            }
+        };
+        match verdict {
+            Verdict::Pass => {
+                self.doorway.turn_left = self.doorway.turn_left.saturating_sub(1);
+                self.batch.iter_mut().for_each(|batch| batch.entry = Entry::Passed);
+                Ok(None)
+            }
+            Verdict::Wait(call) => {
+                self.doorway.queued_at = Some(queued_at);
+                Ok(Some(call))
+            }
+            Verdict::Refuse(refusal) => {
+                match &mut self.batch {
+                    Some(batch) => batch.entry = Entry::Refused(refusal.clone()),
+                    None => token.iter().for_each(|token| self.shared.refused_tokens.note(token)),
+                }
+                Err(refusal.into())
+            }
+        }
+    }
+
+    /// `then` must begin with [`Session::ask_door`].
+    pub(super) fn ask_again(
+        &mut self,
+        call: oneshot::Receiver<()>,
+        then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
+    ) -> Handled {
+        self.after(call, |session, _| {
+            session.has_lease &= session.shared.lease.holds_at(session.now);
+            (session.doorway.turn_left, session.doorway.is_beyond_share) = (TURN_COMMANDS, false);
+            then(session)
+        })
+    }
+
+    /// `None` if they need no leader, or are about to be refused for another reason.
+    fn ask_of(&mut self, ops: &[Op], token: Option<&[u8]>, queued_at: Uptime) -> Option<Ask> {
+        let key = ops.iter().filter(|op| !op.publishes()).flat_map(Op::keys).next()?;
+        let writes = ops.iter().any(Op::writes);
+        let is_doomed = !self.has_lease
+            || self.shared.is_draining()
+            || self.batch.as_ref().is_some_and(|batch| batch.has_failed);
+        if is_doomed || !writes && self.may_read_nearby() {
+            return None;
+        }
+        self.note_repeats(token.is_some());
+        let (shard, stream) = (self.intake.shard_of(key), self.stream());
+        self.look_for_bulk_load(|session| !session.intake.has_room(shard, stream, Need::Spare));
+        let has_begun = self.batch.as_ref().is_some_and(|batch| batch.entry == Entry::Passed);
+        let need = match writes {
+            _ if self.is_bulk_load() && !self.repeats() => Need::Spare,
+            true => Need::Write,
+            false => Need::Read,
+        };
+        let since = self.doorway.waiting_since.unwrap_or(queued_at);
+        let patience = match self.repeats() && !has_begun {
+            true if self.is_repeat(token) && !ops[0].blocks() => Patience::Repeat(since),
+            true => Patience::Since(since),
+            false if writes => Patience::Until(self.last_chance()),
+            false => Patience::Endless,
+        };
+        let has_turn = self.doorway.turn_left > 0 || has_begun;
+        let is_beyond_share = self.doorway.is_beyond_share;
+        Some(Ask { shard, stream, need, patience, queued_at, has_turn, is_beyond_share })
+    }
+
+    fn is_repeat(&self, token: Option<&[u8]>) -> bool {
+        match &self.batch {
+            Some(batch) => batch.age.is_some(),
+            None => token.is_some_and(|token| self.shared.refused_tokens.has(token)),
+        }
+    }
+
+    fn last_chance(&self) -> Uptime {
+        let timeout = self.shared.client.request_timeout();
+        self.arrived_after.map_or(self.now, |after| after + (timeout - timeout / LAST_PART))
+    }
+}
