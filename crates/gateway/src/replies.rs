@@ -20,7 +20,7 @@ use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use self::dropping::{Dropping, command_bytes};
+use self::dropping::{Dropping, command_bytes, dropped};
 use crate::members::Members;
 use crate::resp::Version;
 use crate::scripts::Sha;
@@ -349,14 +349,17 @@ impl Replies {
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
             slot.arrived = ticket.is_multiple_of(TIMED_EVERY).then(Instant::now);
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
-            self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
+            if outcome.is_ok() {
+                self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
+            }
             let (state, bytes) = match slot.is_unwanted {
-                true => (State::Dropped { expected_bytes: bytes }, 0),
+                true => (dropped(bytes, self.usual_bytes), 0),
                 false => (State::Arrived(outcome), bytes),
             };
             self.bytes = self.bytes - std::mem::replace(&mut slot.bytes, bytes) + bytes;
             let before = std::mem::replace(&mut slot.state, state);
             self.dropping.has_candidate |= slot.long_reply_bytes().is_some();
+            self.dropping.has_refusal |= slot.is_refused_as_long();
             if let State::UnderWay { expected_bytes, .. } = before {
                 self.expected_bytes -= expected_bytes;
             }

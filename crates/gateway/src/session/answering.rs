@@ -66,6 +66,7 @@ impl Session {
         handovers: &mut Vec<(usize, Handover)>,
     ) {
         self.replies.collect(cx);
+        self.take_back_refused_reads();
         self.publisher.spent = Default::default();
         let may_get_data = self.is_detached || self.may_get_data();
         self.lapse.take_if(|_| may_get_data);

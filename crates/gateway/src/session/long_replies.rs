@@ -18,10 +18,21 @@ impl Session {
     /// running again.
     pub fn make_room(&mut self) {
         self.kept.iter_mut().for_each(|kept| kept.forget());
+        self.drop_replies_beyond(self.room_for_replies());
+    }
+
+    /// Call when replies have been collected.
+    pub(super) fn take_back_refused_reads(&mut self) {
+        if self.replies.has_refused_read() && !self.is_detached {
+            self.drop_replies_beyond(usize::MAX);
+        }
+    }
+
+    fn drop_replies_beyond(&mut self, room_bytes: usize) {
         // A command that waits for earlier replies waits for these too.
         let is_starting = self.suspended.as_ref().is_some_and(|it| !it.behind_earlier);
         let may_write = is_starting || self.has_unsent();
-        self.replies.drop_beyond(self.room_for_replies(), &SKIPPED, may_write);
+        self.replies.drop_beyond(room_bytes, &SKIPPED, may_write);
     }
 
     /// Whether the next reply can stay where it is until the client has taken the earlier ones.

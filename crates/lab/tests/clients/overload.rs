@@ -7,9 +7,14 @@ use std::time::{Duration, Instant};
 
 use onetrip_lab::Fault;
 use onetrip_lab::resp::encode;
+use onetrip_resp::split_retry_after;
 
 use crate::Cluster;
 use crate::wire::Wire;
+
+fn is_refusal_for_load(reply: &str) -> bool {
+    matches!(split_retry_after(reply), ("-TRYAGAIN the shard is overloaded", Some(_)))
+}
 
 /// The load rises until it is too much, however fast the machine is.
 #[test]
@@ -43,7 +48,7 @@ fn the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing() {
                     round += 1;
                     continue;
                 }
-                "-TRYAGAIN the shard is overloaded" => _ = refused.fetch_add(1, Relaxed),
+                reply if is_refusal_for_load(reply) => _ = refused.fetch_add(1, Relaxed),
                 reply => {
                     served += 1;
                     assert_eq!(reply, format!(":{served}"));
@@ -54,6 +59,58 @@ fn the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing() {
     });
     assert!(refused.into_inner() >= 200);
     Wire::open(&address).expect(&[("INCR n", &format!(":{}", served + 1))]);
+}
+
+/// The same through batches, each of which ends with a block. A client with no tokens is served
+/// throughout, since it might not repeat.
+#[test]
+fn a_batch_is_refused_whole_and_each_of_its_refusals_says_when_to_return() {
+    const SLOW_INCR: &str = "for _ = 1, 20000 do end return redis.call('INCR', KEYS[1])";
+    let cluster = Cluster::start("single-node", |options| {
+        options.set("shards", 1).set("request_timeout_ms", 200_000)
+    });
+    let (address, refused) = (cluster.node(0).resp, AtomicUsize::new(0));
+    let (tcp, mut served, mut plain_writes) = (TcpStream::connect(&address).unwrap(), 0, 0);
+    std::thread::scope(|scope| {
+        let sender = scope.spawn(|| {
+            for round in (0..3000).take_while(|_| refused.load(Relaxed) < 200) {
+                let mut requests = Vec::new();
+                for token in (0..2 + round / 20).map(|batch| format!("{round}:{batch}")) {
+                    encode(&mut requests, &["BATCH", &token, "5"]);
+                    encode(&mut requests, &["EVAL", SLOW_INCR, "1", "{a}n"]);
+                    requests.extend(b"INCR {b}n\r\nMULTI\r\nINCR {c}n\r\nEXEC\r\n");
+                }
+                (&tcp).write_all(&requests).unwrap();
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            (&tcp).write_all(b"ECHO\r\n").unwrap();
+        });
+        scope.spawn(|| {
+            let mut lines = BufReader::new(&tcp).lines().map(Result::unwrap);
+            let mut next = || lines.next().expect("the connection stays open");
+            while next() == "+OK" {
+                let replies = [(); 5].map(|()| next());
+                assert_eq!(replies[2], "+OK");
+                if is_refusal_for_load(&replies[0]) {
+                    assert!([1, 4].iter().all(|&at| replies[at] == replies[0]), "{replies:?}");
+                    refused.fetch_add(1, Relaxed);
+                } else {
+                    served += 1;
+                    let counts = [&replies[0], &replies[1], &next()];
+                    assert!(counts.iter().all(|it| **it == format!(":{served}")), "{counts:?}");
+                }
+            }
+        });
+        let mut plain = Wire::open(&address);
+        while !sender.is_finished() {
+            plain_writes += 1;
+            plain.expect(&[("INCR {plain}", &format!(":{plain_writes}"))]);
+        }
+    });
+    assert!(refused.into_inner() >= 200);
+    for key in ["{a}n", "{b}n", "{c}n"] {
+        assert_eq!(Wire::open(&address).call(&["GET", key]).text, format!("${served}"));
+    }
 }
 
 /// Connections that each repeat one write, and never repeat it because it was refused.
@@ -125,6 +182,11 @@ fn dozens_of_loads_that_begin_together_are_not_refused() {
 }
 
 #[test]
+fn hundreds_of_loads_are_not_refused() {
+    Loads { loaders: 300, burst: 300, turns: 5_000, ..ONE_LOAD }.assert_served();
+}
+
+#[test]
 fn a_burst_and_then_a_fixed_rate_is_not_refused() {
     Loads { burst: 5_000, rounds: 400, ..ONE_LOAD }.assert_served();
 }
@@ -174,6 +236,38 @@ fn pipelines_of_reads_that_begin_together_are_not_refused() {
             });
         }
     });
+}
+
+#[test]
+fn dozens_of_pipelines_of_reads_on_one_tag_are_not_refused_far_from_the_leader() {
+    let cluster = Cluster::start("five-regions", |options| {
+        let options = options.set("shards", 8).set("memory_mb", 1024);
+        options.set("leader_regions", "us-east").set("request_timeout_ms", 300_000)
+    });
+    let address = &cluster.node(3).resp;
+    Wire::open(address).insist(&["SET", "{a}", "1"]);
+    std::thread::scope(|scope| {
+        for _ in 0..60 {
+            scope.spawn(|| {
+                assert_eq!(replies_to_repeats(address, "STRLEN {a}", 300), [":1"; 300]);
+            });
+        }
+    });
+}
+
+/// The replies are many times what the shard's log has room for.
+#[test]
+fn a_pipeline_of_long_reads_on_one_tag_is_not_refused() {
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("shards", 8).set("memory_mb", 1024).set("request_timeout_ms", 300_000)
+    });
+    let (mut wire, value) = (Wire::open(&cluster.node(2).resp), "x".repeat(50_000));
+    wire.insist(&["SET", "{big}", &value]);
+    wire.write("GET {big}\r\n".repeat(1500).as_bytes()).unwrap();
+    for number in 0..1500 {
+        let reply = wire.read().expect("the connection stays open").text;
+        assert!(reply[1..] == value, "read {number} got {reply:.80}");
+    }
 }
 
 /// The pipeline is eight times what a connection may have under way.

@@ -65,7 +65,7 @@ use self::following::Footprint;
 use self::hints::Hints;
 use self::holding::{HeldRequests, Hold};
 use self::newest::Newest;
-pub(crate) use self::outcome::TOO_MANY_LONG_READS;
+pub use self::outcome::TOO_MANY_LONG_READS;
 pub use self::outcome::{Completion, Failure, Path, Refusal};
 pub(crate) use self::owning::owners_stream;
 use self::pending::{Id, Kind, Pending, Waiter};

@@ -9,7 +9,7 @@ use crate::sabotage::{Break, broken};
 use crate::spare::{NO_ROOM_FOR_A_JOB, NONE_TO_SPARE};
 
 /// Why a leader has logged a refusal in place of a read's reply.
-pub(crate) const TOO_MANY_LONG_READS: &str = "too many long reads of one tag are pipelined";
+pub const TOO_MANY_LONG_READS: &str = "too many long reads of one tag are pipelined";
 
 /// A reply that is final.
 #[derive(Clone, Debug, PartialEq)]
