@@ -64,6 +64,11 @@ impl Intake {
         Key::user(key).shard(self.shards.count())
     }
 
+    /// Whether a lease lets this region answer that shard's reads, so that they take no places.
+    pub fn are_reads_free(&self, shard: ShardId) -> bool {
+        self.shards.rooms.are_reads_free(shard)
+    }
+
     /// Whether a command should be sent to that shard now. If not, it had better wait unread.
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
         self.shards.rooms.has_room(shard, stream, need)

@@ -106,6 +106,10 @@ impl Rooms {
         self.is_any_short.load(Relaxed)
     }
 
+    pub fn are_reads_free(&self, shard: ShardId) -> bool {
+        self.by_shard[usize::from(shard)].are_reads_free.load(Relaxed)
+    }
+
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
         let room = &self.by_shard[usize::from(shard)];
         let has_place = match need {

@@ -22,8 +22,9 @@ const BUFFERS_PART: usize = 16;
 const COMMANDS_PART: usize = 2;
 /// With this part of either it begins a bulk load.
 const BULK_PART: usize = 8;
-/// Where there is no room to spare, so many commands are enough.
+/// Where there is no room to spare, so many commands are enough, or so many bytes of several.
 const CROWDED_DEPTH: usize = 64;
+const CROWDED_BYTES: usize = 128 << 10;
 /// A long chain takes two round trips, so up to this size it may have a whole shard's room.
 const CHAIN_BYTES: usize = 2 << 20;
 /// A chain should take no more than this part of the timeout, since the next two wait for it.
@@ -153,9 +154,11 @@ impl Session {
     pub(super) fn look_for_bulk_load(&mut self, is_crowded: impl FnOnce(&Session) -> bool) {
         let own = self.replies.len();
         let unbroken = (self.replies.next_ticket() - self.bulk.unbroken_from) as usize;
+        let is_deep = own.max(unbroken) >= CROWDED_DEPTH
+            || own > 1 && self.replies.likely_bytes() >= CROWDED_BYTES;
         let is_load = match self.repeats() {
             true => unbroken >= CROWDED_DEPTH.max(own / 2) && self.holds_part(BULK_PART),
-            false if own.max(unbroken) >= CROWDED_DEPTH && is_crowded(self) => {
+            false if is_deep && is_crowded(self) => {
                 self.bulk.crowded_at = Some(self.now);
                 true
             }

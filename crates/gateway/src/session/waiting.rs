@@ -126,16 +126,19 @@ impl Session {
         }
         self.note_repeats(token.is_some());
         let (shard, stream) = (self.intake.shard_of(key), self.stream());
-        self.look_for_bulk_load(|session| !session.intake.has_room(shard, stream, Need::Spare));
+        let is_local = !writes && self.intake.are_reads_free(shard);
+        self.look_for_bulk_load(|it| !is_local && !it.intake.has_room(shard, stream, Need::Spare));
         let has_begun = self.batch.as_ref().is_some_and(|batch| batch.entry == Entry::Passed);
         let need = match writes {
-            _ if self.is_bulk_load() && !self.repeats() => Need::Spare,
+            _ if self.is_bulk_load() && !self.repeats() && !is_local => Need::Spare,
             true => Need::Write,
             false => Need::Read,
         };
         let since = self.doorway.waiting_since.unwrap_or(queued_at);
         let patience = match self.repeats() && !has_begun {
-            true if self.is_repeat(token) && !ops[0].blocks() => Patience::Repeat(since),
+            true if self.is_repeat(token) && !ops[0].blocks() && !is_local => {
+                Patience::Repeat(since)
+            }
             true => Patience::Since(since),
             false if writes => Patience::Until(self.last_chance()),
             false => Patience::Endless,

@@ -12,6 +12,10 @@ use onetrip_resp::split_retry_after;
 use crate::Cluster;
 use crate::wire::Wire;
 
+/// One socket holds many seconds of these. Only what has waited at the node is refused, and TCP
+/// would keep a backlog of quicker ones at their sender.
+const SLOW_INCR: &str = "for _ = 1, 800000 do end return redis.call('INCR', KEYS[1])";
+
 fn is_refusal_for_load(reply: &str) -> bool {
     matches!(split_retry_after(reply), ("-TRYAGAIN the shard is overloaded", Some(_)))
 }
@@ -19,7 +23,6 @@ fn is_refusal_for_load(reply: &str) -> bool {
 /// The load rises until it is too much, however fast the machine is.
 #[test]
 fn the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing() {
-    const SLOW_INCR: &str = "for _ = 1, 20000 do end return redis.call('INCR', KEYS[1])";
     let cluster = Cluster::start("single-node", |options| {
         options.set("shards", 1).set("request_timeout_ms", 200_000)
     });
@@ -65,7 +68,6 @@ fn the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing() {
 /// throughout, since it might not repeat.
 #[test]
 fn a_batch_is_refused_whole_and_each_of_its_refusals_says_when_to_return() {
-    const SLOW_INCR: &str = "for _ = 1, 20000 do end return redis.call('INCR', KEYS[1])";
     let cluster = Cluster::start("single-node", |options| {
         options.set("shards", 1).set("request_timeout_ms", 200_000)
     });
