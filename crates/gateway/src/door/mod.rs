@@ -2,7 +2,7 @@
 //!
 //! A connection whose next command finds no room is not read, so the rest waits in its socket, and
 //! costs nothing. Connections are called in the order in which they began to wait, each for a short
-//! turn. One that sends little is therefore not held up by one that sends much.
+//! turn, and users take turns too. So one that sends little is not held up by one that sends much.
 //!
 //! A pause or a burst costs only that waiting. But once a command has waited for seconds, the node
 //! is in [debt]: it refuses what it cannot serve promptly, and says when to return. Repeats then
@@ -18,12 +18,12 @@ mod refused;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use onetrip_driver::{Client, Error, Intake, Need, StreamId, Uptime};
+use onetrip_driver::{Client, Error, Intake, Need, StreamId, Uptime, UserId};
 use onetrip_protocol::ids::ShardId;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
@@ -74,18 +74,23 @@ pub struct Ask {
     pub stream: StreamId,
     pub need: Need,
     pub patience: Patience,
-    /// When its connection began to wait, which decides its place in the queue.
-    pub queued_at: Uptime,
+    pub user: UserId,
+    /// Its place in the queue, if it has waited there already.
+    pub rank: Option<Rank>,
     /// Its connection has been called, and so need not queue again yet.
     pub has_turn: bool,
     /// The thread is too busy to have come to it, whatever room its shard has.
     pub is_beyond_share: bool,
 }
 
+/// Lower ones are called first. A user's waiters have one each, counting on from the last that was
+/// called, so a user with few soon has its turn. That is start-time fair queueing.
+pub type Rank = u64;
+
 pub enum Verdict {
     Pass,
     /// It should ask again once this has ended.
-    Wait(oneshot::Receiver<()>),
+    Wait(Rank, oneshot::Receiver<()>),
     Refuse(Error),
 }
 
@@ -130,8 +135,8 @@ impl Door {
         match verdict {
             Verdict::Pass => self.note_passed(),
             Verdict::Refuse(_) => self.client.note_refused(1),
-            Verdict::Wait(_) if self.is_in_use.swap(true, Relaxed) => {}
-            Verdict::Wait(_) => self.first_waiter.notify_one(),
+            Verdict::Wait(..) if self.is_in_use.swap(true, Relaxed) => {}
+            Verdict::Wait(..) => self.first_waiter.notify_one(),
         }
         verdict
     }
@@ -170,8 +175,11 @@ struct Time {
 
 /// The door's rules, without its clock and its task.
 struct Queue {
-    /// By [`Ask::queued_at`].
-    waiters: VecDeque<(Ask, oneshot::Sender<()>)>,
+    /// By rank. To drop the sender is to call.
+    waiters: VecDeque<(Rank, Ask, oneshot::Sender<()>)>,
+    /// The highest that has been called for a place, and the last that each user was given.
+    called_rank: Rank,
+    last_ranks: HashMap<UserId, Rank>,
     /// How many of them there are for each shard and [`Need`].
     counts: Vec<[u32; 3]>,
     /// See [`FAVOUR_COST`].
@@ -182,7 +190,8 @@ struct Queue {
 impl Queue {
     fn new(shards: u16, now: Uptime) -> Queue {
         let counts = vec![[0; 3]; shards.into()];
-        Queue { waiters: VecDeque::new(), counts, favours: 0, debt: Debt::new(now) }
+        let (waiters, called_rank, last_ranks) = Default::default();
+        Queue { waiters, called_rank, last_ranks, counts, favours: 0, debt: Debt::new(now) }
     }
 
     fn ask(&mut self, mut ask: Ask, time: Time, rooms: &impl Rooms) -> Verdict {
@@ -206,17 +215,26 @@ impl Queue {
         }
         *ahead += 1;
         let (call, called) = oneshot::channel();
-        let place = self.waiters.partition_point(|(it, _)| it.queued_at <= ask.queued_at);
-        self.waiters.insert(place, (ask, call));
-        Verdict::Wait(called)
+        let rank = ask.rank.unwrap_or_else(|| {
+            let last = self.last_ranks.entry(ask.user).or_default();
+            *last = self.called_rank.max(*last) + 1;
+            *last
+        });
+        self.waiters.insert(self.waiters.partition_point(|it| it.0 <= rank), (rank, ask, call));
+        Verdict::Wait(rank, called)
     }
 
     /// Calls the first that have room, and all that are overdue. True if it has called any.
     fn call(&mut self, time: Time, rooms: &impl Rooms) -> bool {
+        if self.waiters.is_empty() {
+            self.last_ranks.clear();
+        }
         let (before, mut left) = (self.waiters.len(), CALLED_AT_ONCE);
-        self.waiters.retain(|(ask, call)| {
+        self.waiters.retain(|(rank, ask, call)| {
             let has_place = left > 0 && cost_of_place(ask, self.favours, rooms).is_some();
-            left -= usize::from(has_place);
+            if has_place {
+                (left, self.called_rank) = (left - 1, self.called_rank.max(*rank));
+            }
             let is_called = has_place || is_overdue(ask, &self.debt, time) || call.is_closed();
             self.counts[usize::from(ask.shard)][ask.need as usize] -= u32::from(is_called);
             !is_called

@@ -45,7 +45,8 @@ impl Stage {
             stream: StreamId(0),
             need: Need::Write,
             patience: Patience::Since(self.time.now),
-            queued_at: self.time.now,
+            user: UserId::NODE,
+            rank: None,
             has_turn: false,
             is_beyond_share: false,
         }
@@ -64,7 +65,7 @@ impl Stage {
     }
 
     fn queue_up(&mut self, ask: Ask) -> oneshot::Receiver<()> {
-        let Verdict::Wait(call) = self.ask(ask) else { panic!("it does not wait") };
+        let Verdict::Wait(_, call) = self.ask(ask) else { panic!("it does not wait") };
         call
     }
 
@@ -81,7 +82,7 @@ fn is_called(call: &mut oneshot::Receiver<()>) -> bool {
 #[test]
 fn waiters_are_called_in_order_and_no_newcomer_passes_them_but_in_another_shard() {
     let mut stage = Stage::new();
-    let (first, mut calls) = (stage.write(), Vec::new());
+    let (first, mut calls) = (Ask { rank: Some(0), ..stage.write() }, Vec::new());
     for _ in 0..CALLED_AT_ONCE {
         stage.wait_ms(1);
         calls.push(stage.queue_up(stage.write()));
@@ -96,6 +97,20 @@ fn waiters_are_called_in_order_and_no_newcomer_passes_them_but_in_another_shard(
     assert_eq!(called, [&[true; CALLED_AT_ONCE][..], &[false; 2]].concat());
     stage.wait_ms(1);
     assert!(stage.passes(stage.write()));
+}
+
+#[test]
+fn a_user_with_few_waiters_does_not_wait_for_anothers_many() {
+    let mut stage = Stage::new();
+    let mut crowd = Vec::from_iter((0..1000).map(|_| stage.queue_up(stage.write())));
+    let user = UserId::fresh(true);
+    stage.room.set(Room::Some);
+    for _ in 0..10 {
+        let mut call = stage.queue_up(Ask { user, ..stage.write() });
+        stage.wait_ms(1);
+        assert!(is_called(&mut call));
+    }
+    assert_eq!(crowd.iter_mut().position(|call| !is_called(call)), Some(10 * (CALLED_AT_ONCE - 1)));
 }
 
 #[test]

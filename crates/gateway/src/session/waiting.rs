@@ -10,7 +10,7 @@ use onetrip_driver::{Error, Need, Uptime};
 use tokio::sync::oneshot;
 
 use super::state::{Handled, Session};
-use crate::door::{Ask, Door, Patience, Verdict};
+use crate::door::{Ask, Door, Patience, Rank, Verdict};
 
 /// A connection that is called may send so many commands before it queues again.
 const TURN_COMMANDS: usize = 16;
@@ -20,7 +20,7 @@ const LAST_PART: u32 = 4;
 pub(super) struct Doorway {
     pub door: Arc<Door>,
     /// Set while its command waits, or asks again.
-    queued_at: Option<Uptime>,
+    rank: Option<Rank>,
     turn_left: usize,
     /// The command that is being handled has waited in its socket at least since then.
     waiting_since: Option<Uptime>,
@@ -29,7 +29,7 @@ pub(super) struct Doorway {
 
 impl Doorway {
     pub fn new(door: Arc<Door>) -> Doorway {
-        Doorway { door, queued_at: None, turn_left: 0, waiting_since: None, is_beyond_share: false }
+        Doorway { door, rank: None, turn_left: 0, waiting_since: None, is_beyond_share: false }
     }
 
     pub fn end_turn(&mut self) {
@@ -50,11 +50,11 @@ impl Session {
     /// Says what is known of the next command's wait. See [`Ask::is_beyond_share`].
     pub fn set_wait(&mut self, since: Option<Uptime>, is_beyond_share: bool) {
         (self.doorway.waiting_since, self.doorway.is_beyond_share) = (since, is_beyond_share);
-        self.doorway.queued_at = None;
+        self.doorway.rank = None;
     }
 
     pub fn is_at_door(&self) -> bool {
-        self.doorway.queued_at.is_some() && self.suspended.is_some()
+        self.doorway.rank.is_some() && self.suspended.is_some()
     }
 
     /// Whether a command that has waited since then would be refused, unless it had room.
@@ -68,13 +68,12 @@ impl Session {
         ops: &[Op],
         once: Option<&Once>,
     ) -> Result<Option<oneshot::Receiver<()>>, Reply> {
-        let (queued_at, token) = (self.doorway.queued_at.take(), once.map(|once| &once.token[..]));
+        let (rank, token) = (self.doorway.rank.take(), once.map(|once| &once.token[..]));
         if let Some(Entry::Refused(refusal)) = self.batch.as_ref().map(|batch| &batch.entry) {
             return Err(refusal.clone().into());
         }
         let is_open = self.doorway.door.is_open() && !self.doorway.is_beyond_share;
-        let queued_at = queued_at.unwrap_or(self.now);
-        let verdict = match (!is_open).then(|| self.ask_of(ops, token, queued_at)).flatten() {
+        let verdict = match (!is_open).then(|| self.ask_of(ops, token, rank)).flatten() {
             Some(ask) => self.doorway.door.ask(ask, self.now),
             None => {
                 self.doorway.door.note_passed();
@@ -87,8 +86,8 @@ impl Session {
                 self.batch.iter_mut().for_each(|batch| batch.entry = Entry::Passed);
                 Ok(None)
             }
-            Verdict::Wait(call) => {
-                self.doorway.queued_at = Some(queued_at);
+            Verdict::Wait(rank, call) => {
+                self.doorway.rank = Some(rank);
                 Ok(Some(call))
             }
             Verdict::Refuse(refusal) => {
@@ -115,7 +114,7 @@ impl Session {
     }
 
     /// `None` if they need no leader, or are about to be refused for another reason.
-    fn ask_of(&mut self, ops: &[Op], token: Option<&[u8]>, queued_at: Uptime) -> Option<Ask> {
+    fn ask_of(&mut self, ops: &[Op], token: Option<&[u8]>, rank: Option<Rank>) -> Option<Ask> {
         let key = ops.iter().filter(|op| !op.publishes()).flat_map(Op::keys).next()?;
         let writes = ops.iter().any(Op::writes);
         let is_doomed = !self.has_lease
@@ -134,7 +133,7 @@ impl Session {
             true => Need::Write,
             false => Need::Read,
         };
-        let since = self.doorway.waiting_since.unwrap_or(queued_at);
+        let since = *self.doorway.waiting_since.get_or_insert(self.now);
         let patience = match self.repeats() && !has_begun {
             true if self.is_repeat(token) && !ops[0].blocks() && !is_local => {
                 Patience::Repeat(since)
@@ -144,8 +143,8 @@ impl Session {
             false => Patience::Endless,
         };
         let has_turn = self.doorway.turn_left > 0 || has_begun;
-        let is_beyond_share = self.doorway.is_beyond_share;
-        Some(Ask { shard, stream, need, patience, queued_at, has_turn, is_beyond_share })
+        let (user, is_beyond_share) = (self.user(), self.doorway.is_beyond_share);
+        Some(Ask { shard, stream, need, patience, user, rank, has_turn, is_beyond_share })
     }
 
     fn is_repeat(&self, token: Option<&[u8]>) -> bool {
