@@ -1,6 +1,7 @@
 //! For how long a connection's input has waited, at least.
 //!
-//! [`crate::arrival`] errs the other way, as a deadline must, and by too much to refuse anything by.
+//! [`crate::arrival`] errs the other way, as a deadline must, and by too much to refuse anything
+//! by.
 
 use std::collections::VecDeque;
 use std::time::Duration;

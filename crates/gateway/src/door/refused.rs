@@ -1,7 +1,7 @@
 //! The ONCE tokens that this node has lately refused for load.
 //!
-//! A repeat has the very bytes of its first send, so only this tells them apart. A newer token takes
-//! the place of an older one, and a mistake only changes who goes first.
+//! A repeat has the very bytes of its first send, so only this tells them apart. A newer token
+//! takes the place of an older one, and a mistake only changes who goes first.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::OnceLock;

@@ -191,8 +191,8 @@ impl Session {
         })
     }
 
-    /// The answer to a command that is left to the repeat. Each of a batch that was refused for load
-    /// says when to return, since a client may go by any.
+    /// The answer to a command that is left to the repeat. Each of a batch that was refused for
+    /// load says when to return, since a client may go by any.
     pub(super) fn refusal_of_batch(&self) -> Reply {
         match self.batch.as_ref().map(|batch| &batch.entry) {
             Some(Entry::Refused(refusal)) => refusal.clone().into(),

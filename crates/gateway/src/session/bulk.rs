@@ -2,7 +2,8 @@
 //!
 //! A loader such as `redis-cli --pipe` sends as fast as TCP lets it, and repeats nothing. So a
 //! connection that has much under way counts as a *bulk load*. Its input is made to wait at its
-//! sender, where no deadline runs, and at the [door](crate::door) it gets the room that others leave.
+//! sender, where no deadline runs, and at the [door](crate::door) it gets the room that others
+//! leave.
 //!
 //! A client that sends tokens does repeat, and may be many players behind one connection. It is a
 //! bulk load only if its commands come without a break, and the door treats it like any other.

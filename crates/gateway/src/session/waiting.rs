@@ -1,7 +1,7 @@
 //! Takes a connection's commands through the [door](crate::door).
 //!
-//! A command asks by its first key, before anything is made of it. A block asks at its EXEC. A batch
-//! can be refused only at its first command on data, and is then refused whole.
+//! A command asks by its first key, before anything is made of it. A block asks at its EXEC. A
+//! batch can be refused only at its first command on data, and is then refused whole.
 
 use std::sync::Arc;
 
