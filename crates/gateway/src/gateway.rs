@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use foldhash::quality::SeedableRandomState;
 use onetrip_driver::Uptime;
 use onetrip_services::Services;
 use onetrip_transport::{
@@ -67,7 +68,10 @@ impl Gateway {
             buffer_warnings: Default::default(),
             refusal_warnings: Default::default(),
             readers_places: Arc::new(Semaphore::new(SocketLimits::open_to_readers(limits.places))),
-            refused_tokens: RefusedTokens::new(limits.refusals_bytes),
+            refused_tokens: RefusedTokens::new(
+                limits.refusals_bytes,
+                SeedableRandomState::random(),
+            ),
             limits,
             tls,
             users,

@@ -3,21 +3,23 @@
 //! A repeat has the very bytes of its first send, so only this tells them apart. A newer token
 //! takes the place of an older one, and a mistake only changes who goes first.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+use foldhash::quality::SeedableRandomState;
 
 pub struct RefusedTokens {
     /// Made at the first refusal. Each has a part of a token's hash, or zero.
     places: OnceLock<Box<[AtomicU16]>>,
     count: usize,
-    hasher: RandomState,
+    hasher: SeedableRandomState,
 }
 
 impl RefusedTokens {
-    pub fn new(bytes: usize) -> RefusedTokens {
+    pub fn new(bytes: usize, hasher: SeedableRandomState) -> RefusedTokens {
         let count = (bytes / size_of::<AtomicU16>()).max(1);
-        RefusedTokens { places: OnceLock::new(), count, hasher: RandomState::new() }
+        RefusedTokens { places: OnceLock::new(), count, hasher }
     }
 
     pub fn note(&self, token: &[u8]) {

@@ -1,5 +1,6 @@
 use std::cell::Cell;
 
+use foldhash::quality::SeedableRandomState;
 use onetrip_resp::split_retry_after;
 use tokio::sync::oneshot::error::TryRecvError;
 
@@ -206,7 +207,7 @@ fn input_has_waited_since_it_was_first_seen() {
 
 #[test]
 fn a_refused_token_is_known_at_its_repeat() {
-    let refused = RefusedTokens::new(1 << 20);
+    let refused = RefusedTokens::new(1 << 20, SeedableRandomState::fixed());
     assert!(!refused.has(b"token"));
     refused.note(b"token");
     assert!(refused.has(b"token"));
