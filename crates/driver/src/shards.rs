@@ -1,8 +1,9 @@
 //! Runs the node's [`Dispatcher`] for all its threads, and says which shards are forwarded to whom.
 //!
-//! Whoever has input for the dispatcher, be it a caller, a worker or the timer, locks it once for a
-//! whole batch. Its orders go to the workers before the lock is released, so that they arrive in
-//! the order in which they were made. Outcomes are delivered with no lock held.
+//! The usual command only looks at the dispatcher, so all threads pass theirs on at once. Whoever
+//! changes it, be it a transaction, a worker's news or the timer, has it alone. Either way the
+//! orders go to the workers before the lock is released, so that they arrive in the order in which
+//! they were made. Outcomes are delivered with no lock held.
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -20,7 +21,7 @@ use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_protocol::settings::{ClientSettings, LiveSettings, TICK_US};
 use onetrip_protocol::worker::{News, Order};
 use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::admission::{Admission, Crowd, Place, ShardSet};
 use crate::full_shards::FullShards;
@@ -70,7 +71,7 @@ pub struct Outcomes {
 
 pub(crate) struct Shards {
     count: u16,
-    dispatcher: Mutex<Dispatcher<Waiter>>,
+    dispatcher: RwLock<Dispatcher<Waiter>>,
     workers: Arc<dyn Workers>,
     /// Locked before the dispatcher.
     routing: Mutex<Routing>,
@@ -104,7 +105,7 @@ impl Shards {
         workers.give(&mut dispatcher.outbox().orders);
         let shards = Arc::new(Shards {
             count: map.shards(),
-            dispatcher: Mutex::new(dispatcher),
+            dispatcher: RwLock::new(dispatcher),
             workers,
             routing: Mutex::new(Routing { map: map.clone(), avoided: Vec::new() }),
             links: Links::new(host),
@@ -128,7 +129,7 @@ impl Shards {
     /// Whether a write that was sent then has yet to reach its deadline.
     pub fn is_in_time(&self, sent: Sent) -> bool {
         let sent_us = self.clock.signed_us(sent.time());
-        let deadline_us = self.dispatcher.lock().settings().deadline_us(sent_us);
+        let deadline_us = self.dispatcher.read().settings().deadline_us(sent_us);
         self.clock.read().mono_us < deadline_us.min(self.latest_deadline_us(sent))
     }
 
@@ -244,14 +245,23 @@ impl Shards {
     /// Every command passes through here. Its time counts from now.
     pub fn submit(&self, submissions: impl IntoIterator<Item = Submission<Waiter>>) {
         let time = self.clock.time();
-        self.dispatch(time, |dispatcher| {
-            for mut submission in submissions {
-                submission.token.began_us = time.now.mono_us;
-                submission.token.slept_us = time.now.slept_us;
-                dispatcher.submit(time, submission);
-            }
-            dispatcher.start_chains(time);
+        let mut submissions = submissions.into_iter().map(|mut submission| {
+            submission.token.began_us = time.now.mono_us;
+            submission.token.slept_us = time.now.slept_us;
+            submission
         });
+        let mut orders = Vec::with_capacity(submissions.size_hint().0);
+        let dispatcher = self.dispatcher.read();
+        let unusual =
+            submissions.find_map(|it| dispatcher.pass(time, it).map(|it| orders.push(it)).err());
+        self.workers.give(&mut orders);
+        drop(dispatcher);
+        if let Some(first) = unusual {
+            self.dispatch(time, |dispatcher| {
+                [first].into_iter().chain(submissions).for_each(|it| dispatcher.submit(time, it));
+                dispatcher.start_chains(time);
+            });
+        }
     }
 
     pub fn take_outcomes(&self, time: ClusterTime, Outcomes { done, news }: &mut Outcomes) {
@@ -281,14 +291,14 @@ impl Shards {
     }
 
     pub fn stats(&self) -> Stats {
-        let dispatcher = self.dispatcher.lock();
+        let dispatcher = self.dispatcher.read();
         let pending = dispatcher.pending() + dispatcher.pending_in_sessions();
         drop(dispatcher);
         self.stats.read(pending)
     }
 
     fn dispatch(&self, time: ClusterTime, call: impl FnOnce(&mut Dispatcher<Waiter>)) {
-        let mut dispatcher = self.dispatcher.lock();
+        let mut dispatcher = self.dispatcher.write();
         call(&mut dispatcher);
         self.workers.give(&mut dispatcher.outbox().orders);
         let mut done = std::mem::take(&mut dispatcher.outbox().done);

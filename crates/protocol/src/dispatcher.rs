@@ -143,27 +143,59 @@ impl<T> Dispatcher<T> {
         self.coordinator.start_chains(now, &mut self.shards);
     }
 
+    /// As [`Dispatcher::submit`], for the usual command, which changes nothing here. So several
+    /// threads may pass commands at once. The order must reach its worker before any that is made
+    /// later, and a command that is given back must be submitted before its stream's next.
+    pub fn pass(
+        &self,
+        time: ClusterTime,
+        mut submission: Submission<T>,
+    ) -> Result<(ShardId, Order<T>), Submission<T>> {
+        if !time.is_date_known || !self.undated.is_empty() {
+            return Err(submission);
+        }
+        submission.command = dated(submission.command, time.now);
+        self.pass_dated(submission)
+    }
+
+    fn pass_dated(&self, mut it: Submission<T>) -> Result<(ShardId, Order<T>), Submission<T>> {
+        let is_free = it.link.is_none() && !self.coordinator.is_ahead_of(it.stream, &it.command);
+        let Some(shard) = it.shard.filter(|_| is_free) else { return Err(it) };
+        if let Some((token, grace_ms)) = it.command.token_and_grace_ms() {
+            let age = &self.shards.ages[usize::from(token.shard(self.shards.count()))];
+            match age.stamp_ms(it.sent_us, grace_ms).filter(|_| age.is_in_use()) {
+                Some(stamp_ms) => it.command.set_stamp(stamp_ms),
+                None => return Err(it),
+            }
+        }
+        let command = (it.command, self.deadline_us(it.sent_us, it.latest_deadline_us));
+        Ok((shard, Order::Submit { stream: it.stream, command, token: Token::Caller(it.token) }))
+    }
+
+    fn deadline_us(&self, sent_us: i64, latest_deadline_us: u64) -> u64 {
+        self.settings.deadline_us(sent_us).min(latest_deadline_us)
+    }
+
     /// `now` has the cluster's date. Only the coordinator can count the time for which a command
     /// was held.
-    fn send(&mut self, now: Now, held_since_us: Option<u64>, submission: Submission<T>) {
+    fn send(&mut self, now: Now, held_since_us: Option<u64>, mut submission: Submission<T>) {
+        submission.command = dated(submission.command, now);
+        if held_since_us.is_none() {
+            if let Some((token, _)) = submission.command.token_and_grace_ms() {
+                self.shards.note_use_of_age(token.shard(self.shards.count()));
+            }
+            submission = match self.pass_dated(submission) {
+                Ok(order) => return self.shards.out.orders.push(order),
+                Err(submission) => submission,
+            };
+        }
         let Submission { shard, stream, link, command, sent_us, latest_deadline_us, token } =
             submission;
-        let deadline_us = self.settings.deadline_us(sent_us).min(latest_deadline_us);
-        let (mut command, count) = (command.dated(now.wall_ms), self.shards.known.len() as u16);
-        command.allow_jobs();
+        let deadline_us = self.deadline_us(sent_us, latest_deadline_us);
         let Dispatcher { coordinator, shards, .. } = self;
         match (shard, held_since_us) {
             (Some(shard), Some(since_us)) if command.keys.is_empty() => {
                 coordinator.submit_to_shard(now, since_us, (shard, stream), command, token, shards)
-            }
-            (Some(shard), None)
-                if link.is_none()
-                    && !coordinator.is_ahead_of(stream, &command)
-                    && transaction::stamp(&mut command, sent_us, count, shards) =>
-            {
-                let command = (command, deadline_us);
-                let order = Order::Submit { stream, command, token: Token::Caller(token) };
-                shards.out.orders.push((shard, order));
             }
             _ => {
                 let times = (sent_us, held_since_us.unwrap_or(now.mono_us), deadline_us);
@@ -253,17 +285,33 @@ impl<T> Dispatcher<T> {
     }
 }
 
+/// Doing this twice changes nothing.
+fn dated(command: Command, now: Now) -> Command {
+    let mut command = command.dated(now.wall_ms);
+    command.allow_jobs();
+    command
+}
+
+impl<T> Shards<T> {
+    fn count(&self) -> u16 {
+        self.known.len() as u16
+    }
+
+    fn note_use_of_age(&mut self, shard: ShardId) {
+        if self.ages[usize::from(shard)].note_use() {
+            self.out.orders.push((shard, Order::AgeIsInUse));
+        }
+    }
+}
+
 impl<T> transaction::Host<T> for Shards<T> {
     fn check(&mut self, shard: ShardId, check: LineCheck) {
         self.out.orders.push((shard, Order::Check(check)));
     }
 
     fn stamp_ms(&mut self, shard: ShardId, sent_us: i64, grace_ms: u64) -> Option<u64> {
-        let age = &mut self.ages[usize::from(shard)];
-        if age.note_use() {
-            self.out.orders.push((shard, Order::AgeIsInUse));
-        }
-        age.stamp_ms(sent_us, grace_ms)
+        self.note_use_of_age(shard);
+        self.ages[usize::from(shard)].stamp_ms(sent_us, grace_ms)
     }
 
     fn submit(&mut self, shard: ShardId, stream: u64, command: (Command, u64), token: Token<T>) {

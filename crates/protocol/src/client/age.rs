@@ -32,6 +32,10 @@ impl HeardAge {
         !std::mem::replace(&mut self.is_in_use, true)
     }
 
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.is_in_use
+    }
+
     /// The stamp for a send that was made no earlier than `sent_us`, or `None` if it should wait
     /// for newer word. That time is negative if the send is older than this client.
     pub(crate) fn stamp_ms(&self, sent_us: i64, grace_ms: u64) -> Option<u64> {

@@ -95,8 +95,8 @@ pub trait Host<T> {
 }
 
 /// Stamps a command that was sent no earlier than `sent_us`, if it has a token. False if that
-/// cannot be done yet, in which case it must go to [`Coordinator::submit_sent_at`].
-pub fn stamp<T>(command: &mut Command, sent_us: i64, shards: u16, host: &mut dyn Host<T>) -> bool {
+/// cannot be done yet.
+fn stamp<T>(command: &mut Command, sent_us: i64, shards: u16, host: &mut dyn Host<T>) -> bool {
     let Some((token, grace_ms)) = command.token_and_grace_ms() else { return true };
     let stamp_ms = host.stamp_ms(token.shard(shards), sent_us, grace_ms);
     stamp_ms.map(|stamp_ms| command.set_stamp(stamp_ms)).is_some()

@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 use super::event::Event;
 use super::status::ShardsStats;
 
-pub const MAX_WORKERS: usize = 128;
+pub const MAX_WORKERS: usize = u128::BITS as usize;
 
 /// Witnesses' records share each fsync with log entries. When a stalled log arrives all at once,
 /// they must not wait behind the whole of it.
@@ -220,22 +220,23 @@ impl Inbox {
 }
 
 /// Gives each order to its shard's worker, whose inbox is locked once for all of them.
-pub fn give(
-    inboxes: &[Arc<Inbox>],
+pub fn give<'a>(
+    inboxes: &'a [Arc<Inbox>],
     worker_of: impl Fn(ShardId) -> usize,
     orders: &mut Vec<(ShardId, Order<Waiter>)>,
 ) {
-    // Only the dispatcher's holder ever locks two inboxes, so no order among them is needed.
-    let mut locked: SmallVec<[(usize, MutexGuard<Waiting>); 16]> = SmallVec::new();
+    // Several threads give at once, so each locks the inboxes in the order of their numbers.
+    let wanted = orders.iter().fold(0, |set, order| set | 1_u128 << worker_of(order.0));
+    let lock = |(worker, inbox): (usize, &'a Arc<Inbox>)| {
+        (wanted >> worker & 1 == 1).then(|| inbox.waiting.lock())
+    };
+    let mut locked = SmallVec::<[_; 16]>::from_iter(inboxes.iter().enumerate().map(lock));
     for order in orders.drain(..) {
-        let worker = worker_of(order.0);
-        let place = locked.iter().position(|it| it.0 == worker).unwrap_or_else(|| {
-            locked.push((worker, inboxes[worker].waiting.lock()));
-            locked.len() - 1
-        });
-        locked[place].1.orders.push_back(order);
+        locked[worker_of(order.0)].as_mut().expect("it is wanted").orders.push_back(order);
     }
-    locked.into_iter().for_each(|(worker, waiting)| inboxes[worker].wake(waiting));
+    for (inbox, waiting) in inboxes.iter().zip(locked) {
+        waiting.into_iter().for_each(|waiting| inbox.wake(waiting));
+    }
 }
 
 /// Gives each worker the parts of `frame` that are for it.
