@@ -16,14 +16,20 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::Cluster;
 
 /// The `login` of a cluster file.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[command(about = None, long_about = None)]
 #[serde(default)]
 pub struct Login {
-    /// `default` if unset.
+    /// Who logs in [default: default]
+    #[arg(long, env = "ONETRIP_USER", value_name = "NAME")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub user: Option<String>,
+    /// That user's password, which the file then holds
+    #[arg(long, env = "ONETRIP_PASSWORD", hide_env_values = true)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub password: Option<String>,
+    /// The certificate of the cluster's authority, if the nodes want TLS
+    #[arg(long, env = "ONETRIP_TLS_CA", value_name = "FILE")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls_ca: Option<PathBuf>,
 }

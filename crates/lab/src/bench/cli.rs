@@ -8,6 +8,7 @@ use super::options::{Load, Share};
 use super::windows::WindowReport;
 use super::{Outcome, Report, Span, market};
 use crate::cluster::{Cluster, Node};
+use crate::login::Login;
 use crate::topology::Topology;
 
 #[derive(clap::Args)]
@@ -141,6 +142,8 @@ pub struct ClusterFileArgs {
     /// show the floor of five-regions, and do not fail if writes beat it
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
+    #[command(flatten)]
+    login: Login,
     /// Each node's region and Redis address, and for --health-checks its HTTP address
     #[arg(required = true, value_name = "REGION=HOST:PORT[,HOST:PORT]")]
     nodes: Vec<String>,
@@ -153,7 +156,7 @@ impl ClusterFileArgs {
             topology: self.topology.as_ref().map_or(Ok(Topology::reference()), Topology::load)?,
             is_topology_assumed: self.topology.is_none(),
             lab: None,
-            login: Default::default(),
+            login: self.login,
         };
         for node in &self.nodes {
             let (region, resp) = node

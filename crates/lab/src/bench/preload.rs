@@ -1,5 +1,6 @@
 //! `preload`, which fills a cluster with players ahead of its runs, and checks them afterwards.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
@@ -8,7 +9,7 @@ use anyhow::{Result, ensure};
 
 use super::bulk::{self, Lane};
 use super::options::{Load, Part, Share, Values};
-use super::plan::Plan;
+use super::plan::{Plan, Population};
 use super::player::{PLAYED_KEYS, PlayerId};
 use crate::cluster::Cluster;
 use crate::progress;
@@ -23,6 +24,9 @@ pub struct PreloadArgs {
     name: String,
     #[arg(long, value_name = "N")]
     players: u32,
+    /// Leaves out this many of them, which an earlier call with that `--players` has created
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    after: u32,
     /// Keys for each player. The first three have 1.5 kB together, and each further one 750 bytes
     #[arg(long, value_name = "N", default_value_t = PLAYED_KEYS)]
     #[arg(value_parser = clap::value_parser!(u32).range(3..=1000))]
@@ -43,6 +47,7 @@ pub struct PreloadArgs {
 
 impl PreloadArgs {
     pub fn run(self) -> Result<()> {
+        ensure!(self.after <= self.players, "--after is more than --players");
         let load = Load {
             players: Some(self.players),
             preloaded: Some(self.name.clone()),
@@ -50,8 +55,7 @@ impl PreloadArgs {
             values: self.values,
             ..Load::reference(1, 1)
         };
-        let share =
-            Share { regions: self.regions.clone(), part: self.part, ..Share::default() }.reseeded();
+        let share = Share { regions: self.regions.clone(), ..Share::default() }.reseeded();
         let plan = Plan::new(Cluster::load(&self.cluster)?, load, &share)?;
         let began = Instant::now();
         let (players, verdict) = match self.check_every {
@@ -67,13 +71,13 @@ impl PreloadArgs {
         Ok(())
     }
 
-    fn saves(&self) -> std::ops::Range<u32> {
+    fn saves(&self) -> Range<u32> {
         PLAYED_KEYS..self.keys
     }
 
     /// Returns how many players there are.
     fn create(&self, plan: &Plan) -> Result<usize> {
-        let (commands, total) = (bulk::load_scripts(plan)?, player_count(plan));
+        let (commands, total) = (bulk::load_scripts(plan)?, self.player_count(plan));
         let bar = progress::bar("creating players", total as u64);
         let has_saves = !self.saves().is_empty();
         let encode = |&id: &PlayerId, out: &mut Vec<u8>| {
@@ -85,7 +89,7 @@ impl PreloadArgs {
             }
         };
         bulk::in_lanes(plan, total as u64, |lane| {
-            let (players, replies) = (players_of(plan, lane), 1 + usize::from(has_saves));
+            let (players, replies) = (self.players_of(plan, lane), 1 + usize::from(has_saves));
             bulk::pipeline(&lane.addresses, players, replies, encode, |id, replies| {
                 for reply in replies {
                     let is_done = matches!(reply, Frame::Int(0 | 1)) || reply.is_ok();
@@ -106,8 +110,8 @@ impl PreloadArgs {
             let words = ["MGET".into(), id.wallet()].into_iter().chain(saves);
             resp::encode(out, &words.collect::<Vec<_>>());
         };
-        bulk::in_lanes(plan, (player_count(plan) / every) as u64, |lane| {
-            let players = players_of(plan, lane).step_by(every);
+        bulk::in_lanes(plan, (self.player_count(plan) / every) as u64, |lane| {
+            let players = self.players_of(plan, lane).step_by(every);
             bulk::pipeline(&lane.addresses, players, 1, encode, |id, replies| {
                 let values = replies[0].items().unwrap_or_default();
                 let value = |at: usize| values.get(at).and_then(Frame::bytes);
@@ -122,14 +126,20 @@ impl PreloadArgs {
         })?;
         Ok(checked.into_inner())
     }
-}
 
-fn player_count(plan: &Plan) -> usize {
-    plan.populations().map(|population| population.len()).sum()
-}
+    /// This part's players, of all that a region has.
+    fn numbers(&self, region: &Population) -> Range<u32> {
+        let earlier = (f64::from(self.after) * region.share).ceil() as u32;
+        self.part.slice(earlier..region.residents.end)
+    }
 
-fn players_of(plan: &Plan, lane: &Lane) -> impl Iterator<Item = PlayerId> {
-    let own = plan.populations().filter(|population| population.region == lane.region);
-    own.flat_map(|population| (0..population.len()).map(|player| population.id(player)))
-        .filter(|&id| lane.serves(id))
+    fn player_count(&self, plan: &Plan) -> usize {
+        plan.populations().map(|region| self.numbers(region).len()).sum()
+    }
+
+    fn players_of(&self, plan: &Plan, lane: &Lane) -> impl Iterator<Item = PlayerId> {
+        let own = plan.populations().filter(|region| region.region == lane.region);
+        own.flat_map(|region| self.numbers(region).map(|player| region.id(player as usize)))
+            .filter(|&id| lane.serves(id))
+    }
 }

@@ -1,11 +1,13 @@
 //! `rendezvous`, by which the machines of a trial wait for each other, through the cluster itself.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 
 use super::bulk;
+use crate::cluster::{Cluster, Node};
 use crate::process::wait_for;
 use crate::resp::{self, Value};
 
@@ -13,9 +15,9 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct RendezvousArgs {
-    /// Any node's Redis address
-    #[arg(long, value_name = "HOST:PORT")]
-    at: String,
+    /// The nodes to ask, in this order
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
     /// The key in which arrivals are noted. It serves once
     #[arg(long)]
     key: String,
@@ -32,9 +34,11 @@ pub struct RendezvousArgs {
 
 impl RendezvousArgs {
     pub fn run(self) -> Result<()> {
-        let addresses = self.at.to_socket_addrs();
-        let addresses: Vec<_> =
-            addresses.with_context(|| format!("cannot resolve {}", self.at))?.collect();
+        let mut addresses = Vec::new();
+        for Node { resp, .. } in Cluster::load(&self.cluster)?.nodes {
+            let found = resp.to_socket_addrs();
+            addresses.extend(found.with_context(|| format!("cannot resolve {resp}"))?);
+        }
         if let Some(party) = &self.party {
             let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().to_string();
             call(&addresses, &["HSETNX", &self.key, party, &now])?;
