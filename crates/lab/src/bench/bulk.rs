@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::plan::Plan;
 use super::player::{PLAYED_KEYS, PlayerId};
 use super::recorder::Recorder;
+use super::slots::SLOTS;
 use super::tally::Tally;
 use super::workload::{self, Commands, GuildOp, PlayerOp};
 use crate::resp::{self, Client, Frame, Value};
@@ -133,6 +134,12 @@ impl Lane {
     pub fn serves(&self, id: PlayerId) -> bool {
         id.index as usize % self.of == self.number
     }
+
+    /// Divides the slots into runs. Replies come in order, so a slow shard would hold up every lane
+    /// that had some of its players.
+    pub fn serves_slot(&self, slot: u16) -> bool {
+        usize::from(slot) * self.of / SLOTS == self.number
+    }
 }
 
 /// Runs `work` on a thread for each lane of each region, sized for about `jobs` jobs in all.
@@ -141,8 +148,18 @@ pub(super) fn in_lanes(
     jobs: u64,
     work: impl Fn(&Lane) -> Result<()> + Sync,
 ) -> Result<()> {
-    let per_gateway =
-        (jobs as usize / (4 * FIRST_WINDOW * plan.cluster.nodes.len())).clamp(1, LANES_PER_GATEWAY);
+    in_lanes_of(plan, lanes_per_gateway(plan, jobs), work)
+}
+
+pub(super) fn lanes_per_gateway(plan: &Plan, jobs: u64) -> usize {
+    (jobs as usize / (4 * FIRST_WINDOW * plan.cluster.nodes.len())).clamp(1, LANES_PER_GATEWAY)
+}
+
+pub(super) fn in_lanes_of(
+    plan: &Plan,
+    per_gateway: usize,
+    work: impl Fn(&Lane) -> Result<()> + Sync,
+) -> Result<()> {
     let lanes = plan.gateways.iter().enumerate().flat_map(|(region, own)| {
         let of = per_gateway * own.len();
         (0..of).map(move |number| {

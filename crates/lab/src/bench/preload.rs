@@ -9,8 +9,9 @@ use anyhow::{Result, ensure};
 
 use super::bulk::{self, Lane};
 use super::options::{Load, Part, Share, Values};
-use super::plan::{Plan, Population};
+use super::plan::Plan;
 use super::player::{PLAYED_KEYS, PlayerId};
+use super::slots::slot_of;
 use crate::cluster::Cluster;
 use crate::progress;
 use crate::resp::{self, Frame};
@@ -40,6 +41,9 @@ pub struct PreloadArgs {
     /// Creates only the I-th of N equal parts of them, counting from 1
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     part: Part,
+    /// Connections to each node, each for a run of the hash slots [default: up to 12]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    connections: Option<u16>,
     /// Writes nothing, but checks that one player in N has a wallet and exactly its further keys
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     check_every: Option<u32>,
@@ -77,7 +81,7 @@ impl PreloadArgs {
 
     /// Returns how many players there are.
     fn create(&self, plan: &Plan) -> Result<usize> {
-        let (commands, total) = (bulk::load_scripts(plan)?, self.player_count(plan));
+        let (commands, total) = (bulk::load_scripts(plan)?, self.players(plan).count());
         let bar = progress::bar("creating players", total as u64);
         let has_saves = !self.saves().is_empty();
         let encode = |&id: &PlayerId, out: &mut Vec<u8>| {
@@ -88,8 +92,8 @@ impl PreloadArgs {
                 resp::encode(out, &words.collect::<Vec<_>>());
             }
         };
-        bulk::in_lanes(plan, total as u64, |lane| {
-            let (players, replies) = (self.players_of(plan, lane), 1 + usize::from(has_saves));
+        self.in_lanes(plan, 1, |lane, players| {
+            let replies = 1 + usize::from(has_saves);
             bulk::pipeline(&lane.addresses, players, replies, encode, |id, replies| {
                 for reply in replies {
                     let is_done = matches!(reply, Frame::Int(0 | 1)) || reply.is_ok();
@@ -110,8 +114,7 @@ impl PreloadArgs {
             let words = ["MGET".into(), id.wallet()].into_iter().chain(saves);
             resp::encode(out, &words.collect::<Vec<_>>());
         };
-        bulk::in_lanes(plan, (self.player_count(plan) / every) as u64, |lane| {
-            let players = self.players_of(plan, lane).step_by(every);
+        self.in_lanes(plan, every, |lane, players| {
             bulk::pipeline(&lane.addresses, players, 1, encode, |id, replies| {
                 let values = replies[0].items().unwrap_or_default();
                 let value = |at: usize| values.get(at).and_then(Frame::bytes);
@@ -127,19 +130,28 @@ impl PreloadArgs {
         Ok(checked.into_inner())
     }
 
-    /// This part's players, of all that a region has.
-    fn numbers(&self, region: &Population) -> Range<u32> {
-        let earlier = (f64::from(self.after) * region.share).ceil() as u32;
-        self.part.slice(earlier..region.residents.end)
+    fn players(&self, plan: &Plan) -> impl Iterator<Item = PlayerId> {
+        plan.populations().flat_map(|region| {
+            let earlier = (f64::from(self.after) * region.share).ceil() as u32;
+            self.part.slice(earlier..region.residents.end).map(|it| region.id(it as usize))
+        })
     }
 
-    fn player_count(&self, plan: &Plan) -> usize {
-        plan.populations().map(|region| self.numbers(region).len()).sum()
-    }
-
-    fn players_of(&self, plan: &Plan, lane: &Lane) -> impl Iterator<Item = PlayerId> {
-        let own = plan.populations().filter(|region| region.region == lane.region);
-        own.flat_map(|region| self.numbers(region).map(|player| region.id(player as usize)))
-            .filter(|&id| lane.serves(id))
+    /// Divides one in `every` of the players among the lanes, and runs `work` for each lane.
+    fn in_lanes(
+        &self,
+        plan: &Plan,
+        every: usize,
+        work: impl Fn(&Lane, &mut dyn Iterator<Item = PlayerId>) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let with_slot = |id: PlayerId| (slot_of(&id.wallet()), id);
+        let players = Vec::from_iter(self.players(plan).step_by(every).map(with_slot));
+        let usual = bulk::lanes_per_gateway(plan, players.len() as u64);
+        bulk::in_lanes_of(plan, self.connections.map_or(usual, usize::from), |lane| {
+            let is_own = |&&(slot, id): &&(u16, PlayerId)| {
+                usize::from(id.region) == lane.region && lane.serves_slot(slot)
+            };
+            work(lane, &mut players.iter().filter(is_own).map(|&(_, id)| id))
+        })
     }
 }

@@ -27,6 +27,9 @@ pub struct RendezvousArgs {
     /// The name under which this one arrives [default: it only waits]
     #[arg(long, value_name = "NAME")]
     party: Option<String>,
+    /// Prints the least of these numbers, which all must give, in place of a time
+    #[arg(long, value_name = "N")]
+    least: Option<u64>,
     /// Fails if they have not all arrived after this long
     #[arg(long, value_name = "SECONDS")]
     wait: u32,
@@ -40,8 +43,8 @@ impl RendezvousArgs {
             addresses.extend(found.with_context(|| format!("cannot resolve {resp}"))?);
         }
         if let Some(party) = &self.party {
-            let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().to_string();
-            call(&addresses, &["HSETNX", &self.key, party, &now])?;
+            let noted = self.least.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
+            call(&addresses, &["HSETNX", &self.key, party, &noted.to_string()])?;
         }
         let mut times: Vec<i64> = Vec::new();
         let last = wait_for(Duration::from_secs(self.wait.into()), || {
@@ -49,7 +52,8 @@ impl RendezvousArgs {
             let reply = call(&addresses, &["HVALS", &self.key])?;
             let items = reply.items().with_context(|| format!("{}: {reply}", self.key))?;
             times = items.iter().filter_map(Value::int).collect();
-            Ok(times.iter().max().copied().filter(|_| times.len() >= self.parties))
+            let chosen = if self.least.is_some() { times.iter().min() } else { times.iter().max() };
+            Ok(chosen.copied().filter(|_| times.len() >= self.parties))
         })?;
         let too_few = || format!("only {} of {} have arrived", times.len(), self.parties);
         println!("{}", last.with_context(too_few)?);

@@ -10,8 +10,15 @@ use anyhow::{Context, Result, bail};
 
 use crate::resp::{Client, Frame};
 
-const SLOTS: usize = 16_384;
+pub(super) const SLOTS: usize = 16_384;
 const PATIENCE: Duration = Duration::from_millis(500);
+
+/// `key` starts with its `{tag}`.
+pub(super) fn slot_of(key: &str) -> u16 {
+    let tag = key[1..].bytes().take_while(|&byte| byte != b'}');
+    let step = |crc: u16, _| crc << 1 ^ if crc & 0x8000 == 0 { 0 } else { 0x1021 };
+    tag.fold(0, |crc, byte| (0..8).fold(crc ^ u16::from(byte) << 8, step)) % SLOTS as u16
+}
 
 /// For each hash slot, the position of its node among a region's gateways.
 #[derive(Clone)]
@@ -22,12 +29,8 @@ impl SlotMap {
         SlotMap((0..SLOTS).map(|_| AtomicU16::new(0)).collect())
     }
 
-    /// `key` starts with its `{tag}`.
     pub fn gateway_of(&self, key: &str) -> usize {
-        let tag = key[1..].bytes().take_while(|&byte| byte != b'}');
-        let step = |crc: u16, _| crc << 1 ^ if crc & 0x8000 == 0 { 0 } else { 0x1021 };
-        let crc = tag.fold(0, |crc, byte| (0..8).fold(crc ^ u16::from(byte) << 8, step));
-        self.0[usize::from(crc) % SLOTS].load(Relaxed).into()
+        self.0[usize::from(slot_of(key))].load(Relaxed).into()
     }
 
     /// Asks the first of a region's gateways that answers.
