@@ -5,7 +5,8 @@
 //! away. While the leader's node is strained, it gets only a quarter more than that growth.
 //!
 //! If the load ends first, it still gets what the log has grown by on average since it
-//! fell behind. It gets more only while its confirmations come as quickly as they ever did. That
+//! fell behind. A new leader has not seen that growth, so it goes by the largest backlog that it
+//! has found. The follower gets more only while its confirmations come as quickly as they ever did. That
 //! extra rate rises by steps and is halved when they are late, as a background transfer's is
 //! (LEDBAT, RFC 6817).
 
@@ -19,6 +20,8 @@ const MOST_STEPS: u64 = 32;
 /// However small the batches and however late the confirmations, a follower gets this much in each
 /// tick.
 const LEAST_BYTES_A_TICK: u64 = 8 << 10;
+/// However late the confirmations, a backlog is sent within this time once the load has ended.
+const BACKLOG_WITHIN_US: u64 = 20_000_000;
 
 /// A token bucket for one follower, with the extra rate that it has earned.
 pub struct CatchUpRate {
@@ -29,6 +32,8 @@ pub struct CatchUpRate {
     /// The same when the extra rate was last adjusted, and when the follower last lacked nothing.
     adjusted: (u64, u64),
     caught_up: (u64, u64),
+    /// The most that it has lacked since then.
+    most_backlog_bytes: u64,
     extra_steps: u64,
     quickest_us: u64,
     /// Since the last adjustment: the quickest confirmation, and whether the rate held anything
@@ -49,6 +54,7 @@ impl CatchUpRate {
             credited: (now.mono_us, appended_bytes),
             adjusted: (now.mono_us, appended_bytes),
             caught_up: (now.mono_us, appended_bytes),
+            most_backlog_bytes: 0,
             extra_steps: 1,
             quickest_us: u64::MAX,
             recent_us: None,
@@ -67,7 +73,12 @@ impl CatchUpRate {
 
     /// Notes that the follower has been sent the whole log, as of the last call of `earn`.
     pub fn note_caught_up(&mut self) {
-        self.caught_up = self.credited;
+        (self.caught_up, self.most_backlog_bytes) = (self.credited, 0);
+    }
+
+    /// Notes how much the follower lacks, when it has been refused more.
+    pub fn note_backlog(&mut self, bytes: u64) {
+        self.most_backlog_bytes = self.most_backlog_bytes.max(bytes);
     }
 
     /// What the log's growth since the last adjustment has earned too little, beside its average.
@@ -75,8 +86,11 @@ impl CatchUpRate {
         let since = |(then_us, bytes): (u64, u64)| (now.mono_us - then_us, appended_bytes - bytes);
         let (behind_us, grown_bytes) = since(self.caught_up);
         let (step_us, step_bytes) = since(self.adjusted);
-        let average_bytes = grown_bytes * step_us.min(2 * TICK_US) / behind_us.max(step_us);
-        average_bytes.saturating_sub(2 * step_bytes)
+        let part = |bytes: u64, of_us: u64| bytes * step_us.min(2 * TICK_US) / of_us;
+        let average_bytes = part(grown_bytes, behind_us.max(step_us));
+        average_bytes
+            .max(part(self.most_backlog_bytes, BACKLOG_WITHIN_US))
+            .saturating_sub(2 * step_bytes)
     }
 
     /// Adds what time and the log's growth have earned.
@@ -176,6 +190,25 @@ mod tests {
             }
         }
         assert!(sent >= 64, "{sent} MiB were sent in 20 s");
+    }
+
+    #[test]
+    fn a_new_leader_sends_a_backlog_that_it_never_saw_grow_however_late_the_confirmations() {
+        const BACKLOG: u64 = 200 << 20;
+        let (settings, at) =
+            (ReplicaSettings::new(5), |ms| Now { mono_us: ms * 1000, wall_ms: 0, slept_us: 0 });
+        let (mut rate, mut sent) = (CatchUpRate::new(at(0), 0), 0);
+        rate.note_confirmed(70_000, 100);
+        for ms in 0..BACKLOG_WITHIN_US / 1000 {
+            rate.note_confirmed(90_000, MESSAGE_BYTES);
+            rate.earn(&settings, at(ms), 0, false);
+            while rate.allows_more() {
+                rate.spend(MESSAGE_BYTES);
+                sent += MESSAGE_BYTES as u64;
+            }
+            rate.note_backlog(BACKLOG.saturating_sub(sent));
+        }
+        assert!((BACKLOG..2 * BACKLOG).contains(&sent), "{sent} bytes were sent");
     }
 
     /// The follower takes only a tenth of a load that lasts 10 s, and always confirms late.

@@ -252,6 +252,7 @@ impl Window {
         while next <= end && self.bytes < room {
             let is_paced = next <= raft.commit_index() && !demand.is_urgent;
             if is_paced && !self.catch_up.allows_more() {
+                self.catch_up.note_backlog(raft.log().stored_bytes_after(next));
                 break;
             }
             let page = raft.entries(next, message_bytes);
