@@ -161,30 +161,28 @@ pub struct ShardMemory {
     pub witness_bytes: usize,
     /// See [`ReplicaSettings::token_index_bytes`].
     pub token_index_bytes: usize,
-}
-
-impl ShardMemory {
-    /// A tail or a witness is not made smaller than this.
-    pub const LEAST_BYTES: usize = 512 << 10;
-
-    /// Each shard's part, if a node that was meant for `planned` shards holds `hosted`.
-    pub fn shared_by(self, planned: usize, hosted: usize) -> ShardMemory {
-        let part = |bytes: usize| {
-            (bytes * planned / hosted.max(planned)).max(bytes.min(ShardMemory::LEAST_BYTES))
-        };
-        ShardMemory {
-            tail_bytes: part(self.tail_bytes),
-            witness_bytes: part(self.witness_bytes),
-            token_index_bytes: part(self.token_index_bytes),
-        }
-    }
+    /// See [`ReplicaSettings::apply_batch_bytes`].
+    pub apply_batch_bytes: usize,
+    /// See [`ReplicaSettings::in_flight_bytes`].
+    pub in_flight_bytes: usize,
+    /// See [`ReplicaSettings::retained_log_bytes`].
+    pub retained_log_bytes: u64,
+    /// See [`ReplicaSettings::outage_log_bytes`].
+    pub outage_log_bytes: u64,
 }
 
 impl ReplicaSettings {
-    /// Its bounds that depend on how many shards its node holds.
-    pub fn shard_memory(&self) -> ShardMemory {
-        let ReplicaSettings { tail_bytes, witness_bytes, token_index_bytes, .. } = *self;
-        ShardMemory { tail_bytes, witness_bytes, token_index_bytes }
+    /// Takes up the bounds that depend on how many shards its node holds.
+    pub fn set_memory(&mut self, memory: ShardMemory) {
+        ShardMemory {
+            tail_bytes: self.tail_bytes,
+            witness_bytes: self.witness_bytes,
+            token_index_bytes: self.token_index_bytes,
+            apply_batch_bytes: self.apply_batch_bytes,
+            in_flight_bytes: self.in_flight_bytes,
+            retained_log_bytes: self.retained_log_bytes,
+            outage_log_bytes: self.outage_log_bytes,
+        } = memory;
     }
 
     /// Takes up the cluster's settings.

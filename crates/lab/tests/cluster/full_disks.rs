@@ -70,7 +70,7 @@ pub fn small_disks_and(adjust: impl FnOnce(UpOptions) -> UpOptions) -> (Disks, T
 }
 
 /// The sum over all its labels.
-fn gauge(cluster: &TestCluster, node: &str, name: &str) -> f64 {
+pub fn gauge(cluster: &TestCluster, node: &str, name: &str) -> f64 {
     let metrics = get(cluster, node, "/metrics");
     let lines = metrics.lines().filter(|line| line.starts_with(&format!("onetrip_{name}")));
     lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()

@@ -10,6 +10,7 @@ use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::failures::with_unordered_writes;
+use crate::full_disks::gauge;
 use crate::harness::{TestCluster, eventually};
 use crate::load::under_load;
 
@@ -33,6 +34,21 @@ pub fn try_get(address: &str, path: &str) -> std::io::Result<String> {
     write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
     let mut response = String::new();
     socket.read_to_string(&mut response).map(|_| response)
+}
+
+#[test]
+fn a_node_divides_its_memory_among_the_shards_that_it_has_now() {
+    let cluster = TestCluster::start();
+    let room = |node| gauge(&cluster, node, "witness_limit_bytes");
+    let has_room = |node, bytes: f64| {
+        eventually("the room follows", || ((room(node) - bytes).abs() < 2.0).then_some(()));
+    };
+    let of_four = room("eu-1");
+    cluster.apply(Fault::Add { region: "eu".into() });
+    change(&cluster, &["add", "eu-2", "--region", "eu", "--peer", &cluster.node("eu-2").peer]);
+    ["eu-1", "eu-2"].into_iter().for_each(|node| has_room(node, 2.0 * of_four));
+    change(&cluster, &["remove", "eu-1"]);
+    has_room("eu-2", of_four);
 }
 
 #[test]

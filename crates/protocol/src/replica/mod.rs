@@ -459,8 +459,7 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context) {
         self.tick_cache(cx);
         if let Some(memory) = cx.surroundings.memory {
-            self.core.settings.tail_bytes = memory.tail_bytes;
-            self.core.settings.token_index_bytes = memory.token_index_bytes;
+            self.core.settings.set_memory(memory);
             self.core.witness.max_bytes = memory.witness_bytes;
         }
         self.core.ended.tick(cx, self.core.id.node());

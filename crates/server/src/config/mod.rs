@@ -19,7 +19,7 @@ use std::path::Path;
 use anyhow::Context;
 pub use cluster::{ClusterConfig, ClusterSettings, Stated, Values};
 pub use file::{BootstrapNode, Config, LogFormat, default_shards};
-pub use resources::Resources;
+pub use resources::{ReplicaBudgets, Resources};
 pub use settings::RetentionSettings;
 pub use validate::{check_address, check_name};
 pub use versions::Versions;

@@ -18,6 +18,8 @@ const MIB: usize = 1 << 20;
 pub(super) const FIXED_BYTES: usize = 96 * MIB;
 /// A new leader indexes this much of each shard before it serves, which takes a few milliseconds.
 const MAX_APPLY_BATCH_BYTES: usize = 16 * MIB;
+/// No tail, witness or window of entries is made smaller than this.
+const LEAST_SHARD_BYTES: usize = MIB / 2;
 const LEAST_DEFAULT_LOG_BYTES: u64 = 256 << 20;
 
 /// Everything that holds memory, with its percentage of the budget when it is at its bound.
@@ -52,9 +54,7 @@ pub struct Resources {
     /// budget, if the operator gave one.
     pub ceiling_bytes: usize,
     pub disk: DiskSettings,
-    pub retained_log_bytes_per_shard: u64,
-    /// What the log may grow to for a node that is away.
-    pub outage_log_bytes_per_shard: u64,
+    pub replicas: ReplicaBudgets,
     /// Input that waits for the shards' threads.
     pub inbox_bytes: usize,
     /// The table of commands that were refused for overload.
@@ -64,19 +64,41 @@ pub struct Resources {
     /// The buffers of all Redis connections. Never too small for a few replies of the largest size.
     pub connection_bytes: usize,
     pub queues: QueueBounds,
-    /// A shard's part of a link for entries, so that all of them together do not overflow it.
-    pub in_flight_bytes_per_shard: usize,
     pub cache_bytes_per_shard: usize,
-    pub tail_bytes_per_shard: usize,
-    /// The most entries that one shard gives the store at once.
-    pub apply_batch_bytes: usize,
-    pub witness_bytes_per_shard: usize,
     /// A worker's part of the stream of witness records. A thread has two workers, so the stream
     /// takes at most a quarter of the log, and twice the witnesses' memory.
     pub stream_bytes_per_worker: u64,
-    pub token_index_bytes_per_shard: usize,
     /// The gateway's incomplete requests. It talks to every shard, not just to this node's.
     pub pending_bytes_per_shard: usize,
+}
+
+/// What all of a node's replicas may hold together. Their number changes as nodes come and go.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaBudgets {
+    pub tail_bytes: usize,
+    pub witness_bytes: usize,
+    pub token_index_bytes: usize,
+    /// What one link for entries can queue, so that all shards together do not overflow it.
+    pub in_flight_bytes: usize,
+    pub retained_log_bytes: u64,
+    /// What the log may grow to for a node that is away.
+    pub outage_log_bytes: u64,
+}
+
+impl ReplicaBudgets {
+    pub fn divided_among(&self, shards: usize) -> ShardMemory {
+        let shards = shards.max(1);
+        let tail_bytes = (self.tail_bytes / shards).clamp(LEAST_SHARD_BYTES, 256 * MIB);
+        ShardMemory {
+            tail_bytes,
+            witness_bytes: (self.witness_bytes / shards).clamp(LEAST_SHARD_BYTES, 1024 * MIB),
+            token_index_bytes: self.token_index_bytes / shards,
+            apply_batch_bytes: (tail_bytes / 4).min(MAX_APPLY_BATCH_BYTES),
+            in_flight_bytes: (self.in_flight_bytes / shards).clamp(LEAST_SHARD_BYTES, 8 * MIB),
+            retained_log_bytes: self.retained_log_bytes / shards as u64,
+            outage_log_bytes: self.outage_log_bytes / shards as u64,
+        }
+    }
 }
 
 impl Resources {
@@ -123,8 +145,16 @@ impl Resources {
             entries_bytes: link_bytes((config.regions.len() - 1).max(1)),
             other_bytes: link_bytes(config.nodes.len()),
         };
-        let tail_bytes_per_shard =
-            (percent(share::TAILS) / 2 / own_shards).clamp(ShardMemory::LEAST_BYTES, 256 * MIB);
+        let replicas = ReplicaBudgets {
+            tail_bytes: percent(share::TAILS) / 2,
+            witness_bytes: percent(share::WITNESSES),
+            // A token that does not fit costs far more than a smaller cache does, so tokens may
+            // take a part of what the caches borrow beyond the budget.
+            token_index_bytes: percent(share::TOKENS) + (ceiling_bytes - memory_bytes) / 3,
+            in_flight_bytes: queues.entries_bytes,
+            retained_log_bytes: disk.log_bytes / 8,
+            outage_log_bytes,
+        };
         let cores_an_io_thread = if sharing == 1 { 2 } else { sharing + 2 };
         Resources {
             workers,
@@ -133,27 +163,16 @@ impl Resources {
             own_shards,
             memory_bytes,
             ceiling_bytes,
-            retained_log_bytes_per_shard: disk.log_bytes / 8 / own_shards as u64,
-            outage_log_bytes_per_shard: outage_log_bytes / own_shards as u64,
+            replicas,
             stream_bytes_per_worker: (disk.log_bytes / 8).min(percent(share::WITNESSES) as u64)
                 / workers as u64,
             disk,
             inbox_bytes: percent(share::INBOXES).min(2048 * MIB),
             refusals_bytes: percent(share::REFUSALS).min(32 * MIB),
             queues,
-            in_flight_bytes_per_shard: (queues.entries_bytes / own_shards).clamp(MIB / 2, 8 * MIB),
             connections: files.redis,
             connection_bytes: percent(share::CONNECTIONS).clamp(160 * MIB, 2048 * MIB),
             cache_bytes_per_shard: percent(share::CACHES) / own_shards,
-            tail_bytes_per_shard,
-            apply_batch_bytes: (tail_bytes_per_shard / 4).min(MAX_APPLY_BATCH_BYTES),
-            witness_bytes_per_shard: (percent(share::WITNESSES) / own_shards)
-                .clamp(ShardMemory::LEAST_BYTES, 1024 * MIB),
-            // A token that does not fit costs far more than a smaller cache does, so tokens may
-            // take a part of what the caches borrow beyond the budget.
-            token_index_bytes_per_shard: (percent(share::TOKENS)
-                + (ceiling_bytes - memory_bytes) / 3)
-                / own_shards,
             pending_bytes_per_shard: (percent(share::PENDING) / usize::from(config.shards()))
                 .clamp(MIB / 4, 64 * MIB),
         }

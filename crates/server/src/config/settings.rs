@@ -30,23 +30,18 @@ impl Config {
     }
 
     pub fn replica_settings(&self, resources: &Resources) -> ReplicaSettings {
-        ReplicaSettings {
+        let mut settings = ReplicaSettings {
             election_timeout_us: self.election_timeout_ms * 1000,
             entry_gap_us: entry_gap_us(resources.own_shards),
-            tail_bytes: resources.tail_bytes_per_shard,
             // Under load the size decides. This only keeps an idle shard from holding entries for
             // ever.
             apply_delay_us: 8_000_000,
-            apply_batch_bytes: resources.apply_batch_bytes,
-            retained_log_bytes: resources.retained_log_bytes_per_shard,
-            outage_log_bytes: resources.outage_log_bytes_per_shard,
             cache_bytes: resources.cache_bytes_per_shard,
-            witness_bytes: resources.witness_bytes_per_shard,
             stream_bytes: resources.stream_bytes_per_worker,
-            token_index_bytes: resources.token_index_bytes_per_shard,
-            in_flight_bytes: resources.in_flight_bytes_per_shard,
             ..ReplicaSettings::new(self.regions.len())
-        }
+        };
+        settings.set_memory(resources.replicas.divided_among(resources.own_shards));
+        settings
     }
 
     /// `disk_bytes` is the size of the data folder's file system.

@@ -63,13 +63,15 @@ fn bootstrap_nodes_on_one_host_divide_it() {
 /// The smallest budgets are left out, since each bound has a least size.
 #[test]
 fn a_nodes_bounds_add_up_to_its_budget_however_many_shards_it_comes_to_hold() {
-    for (machine_gb, hosted) in [8, 32, 64, 512].into_iter().flat_map(|gb| [(gb, 8), (gb, 64)]) {
+    for (machine_gb, hosted) in
+        [8, 32, 64, 512].into_iter().flat_map(|gb| [2, 8, 64].map(|hosted| (gb, hosted)))
+    {
         let text =
             format!("name = 'a'\ndata_dir = 'a'\nshards = 8\nmemory_mb = {}", machine_gb << 9);
         let config = Config::parse(&text).unwrap();
         let resources = Resources::new(&config, 8, machine_gb << 30);
         let replica = config.replica_settings(&resources);
-        let shard = replica.shard_memory().shared_by(resources.own_shards, hosted);
+        let shard = resources.replicas.divided_among(hosted);
         let bounds = [
             resources.disk.memory_bytes,
             resources.own_shards * replica.cache_bytes,
@@ -97,7 +99,8 @@ fn more_nodes_do_not_narrow_a_shards_window_of_entries() {
             nodes / 5 * 8,
             (0..nodes).map(node).collect::<String>()
         );
-        Resources::new(&Config::parse(&text).unwrap(), 8, 4 << 30).in_flight_bytes_per_shard
+        let config = Config::parse(&text).unwrap();
+        config.replica_settings(&Resources::new(&config, 8, 4 << 30)).in_flight_bytes
     };
     assert_eq!(window_bytes(40), window_bytes(5));
     assert!(window_bytes(40) > 2 << 20);

@@ -333,6 +333,7 @@ fn start_shards(
         shards: config.shards(),
         workers: resources.workers,
         own_shards: resources.own_shards,
+        budgets: resources.replicas,
         replica: ReplicaSettings {
             version: disk.version().clone(),
             ..config.replica_settings(resources)

@@ -30,6 +30,7 @@ use super::status::{ReplicaStatus, Report};
 use super::threads::WORKERS_A_THREAD;
 use super::throttle::Throttle;
 use super::warm::Warmers;
+use crate::config::ReplicaBudgets;
 use crate::node::{Usage, available_memory_bytes};
 use crate::serve::heap;
 
@@ -41,8 +42,9 @@ pub struct ShardsSettings {
     pub disk: DiskId,
     pub shards: u16,
     pub workers: usize,
-    /// About how many of the shards this node has.
+    /// About how many of the shards this node has, until a map says.
     pub own_shards: usize,
+    pub budgets: ReplicaBudgets,
     pub replica: ReplicaSettings,
     /// The size that the process should not exceed, on account of its leaders' caches.
     pub ceiling_bytes: usize,
@@ -98,6 +100,8 @@ pub struct Host {
     pub cache_budget: CacheBudget,
     /// How many replicas it had at the last revision of that.
     pub hosted: AtomicUsize,
+    /// How many the map gives it.
+    pub assigned: AtomicUsize,
     pub digests: Arc<Digests>,
     pub activity: Arc<Activity>,
     pub awaited: Arc<Awaited>,
@@ -174,10 +178,12 @@ impl Host {
         }
     }
 
-    /// What each replica may hold now.
+    /// What each replica may hold now. Shares shrink before new replicas come, and grow only once
+    /// the old ones have gone.
     pub fn shard_memory(&self) -> ShardMemory {
-        let ShardsSettings { replica, own_shards, .. } = &self.settings;
-        replica.shard_memory().shared_by(*own_shards, self.hosted.load(Ordering::Relaxed))
+        let [hosted, assigned] =
+            [&self.hosted, &self.assigned].map(|it| it.load(Ordering::Relaxed));
+        self.settings.budgets.divided_among(hosted.max(assigned))
     }
 
     pub fn now(&self) -> Now {

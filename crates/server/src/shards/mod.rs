@@ -130,6 +130,7 @@ impl Shards {
             throttle: Throttle::new(disk.clone(), settings.snapshot_bytes_per_s),
             disk,
             hosted: 0.into(),
+            assigned: settings.own_shards.into(),
             cache_budget: CacheBudget::new(
                 settings.ceiling_bytes,
                 settings.own_shards * settings.replica.cache_bytes,
@@ -168,6 +169,8 @@ impl Shards {
     /// Gives the node's client this map. The first call makes the client.
     pub fn start_client(&self, map: &Arc<ClusterMap>, settings: ClientSettings) {
         let Host { client, endpoint, clock, .. } = &*self.host;
+        let assigned = map.shards_of(self.host.settings.node).count();
+        self.host.assigned.store(assigned, std::sync::atomic::Ordering::Relaxed);
         let workers = self.host.clone();
         let embed = || {
             stand_in::start(self.host.clone());
