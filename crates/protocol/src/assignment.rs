@@ -33,13 +33,44 @@ pub fn bootstrap_node(shard: usize, shards: usize, region: usize, nodes: usize) 
 /// With a session for each gateway, a player's writes would conflict with each other. Rendezvous
 /// hashing has all gateways choose the same deputy, and spreads one node's shards over the others.
 pub fn owner(shard: ShardId, holder: NodeId, usable: &[NodeId]) -> Option<NodeId> {
-    let draw = |node: NodeId| SipHasher13::new_with_keys(shard.into(), node.into()).finish();
-    usable.iter().copied().max_by_key(|&node| (node == holder, draw(node)))
+    if usable.contains(&holder) {
+        return Some(holder);
+    }
+    let draw = |&node: &NodeId| SipHasher13::new_with_keys(shard.into(), node.into()).finish();
+    usable.iter().copied().max_by_key(draw)
 }
 
 /// Which of a node's `threads` runs the shard, on a node that has about `held` shards.
 pub fn thread(shard: ShardId, held: usize, threads: usize) -> usize {
     usize::from(shard) / if held > threads { PAIR } else { 1 } % threads
+}
+
+/// One node's shards, counted by the workers that they would fall on.
+///
+/// A shard's worker is its number modulo the count of workers, which the map does not know. So
+/// there is a tally for each usual count.
+pub(crate) struct Spread([[i32; 64]; Spread::USUAL_WORKERS.len()]);
+
+impl Spread {
+    const USUAL_WORKERS: [usize; 10] = [2, 4, 6, 8, 12, 16, 24, 32, 48, 64];
+
+    pub fn of(shards: impl Iterator<Item = ShardId>) -> Spread {
+        let mut spread = Spread([[0; _]; _]);
+        shards.for_each(|shard| spread.count(shard, 1));
+        spread
+    }
+
+    pub fn count(&mut self, shard: ShardId, change: i32) {
+        for (tally, workers) in self.0.iter_mut().zip(Spread::USUAL_WORKERS) {
+            tally[usize::from(shard) % workers] += change;
+        }
+    }
+
+    /// How crowded that shard's worker is. Sharing one costs more where more would be left idle.
+    pub fn crowding(&self, shard: ShardId) -> i32 {
+        let tallies = self.0.iter().zip(Spread::USUAL_WORKERS);
+        tallies.map(|(tally, workers)| workers as i32 * tally[usize::from(shard) % workers]).sum()
+    }
 }
 
 /// Which of the `pinned` regions should lead the shard, if there are any.

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::assignment;
+use crate::assignment::{self, Spread};
 use crate::ids::{NodeId, Region, ShardId};
 
 /// Drawn at random when a cluster is created.
@@ -330,25 +330,32 @@ impl ClusterMap {
         }
     }
 
-    /// Moves the fewest shards that leave the region's active nodes within one of each other.
+    /// Moves the fewest shards that leave the region's active nodes within one of each other, and
+    /// chooses those that keep all the workers of both ends in use.
     fn even_out(&mut self, region: Region) {
-        let mut holdings: Vec<(NodeId, Vec<ShardId>)> = self
-            .active_in(region)
-            .into_iter()
-            .map(|node| (node, self.shards_of(node).collect()))
-            .collect();
+        let mut active = self.active_in(region);
         // The shards that don't divide evenly stay with the nodes that have the most.
-        holdings.sort_by_key(|(_, shards)| std::cmp::Reverse(shards.len()));
-        let (total, count) = (self.owners.len(), holdings.len());
-        let share = |rank: usize| total / count + usize::from(rank < total % count);
-        let mut kept = vec![false; total];
-        for (rank, (_, shards)) in holdings.iter().enumerate() {
-            shards.iter().take(share(rank)).for_each(|&shard| kept[usize::from(shard)] = true);
+        active.sort_by_cached_key(|&node| std::cmp::Reverse(self.shards_of(node).count()));
+        let (total, column) = (self.owners.len(), usize::from(region));
+        let (mut surplus, mut spreads): (Vec<isize>, Vec<Spread>) = (0..self.nodes.len() as NodeId)
+            .map(|node| (self.shards_of(node).count() as isize, Spread::of(self.shards_of(node))))
+            .unzip();
+        for (rank, &node) in active.iter().enumerate() {
+            let share = total / active.len() + usize::from(rank < total % active.len());
+            surplus[usize::from(node)] -= share as isize;
         }
-        let mut loose = (0..total).filter(|&shard| !kept[shard]);
-        for (rank, (node, shards)) in holdings.iter().enumerate() {
-            for shard in loose.by_ref().take(share(rank).saturating_sub(shards.len())) {
-                self.owners[shard][usize::from(region)] = *node;
+        for to in active.into_iter().map(usize::from) {
+            while surplus[to] < 0 {
+                let holder = |shard| usize::from(self.owners(shard)[column]);
+                let cost =
+                    |&it: &ShardId| spreads[to].crowding(it) - spreads[holder(it)].crowding(it);
+                let spare = (0..self.shards()).rev().filter(|&shard| surplus[holder(shard)] > 0);
+                let shard = spare.min_by_key(cost).expect("what one lacks, another has too much");
+                for (node, change) in [(holder(shard), -1), (to, 1)] {
+                    surplus[node] += change as isize;
+                    spreads[node].count(shard, change);
+                }
+                self.owners[usize::from(shard)][column] = to as NodeId;
             }
         }
     }

@@ -44,14 +44,23 @@ impl Node {
     }
 
     /// It has said that its map is older, or it is silent, perhaps for want of an address. Many may
-    /// be silent at once, so they take turns.
+    /// be silent at once, so they take turns. So do those that the map's maker has just told.
     pub(super) fn may_need(&self, now_us: u64, node: NodeId, map: &ClusterMap) -> bool {
         let peer = self.peers.get(&node);
         let silent_since_us = peer.map_or(self.started_us, |peer| peer.heard_us);
+        let has_turn = || self.in_turn(0).any(|id| id == node);
         if now_us >= silent_since_us + self.settings.down_after_us {
-            return self.in_turn(0).any(|id| id == node);
+            return has_turn();
         }
         peer.is_some_and(|peer| peer.map_version.is_none_or(|version| version < map.version))
+            && (silent_since_us >= self.map_is_common_us || has_turn())
+    }
+
+    /// Call when a peer's heartbeat has brought a map. Its maker sends it to every node. If each
+    /// of those passed it on to all that it had last heard with the old one, a change would cost
+    /// the cube of their number in bytes.
+    pub(super) fn note_map_from_peer(&mut self, now_us: u64) {
+        self.map_is_common_us = now_us + self.settings.heartbeat_us;
     }
 
     /// A few of the nodes, and others for each sender, round and `offset`.

@@ -77,7 +77,11 @@ impl Node {
             }
         }
         match heartbeat.formed {
-            Some(formed) if self.phase != Phase::Unformed => _ = self.adopt_newer(formed.map, out),
+            Some(formed) if self.phase != Phase::Unformed => {
+                if self.adopt_newer(formed.map, out) {
+                    self.note_map_from_peer(now_us);
+                }
+            }
             // If the first bootstrap node has been wiped, a record that it sent before must be
             // ignored: we may since have told it that there is no cluster.
             Some(formed)
@@ -85,6 +89,7 @@ impl Node {
                     && echo.is_some_and(|echo| echo.sent_us >= self.first_node_since_us) =>
             {
                 self.form(*formed, out);
+                self.note_map_from_peer(now_us);
             }
             Some(formed) => self.note_hearsay(formed.map),
             None => {}

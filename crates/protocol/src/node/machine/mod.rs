@@ -46,6 +46,8 @@ pub struct Node {
     record: Record,
     /// A map that it was shown while it had none.
     hearsay: Option<ClusterMap>,
+    /// By this time every node should have its map. One that is heard without it later is sent it.
+    map_is_common_us: u64,
     phase: Phase,
     /// The regions in which a node of another cluster has answered.
     foreign: Regions,
@@ -139,6 +141,7 @@ impl Node {
             phase: if record.formed.is_some() { Phase::Checking } else { Phase::Unformed },
             record,
             hearsay: None,
+            map_is_common_us: 0,
             foreign: Regions::NONE,
             is_disk_trusted: false,
             lost: Vec::new(),
@@ -399,6 +402,7 @@ impl Node {
         if self.phase == Phase::Unformed {
             self.note_hearsay(map);
         } else if self.adopt_newer(map, out) {
+            self.map_is_common_us = 0;
             self.broadcast(now_us, out);
         }
     }

@@ -57,6 +57,45 @@ fn bootstrap_nodes_get_even_shares_and_what_one_leads_can_fall_on_two_others() {
 }
 
 #[test]
+fn nodes_that_are_added_and_those_that_give_them_shards_use_nearly_all_their_workers() {
+    for first in [1, 8] {
+        let mut map = BootstrapConfig { shards: 256, ..bootstrap_config(3, first) }.map(1);
+        for added in first..12 {
+            map = map.changed(&add(&format!("a{added}"))).unwrap();
+            let nodes = map.nodes.iter().filter(|node| node.region == 0);
+            for (node, workers) in nodes.flat_map(|node| [4, 8, 12, 16].map(|it| (node.id, it))) {
+                let mut held = vec![0; workers];
+                map.shards_of(node).for_each(|shard| held[usize::from(shard) % workers] += 1);
+                let fair = held.iter().sum::<usize>().div_ceil(workers);
+                assert!(held.iter().all(|&it| it <= fair + 2), "node {node}: {held:?}");
+                assert!(held.iter().filter(|&&it| it == 0).count() <= workers / 4, "{held:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_change_costs_each_node_a_few_copies_of_the_map_however_many_nodes_there_are() {
+    for nodes_per_region in [4, 8, 16] {
+        let mut world = World::running(5, nodes_per_region, 1);
+        world.jitter_us = 100_000;
+        world.run_ms(3000);
+        // This one is not told by the maker.
+        world.cut = vec![(0, 7)];
+        let map = world.node(0).map().unwrap().with_config(ConfigText("new".into()));
+        world.step(0, |node, now_us, out| node.handle_map(now_us, map.clone(), out));
+        let (nodes, mut copies) = (world.hosts.len(), 0);
+        for _ in 0..200 {
+            let sent = world.in_flight.iter().filter(|(.., it)| it.sent_us == world.now_us);
+            copies += sent.filter(|(.., heartbeat)| heartbeat.formed.is_some()).count();
+            world.run_ms(STEP_US / 1000);
+        }
+        assert!((0..nodes).all(|id| world.node(id).map() == Some(&map)));
+        assert!(copies <= 12 * nodes, "{copies} among {nodes} nodes");
+    }
+}
+
+#[test]
 fn asking_again_changes_nothing() {
     let mut map = bootstrap_config(3, 2).map(1);
     let replace = MapChange::Replace { old: "n0".into(), name: "b".into(), address: "b:1".into() };
