@@ -199,6 +199,7 @@ repository.
 
 [docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
+- [where-the-time-goes](where-the-time-goes.md): the phases, shares and stragglers of the main job on many machines.
 - [forty-machines-at-0.4.0](forty-machines-at-0.4.0.md): the peak, failures and full disks.
 - [cost-of-0.5.0](cost-of-0.5.0.md): what the fixes to 0.4.0 cost, measured and added up.
 - [cost-of-0.3.0](cost-of-0.3.0.md): two comparisons of 0.1.0 with 0.3.0, on one machine.
