@@ -7,7 +7,8 @@ One machine has no network between its nodes, and no node with dozens of peers. 
 1. Five machines and their generators: do the script, TLS and the sampling work, and how much disk is there?
 2. Forty: at 600,000 writes a second with TLS, how much of a write's time over the floor, and of the machines' time,
    goes to computing, sending, the disk and waiting? What does a leading node's loss of power add?
-3. 175: do two billion keys load, hold that rate with logins, and verify? Which machines are last, and why?
+3. Two: does one node carry its share for 30 minutes, when no other work shares its cores and disk?
+4. 175: do two billion keys load, hold that rate with logins, and verify? Which machines are last, and why?
 
 `scripts/trial` samples every machine each two seconds, and `scripts/trial-table` makes the shares below from that.
 The machines are shared virtual ones with AMD EPYC cores. Their network is a tunnel in user space with packets of up
