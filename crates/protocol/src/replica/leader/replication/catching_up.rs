@@ -6,8 +6,8 @@
 //!
 //! If the load ends first, it still gets what the log has grown by on average since it
 //! fell behind. A new leader has not seen that growth, so it goes by the largest backlog that it
-//! has found. The follower gets more only while its confirmations come as quickly as they ever did. That
-//! extra rate rises by steps and is halved when they are late, as a background transfer's is
+//! has found. The follower gets more only while its confirmations come as quickly as they ever did.
+//! That extra rate rises by steps and is halved when they are late, as a background transfer's is
 //! (LEDBAT, RFC 6817).
 
 use crate::ids::Now;
