@@ -78,7 +78,8 @@ impl Node {
         }
         match heartbeat.formed {
             Some(formed) if self.phase != Phase::Unformed => {
-                if self.adopt_newer(formed.map, out) {
+                let is_new = self.adopt_newer(formed.map, out);
+                if is_new {
                     self.note_map_from_peer(now_us);
                 }
             }
