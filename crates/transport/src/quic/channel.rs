@@ -11,7 +11,7 @@ use tokio::time::{Instant, Sleep};
 
 use super::parity::{Encoder, GROUP_BYTES, Repairer};
 use super::window::Window;
-use crate::path::Packets;
+use crate::path::{Packets, Path};
 use crate::{BoxFuture, Error};
 
 /// A lost packet holds its stream up for this long at most. A shorter time would take more parity
@@ -121,11 +121,12 @@ impl Channel {
         self.connection.close_reason().is_some()
     }
 
-    /// Those since the last call.
-    pub fn take_packets(&mut self) -> Packets {
-        let path = self.connection.stats().path;
-        let totals = Packets { sent: path.sent_packets, lost: path.lost_packets };
+    /// Tells `path` of its packets since the last call, and suits the parity to the losses there.
+    pub fn report_to(&mut self, path: &Path, now: std::time::Instant) {
+        let stats = self.connection.stats().path;
+        let totals = Packets { sent: stats.sent_packets, lost: stats.lost_packets };
         let old = std::mem::replace(&mut self.reported, totals);
-        Packets { sent: totals.sent - old.sent, lost: totals.lost - old.lost }
+        path.report(now, Packets { sent: totals.sent - old.sent, lost: totals.lost - old.lost });
+        self.encoder.expect_loss(path.losses(now).recent_share);
     }
 }

@@ -144,7 +144,7 @@ impl Carrier {
             return Ok(());
         };
         if let State::Open(channel) = &mut self.state {
-            self.path.report(now, channel.take_packets());
+            channel.report_to(&self.path, now);
             if self.is_sending {
                 self.path.note_use_of_quic(now);
             }

@@ -21,7 +21,9 @@ pub const GROUP_BYTES: usize = 64 << 10;
 /// A third of a packet, so that a lost one spoils four at most.
 const SYMBOL_BYTES: usize = 480;
 const SYMBOLS_A_PACKET: usize = 4;
-/// A group of up to this size survives one lost packet, and a larger one two.
+/// A group of up to this size survives one lost packet, and a larger one two. Each survives two
+/// more on a path that loses over this share.
+const HEAVY_LOSS_SHARE: f64 = 0.0025;
 const SMALL_GROUP_BYTES: usize = 12 << 10;
 /// What may arrive behind a gap: four round trips at the highest rate.
 const MOST_HELD_BYTES: u64 = 4 * super::port::WINDOW_BYTES as u64;
@@ -33,11 +35,13 @@ pub struct Header {
     /// The group's place in the stream.
     offset: u64,
     bytes: u32,
+    is_loss_heavy: bool,
     /// Which of its symbols of parity this is.
     number: u8,
 }
 
 /// How a group of some size is cut.
+#[derive(PartialEq)]
 struct Shape {
     symbol_bytes: usize,
     symbols: usize,
@@ -45,10 +49,10 @@ struct Shape {
 }
 
 impl Shape {
-    fn of(bytes: usize) -> Shape {
+    fn of(bytes: usize, is_loss_heavy: bool) -> Shape {
         let symbol_bytes = SYMBOL_BYTES.min(bytes.next_multiple_of(2));
         let symbols = bytes.div_ceil(symbol_bytes);
-        let losses = if bytes <= SMALL_GROUP_BYTES { 1 } else { 2 };
+        let losses = 1 + usize::from(bytes > SMALL_GROUP_BYTES) + 2 * usize::from(is_loss_heavy);
         Shape { symbol_bytes, symbols, parities: symbols.min(losses * SYMBOLS_A_PACKET) }
     }
 
@@ -76,11 +80,17 @@ pub struct Encoder {
     unprotected: Vec<u8>,
     offset: u64,
     coder: Option<ReedSolomonEncoder>,
+    is_loss_heavy: bool,
 }
 
 impl Encoder {
     pub fn new(offset: u64) -> Encoder {
-        Encoder { unprotected: Vec::new(), offset, coder: None }
+        Encoder { unprotected: Vec::new(), offset, coder: None, is_loss_heavy: false }
+    }
+
+    /// Takes the share of packets that the path has lately lost.
+    pub fn expect_loss(&mut self, share: f64) {
+        self.is_loss_heavy = share > HEAVY_LOSS_SHARE;
     }
 
     pub fn push(&mut self, written: &[u8]) {
@@ -94,10 +104,11 @@ impl Encoder {
     /// Gives `send` the datagrams for all that was pushed.
     pub fn flush(&mut self, mut send: impl FnMut(Bytes)) {
         const SUPPORTED: &str = "the library supports every shape";
-        let all_bytes = self.unprotected.len().max(1);
+        let (all_bytes, is_loss_heavy) = (self.unprotected.len().max(1), self.is_loss_heavy);
         let group_bytes = all_bytes.div_ceil(all_bytes.div_ceil(GROUP_BYTES));
         for (at, group) in (0..).step_by(group_bytes).zip(self.unprotected.chunks(group_bytes)) {
-            let shape @ Shape { symbol_bytes, symbols, parities } = Shape::of(group.len());
+            let shape @ Shape { symbol_bytes, symbols, parities } =
+                Shape::of(group.len(), is_loss_heavy);
             let new = || ReedSolomonEncoder::new(1, 1, 2).expect(SUPPORTED);
             let coder = self.coder.get_or_insert_with(new);
             coder.reset(symbols, parities, symbol_bytes).expect(SUPPORTED);
@@ -105,7 +116,8 @@ impl Encoder {
                 shape.with_symbol(symbol, |it| coder.add_original_shard(it)).expect(SUPPORTED);
             }
             for (number, parity) in (0..).zip(coder.encode().expect(SUPPORTED).recovery_iter()) {
-                let header = Header { offset: self.offset + at, bytes: group.len() as u32, number };
+                let (offset, bytes) = (self.offset + at, group.len() as u32);
+                let header = Header { offset, bytes, is_loss_heavy, number };
                 let mut datagram = Vec::with_capacity(size_of::<Header>() + parity.len());
                 codec::encode_into(&header, &mut datagram);
                 datagram.extend_from_slice(parity);
@@ -138,6 +150,7 @@ pub struct Repairer {
 
 struct Group {
     range: Range<u64>,
+    shape: Shape,
     parities: Vec<(u8, Bytes)>,
 }
 
@@ -156,22 +169,26 @@ impl Repairer {
     }
 
     pub fn take_parity(&mut self, datagram: Bytes) -> Result<(), Malformed> {
-        let (Header { offset, bytes, number }, parity) = codec::decode_prefix(&datagram)?;
-        let shape =
-            (1..=GROUP_BYTES).contains(&(bytes as usize)).then(|| Shape::of(bytes as usize));
+        let (Header { offset, bytes, is_loss_heavy, number }, parity) =
+            codec::decode_prefix(&datagram)?;
+        let shape = (1..=GROUP_BYTES)
+            .contains(&(bytes as usize))
+            .then(|| Shape::of(bytes as usize, is_loss_heavy));
         let fits =
             |it: &Shape| parity.len() == it.symbol_bytes && usize::from(number) < it.parities;
-        shape.filter(fits).ok_or(MALFORMED)?;
+        let shape = shape.filter(fits).ok_or(MALFORMED)?;
         let range = offset..offset.checked_add(bytes.into()).ok_or(MALFORMED)?;
         if self.has(&range) || offset > self.read_to + MOST_HELD_BYTES {
             return Ok(());
         }
         let parity = (number, datagram.slice_ref(parity));
         let has_room = self.groups.len() < MOST_GROUPS;
-        match self.groups.iter_mut().rfind(|group| group.range == range) {
+        match self.groups.iter_mut().rfind(|group| group.range == range && group.shape == shape) {
             Some(group) if group.parities.iter().any(|it| it.0 == number) => {}
             Some(group) => group.parities.push(parity),
-            None if has_room => self.groups.push_back(Group { range, parities: vec![parity] }),
+            None if has_room => {
+                self.groups.push_back(Group { range, shape, parities: vec![parity] })
+            }
             None => {}
         }
         Ok(())
@@ -191,14 +208,17 @@ impl Repairer {
         output.extend_from_slice(self.bytes(&new));
         self.read_to = new.end;
         let kept_from = self.read_to.saturating_sub(GROUP_BYTES as u64).max(self.offset);
+        let has_held_much = self.held.len() > 16 * GROUP_BYTES;
         self.held.advance((kept_from - self.offset) as usize);
+        if has_held_much && self.held.len() < 8 * GROUP_BYTES {
+            self.held = BytesMut::from(&self.held[..]);
+        }
         self.offset = kept_from;
         (new.end - new.start) as usize
     }
 
-    fn repair_group(&mut self, Group { range, parities }: &Group) -> bool {
+    fn repair_group(&mut self, Group { range, shape, parities }: &Group) -> bool {
         const CHECKED: &str = "its shape was checked";
-        let shape = Shape::of((range.end - range.start) as usize);
         let starts = range.clone().step_by(shape.symbol_bytes);
         let symbols = starts.map(|start| start..range.end.min(start + shape.symbol_bytes as u64));
         let (whole, missing): (Vec<_>, Vec<_>) =
@@ -261,8 +281,9 @@ mod tests {
     const PACKET_BYTES: usize = 1_430;
     const START: u64 = 32;
 
-    fn protect(stream: &[u8]) -> Vec<Bytes> {
+    fn protect(stream: &[u8], lost_share: f64) -> Vec<Bytes> {
         let (mut encoder, mut datagrams) = (Encoder::new(START), Vec::new());
+        encoder.expect_loss(lost_share);
         encoder.push(stream);
         encoder.flush(|datagram| datagrams.push(datagram));
         datagrams
@@ -273,9 +294,10 @@ mod tests {
     }
 
     #[test]
-    fn a_small_group_survives_any_lost_packet_and_a_large_one_any_two() {
+    fn a_group_survives_as_many_lost_packets_as_its_size_and_the_path_call_for() {
         let rng = &mut StdRng::seed_from_u64(1);
-        for (bytes, losses) in [(1, 1), (481, 1), (12_288, 1), (12_289, 2), (GROUP_BYTES, 2)] {
+        let light = [(1, 1), (481, 1), (12_288, 1), (12_289, 2), (GROUP_BYTES, 2)];
+        for (bytes, losses) in light.into_iter().chain([(12_288, 3), (GROUP_BYTES, 4)]) {
             for _ in 0..100 {
                 let (stream, mut repairer) = (random_bytes(rng, bytes), Repairer::new(START));
                 let (first, rest) = stream.split_at(rng.random_range(1..=bytes.min(PACKET_BYTES)));
@@ -290,7 +312,8 @@ mod tests {
                     offset += packet.len() as u64;
                 }
                 assert!(output.len() < bytes);
-                protect(&stream).into_iter().for_each(|it| repairer.take_parity(it).unwrap());
+                let parity = protect(&stream, if losses > 2 { 0.01 } else { 0.001 });
+                parity.into_iter().for_each(|it| repairer.take_parity(it).unwrap());
                 repairer.repair();
                 repairer.read(&mut output);
                 assert!(output == stream, "{bytes} bytes without {lost:?}");
@@ -305,7 +328,8 @@ mod tests {
             let (stream, mut repairer) = (random_bytes(rng, 300_000), Repairer::new(START));
             let pieces = (0..stream.len()).step_by(PACKET_BYTES).map(Ok);
             let copies = Vec::from_iter((0..50).map(|_| Ok(rng.random_range(0..stream.len()))));
-            let parity = [protect(&stream), protect(&stream)].concat().into_iter().map(Err);
+            let parity =
+                [0.0, 0.0, 0.01].map(|share| protect(&stream, share)).concat().into_iter().map(Err);
             let mut arrivals = Vec::from_iter(pieces.chain(copies).chain(parity));
             arrivals.shuffle(rng);
             let mut output = BytesMut::new();
@@ -328,7 +352,7 @@ mod tests {
         for (offset, bytes, number, symbol_bytes) in
             [(0, 0, 0, 0), (0, 1 << 20, 0, 480), (0, 999, 3, 480), (0, 999, 0, 8), (!0, 2, 0, 2)]
         {
-            let header = codec::encode(&Header { offset, bytes, number });
+            let header = codec::encode(&Header { offset, bytes, is_loss_heavy: true, number });
             let datagram = [&header[..], &vec![0; symbol_bytes]].concat();
             assert!(Repairer::new(0).take_parity(datagram.into()).is_err());
         }
