@@ -192,7 +192,7 @@ impl Dialer {
             if let Some(clock) = self.receipts.timekeeper().filter(|_| !stamp.is_empty()) {
                 clock.hear(welcome.from.node, codec::decode(stamp)?);
             }
-            stream.peer = Some((welcome.from.node, self.receipts.clone()));
+            stream.set_peer(welcome.from.node, self.receipts.clone());
             stream.limit = MAX_FRAME_BYTES;
             stream.counter.region = Some(welcome.from.region);
             stream.compresses = self.compresses_to(stream.counter.region);

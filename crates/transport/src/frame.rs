@@ -312,6 +312,16 @@ mod tests {
         );
     }
 
+    /// So the previous release takes padding too.
+    #[test]
+    fn zeros_are_empty_frames() {
+        let mut empty = [1; HEADER_BYTES];
+        write_header(&mut empty);
+        assert_eq!(empty, [0; HEADER_BYTES]);
+        let mut input = BytesMut::zeroed(4 * HEADER_BYTES - 1);
+        assert_eq!(skip_empty(&mut input).len(), HEADER_BYTES - 1);
+    }
+
     #[test]
     fn items_read_back_at_each_size_of_header() {
         let lengths = [0, 127, 128, 16_383, 16_384, 1 << 21];

@@ -182,7 +182,7 @@ async fn handshake(
     };
     let node = purpose.as_ref().ok().and_then(Purpose::node);
     let receipt = node.and_then(|node| endpoint.receipts().for_peer(node));
-    stream.peer = node.map(|node| (node, endpoint.receipts().clone()));
+    node.inspect(|&node| stream.set_peer(node, endpoint.receipts().clone()));
     stream.compresses = endpoint.0.dialer.compresses_to(preamble.region);
     stream.carrier = endpoint.0.dialer.carrier_for(&stream, false);
     let answer: Answer = match &purpose {

@@ -1,10 +1,10 @@
 //! Gives a TCP connection the congestion control that suits its [path](crate::path).
 
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
-use tokio::net::TcpStream;
 
 use crate::path::{Packets, Path, Verdict};
 use crate::socket::tcp_info;
@@ -20,7 +20,7 @@ pub struct Steering {
     /// As of the last look. A short path always counts as clean.
     pub verdict: Verdict,
     pub packet_bytes: u32,
-    looked_at: Instant,
+    looked_at: Option<Instant>,
     /// The kernel's counts of packets sent and resent, which wrap around.
     reported: (u32, u32),
     bbr_since: Option<Instant>,
@@ -28,17 +28,24 @@ pub struct Steering {
 
 impl Steering {
     pub fn new(path: Arc<Path>) -> Steering {
-        let (verdict, looked_at) = (Verdict::Clean, Instant::now());
-        Steering { path, verdict, packet_bytes: 0, looked_at, reported: (0, 0), bbr_since: None }
+        let verdict = Verdict::Clean;
+        Steering {
+            path,
+            verdict,
+            packet_bytes: 0,
+            looked_at: None,
+            reported: (0, 0),
+            bbr_since: None,
+        }
     }
 
     /// Call it whenever the connection is used. It seldom does anything.
-    pub fn look(&mut self, tcp: &TcpStream, now: Instant) {
-        if now - self.looked_at < LOOK_EVERY {
+    pub fn look(&mut self, tcp: BorrowedFd, now: Instant) {
+        if self.looked_at.is_some_and(|at| now - at < LOOK_EVERY) {
             return;
         }
-        self.looked_at = now;
-        let Ok(info) = tcp_info(tcp) else { return };
+        self.looked_at = Some(now);
+        let Ok(info) = tcp_info(&tcp) else { return };
         self.packet_bytes = info.tcpi_snd_mss;
         let counts = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
         let old = std::mem::replace(&mut self.reported, counts);
@@ -68,8 +75,8 @@ pub fn is_long(info: &libc::tcp_info) -> bool {
 
 /// The kernel begins an algorithm anew only if another came between. Every user may choose Reno,
 /// and [`crate::host_warnings`] says if the others are not allowed.
-fn begin(tcp: &TcpStream, algorithm: &[u8]) {
+fn begin(tcp: BorrowedFd, algorithm: &[u8]) {
     for name in [b"reno", algorithm] {
-        _ = SockRef::from(tcp).set_tcp_congestion(name);
+        _ = SockRef::from(&tcp).set_tcp_congestion(name);
     }
 }

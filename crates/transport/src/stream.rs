@@ -1,5 +1,6 @@
 //! A connection that carries whole, checksummed chunks both ways and loses none.
 
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,7 +36,9 @@ pub struct Stream<S = Socket> {
     bulk: Option<Box<(Compressor, Decompressor)>>,
     /// The node at the other end, if it has an id, and our receipts.
     pub(crate) peer: Option<(NodeId, Arc<Receipts>)>,
-    /// Set once it has been [steered](Stream::steer).
+    /// The socket's, which a half of it would not tell.
+    tcp: RawFd,
+    /// Set with the peer.
     pub(crate) steering: Option<Box<Steering>>,
     /// Set between regions, for a link to take.
     pub(crate) carrier: Option<Box<Carrier>>,
@@ -44,15 +47,12 @@ pub struct Stream<S = Socket> {
 impl Stream {
     pub(crate) fn new(socket: Socket, counter: TrafficCounter) -> Stream {
         let (input, limit) = (BytesMut::new(), MAX_HELLO_BYTES);
-        Stream::over(socket, input, limit, counter)
+        Stream::over(socket.tcp().as_raw_fd(), socket, input, limit, counter)
     }
 
-    /// Reports its losses, and follows the verdict on its path. A sender of many bytes must call
-    /// this often.
-    pub fn steer(&mut self, now: Instant) {
-        let Some((node, _)) = self.peer else { return };
-        let begin = || Box::new(Steering::new(self.counter.traffic.path_to(node)));
-        self.steering.get_or_insert_with(begin).look(self.socket.tcp(), now);
+    pub(crate) fn set_peer(&mut self, node: NodeId, receipts: Arc<Receipts>) {
+        self.peer = Some((node, receipts));
+        self.steering = Some(Steering::new(self.counter.traffic.path_to(node)).into());
     }
 
     /// The kernel's recent round trip on this connection, which includes any queue on the way.
@@ -77,17 +77,33 @@ impl Stream {
 
     /// Parts it, so that it can receive while it sends.
     pub fn split(self) -> (Stream<ReadHalf<Socket>>, Stream<WriteHalf<Socket>>) {
-        let Stream { socket, input, limit, counter, .. } = self;
+        let Stream { socket, input, limit, counter, tcp, steering, .. } = self;
         let (reading, writing) = tokio::io::split(socket);
-        let reading = Stream::over(reading, input, limit, counter.clone());
-        (reading, Stream::over(writing, BytesMut::new(), limit, counter))
+        let reading = Stream::over(tcp, reading, input, limit, counter.clone());
+        (
+            reading,
+            Stream { steering, ..Stream::over(tcp, writing, BytesMut::new(), limit, counter) },
+        )
     }
 }
 
 impl<S> Stream<S> {
-    fn over(socket: S, input: BytesMut, limit: usize, counter: TrafficCounter) -> Stream<S> {
+    fn over(
+        tcp: RawFd,
+        socket: S,
+        input: BytesMut,
+        limit: usize,
+        counter: TrafficCounter,
+    ) -> Stream<S> {
         let (compresses, bulk, peer, steering, carrier) = Default::default();
-        Stream { socket, input, limit, counter, compresses, bulk, peer, steering, carrier }
+        Stream { socket, input, limit, counter, compresses, bulk, peer, tcp, steering, carrier }
+    }
+
+    /// Reports its losses, and follows the verdict on its path.
+    pub(crate) fn steer(&mut self, now: Instant) {
+        // SAFETY: `self.socket` keeps it open.
+        let tcp = unsafe { BorrowedFd::borrow_raw(self.tcp) };
+        self.steering.iter_mut().for_each(|steering| steering.look(tcp, now));
     }
 }
 
@@ -109,6 +125,7 @@ impl<S: AsyncWrite + Unpin> Stream<S> {
             bulk.0.compress(&mut frame);
         }
         for piece in frame.chunks(1 << 20) {
+            self.steer(Instant::now());
             timeout(STALL_TIMEOUT, self.socket.write_all(piece)).await??;
         }
         timeout(STALL_TIMEOUT, self.socket.flush()).await??;

@@ -36,7 +36,7 @@ impl Warming {
     pub fn begin(tcp: &TcpStream) -> Option<Warming> {
         padding_bytes(&tcp_info(tcp).ok()?)?;
         // CUBIC would stop opening the window at the first few milliseconds of jitter.
-        _ = SockRef::from(tcp).set_tcp_congestion(b"reno");
+        replace_control(tcp, b"cubic", b"reno");
         let next_round = Box::pin(tokio::time::sleep(Duration::ZERO));
         Some(Warming { turn: None, next_round, rounds: 0 })
     }
@@ -58,10 +58,15 @@ impl Warming {
     }
 
     pub fn end(self, tcp: &TcpStream) {
-        let socket = SockRef::from(tcp);
-        if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"reno")) {
-            _ = socket.set_tcp_congestion(b"cubic");
-        }
+        replace_control(tcp, b"reno", b"cubic");
+    }
+}
+
+/// A connection that has been [steered](crate::steering) to BBR keeps that.
+fn replace_control(tcp: &TcpStream, old: &[u8], new: &[u8]) {
+    let socket = SockRef::from(tcp);
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(old)) {
+        _ = socket.set_tcp_congestion(new);
     }
 }
 

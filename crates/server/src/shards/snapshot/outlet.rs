@@ -56,7 +56,6 @@ impl Outlet<'_> {
     pub async fn send_changes(&mut self, message: &[u8]) -> Result<(), Error> {
         let bytes = self.stream.send_counting(message).await?;
         self.sent_bytes += bytes;
-        self.stream.steer(std::time::Instant::now());
         let start = {
             let (pace, quickest) = &mut *self.link.0.lock();
             *quickest = quickest.iter().copied().chain(self.stream.round_trip()).min();
