@@ -22,6 +22,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     #[serde(skip_serializing)]
     pub shards: Vec<ShardStatus>,
+    #[serde(skip_serializing)]
+    pub lossy_links: Vec<serde_json::Value>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]

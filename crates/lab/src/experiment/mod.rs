@@ -39,6 +39,8 @@ enum Name {
     Links,
     /// With real packets, of which every link loses none, 0.01%, 0.1% and 1%. It needs root
     LossyLinks,
+    /// With real packets, the best region for leaders loses 1% on all its links. It needs root
+    LossyRegion,
     /// With real packets, and one link that is too small for its load. It needs root
     NarrowLink,
     /// With real packets, the leader dies before its successor has sent much. It needs root
@@ -173,6 +175,7 @@ impl Args {
             let experiment = match name {
                 Name::Links => links::links,
                 Name::LossyLinks => network::lossy_links,
+                Name::LossyRegion => network::lossy_region,
                 Name::NarrowLink => network::narrow_link,
                 Name::ColdFailover => network::cold_failover,
                 Name::RoundTrips => latency::round_trips,

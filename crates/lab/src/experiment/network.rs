@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::prelude::*;
 
 use super::harness::{Harness, percentile};
@@ -49,6 +49,7 @@ struct Story<'a> {
     fillers: &'a [usize],
     /// It is called as the warm-up begins.
     begin: &'a (dyn Fn(&Network) + Sync),
+    pins_leaders: bool,
     kills_the_leader: bool,
 }
 
@@ -73,6 +74,26 @@ pub(super) fn lossy_links(harness: &mut Harness) -> Result<()> {
         }
         harness.cpu_per_write("  ");
     }
+    Ok(())
+}
+
+pub(super) fn lossy_region(harness: &mut Harness) -> Result<()> {
+    let lossy = harness.pinned_leaders().1;
+    let others = nearest_others(harness, lossy);
+    let conditions = Conditions { loss_percent: 1.0, bottleneck: None };
+    let begin = |network: &Network| {
+        others.iter().for_each(|&other| network.wire.set_between(lossy, other, conditions));
+    };
+    let story =
+        Story { pins_leaders: false, ..Story::new("one lossy region", &others[..1], &begin) };
+    let (outcome, _) = story.tell(harness)?;
+    let status = &outcome.observed.samples.last().context("no node gave its status")?.status;
+    harness.figure("  links that the status names", status.lossy_links.len() as f64).at_least(1.0);
+    let there = status.nodes.iter().filter(|it| it.region == outcome.topology.regions[lossy]);
+    let leads = there.map(|node| node.leads).sum::<u64>();
+    harness.figure("  shards that it still leads", leads as f64).at_most(|_| 0.0);
+    harness.series("  ", &outcome, Series::PlayerWrites, 50.0);
+    harness.series("  ", &outcome, Series::PlayerWrites, 99.0);
     Ok(())
 }
 
@@ -125,6 +146,7 @@ impl<'a> Story<'a> {
             route_options: "",
             fillers,
             begin,
+            pins_leaders: true,
             kills_the_leader: false,
         }
     }
@@ -132,7 +154,8 @@ impl<'a> Story<'a> {
     /// Runs it on a fresh network and cluster. The traffic is that of the timed seconds.
     fn tell(&self, harness: &mut Harness) -> Result<(Outcome, Traffic)> {
         let (pinning, leader) = harness.pinned_leaders();
-        let settings = SETTINGS.map(String::from).into_iter().chain([pinning]);
+        let settings =
+            SETTINGS.map(String::from).into_iter().chain(self.pins_leaders.then_some(pinning));
         let settings = Vec::from_iter(settings.chain(harness.args.set.iter().cloned()));
         let server = harness.args.server.clone().map_or_else(|| process::binary("onetrip"), Ok)?;
         let (network, dir) =
