@@ -81,7 +81,33 @@ Times are in ms, and the queues had 60 workers. This was before the last two row
   and does not run the doubt about tokens or the putting back, which are as they were.
 - Pops that wait at the finalizing are in no line for up to a second, in which a DEL overtook 22 of 100.
   So each now leaves a standby at its shards' nodes first.
-- A timeout on a queue that is never empty comes late. With one key, 400 workers and 40 pushes a second
-  on three regions, a tenth of the nils came over 2.8 to 4 s late, against 0.2 s in 0.5.0. An overtime of
-  1 s in place of 6 s made that 0.9 s. But on five regions one push in a hundred then took 3.2 s, against
-  0.7 s, so it was not taken.
+
+## Timeouts on a queue that is never empty
+
+Nil needs an instant at which the keys were empty, and each waiter had to see one for itself. If it held
+pushes up to get one, the next waiter's hold began before it had ended. Hence the overtime of 6 s, which made
+nils late. An overtime of 1 s had made one push in a hundred take 3.2 s on five regions.
+
+| Option | Why not |
+|---|---|
+| A node shares what its waiters' reads have found. | Not built. Those reads wait behind the node's held pushes, and so never see the key empty. |
+| The line keeps the date at which its key was last empty. | Not built. A nil would rest on two nodes' clocks. |
+| **Each waiter's entry notes whether the key has been empty, and whether it has had elements.** | Chosen. It takes no more bytes. |
+
+If only one of a pop's keys has had elements, and that one has been empty too, there was such an instant. So one
+hold serves all who are in line, and ends with the last element's pop instead of a round trip later. The overtime
+is now 0.5 s. A pop with two busy keys must still see the instant itself.
+
+Workers waited 1 s each for 40 jobs a second, with the leaders in us-east. Each figure is from one run of 22 s, on cores
+of which others took about 80%. They are the median and the 99th percentile, in ms.
+
+| | 0.5.0 | Before | After |
+|---|---|---|---|
+| 400 workers, one key, five regions: a nil is late by | 283, 1,226 | 2,214, 7,065 | 524, 1,051 |
+| A push takes | 193, 1,043 | 183, 627 | 181, 335 |
+| 400 workers, four keys of which one is busy, three regions: a nil is late by | 1,492, 1,980 | 3,091, 7,462 | 1,634, 2,905 |
+| A push takes | 97, 821 | 99, 1,140 | 135, 675 |
+| 200 workers, 30 jobs a second on four busy keys, three regions: a nil is late by | 1,425, 2,408 | 2,044, 4,902 | 1,298, 2,361 |
+| A push takes | 95, 241 | 118, 297 | 144, 2,062 |
+
+The last row is the cost. With several busy keys, the shorter overtime has pushes wait more often.

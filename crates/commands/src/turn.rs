@@ -39,8 +39,11 @@ pub(crate) enum Stage {
     Ending {
         behind_ms: u64,
     },
-    /// Its time is up, and it has never found all its keys empty. It ends only when it does.
-    Insisting,
+    /// The same, but it has never found all its keys empty. Unless their lines show such an
+    /// instant, it holds up pushes until there is one.
+    Insisting {
+        behind_ms: u64,
+    },
 }
 
 /// The caller's side of one wait: it makes the tries, and learns from their replies.
@@ -80,10 +83,11 @@ impl Wait {
 
     /// The try with which it begins.
     pub fn first_try(&self) -> Command {
+        let behind_ms = self.behind_ms.unwrap_or(u64::MAX);
         let stage = match (self.is_time_up, self.has_seen_empty) {
             (false, _) => Stage::Waiting,
-            (true, true) => Stage::Ending { behind_ms: self.behind_ms.unwrap_or(u64::MAX) },
-            (true, false) => Stage::Insisting,
+            (true, true) => Stage::Ending { behind_ms },
+            (true, false) => Stage::Insisting { behind_ms },
         };
         let turn = Turn { since_ms: self.since_ms, serial: self.serial, stage };
         let program = postcard::to_extend(&turn, self.attempt.program.to_vec());

@@ -141,8 +141,29 @@ fn a_wait_that_has_never_found_its_key_empty_holds_pushes_up_until_it_has() {
     assert_eq!(try_again(shard, &mut younger), None);
     assert!(is_held(shard, "RPUSH k b"));
     assert_eq!(try_again(shard, &mut older), served("k", "a"));
-    assert_eq!(answer_of(&try_again(shard, &mut younger).unwrap().encode()), Reply::NilArray);
     assert!(!is_held(shard, "RPUSH k b"));
+    assert_eq!(answer_of(&try_again(shard, &mut younger).unwrap().encode()), Reply::NilArray);
+}
+
+#[test]
+fn a_wait_holds_no_push_up_if_its_lines_have_seen_them_empty_unless_two_keys_were_busy() {
+    for (pop, meanwhile, ends) in [
+        ("BLPOP k 0", &[][..], true),
+        ("BLPOP k j 0", &[], true),
+        ("BLPOP k j 0", &["RPUSH j x y", "LPOP j 2"], false),
+    ] {
+        let shard = &mut Shard::default();
+        let [mut first, _] = ["BLPOP k 0"; 2].map(|line| begin(shard, line));
+        shard.run("RPUSH k a");
+        let mut last = begin(shard, pop);
+        meanwhile.iter().take(1).for_each(|line| _ = shard.run(line));
+        assert_eq!(try_again(shard, &mut first), served("k", "a"));
+        shard.run("RPUSH k b");
+        meanwhile.iter().skip(1).for_each(|line| _ = shard.run(line));
+        last.note_time_up();
+        assert_eq!(try_again(shard, &mut last), None);
+        assert_eq!(is_held(shard, "RPUSH k c"), !ends, "{pop} {meanwhile:?}");
+    }
 }
 
 #[test]

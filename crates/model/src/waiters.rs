@@ -31,6 +31,10 @@ enum Break {
     PushPassesHeldDeletion,
     /// A waiter lets its earlier key stay busy while a deletion waits for it.
     WaiterIsNeverUrgent,
+    /// One key's line vouches for a nil whatever the pop's other key has had.
+    OneEmptyKeyIsEnough,
+    /// A pop that joins a line again still goes by what its other line has seen.
+    SightingOutlastsAbsence,
 }
 
 struct Waiters {
@@ -57,6 +61,12 @@ struct State {
     stages: [Stage; WAITERS],
     /// The waiters that have found all their keys empty at one instant.
     have_seen_empty: u8,
+    /// By key, the waiters in whose time in its line it has been empty, and has had elements.
+    was_empty: [u8; KEYS],
+    was_filled: [u8; KEYS],
+    /// For the judge: the waiters whose keys have all been empty at once since their first try.
+    had_empty_keys: u8,
+    have_begun: u8,
     pushes: u8,
     /// The keys whose deletion is held.
     held: u8,
@@ -81,7 +91,7 @@ enum Step {
     TimeIsUp(usize),
     Die(usize),
     /// It may be alive but slow, and then joins again with its next try.
-    PassOver(usize),
+    PassOver(usize, usize),
 }
 
 impl State {
@@ -100,7 +110,8 @@ impl State {
     }
 
     fn leave(&mut self, waiter: usize) {
-        self.lines.iter_mut().chain(&mut self.urgent).for_each(|line| *line &= !(1 << waiter));
+        let all = [&mut self.lines, &mut self.urgent, &mut self.was_empty, &mut self.was_filled];
+        all.into_iter().flatten().for_each(|set| *set &= !(1 << waiter));
     }
 }
 
@@ -111,7 +122,14 @@ impl Waiters {
 
     fn run_try(&self, state: &mut State, waiter: usize) {
         let keys = self.pops[waiter];
-        keys.iter().for_each(|&key| state.lines[key] |= 1 << waiter);
+        let is_in_all_lines = keys.iter().all(|&key| has(state.lines[key], waiter));
+        for &key in keys {
+            state.lines[key] |= 1 << waiter;
+            if !is_in_all_lines && !self.breaks(Break::SightingOutlastsAbsence) {
+                state.was_empty[key] &= !(1 << waiter);
+            }
+        }
+        state.have_begun |= 1 << waiter;
         let is_due = |&key: &usize| {
             state.owed(key).any(|it| it == waiter) || self.breaks(Break::PopIgnoresRank)
         };
@@ -157,9 +175,13 @@ impl Waiters {
 
     fn try_to_end(&self, state: &mut State, waiter: usize, up_to: usize) {
         let keys = self.pops[waiter];
+        let is_busy = |&&key: &&usize| state.lengths[key] > 0 || has(state.was_filled[key], waiter);
+        let busy = Vec::from_iter(keys.iter().filter(is_busy));
+        let is_vouched = (busy.len() == 1 || self.breaks(Break::OneEmptyKeyIsEnough))
+            && busy.iter().any(|&&key| has(state.was_empty[key], waiter));
         let (owed, has_seen_empty) = (state.owed_in(keys), has(state.have_seen_empty, waiter));
         let may_end = members(owed).all(|it| it > up_to)
-            && (has_seen_empty || self.breaks(Break::EndsWithoutSeeingEmpty))
+            && (has_seen_empty || is_vouched || self.breaks(Break::EndsWithoutSeeingEmpty))
             && (!has(owed, waiter) || self.breaks(Break::EndsWhileOwed));
         if !may_end && !self.breaks(Break::EndsAtOnce) {
             state.stages[waiter] = Stage::Ending(members(owed).last().unwrap_or(0).min(up_to));
@@ -167,7 +189,8 @@ impl Waiters {
         }
         let misses =
             |&key: &usize| state.owed(key).take(state.in_time[waiter][key]).any(|it| it == waiter);
-        state.has_wrong_nil |= !has_seen_empty || keys.iter().any(misses);
+        state.has_wrong_nil |=
+            !(has_seen_empty || has(state.had_empty_keys, waiter)) || keys.iter().any(misses);
         state.has_nil_beside_others |= owed != 0;
         state.leave(waiter);
         state.stages[waiter] = Stage::Done;
@@ -175,7 +198,9 @@ impl Waiters {
 
     fn can_pop(&self, state: &State, waiter: usize) -> bool {
         let first = self.pops[waiter].iter().find(|&&key| state.lengths[key] > 0);
-        first.is_some_and(|&key| has(state.owed_in(&[key]), waiter))
+        // It need not be in that line, which its try would join.
+        let older = |key: usize| members(state.lines[key]).filter(|&it| it < waiter).count();
+        first.is_some_and(|&key| older(key) < state.lengths[key])
     }
 }
 
@@ -202,7 +227,8 @@ impl Model for Waiters {
                 steps.extend([Step::Try(waiter), Step::Die(waiter)]);
             }
             steps.extend((stage == Stage::Waiting).then_some(Step::TimeIsUp(waiter)));
-            steps.extend((stage != Stage::Done).then_some(Step::PassOver(waiter)));
+            let lines = (0..KEYS).filter(|&key| has(state.lines[key], waiter));
+            steps.extend(lines.map(|key| Step::PassOver(waiter, key)));
         }
     }
 
@@ -233,8 +259,24 @@ impl Model for Waiters {
                 state.in_time[waiter] = state.lengths;
             }
             Step::Die(waiter) => state.stages[waiter] = Stage::Dead,
-            Step::PassOver(waiter) => state.leave(waiter),
+            Step::PassOver(waiter, key) => {
+                let all = [
+                    &mut state.lines,
+                    &mut state.urgent,
+                    &mut state.was_empty,
+                    &mut state.was_filled,
+                ];
+                all.into_iter().for_each(|sets| sets[key] &= !(1 << waiter));
+            }
         }
+        for key in 0..KEYS {
+            let seen =
+                if state.lengths[key] == 0 { &mut state.was_empty } else { &mut state.was_filled };
+            seen[key] |= state.lines[key];
+        }
+        let is_empty =
+            |&waiter: &usize| self.pops[waiter].iter().all(|&key| state.lengths[key] == 0);
+        state.had_empty_keys |= crate::set_of(members(state.have_begun).filter(is_empty));
         Some(state)
     }
 
@@ -280,6 +322,8 @@ pub fn checks() -> Vec<Check> {
         Break::HeldDeletionGoesAhead,
         Break::PushPassesHeldDeletion,
         Break::WaiterIsNeverUrgent,
+        Break::OneEmptyKeyIsEnough,
+        Break::SightingOutlastsAbsence,
     ];
     let model = |pops, pushes| move |broken| Waiters { pops, pushes, broken };
     let (apart, crossed) = (model([&[1], &[0], &[0, 1]], 2), model([&[1, 0], &[0, 1], &[1, 0]], 4));

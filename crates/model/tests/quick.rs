@@ -73,3 +73,8 @@ fn a_reverted_voter_is_harmless_and_needs_each_of_its_rules() {
 fn changes_of_functions_are_safe_and_need_each_of_their_rules() {
     assert_quick_ones_pass(onetrip_model::functions::checks());
 }
+
+#[test]
+fn no_waiter_is_overtaken_and_each_rule_of_the_lines_is_needed() {
+    assert_quick_ones_pass(onetrip_model::waiters::checks());
+}

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::timer::Timer;
 use super::{Header, Value};
+use crate::blocking::lengths_of;
 use crate::limits;
 use crate::wire::{Put, Reader};
 
@@ -30,6 +31,17 @@ pub struct Waiter {
     pub(crate) is_for_sorted_set: bool,
     /// It cannot go on until it has found this key empty, so pushes wait for it too.
     pub is_urgent: bool,
+    /// It is urgent only until the key is next empty, since the line can vouch for that instant.
+    pub(crate) is_urgent_once: bool,
+    pub(crate) seen: Seen,
+}
+
+/// What a key has been, for one kind of element, while a waiter was in its line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    /// Invariant: that was after the waiter last joined any of its lines.
+    pub was_empty: bool,
+    pub was_filled: bool,
 }
 
 impl Waiter {
@@ -133,7 +145,9 @@ impl Line {
     pub fn with(&self, waiter: Waiter, now_ms: u64) -> Line {
         let (mut waiters, position) = (self.all().to_vec(), self.position_of(&waiter));
         match waiters.get_mut(position).filter(|it| it.id == waiter.id) {
-            Some(present) => present.is_urgent = waiter.is_urgent,
+            Some(present) => {
+                *present = Waiter { since_ms: present.since_ms, serial: present.serial, ..waiter }
+            }
             None => waiters.insert(position, waiter),
         }
         let mut counts = [0, 0];
@@ -151,6 +165,24 @@ impl Line {
         Line::of(waiters.copied().collect(), now_ms, self.hold())
     }
 
+    /// Tells its waiters that the key has so many elements as a list, and as a sorted set.
+    fn note_lengths(&mut self, lengths: [usize; 2]) {
+        let noted = |mut waiter: Waiter| {
+            if lengths[usize::from(waiter.is_for_sorted_set)] > 0 {
+                waiter.seen.was_filled = true;
+            } else {
+                waiter.seen.was_empty = true;
+                waiter.is_urgent &= !std::mem::take(&mut waiter.is_urgent_once);
+            }
+            waiter
+        };
+        if let Some(line) =
+            self.0.as_mut().filter(|it| it.waiters.iter().any(|&it| noted(it) != it))
+        {
+            Arc::make_mut(line).waiters.iter_mut().for_each(|it| *it = noted(*it));
+        }
+    }
+
     fn of(waiters: Vec<Waiter>, changed_ms: u64, hold: Option<Hold>) -> Line {
         Line((!waiters.is_empty()).then(|| Arc::new(Occupied { changed_ms, waiters, hold })))
     }
@@ -163,7 +195,10 @@ impl Line {
             out.extend_from_slice(&waiter.id.to_be_bytes());
             out.put_number(waiter.since_ms - std::mem::replace(&mut last_ms, waiter.since_ms));
             out.put_number(waiter.serial.into());
-            out.push(u8::from(waiter.is_for_sorted_set) | u8::from(waiter.is_urgent) << 1);
+            let Waiter { is_for_sorted_set, is_urgent, is_urgent_once, seen, .. } = *waiter;
+            let flags =
+                [is_for_sorted_set, is_urgent, is_urgent_once, seen.was_empty, seen.was_filled];
+            out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         }
         out.put_number(self.hold().map_or(0, |it| it.until_ms));
         self.hold().inspect(|it| out.put_number(it.sent_ms));
@@ -175,8 +210,18 @@ impl Line {
             let id = u64::from_be_bytes(reader.take(size_of::<WaiterId>())?.try_into().ok()?);
             since_ms = since_ms.checked_add(reader.number()?)?;
             let (serial, flags) = (reader.number()?.try_into().ok()?, reader.byte()?);
-            let (is_for_sorted_set, is_urgent) = (flags & 1 != 0, flags & 2 != 0);
-            waiters.push(Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent });
+            let [is_for_sorted_set, is_urgent, is_urgent_once, was_empty, was_filled] =
+                [0, 1, 2, 3, 4].map(|bit| flags >> bit & 1 != 0);
+            let seen = Seen { was_empty, was_filled };
+            waiters.push(Waiter {
+                id,
+                since_ms,
+                serial,
+                is_for_sorted_set,
+                is_urgent,
+                is_urgent_once,
+                seen,
+            });
         }
         let hold = match reader.number()? {
             0 => None,
@@ -190,10 +235,11 @@ impl Header {
     /// Called before the header is stored in place of one with the line `stored`. An absent key's
     /// line goes unless it is renewed, since its waiters' nodes may have died.
     pub(super) fn settle_line(&mut self, stored: &Line) {
-        if !self.line.is_empty()
-            && self.value == Value::Absent
-            && (self.timer.is_none() || self.line != *stored)
-        {
+        if self.line.is_empty() {
+            return;
+        }
+        self.line.note_lengths(lengths_of(&self.value));
+        if self.value == Value::Absent && (self.timer.is_none() || self.line != *stored) {
             // It takes the place of a mark's or a loan's timer, and so must not end sooner.
             let life_ms = limits::WATCH_ABSENT_MS + TIMER_EVERY_MS;
             self.timer = Some(Timer { life_ms, id: self.line.changed_ms() / TIMER_EVERY_MS });

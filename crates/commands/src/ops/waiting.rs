@@ -1,12 +1,12 @@
 //! Decides whether it is a try's [turn](crate::turn), and what becomes of it otherwise.
 
 use super::{Pop, Scope};
-use crate::Reply;
 use crate::blocking::{ENDED, lengths_of};
 use crate::keyspace::Slot;
-use crate::keyspace::line::{Line, Waiter};
+use crate::keyspace::line::{Line, Seen, Waiter};
 use crate::program::Program;
 use crate::turn::{self, Stage, Turn};
+use crate::{Reply, limits};
 
 /// One of a pop's keys that has elements.
 struct Filled {
@@ -29,20 +29,24 @@ pub fn reply_unless_in_turn(
     let id = turn::id_of(scope.slots.last().expect("it has a token").key);
     let is_for_sorted_set = pop.is_of_sorted_sets();
     let Turn { since_ms, serial, .. } = turn;
-    let mut us = Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent: false };
+    let (is_urgent, is_urgent_once, seen) = Default::default();
+    let mut us =
+        Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent, is_urgent_once, seen };
+    let mut is_in_all_lines = true;
     for &key in pop.sources() {
         // A repeat keeps the place of its first send, also in a line that has passed it over.
-        us = scope
-            .slot(key)?
-            .header
-            .line
-            .find(id)
-            .map_or(us, |it| Waiter { is_urgent: false, ..*it });
+        match scope.slot(key)?.header.line.find(id) {
+            Some(listed) => (us.since_ms, us.serial) = (listed.since_ms, listed.serial),
+            None => is_in_all_lines = false,
+        }
     }
-    let (mut filled, date) = (Vec::new(), scope.date);
+    // The keys that have had elements while it waited, each with whether it has been empty too.
+    let (mut filled, mut busy, date) = (Vec::new(), Vec::new(), scope.date);
     for (position, &key) in pop.sources().iter().enumerate() {
         let slot = scope.slot(key)?;
         let length = lengths_of(&slot.header.value)[usize::from(is_for_sorted_set)];
+        let seen = slot.header.line.find(id).map_or(seen, |it| it.seen);
+        busy.extend((length > 0 || seen.was_filled).then_some(seen.was_empty));
         if length > 0 {
             let line = &slot.header.line;
             let owed = || line.waiters(is_for_sorted_set).take(length).map(|it| it.since_ms);
@@ -59,27 +63,33 @@ pub fn reply_unless_in_turn(
         }
     }
 
+    let were_all_empty = filled.is_empty() || is_in_all_lines && busy == [true];
     let may_end = match turn.stage {
         Stage::Waiting => false,
-        Stage::Ending { behind_ms } => filled.iter().all(|it| it.owed_ms.0 > behind_ms),
-        Stage::Insisting => filled.is_empty(),
+        Stage::Insisting { .. } if !were_all_empty => false,
+        Stage::Ending { behind_ms } | Stage::Insisting { behind_ms } => {
+            filled.iter().all(|it| it.owed_ms.0 > behind_ms)
+        }
     };
     if may_end && !filled.iter().any(|it| it.has_one_for_us) {
         return Ok(Some(ENDED));
     }
     // It can take what a later key owes it only once the earlier ones are empty.
     let awaited = filled.iter().rev().find(|it| it.has_one_for_us && it.is_waited_on);
-    let must_be_empty = match turn.stage {
-        Stage::Insisting => pop.sources().len(),
-        _ => awaited.map_or(0, |it| it.position),
-    };
-    let now_ms = program.moment.now_ms;
+    let before_awaited = awaited.map_or(0, |it| it.position);
+    let insists = matches!(turn.stage, Stage::Insisting { .. }) && !were_all_empty;
     for (position, &key) in pop.sources().iter().enumerate() {
         let is_in_the_way = filled.iter().any(|it| it.position == position && !it.has_one_for_us);
         let slot = scope.slot(key)?;
-        let was_urgent = slot.header.line.find(id).is_some_and(|it| it.is_urgent);
-        let is_urgent = position < must_be_empty && (is_in_the_way || was_urgent);
-        slot.set_line(slot.header.line.with(Waiter { is_urgent, ..us }, now_ms));
+        let (line, listed) = (&slot.header.line, slot.header.line.find(id).unwrap_or(&us));
+        let is_urgent =
+            (insists || position < before_awaited) && (is_in_the_way || listed.is_urgent);
+        // A full line would drop it as soon as it was urgent no longer.
+        let is_urgent_once =
+            is_urgent && busy.len() == 1 && line.rank_of(&us) < limits::LINE_WAITERS;
+        let seen = Seen { was_empty: listed.seen.was_empty && is_in_all_lines, ..listed.seen };
+        let waiter = Waiter { is_urgent, is_urgent_once, seen, ..us };
+        slot.set_line(line.with(waiter, program.moment.now_ms));
     }
     let youngest_ms = filled.iter().map(|it| it.owed_ms.1).max();
     Ok(Some(youngest_ms.map_or(Reply::NilArray, |ms| Reply::Int(ms as i64))))

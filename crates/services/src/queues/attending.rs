@@ -24,9 +24,9 @@ use crate::node::Node;
 
 /// A node may be down for long, and every waiter tries it so often.
 const ATTEND_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// A pop that has never found its keys empty waits so much longer before it holds pushes up. Its
-/// queue is busy, so it is likely to be served by then.
-const OVERTIME: Duration = Duration::from_secs(6);
+/// A pop that has never found its keys empty waits so much longer before it holds pushes up. One
+/// such hold serves all who wait, so this spaces them out.
+const OVERTIME: Duration = Duration::from_millis(500);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
 const LONGEST_LOOK_AFTER: Duration = Duration::from_secs(1);
 
