@@ -27,6 +27,8 @@ const STARVED_SHARE: f32 = 0.4;
 const OVERLOADED_INTERVAL: Duration = Duration::from_millis(10);
 /// To sleep and be woken costs about this much processor time in a virtual machine.
 const SPIN_FOR: Duration = Duration::from_micros(25);
+/// It takes about this long to have another thread do something, and to hear that it has.
+const HANDOVER: Duration = Duration::from_micros(100);
 
 /// There is one for each node. The default one never has rounds.
 #[derive(Default)]
@@ -89,6 +91,11 @@ impl Pacer {
     /// How long one is, or zero.
     pub(crate) fn round(&self) -> Duration {
         self.state.lock().tempo.round
+    }
+
+    /// Whether its threads have time for work that only saves a wait.
+    pub fn is_light(&self) -> bool {
+        self.state.lock().tempo.is_light()
     }
 
     /// Whether the node should do without work that only saves traffic.
@@ -210,8 +217,8 @@ impl Pacer {
     /// The thread has queued its saves and messages, and may have left input `behind`.
     ///
     /// If it is the last of its round, or the next has begun, it must see to the log and then write
-    /// the links, and is told how long it may take over the log. With more than half a round, all
-    /// messages would lose more than the witnesses' answers gain.
+    /// the links, and is told how long it may take over the log. A witness's answer gains a round
+    /// by that, but each of a write's three to five hops loses the time.
     pub fn end_work(&self, round: Round, is_behind: bool) -> Option<Duration> {
         let mut state = self.state.lock();
         state.is_behind |= is_behind;
@@ -220,7 +227,7 @@ impl Pacer {
         let is_in_time = state.round == round
             && !state.is_behind
             && state.beat.is_some_and(|beat| beat.elapsed() < length);
-        let time_for_log = if is_in_time { length / 2 } else { Duration::ZERO };
+        let time_for_log = if is_in_time { (length / 4).max(HANDOVER) } else { Duration::ZERO };
         (state.round > round || state.working == 0).then_some(time_for_log)
     }
 
@@ -286,7 +293,7 @@ mod tests {
             assert_eq!(helper.join().unwrap(), (Some(round), true));
         });
         let ends = [(); 3].map(|()| pacer.end_work(round, false));
-        assert_eq!(ends, [None, None, Some(NEVER / 2)]);
+        assert_eq!(ends, [None, None, Some(NEVER / 4)]);
     }
 
     #[test]

@@ -13,6 +13,8 @@ const QUIET_FOR: Duration = Duration::from_millis(500);
 const USUAL_PART: f32 = 1.0 / 3.0;
 /// which it reaches when the node uses so many cores.
 const USUAL_FROM_CORES: f32 = 1.0;
+/// A node that uses less than this share of a core has few requests in a round.
+const LIGHT_SHARE: f32 = 0.6;
 /// Threads that wait for a core in more than this share of their time are short of cores, and only
 /// larger batches can carry the load. Some waiting is usual on a machine that is 70% busy.
 const CROWDED_FROM: f32 = 0.1;
@@ -134,6 +136,10 @@ impl Tempo {
 
         let with_cores = (ran + load.idle_cores + 0.5).round().max(2.0) as usize;
         self.review_threads(load.elapsed, most_threads.min(with_cores));
+    }
+
+    pub fn is_light(&self) -> bool {
+        self.cores < LIGHT_SHARE && self.waiting < CROWDED_FROM
     }
 
     /// Gathering lowers both the load and the waiting, so they and the round settle by themselves.

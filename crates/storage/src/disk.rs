@@ -281,7 +281,8 @@ impl Disk {
     /// As [`Disk::wake_log`], but if the log has lately taken less than `time` to sync, the caller
     /// writes them itself. So it may block, for however long the disk takes this time.
     pub fn write_log_within(&self, time: Duration) {
-        self.log.write_within(time);
+        // On a full disk the writer waits for room.
+        self.log.write_within(if self.has_room() { time } else { Duration::ZERO });
     }
 
     /// Whether so much waits to be saved that callers should take on no more. If they do, `save`

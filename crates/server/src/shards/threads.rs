@@ -74,6 +74,11 @@ impl Thread<'_> {
         let mut has_written = false;
         if let Some(time_for_log) = pacer.end_work(round, is_behind) {
             member.watched(|| disk.write_log_within(time_for_log));
+            // What has waited for the sync, such as a follower's answer, then leaves in this round.
+            if pacer.is_light() && !time_for_log.is_zero() {
+                shift.work(member, None, seat.own_first(shift.workers()));
+                disk.wake_log();
+            }
             has_written = pool.write(Output::Link, seat);
         }
         has_written |= pool.write(Output::Replies, seat);
