@@ -11,7 +11,8 @@ const ROUNDS_UNTIL: f32 = 0.06;
 const QUIET_FOR: Duration = Duration::from_millis(500);
 /// While cores are to spare, a round is at most this part of the batch interval,
 const USUAL_PART: f32 = 1.0 / 3.0;
-/// which it reaches when the node uses so many cores.
+/// which it reaches when the node uses so many cores. Below that it falls with their square, since
+/// a few clients that each wait for their last reply gain nothing by gathering.
 const USUAL_FROM_CORES: f32 = 1.0;
 /// A node that uses less than this share of a core has few requests in a round.
 const LIGHT_SHARE: f32 = 0.6;
@@ -144,7 +145,7 @@ impl Tempo {
 
     /// Gathering lowers both the load and the waiting, so they and the round settle by themselves.
     fn round_of(&self, batch_interval: Duration) -> Duration {
-        let usual = USUAL_PART * (self.cores / USUAL_FROM_CORES).clamp(ROUNDS_UNTIL, 1.0);
+        let usual = USUAL_PART * (self.cores / USUAL_FROM_CORES).powi(2).clamp(ROUNDS_UNTIL, 1.0);
         let crowding = CROWDING_WEIGHT * (self.waiting - CROWDED_FROM).max(0.0);
         let longest =
             batch_interval.mul_f32(MOST_INTERVALS).min(MOST_STRETCHED).max(batch_interval);
@@ -191,8 +192,8 @@ mod tests {
             ..busy(cores)
         };
         assert_eq!(after(tempo, 40, listening(0.1)), (0, 1));
-        assert_eq!(after(tempo, 1, listening(0.2)), (3, 1));
-        assert_eq!(after(tempo, 40, busy(0.8)), (8, 1));
+        assert_eq!(after(tempo, 1, listening(0.2)), (1, 1));
+        assert_eq!(after(tempo, 40, busy(0.8)), (6, 1));
         assert_eq!(after(tempo, 60, busy(1.5)), (10, 2));
         assert_eq!(after(tempo, 40, with(1.5, |it| Effort { waited: REVIEW / 6, ..it })), (10, 2));
         assert_eq!(after(tempo, 40, with(1.5, |it| Effort { waited: REVIEW, ..it })), (58, 2));
