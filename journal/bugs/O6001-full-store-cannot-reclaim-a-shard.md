@@ -22,7 +22,14 @@ A pipeline of untagged keys now runs as a transaction, so its records are probab
 tables. We have not read them. `Reclaimer::run` asks for one compaction of a discarded range, which
 cannot run without room for its inputs, and it does not ask again.
 
-## What to try
+## The fix
 
-Delete the files that lie wholly in a discarded range, which needs no room. Compact the rest in pieces
-that fit, and keep a range until its bytes are gone. The project has no test of this yet.
+RocksDB merges all the flushed files at once, and they had piled up beyond the free room. Every other
+compaction of their keys waits for that merge, and so did the reclaimer's flush. `store/tight.rs` now merges
+as many of the oldest as fit, and deletes the tables that lie wholly in a discarded set, which needs no room.
+The reclaimer keeps a range until its bytes are gone.
+
+Deleting tables can drop a part of the range's tombstone. So the tombstone is flushed first, the part that
+covers a copy's note is never touched, and it is written again afterwards.
+
+The test is `discarded_cells_go_though_there_is_room_for_only_a_few_of_their_files`.

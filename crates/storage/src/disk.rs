@@ -428,6 +428,16 @@ impl Disk {
         self.store.compact();
     }
 
+    /// Begins the round of erasure with this `number`, in which files that may hold needless data
+    /// are rewritten. Call it once in each [`DiskSettings::erasure_round`]. Blocks for a flush.
+    ///
+    /// What the log has given up is gone after two rounds. A deleted cell takes one until it is
+    /// flushed, and two until it has left the tables. A blob file can then keep it for three more.
+    pub fn erase(&self, number: u64) -> Result<(), StorageError> {
+        self.log.erase();
+        self.store.erase(number.is_multiple_of(3))
+    }
+
     /// While this is set, the log confirms nothing, just as if the disk hung, but it still gives up
     /// old entries. Only for a [removal](Disk::remove) does it write all that is queued.
     pub fn hold_writes(&self, is_held: bool) {

@@ -23,6 +23,9 @@ pub struct DiskSettings {
     pub purge_every: Duration,
     /// The store is flushed at least this often while it has unflushed writes.
     pub flush_after: Duration,
+    /// What no replica needs any more has left every file within this time, if
+    /// [`Disk::erase`](crate::Disk::erase) is called as it should be.
+    pub erase_within: Duration,
     /// Threads that apply apply batches, and threads that compact.
     pub store_threads: usize,
     /// The most that flushes and compactions write together.
@@ -55,6 +58,7 @@ impl DiskSettings {
             log_bytes: 8 * write_buffer_bytes(memory_bytes).max(32 * MIB) as u64,
             purge_every: Duration::from_millis(500),
             flush_after: Duration::from_secs(60),
+            erase_within: Duration::from_secs(7 * 86_400),
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,
             filling_bytes_per_s: 600 * MIB,
@@ -64,6 +68,12 @@ impl DiskSettings {
             seed: 0,
             disk_bytes: u64::MAX,
         }
+    }
+
+    /// The time between two [rounds of erasure](crate::Disk::erase). A value needs six at most, and
+    /// the rest is for the work.
+    pub fn erasure_round(&self) -> Duration {
+        self.erase_within / 8
     }
 
     pub(crate) fn open_store_files(&self) -> usize {

@@ -13,6 +13,7 @@ mod deadlines;
 mod deployment;
 mod diagnostics;
 mod disks;
+mod erasure;
 mod everyday;
 mod failures;
 mod feed;

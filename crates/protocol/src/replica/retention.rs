@@ -68,6 +68,20 @@ impl Replica {
         self.applier.note_compaction(compacted);
     }
 
+    /// The entries up to `index` are durable in the store, and so old that the values in them are to
+    /// be erased. They stay only for a member that is being brought up to date now.
+    pub fn erase_log(&mut self, index: Index) {
+        let (core, leader) = (&mut self.core, self.leader.as_ref());
+        // As in `handle_durable`.
+        if leader.is_some_and(|leader| leader.handoff().is_some()) {
+            return;
+        }
+        let needed = leader.and_then(|leader| leader.followers().slowest_live(core));
+        let limits = [needed, self.retention.rebuilds.needed_after(core)];
+        let limit = limits.into_iter().flatten().fold(index, Index::min);
+        self.applier.note_compaction(core.raft.log_mut().compact_exactly(limit));
+    }
+
     pub(super) fn handle_keep_log(
         &mut self,
         after: Option<Index>,

@@ -53,6 +53,7 @@ pub struct Config {
 
     pub memory_mb: Option<usize>,
     pub log_mb: Option<u64>,
+    pub erase_within_s: Option<u64>,
     pub workers: Option<usize>,
     pub io_threads: Option<usize>,
     pub store_mb_per_s: Option<usize>,
@@ -131,6 +132,7 @@ impl Default for Config {
             feed_log_mb: None,
             memory_mb: None,
             log_mb: None,
+            erase_within_s: None,
             workers: None,
             io_threads: None,
             store_mb_per_s: None,

@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Duration;
 
 use nix::unistd::{SysconfVar, sysconf};
 use onetrip_protocol::settings::ShardMemory;
@@ -135,6 +136,7 @@ impl Resources {
             config.store_mb_per_s.map_or(disk.store_bytes_per_s, |mb| mb * MIB);
         disk.store_bytes_per_s = config.store_mb_per_s.map_or(disk_share, |mb| mb * MIB);
         disk.log_bytes = config.log_mb.map_or(disk.log_bytes, |mb| mb << 20);
+        disk.erase_within = config.erase_within_s.map_or(disk.erase_within, Duration::from_secs);
         // An operator who asks for less log than any default wants the disk spared.
         let outage_log_bytes =
             if disk.log_bytes < LEAST_DEFAULT_LOG_BYTES { 0 } else { 8 * disk.log_bytes };

@@ -81,6 +81,7 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
     check_range("memory_mb", config.memory_mb, 64..=1 << 24)?;
     check_range("feed_log_mb", config.feed_log_mb, 1..=1 << 24)?;
     check_range("log_mb", config.log_mb, 16..=1 << 24)?;
+    check_range("erase_within_s", config.erase_within_s, 30..=366 * 86_400)?;
     check_range("workers", config.workers, 1..=256)?;
     check_range("io_threads", config.io_threads, 1..=256)?;
     check_range("store_mb_per_s", config.store_mb_per_s, 1..=100_000)?;

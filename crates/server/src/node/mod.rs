@@ -8,10 +8,12 @@
 //! - [`in_force`]: the cluster's users and settings, as this node has them.
 //! - [`message`]: what nodes say to each other outside the replication of a shard.
 //! - [`ask`] and [`polls`]: putting one question to many nodes, and answering it.
+//! - [`erasure`]: getting deleted values out of its files.
 //! - [`report`], [`recent`] and [`usage`]: what a node says about itself.
 
 mod ask;
 mod cluster_note;
+pub mod erasure;
 mod event;
 mod full_disks;
 mod gates;

@@ -152,6 +152,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     tokio::spawn(crate::admin::seed_if_lacking(server.clone()));
     tokio::spawn(FullDisks::keep_watching(server.clone()));
     tokio::spawn(LossyLinks::keep_watching(server.clone()));
+    crate::node::erasure::start(server.clone())?;
     let sampled = server.clone();
     tokio::spawn(async move { sampled.recent.keep_sampling(&client).await });
     gateway.serve(resp, server.endpoint.pool())?;

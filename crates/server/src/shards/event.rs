@@ -43,6 +43,11 @@ pub enum Event {
         shard: ShardId,
         id: u64,
     },
+    /// The entries through this one are old enough to be [erased](crate::node::erasure).
+    EraseLog {
+        shard: ShardId,
+        through: Index,
+    },
     LogMarker {
         begins_cursor: bool,
         shard: ShardId,

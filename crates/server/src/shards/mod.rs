@@ -298,6 +298,10 @@ impl Shards {
         self.host.inbox(shard).tell(Event::RequestDigest { shard, id });
     }
 
+    pub fn erase_log(&self, shard: ShardId, through: Index) {
+        self.host.inbox(shard).tell(Event::EraseLog { shard, through });
+    }
+
     pub fn digest(&self, shard: ShardId, id: u64) -> Option<Digest> {
         self.host.digests.get(shard, id)
     }

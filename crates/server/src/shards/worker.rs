@@ -11,7 +11,7 @@ use std::time::Instant;
 use onetrip_driver::Waiter;
 use onetrip_protocol::calendar::ClusterTime;
 use onetrip_protocol::codec;
-use onetrip_protocol::ids::{ClientId, NodeId, ReplicaId, ShardId};
+use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId};
 use onetrip_protocol::message::{PeerMessage, ToReplica};
 use onetrip_protocol::replica::Surroundings;
 use onetrip_protocol::settings::TICK_US;
@@ -320,6 +320,7 @@ fn handle_event(
             _ = machine.step(round, shard, |replica, _| replica.resume(log_end))
         }
         Event::RequestDigest { shard, id } => machine.request_digest(round, shard, id),
+        Event::EraseLog { shard, through } => erase_log(machine, round, shard, through),
         // If the coordinator has given up, the pause ends at its time limit.
         Event::LogMarker { shard, id, begins_cursor, done } => {
             if begins_cursor {
@@ -382,6 +383,16 @@ fn give_up_kept_logs(machine: &mut Machine, round: &mut Round) {
     for (shard, index) in Vec::from_iter(durable) {
         machine.step(round, shard, |replica, _| replica.handle_durable(index, false));
     }
+}
+
+fn erase_log(machine: &mut Machine, round: &mut Round, shard: ShardId, through: Index) {
+    let hosted = round.replicas.iter().flatten().find(|hosted| hosted.shard == shard);
+    let durable = hosted.and_then(|it| it.durable.filter(|&(cells, _)| cells == it.cells.id()));
+    machine.step(round, shard, |replica, cx| {
+        replica.erase_log(durable.map_or(0, |(_, index)| index).min(through));
+        // A log keeps its last entry, so a quiet shard needs a new one that holds nothing.
+        replica.log_fence(cx);
+    });
 }
 
 fn handle_done(

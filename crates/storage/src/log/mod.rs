@@ -10,6 +10,7 @@
 //! - [`prefetch`]: reads them back for all replicas at once, at a start.
 //! - [`stream`]: divides the witness records among the replicas, at a start.
 //! - [`purging`]: frees old files.
+//! - [`erasing`]: frees them by their age.
 //! - [`space`]: counts the bytes of the files, and keeps spare ones.
 //! - [`engine`]: reading from raft-engine.
 //! - [`files`]: raft-engine's way to the disk, through [`direct`].
@@ -20,6 +21,7 @@ mod catalog;
 mod descriptors;
 mod direct;
 mod engine;
+mod erasing;
 mod files;
 mod format;
 mod history;
@@ -145,6 +147,7 @@ impl Log {
             lsn: AtomicU64::new(catalog.lsn()),
             disk_space,
             is_held: false.into(),
+            is_erasure_due: false.into(),
             counters: SyncCounters::default(),
             totals: purging::Totals::default(),
             stopwatch: Stopwatch::default(),
@@ -175,6 +178,10 @@ impl Log {
 
     pub fn hold_writes(&self, is_held: bool) {
         self.shared.is_held.store(is_held, Ordering::Relaxed);
+    }
+
+    pub fn erase(&self) {
+        self.shared.is_erasure_due.store(true, Ordering::Relaxed);
     }
 
     /// Tells the size of the log's files, on any thread.

@@ -16,6 +16,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use onetrip_protocol::replica::raft::Entry;
 
+use super::erasing::Eraser;
 use super::shared::Shared;
 use crate::background::Sleeper;
 use crate::{DiskSettings, StorageError};
@@ -38,6 +39,11 @@ pub struct Totals {
 impl Totals {
     pub fn appended_bytes(&self) -> u64 {
         self.appended_bytes.load(Relaxed)
+    }
+
+    fn live_bytes(&self) -> u64 {
+        let released_bytes = self.released_bytes.load(Relaxed);
+        (self.appended_bytes() + self.inherited_bytes.load(Relaxed)).saturating_sub(released_bytes)
     }
 }
 
@@ -111,6 +117,7 @@ impl Copies {
 pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Option<()> {
     let Shared { engine, space, totals, alarm, disk_space, .. } = shared;
     let (mut released_by_last_purge, mut copies) = (0, Copies::default());
+    let mut eraser = Eraser::new(shared);
     let trim_spares = || {
         let failed = |error| alarm.raise(StorageError::io("deleting a spare log file", &error));
         space
@@ -121,14 +128,17 @@ pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Optio
     loop {
         trim_spares()?;
         sleeper.sleep(settings.purge_every)?;
+        if shared.is_erasure_due.swap(false, Relaxed) {
+            let is_done = eraser.run(shared, totals.live_bytes()).map_err(|it| alarm.raise(it));
+            shared.is_erasure_due.fetch_or(!is_done.ok()?, Relaxed);
+        }
         let (used_bytes, most_bytes) = (space.used_bytes(), disk_space.most_log_bytes());
         if used_bytes <= most_bytes {
             continue;
         }
         let (in_vain, released) =
             (totals.released_in_vain_bytes.load(Relaxed), totals.released_bytes.load(Relaxed));
-        let live = (totals.appended_bytes() + totals.inherited_bytes.load(Relaxed))
-            .saturating_sub(released);
+        let live = totals.live_bytes();
         let released = released.saturating_sub(in_vain);
         let is_mostly_dead = live <= used_bytes / 5;
         // raft-engine copies a group that it has found in the oldest fifth of the files nine times

@@ -106,6 +106,8 @@ pub struct Shared {
     pub lsn: AtomicU64,
     /// See [`crate::Disk::hold_writes`].
     pub is_held: AtomicBool,
+    /// See [`crate::Disk::erase`].
+    pub is_erasure_due: AtomicBool,
     pub counters: SyncCounters,
     pub totals: purging::Totals,
     /// Times each batch.

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use onetrip_commands::TAGS;
 use onetrip_protocol::ids::Index;
 use rust_rocksdb::WriteBatch;
 
@@ -47,9 +48,9 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
                 Job::Freeze(then) => then(Frozen::new(store.db.clone(), cells)),
                 Job::Discard => {
                     store.db.space.note_applied(cells, Index::MAX);
-                    batch.delete_range(cells.prefix(), cells.next().prefix());
-                    queue.stopwatch.time(|| store.db.write(&batch))?;
-                    store.flusher.note(&store.db, batch.size_in_bytes(), None);
+                    queue.stopwatch.time(|| store.db.delete_cells(cells))?;
+                    store.flusher.note(&store.db, 1, None);
+                    store.deletions.forget(cells);
                     store.reclaimer.note(&store.db, cells, cells.next());
                 }
             }
@@ -75,13 +76,18 @@ fn fill<'a>(
     cells: CellsId,
     writes: impl Iterator<Item = Write<'a>>,
 ) {
-    let mut key = Vec::new();
+    let (mut key, mut deleted) = (Vec::new(), Vec::new());
     for (cell, value) in writes {
         match value.inspect(|value| store.db.compression.note(value)) {
             Some(value) => batch.put(cells.key_in(&mut key, cell), value),
             None => batch.delete(cells.key_in(&mut key, cell)),
         }
+        // Tokens and the cells of indexes are deleted all the time, and before they are old.
+        if value.is_none() && cell.first() == Some(&TAGS) {
+            deleted.push(cell);
+        }
     }
+    store.deletions.note(&store.db, cells, &deleted);
 }
 
 /// Stops the threads when dropped, once they have done what was queued.
@@ -103,10 +109,7 @@ impl Threads {
         };
         let flusher =
             spawn("store-flush", Box::new(|store| store.flusher.run(&store.db, &store.collector)));
-        let reclaimer = spawn(
-            "store-reclaim",
-            Box::new(|store| store.reclaimer.run(&store.db, &store.collector)),
-        );
+        let reclaimer = spawn("store-reclaim", Box::new(|store| store.reclaimer.run(store)));
         let handles = (0..store.queues.len()).map(applier).chain([flusher, reclaimer]).collect();
         Threads { store, handles }
     }

@@ -7,6 +7,7 @@ use rust_rocksdb::event_listener::{EventListener, MemTableInfo};
 use rust_rocksdb::{DB, WriteBatch, WriteOptions};
 
 use super::compression::Compression;
+use super::headroom::Headroom;
 use super::id::CellsId;
 use super::io_priority::IoPriority;
 use super::write_limit::WriteLimit;
@@ -40,6 +41,7 @@ pub struct Database {
     pub space: Arc<Space>,
     pub compression: Compression,
     pub open_buffer: OpenBuffer,
+    pub headroom: Headroom,
 }
 
 impl Database {
@@ -91,6 +93,13 @@ impl Database {
         options.set_include_blob_files(true);
         let range = [rust_rocksdb::Range::new(from, until)];
         self.rocks.get_approximate_sizes_with_options(&options, &range).map_or(0, |sizes| sizes[0])
+    }
+
+    /// Writes one tombstone for all of them.
+    pub fn delete_cells(&self, cells: CellsId) -> Result<(), StorageError> {
+        let mut batch = WriteBatch::default();
+        batch.delete_range(cells.prefix(), cells.next().prefix());
+        self.write(&batch)
     }
 
     pub fn write(&self, batch: &WriteBatch) -> Result<(), StorageError> {

@@ -12,17 +12,20 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rust_rocksdb::metadata::{FileType, LiveFilesStorageInfoOptions};
 
 use super::database::Database;
+use super::deletions::LEAST_DELETED_BYTES;
 use super::tuning::MIN_BLOB_BYTES;
 use crate::space::Reservation;
 use crate::{DiskSettings, Fullness, StorageError};
 
 /// Each of these is a part of the live data. With this much garbage, a sweep begins.
 const TOLERATED_PARTS: u64 = 5;
+const TOLERATED_PARTS_AFTER_DELETIONS: u64 = 20;
 /// On a nearly full disk it begins with this much, since deletions must give room back.
 const TOLERATED_PARTS_IF_FULL: u64 = 50;
 /// A sweep copies this much at a time. The old files stay until all of it has been copied.
@@ -34,7 +37,7 @@ const LEVELS: u32 = 7;
 /// A file whose values are smaller than this on average, compressed, is taken for an old release's.
 const SMALL_BLOB_BYTES: u64 = MIN_BLOB_BYTES as u64 / 8;
 
-/// One blob file for this much is never too many. A sweep needs the room for a whole one.
+/// The size of a table. One blob file for this much is never too many. A sweep needs the room for a whole one.
 pub fn bytes_per_file(settings: &DiskSettings) -> u64 {
     settings.most_file_bytes().min(64 << 20)
 }
@@ -48,8 +51,10 @@ pub struct Collector {
     cutoff: Mutex<f64>,
     /// For the copies of their values, which RocksDB does not count against its headroom.
     room: Mutex<Option<Reservation>>,
-    /// The number of the newest file that had small values when the store was opened.
-    old_through: Option<u64>,
+    /// The files up to this number are to be swept, whatever their garbage. Zero if none is left.
+    due_through: AtomicU64,
+    /// Deletions have made garbage, which is not to wait for more.
+    has_deletions: AtomicBool,
 }
 
 struct BlobFile {
@@ -69,8 +74,19 @@ impl Collector {
             spare_files: settings.spare_blob_files,
             cutoff: Mutex::new(0.0),
             room: Mutex::default(),
-            old_through: old.map(|file| file.number),
+            due_through: old.map_or(0, |file| file.number).into(),
+            has_deletions: false.into(),
         }
+    }
+
+    /// Has every file swept that there is now.
+    pub fn sweep_all(&self, db: &Database) {
+        self.due_through.fetch_max(blob_files(db).last().map_or(0, |file| file.number), Relaxed);
+    }
+
+    /// Call when deleted cells have been compacted away.
+    pub fn sweep_after_deletions(&self) {
+        self.has_deletions.store(true, Relaxed);
     }
 
     /// Begins, steers or ends a sweep. Call it about once a second, since none ends by itself.
@@ -79,23 +95,36 @@ impl Collector {
         let (garbage_bytes, live_bytes) = garbage_and_live_bytes(db);
         // A sweep that has begun goes on to well below the bounds.
         let bound = |most: u64| if *cutoff > 0.0 { most * 3 / 4 } else { most };
+        let has_deletions = self.has_deletions.load(Relaxed);
         let parts = match db.space.fullness() {
+            Fullness::HasRoom if has_deletions => TOLERATED_PARTS_AFTER_DELETIONS,
             Fullness::HasRoom => TOLERATED_PARTS,
             _ => TOLERATED_PARTS_IF_FULL,
         };
-        let tolerated_bytes = u64::max(2 * self.buffer_bytes, live_bytes / parts);
+        let least_bytes = if has_deletions { LEAST_DELETED_BYTES } else { 2 * self.buffer_bytes };
+        let tolerated_bytes = least_bytes.max(live_bytes / parts);
         // No sweep lowers the number of files that the data itself needs.
         let full_files = db.property("rocksdb.live-blob-file-size") / self.file_bytes;
         let is_due = garbage_bytes > bound(tolerated_bytes)
             || db.property("rocksdb.num-blob-files")
                 > full_files + bound(self.most_small_files(db));
+        if has_deletions && !is_due {
+            self.has_deletions.store(false, Relaxed);
+        }
         let mut room = self.room.lock();
         let own_bytes = room.as_ref().map_or(0, |it| it.bytes);
         // The copies count twice until the step ends: as written, and as reserved.
         let most_bytes = db.space.unclaimed_bytes().map_or(u64::MAX, |it| (it + own_bytes) / 3);
-        let files = if is_due || self.old_through.is_some() { blob_files(db) } else { Vec::new() };
-        // Each step rewrites every table, so the old files go in as few steps as there is room for.
-        let old = files.iter().filter(|file| Some(file.number) <= self.old_through);
+        let due_through = self.due_through.load(Relaxed);
+        let files = match (is_due || due_through > 0) && db.property("rocksdb.num-blob-files") > 0 {
+            true => blob_files(db),
+            false => Vec::new(),
+        };
+        if files.first().is_some_and(|oldest| oldest.number > due_through) {
+            _ = self.due_through.compare_exchange(due_through, 0, Relaxed, Relaxed);
+        }
+        // Each step rewrites every table, so these go in as few steps as there is room for.
+        let old = files.iter().filter(|file| file.number <= due_through);
         let old_bytes: u64 = old.map(|file| file.bytes).sum();
         let step_bytes = old_bytes.max(if is_due { 1 + live_bytes / STEP_PARTS } else { 0 });
         let (count, bytes) = oldest_files(&files, step_bytes, most_bytes);
@@ -228,6 +257,6 @@ mod tests {
         assert!(store.db.property("rocksdb.total-blob-file-size") > 50_000);
         assert!(keys.map(|key| store.db.rocks.get(key).unwrap().unwrap()).eq(values));
         drop(store);
-        assert_eq!(open(dir.path(), true).collector.old_through, None);
+        assert_eq!(open(dir.path(), true).collector.due_through.load(Relaxed), 0);
     }
 }

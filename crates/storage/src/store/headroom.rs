@@ -7,6 +7,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rust_rocksdb::event_listener::{
@@ -21,22 +22,32 @@ use crate::space::{Reservation, Space};
 /// and have compactions stay as far below it.
 const SLACK_BYTES: u64 = 1 << 60;
 
-pub struct Headroom(SstFileManager);
+pub struct Headroom {
+    files: SstFileManager,
+    most_input_bytes: AtomicU64,
+}
 
 impl Headroom {
     pub fn install(options: &mut Options, free_bytes: Option<u64>) -> Headroom {
-        let headroom = Headroom(SstFileManager::new());
-        headroom.0.set_compaction_buffer_size(SLACK_BYTES);
+        let headroom = Headroom { files: SstFileManager::new(), most_input_bytes: 0.into() };
+        headroom.files.set_compaction_buffer_size(SLACK_BYTES);
         headroom.set(free_bytes);
-        options.set_sst_file_manager(&headroom.0);
+        options.set_sst_file_manager(&headroom.files);
         headroom
     }
 
     /// A quarter of the free space is left to the log and to flushes.
     pub fn set(&self, free_bytes: Option<u64>) {
         const NO_LIMIT: u64 = 0;
-        let limit = free_bytes.map(|free| SLACK_BYTES + self.0.get_total_size() + free / 4 * 3);
-        self.0.set_max_allowed_space_usage(limit.unwrap_or(NO_LIMIT));
+        let usable = free_bytes.map(|free| free / 4 * 3);
+        let limit = usable.map(|bytes| SLACK_BYTES + self.files.get_total_size() + bytes);
+        self.files.set_max_allowed_space_usage(limit.unwrap_or(NO_LIMIT));
+        self.most_input_bytes.store(usable.unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// The size of the largest compaction that could begin now.
+    pub fn most_input_bytes(&self) -> u64 {
+        self.most_input_bytes.load(Relaxed)
     }
 }
 

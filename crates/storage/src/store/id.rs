@@ -22,6 +22,10 @@ impl CellsId {
         CellsId(self.0 + 1)
     }
 
+    pub(super) fn of_key(key: &[u8]) -> Option<CellsId> {
+        Some(CellsId(u32::from_be_bytes(*key.first_chunk()?).into()))
+    }
+
     pub(super) fn prefix(self) -> [u8; PREFIX_BYTES] {
         u32::try_from(self.0).expect("a node stages fewer than two billion snapshots").to_be_bytes()
     }

@@ -14,8 +14,9 @@
 //! - [`frozen`]: reading a whole set of cells as of one moment.
 //! - [`read_ahead`]: why that is quick on a cold disk.
 //! - [`staged`]: filling a new one.
-//! - [`reclaim`]: getting back the space of a set that was discarded, and removing deleted cells
-//!   that slow walks.
+//! - [`reclaim`]: getting back the space of a set that was discarded, and of deleted cells.
+//! - [`deletions`]: how much space those take.
+//! - [`tight`]: getting it back when there is hardly any left.
 //! - [`garbage`]: getting back the space of very large values that were overwritten.
 //! - [`io_priority`]: who goes first on the disk.
 //! - [`headroom`]: how much of the disk compactions may take.
@@ -29,6 +30,7 @@ mod apply;
 mod compression;
 mod database;
 mod debt;
+mod deletions;
 mod flush;
 mod frozen;
 mod garbage;
@@ -45,6 +47,7 @@ mod reclaim;
 mod resumable;
 mod sorting;
 mod staged;
+mod tight;
 #[cfg(target_env = "gnu")]
 mod timed_wait;
 mod trial;
@@ -61,11 +64,12 @@ use std::{fs, io};
 
 use onetrip_protocol::replica::ApplyBatch;
 use parking_lot::Mutex;
-use rust_rocksdb::{Cache, DB, ReadOptions};
+use rust_rocksdb::{Cache, DB, ReadOptions, WriteBatch};
 
 pub(crate) use self::apply::Threads;
 use self::compression::Compression;
 use self::database::{Database, OpenBuffer};
+use self::deletions::Deletions;
 use self::flush::Flusher;
 pub use self::flush::{Progress, Watcher};
 pub use self::frozen::Frozen;
@@ -93,7 +97,7 @@ pub(crate) struct Store {
     flusher: Flusher,
     reclaimer: Reclaimer,
     collector: Collector,
-    headroom: Headroom,
+    deletions: Deletions,
     unused: AtomicU64,
     /// The staged cells that an earlier process left, with their notes.
     unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
@@ -137,6 +141,7 @@ impl Store {
             space,
             compression,
             open_buffer,
+            headroom,
         };
         open_files::limit(&db, settings)?;
         Ok(Arc::new(Store {
@@ -149,7 +154,7 @@ impl Store {
             queues: (0..settings.store_threads).map(|_| Queue::default()).collect(),
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
-            headroom,
+            deletions: Deletions::default(),
             unused: AtomicU64::new(0),
             unfinished: Mutex::default(),
             bytes_written,
@@ -160,8 +165,7 @@ impl Store {
     pub fn keep_only(&self, in_use: &[CellsId], mut unused: CellsId) -> Result<(), StorageError> {
         let mut cursor = self.db.rocks.raw_iterator_opt(ReadOptions::default());
         cursor.seek_to_first();
-        while let Some(prefix) = cursor.key().and_then(|key| key.first_chunk()) {
-            let cells = CellsId(u32::from_be_bytes(*prefix).into());
+        while let Some(cells) = cursor.key().and_then(CellsId::of_key) {
             if !in_use.contains(&cells) {
                 match self.db.rocks.get(cells.key(staged::NOTE_CELL))? {
                     Some(note) => self.unfinished.lock().push((cells, note)),
@@ -210,6 +214,30 @@ impl Store {
         self.reclaimer.note_deleted_cells(Vec::new(), until.prefix().into());
     }
 
+    /// The store's part in a [round of erasure](crate::Disk::erase). RocksDB sees to the tables by
+    /// itself, since [`tuning`] limits the age of all but their last level.
+    pub fn erase(&self, includes_blobs: bool) -> Result<(), StorageError> {
+        if includes_blobs {
+            self.collector.sweep_all(&self.db);
+        }
+        // The manifest names the first and last cell of each table that it has ever had. It is
+        // replaced at the next flush once it is over its limit, and a flush needs some write.
+        let limit_manifest = |bytes, percent| {
+            let limit =
+                [("max_manifest_file_size", bytes), ("max_manifest_space_amp_pct", percent)];
+            self.db.judge_option(self.db.rocks.set_db_options(&limit))
+        };
+        if self.db.space.is_within_reserve() {
+            return Ok(());
+        }
+        limit_manifest("1", "0")?;
+        let mut batch = WriteBatch::default();
+        batch.delete([]);
+        self.db.write(&batch)?;
+        self.flusher.flush(&self.db)?;
+        limit_manifest("1073741824", "500")
+    }
+
     /// For a caller that waits.
     pub fn flush(&self) -> Result<(), StorageError> {
         self.db.io_priority.urgent_during(|| self.flusher.flush(&self.db))
@@ -227,7 +255,7 @@ impl Store {
     }
 
     pub fn update_headroom(&self) {
-        self.headroom.set(self.db.space.unclaimed_bytes());
+        self.db.headroom.set(self.db.space.unclaimed_bytes());
     }
 
     pub fn report(&self, stats: &mut DiskStats) {

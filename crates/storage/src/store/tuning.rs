@@ -14,6 +14,8 @@ use super::io_priority::IoPriority;
 use crate::{DiskSettings, StorageError};
 
 const MIB: u64 = 1 << 20;
+/// So many flushed files are merged at a time.
+pub const MERGED_NEW_FILES: u64 = 8;
 /// Compaction has fallen behind once this many flushed files wait for it.
 pub const MANY_NEW_FILES: u64 = 14;
 /// A ninth of a share. Flushing is little work, but comes all at once.
@@ -89,11 +91,14 @@ fn set_memory(options: &mut Options, settings: &DiskSettings, cache: &Cache) {
 
 fn set_compaction(options: &mut Options, settings: &DiskSettings) {
     let buffer_bytes = settings.write_buffer_bytes() as u64;
-    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_level_zero_file_num_compaction_trigger(MERGED_NEW_FILES as i32);
     options.set_level_zero_slowdown_writes_trigger(32);
     options.set_level_zero_stop_writes_trigger(48);
+    // An older file is compacted into the next level, where it is as old, and so on to the last.
+    // By then its tombstones and new values have met all that they replace.
+    options.set_ttl(settings.erasure_round().as_secs().max(1));
     options.set_max_bytes_for_level_base(8 * buffer_bytes);
-    options.set_target_file_size_base(settings.most_file_bytes().min(64 * MIB));
+    options.set_target_file_size_base(garbage::bytes_per_file(settings));
     // RocksDB's default, unless the disk is small.
     options.set_max_compaction_bytes((8 * settings.most_file_bytes()).min(25 * 64 * MIB));
     #[expect(

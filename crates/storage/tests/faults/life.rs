@@ -20,6 +20,8 @@ pub struct Life {
     pub large_share: f64,
     /// It dies after this many, unless a fault comes first.
     pub steps: u32,
+    /// Rounds of erasure come among them.
+    pub erases: bool,
     pub is_damaged: bool,
     /// The last batch may be lost unnoticed: see `Run::damage`.
     pub may_lose_last_batch: bool,
@@ -113,7 +115,12 @@ impl Life {
             expected,
             stores,
         };
-        (0..self.steps).try_for_each(|_| workload.step());
+        (0..self.steps).try_for_each(|step| {
+            if self.erases && step % 10 == 0 {
+                disk.erase(step.into()).ok()?;
+            }
+            workload.step()
+        });
         // Before the disk is closed, which a node never does.
         machine.kill();
         Ok(())

@@ -80,6 +80,7 @@ struct Run {
     random: SmallRng,
     log_bytes: u64,
     large_share: f64,
+    erases: bool,
     image: Image,
     expected: Expected,
     /// The note of how far the log had got is never synced, so a power cut may leave an old one.
@@ -95,7 +96,16 @@ impl Run {
             .unwrap();
         let large_share = *[0.1, 0.7].choose(&mut random).unwrap();
         let (image, expected, tally) = Default::default();
-        Run { random, log_bytes, large_share, image, expected, stamp_may_lag: false, tally }
+        Run {
+            random,
+            log_bytes,
+            large_share,
+            erases: false,
+            image,
+            expected,
+            stamp_may_lag: false,
+            tally,
+        }
     }
 
     fn count(&mut self, what: String) {
@@ -108,6 +118,7 @@ impl Run {
             log_bytes: self.log_bytes,
             large_share: self.large_share,
             steps,
+            erases: self.erases,
             is_damaged: false,
             may_lose_last_batch: false,
             fails_only_at_start: false,
@@ -292,6 +303,19 @@ fn a_power_cut_in_a_purge_is_no_damage() {
             run.work(Some(plan), STEPS)?;
             // One lost page does the most harm, since the batches around it can still be read.
             run.image.lose_one_page(&mut run.random);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_power_cut_in_a_round_of_erasure_is_no_damage() {
+    run(0..6, |run| {
+        run.erases = true;
+        (0..LIVES).try_for_each(|_| {
+            let plan = run.plan(Fault::Death, &MOMENTS);
+            run.work(Some(plan), STEPS)?;
+            run.cut_power();
             Ok(())
         })
     });

@@ -268,6 +268,20 @@ impl Log {
         (self.compacted != before).then_some(self.compacted.index)
     }
 
+    /// Gives up the stored entries through `index`, however small they are. Returns as
+    /// [`Log::compact`] does.
+    pub fn compact_exactly(&mut self, index: Index) -> Option<Index> {
+        if index <= self.compacted.index {
+            return None;
+        }
+        assert!(index <= self.stored.index, "the store lacks those entries");
+        let term = self.term(index).expect("the log has the entry");
+        self.compact(index, 0);
+        self.compacted = EntryId { index, term };
+        self.terms.forget_before(index);
+        Some(index)
+    }
+
     /// Empties the log, which continues after a snapshot that ends at this entry.
     pub(super) fn restart_after_snapshot(&mut self, index: Index, term: Term) {
         assert!(index >= self.stored.index, "a snapshot would undo committed entries");

@@ -1,0 +1,57 @@
+//! Has deleted and overwritten values leave this node's files within `erase_within_s`.
+//!
+//! It goes in *rounds*, of which that time holds eight. In each, the replicas give up the entries
+//! that were committed by the round before, and the disk rewrites the files that may still hold
+//! what has been given up. An entry has thus left the files after five rounds: one until it is
+//! noted, two until a later one is the oldest, and the disk's two.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use onetrip_protocol::codec;
+use onetrip_protocol::ids::{Index, ShardId};
+use onetrip_protocol::node::Phase;
+use onetrip_storage::StorageError;
+
+use super::Server;
+
+const SAVED_AS: &str = "erasure";
+/// A new folder has its first round after this time at the latest.
+const FIRST_AFTER: Duration = Duration::from_secs(3600);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// The last round's number, its time by the machine's clock, and how far each log was committed. It
+/// is saved, so that restarts put nothing off.
+type Round = (u64, Duration, Vec<(ShardId, Index)>);
+
+pub fn start(server: Arc<Server>) -> std::io::Result<()> {
+    // A failure has raised the disk's alarm.
+    thread::Builder::new().name("erasure".into()).spawn(move || run(&server)).map(drop)
+}
+
+fn run(server: &Server) -> Result<(), StorageError> {
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let every = server.resources.disk.erasure_round();
+    let saved = server.disk.get(SAVED_AS).and_then(|bytes| codec::decode::<Round>(&bytes).ok());
+    let first = (0, (now() + FIRST_AFTER).saturating_sub(every).min(now()), Vec::new());
+    let (mut number, mut at, mut committed) = saved.unwrap_or(first);
+    loop {
+        thread::sleep(LOOK_EVERY);
+        // A write to the log would make a disk that is empty or old look less so.
+        let is_running = server.node_state().phase == Phase::Running;
+        // A clock that is set far back only brings a round forward.
+        if !is_running || now().abs_diff(at) < every {
+            continue;
+        }
+        let old = BTreeMap::from_iter(committed.drain(..));
+        for replica in server.shards.statuses() {
+            server.shards.erase_log(replica.shard, old.get(&replica.shard).copied().unwrap_or(0));
+            committed.push((replica.shard, replica.status.committed));
+        }
+        (number, at) = (number + 1, now());
+        server.disk.erase(number)?;
+        server.disk.put(SAVED_AS, &codec::encode(&(number, at, &committed)))?;
+    }
+}

@@ -1,0 +1,37 @@
+//! Rids the log's files of the entries and records that have been given up.
+//!
+//! [Purges](super::purging) go by size, so a quiet log would keep its files for ever, and a spare
+//! file keeps what it had.
+
+use raft_engine::internals::LogQueue;
+
+use super::shared::Shared;
+use crate::StorageError;
+
+/// Remembers how far the log had got at the last round, or at the start.
+pub struct Eraser {
+    newest_file: u64,
+}
+
+impl Eraser {
+    pub fn new(shared: &Shared) -> Eraser {
+        Eraser { newest_file: shared.engine.file_span(LogQueue::Append).1 }
+    }
+
+    /// Replaces the files that the last round found, and all copies. A busy log has freed those
+    /// files long ago. False if there is no room for that now. No purge may run meanwhile.
+    pub fn run(&mut self, shared: &Shared, live_bytes: u64) -> Result<bool, StorageError> {
+        let Shared { engine, space, disk_space, .. } = shared;
+        let Some(_room) = disk_space.try_reserve(2 * live_bytes.min(space.used_bytes())) else {
+            return Ok(false);
+        };
+        // These panic on an error: see `StorageError::of_panic`.
+        engine.purge_manager().must_rewrite_rewrite_queue();
+        if engine.file_span(LogQueue::Append).0 <= self.newest_file {
+            engine.purge_manager().must_rewrite_append_queue(Some(self.newest_file), None);
+        }
+        space.trim_spares(0).map_err(|it| StorageError::io("deleting a spare log file", &it))?;
+        *self = Eraser::new(shared);
+        Ok(true)
+    }
+}

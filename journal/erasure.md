@@ -1,0 +1,38 @@
+# Deleted data: its space, and its last trace
+
+## The problem
+
+Thirty hashes of 10 MB were deleted from among 400,000 small keys, and no space had come back after 15
+minutes. RocksDB compacts when levels grow, and tombstones hardly make them grow. And a deleted address
+stayed in a quiet node's files for ever, since everything that frees files went by size.
+
+## Space
+
+| Option | Outcome |
+|---|---|
+| RocksDB's collector of dense tombstones | Not built. Tokens and the expiry index would trip it all the time, and 30 tombstones of large strings never would. |
+| Spend a fixed share of the time on pushing tombstones down | Not built. It costs every busy node that share, for nothing. |
+| Have the leader log the sizes | Not built. It changes the log, for an estimate. |
+| **Look up a few of the cells that each batch deletes** | Chosen. A range is compacted once a tenth of it is deleted. The look-ups take 3% of the applying thread at most. |
+
+A restart forgets the estimates. What they stood for then waits for erasure.
+
+## Erasure
+
+It goes in rounds of an eighth of `erase_within_s`.
+
+| Where a value lingers | What removes it |
+|---|---|
+| Tables | RocksDB's `ttl`, which takes old upper files down to the last level. Untouched files there are not rewritten. |
+| Blob files | A sweep of all of them, every third round. |
+| The manifest, which names the ends of dead tables | A new one, each round. |
+| The log that is retained for followers | Each round gives up what the last had found committed. |
+| The log's last entry, which stays for its term | The leader logs an empty one. |
+| Dead batches, purges' copies and spare files | raft-engine's forced rewrites, of the files that the last round found. |
+
+Keeping the log for a member that is away would have been kinder to it. But one dead node would then have
+stopped erasure on all the others. The default of a week keeps the log for 21 hours at least.
+
+The test searches every file of three nodes for six values. Its first run found one that we had only suspected:
+the reply of a `GETDEL`, which the shard kept as the last of its session. A client confirms a reply only with
+its next write, and dropping one sooner could cost a repeat its answer. The manual gives that time.
