@@ -333,6 +333,8 @@ breaks! {
     CacheOutlivesSnapshot,
     /// A leader believes the cells that a dry run read, though the store has moved on since.
     StaleDryRunCounts,
+    /// A restarted replica caches what the store had for a cell, though it was written since.
+    RefillIgnoresWrites,
     /// A leader looks for a token only in packs, and not in a cell of its own.
     LooseTokensUnseen,
     /// A bootstrap node with an empty disk takes up its old replica ids.

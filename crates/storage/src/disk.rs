@@ -14,7 +14,7 @@ use onetrip_commands::Cells;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
 use onetrip_protocol::replica::raft::Entry;
-use onetrip_protocol::replica::{ApplyBatch, LogReader, Saved, Store as _, StreamBatch};
+use onetrip_protocol::replica::{ApplyBatch, CellNames, LogReader, Saved, Store as _, StreamBatch};
 use onetrip_protocol::spare::Spare;
 use onetrip_protocol::state::{STATE_CELL, State};
 use onetrip_protocol::tokens::SavedTokens;
@@ -25,7 +25,7 @@ use crate::background::BackgroundThread;
 use crate::log::{Change, Log};
 use crate::originals::Originals;
 use crate::space::{Capacity, Fullness, Purpose, Space, Usage};
-use crate::store::{Store, Threads};
+use crate::store::{Store, Threads, hot_cells};
 use crate::watchdog::Probe;
 use crate::{
     CellsId, CellsView, DiskSettings, DiskStats, Frozen, Holds, LogPage, OnFailure, ShardSave,
@@ -38,6 +38,7 @@ pub struct Disk {
     dir: PathBuf,
     version: ActiveVersion,
     seed: u64,
+    erasure_round: Duration,
     log: Log,
     store: Arc<Store>,
     alarm: Arc<Alarm>,
@@ -137,6 +138,7 @@ impl Disk {
             dir: dir.into(),
             version: settings.version.clone(),
             seed: settings.seed,
+            erasure_round: settings.erasure_round(),
             log,
             store,
             alarm,
@@ -238,6 +240,7 @@ impl Disk {
         let saved = Saved {
             state: view.get(STATE_CELL),
             tokens: SavedTokens::read(&view, self.seed ^ u64::from(shard)),
+            hot_cells: hot_cells::load(&self.dir.join("store"), shard),
             ..self.log.saved(shard, &record).map_err(raise)?
         };
         Ok(Some(SavedReplica {
@@ -246,6 +249,13 @@ impl Disk {
             saved,
             log: self.log.reader(shard, &record),
         }))
+    }
+
+    /// Keeps the names for the next [`Disk::load`] of the shard, if there is room. Blocks.
+    pub fn save_hot_cells(&self, shard: ShardId, names: &CellNames) {
+        if self.has_room() {
+            _ = hot_cells::save(&self.dir.join("store"), shard, names);
+        }
     }
 
     /// Deletes a replica that has stopped running, after all its earlier saves. Does not block.
@@ -435,6 +445,7 @@ impl Disk {
     /// flushed, and two until it has left the tables. A blob file can then keep it for three more.
     pub fn erase(&self, number: u64) -> Result<(), StorageError> {
         self.log.erase();
+        hot_cells::remove_older_than(&self.dir.join("store"), self.erasure_round);
         self.store.erase(number.is_multiple_of(3))
     }
 
@@ -447,6 +458,11 @@ impl Disk {
     /// The size of the file system, if it is known.
     pub fn total_bytes(&self) -> Option<u64> {
         self.space.total_bytes
+    }
+
+    /// The memory of the store's write buffers, cached blocks, indexes and filters.
+    pub fn memory_bytes(&self) -> usize {
+        self.store.memory_bytes()
     }
 
     /// The sizes of the log and the store, and their totals so far.

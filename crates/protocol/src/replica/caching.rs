@@ -1,7 +1,8 @@
 //! Passes the cache of cells between the replica's [`Leader`] and its [standby](super::Standby).
 
-use super::leader::{Leader, placement};
-use super::{Context, Replica, Warmed};
+use super::leader::{Cache, Leader, placement};
+use super::{Context, Core, Replica, Warmed};
+use crate::ids::Index;
 use crate::sabotage::{Break, broken};
 
 impl Replica {
@@ -14,7 +15,7 @@ impl Replica {
     }
 
     /// Follows the host's bound, and the chances of leading next.
-    pub(super) fn tick_cache(&mut self, cx: &Context) {
+    pub(super) fn tick_cache(&mut self, cx: &mut Context) {
         let (core, now_us) = (&mut self.core, cx.now.mono_us);
         core.cache_bytes = cx.surroundings.cache_bytes;
         let leader = core.known_leader().filter(|&leader| leader != core.id);
@@ -24,10 +25,18 @@ impl Replica {
             core.standby.judge(now_us, may_lead_next, leaders_bytes, core.id.0);
         }
         core.standby.tick();
+        let stored = core.raft.log().stored();
+        let (cache, end) = cache_of(core, &mut self.leader);
+        self.hot_cells.tick(cx, cache, end, stored);
     }
 
     /// A [`Task::Warm`](super::Task::Warm) is done.
     pub fn handle_warmed(&mut self, cx: &mut Context, mut warmed: Warmed) {
+        if warmed.id.is_for_hot_cells() {
+            let stored = self.core.raft.log().stored();
+            let (cache, _) = cache_of(&mut self.core, &mut self.leader);
+            return self.hot_cells.handle_warmed(cx, cache, &warmed, stored);
+        }
         if self.holder.handle_warmed(&self.core, cx, warmed.id) {
             return;
         }
@@ -41,5 +50,19 @@ impl Replica {
         let store = &warmed.over(cx.store);
         let cx = &mut Context { store, executor: cx.executor, out: cx.out, ..*cx };
         leader.handle_warmed(&mut self.core, cx, warmed.id);
+    }
+}
+
+/// The leader's cache or the standby's, and the entry as of which it is.
+fn cache_of<'a>(
+    core: &'a mut Core,
+    leader: &'a mut Option<Box<Leader>>,
+) -> (Option<&'a mut Cache>, Index) {
+    match leader {
+        Some(leader) => {
+            let (cache, end) = leader.cache(core);
+            (Some(cache), end)
+        }
+        None => (core.standby.cache(), core.committed.index),
     }
 }

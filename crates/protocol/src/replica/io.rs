@@ -7,7 +7,7 @@ use onetrip_commands::{Cells, Effects, Executor};
 use serde::Serialize;
 
 use super::raft::{Entry, HardState};
-use super::{LastChange, RecordStream, Warm};
+use super::{CellNames, LastChange, RecordStream, Warm};
 use crate::entry::Marker;
 use crate::geography::Geography;
 use crate::health::Health;
@@ -118,6 +118,9 @@ pub enum Task {
     Announce(Arc<View>),
     /// Off this thread, call [`Warm::run`] with disk reads allowed, then `handle_warmed`.
     Warm(Warm),
+    /// Keep these for the next [`Saved::hot_cells`], sorted, in place of any earlier ones. They may
+    /// be lost.
+    SaveHotCells(CellNames),
     /// Have `to` get a consistent copy of all the shard's cells, which its host makes durable
     /// beside its own and passes to `handle_snapshot`. Call `handle_snapshot_progress` just before
     /// the copy begins and as it goes on, and `handle_snapshot_sent` at the end. Fail one that
@@ -270,6 +273,8 @@ pub struct Saved {
     pub records: Vec<(u64, Bytes)>,
     /// Its part of the node's stream: see [`split_stream`](super::split_stream).
     pub streamed: Vec<(Term, Bytes)>,
+    /// Cells that are worth having in the cache.
+    pub hot_cells: CellNames,
 }
 
 /// The parts of a disk contradict each other, so the replica must not run.

@@ -53,8 +53,9 @@ use self::election::Election;
 use self::fencing::{Ended, GivenUp};
 use self::handoff::Handoff;
 pub use self::io::*;
-pub use self::leader::STANDBY_PARTS;
+use self::leader::HotCells;
 pub(crate) use self::leader::Sought;
+pub use self::leader::{CellNames, STANDBY_PARTS};
 use self::leader::{Leader, Standby};
 use self::local_reads::Holder;
 pub use self::lost::Site;
@@ -109,6 +110,7 @@ pub struct Replica {
     saves: Saves,
     applier: Applier,
     retention: Retention,
+    hot_cells: HotCells,
     /// The highest commit index that a leader has told us. It may be beyond our log, and only tells
     /// how far behind we are.
     leader_commit: Index,
@@ -284,6 +286,7 @@ impl Replica {
             saves: Saves::new(core.term()),
             applier: Applier::default(),
             retention: Retention::default(),
+            hot_cells: HotCells::new(saved.hot_cells, now.mono_us, seed),
             leader_commit: 0,
             hurry_at_us: 0,
             leader: None,

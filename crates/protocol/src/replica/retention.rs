@@ -68,8 +68,8 @@ impl Replica {
         self.applier.note_compaction(compacted);
     }
 
-    /// The entries up to `index` are durable in the store, and so old that the values in them are to
-    /// be erased. They stay only for a member that is being brought up to date now.
+    /// The entries up to `index` are durable in the store, and so old that the values in them are
+    /// to be erased. They stay only for a member that is being brought up to date now.
     pub fn erase_log(&mut self, index: Index) {
         let (core, leader) = (&mut self.core, self.leader.as_ref());
         // As in `handle_durable`.

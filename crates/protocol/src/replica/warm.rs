@@ -22,6 +22,20 @@ pub struct WarmId {
     pub(super) stored: Index,
 }
 
+impl WarmId {
+    /// Beyond the leader's numbers, and short of a lease holder's.
+    const HOT_CELLS: u64 = 1 << 62;
+
+    /// For a read that refills the cache after a restart.
+    pub(super) fn for_hot_cells(stored: Index) -> WarmId {
+        WarmId { number: WarmId::HOT_CELLS, stored, ..WarmId::default() }
+    }
+
+    pub(super) fn is_for_hot_cells(self) -> bool {
+        self.number == WarmId::HOT_CELLS
+    }
+}
+
 /// A dry run that reads what a step needs.
 #[derive(Debug)]
 pub struct Warm {
@@ -98,7 +112,7 @@ impl Warm {
 
     /// Whether a leader waits for it.
     pub fn is_awaited(&self) -> bool {
-        self.id.number > 0
+        self.id.number > 0 && !self.id.is_for_hot_cells()
     }
 
     fn read(&self, executor: &mut Executor, cells: &dyn Cells) {

@@ -33,6 +33,7 @@ pub fn render(server: &Server, feed: &Feed) -> String {
             .map(|it| server.endpoint.sent_to(it))
             .collect(),
         limits: limits(server),
+        memory: super::memory::parts(server),
         nearly_full: server.full_disks.nearly_full(),
         feed_reach: feed.retention.reach(),
         witness_bytes_per_shard: server.shards.witness_bytes_per_shard(),
@@ -84,6 +85,7 @@ struct Reading {
     limits: Vec<(&'static str, &'static str, Option<u64>)>,
     feed_reach: std::time::Duration,
     witness_bytes_per_shard: usize,
+    memory: Vec<(&'static str, f64)>,
 }
 
 impl Collector for Reading {
@@ -409,6 +411,7 @@ impl Reading {
             self.shards.queue_delay_us as f64 / 1e6,
         )?;
         out.gauge("memory_bytes", "Resident memory.", usage.rss_bytes as f64)?;
+        out.gauges("memory_part_bytes", "What it is used for.", "part", self.memory.clone())?;
         out.gauge(
             "memory_budget_bytes",
             "The setting memory_mb, or else five sixths of the memory.",

@@ -9,6 +9,7 @@
 //! /readyz       200 while this node should be sent clients
 //! ```
 
+mod memory;
 mod metrics;
 
 use std::convert::Infallible;

@@ -1,5 +1,7 @@
 //! How the allocator trades memory for speed, by the size of the node's budget.
 
+use std::ffi::CStr;
+
 use libmimalloc_sys as mi;
 
 const GIB: usize = 1 << 30;
@@ -51,4 +53,17 @@ pub fn return_freed_memory() {
     if unsafe { mi::mi_option_get(mi::mi_option_purge_delay) } < 0 {
         set(mi::mi_option_purge_delay, PURGE_DELAY_MS);
     }
+}
+
+/// The size of all blocks that are in use, as far as their threads have reported them.
+pub fn allocated_bytes() -> usize {
+    // SAFETY: given no buffer, it returns a string of its own making, or null.
+    let figures: Option<serde_json::Value> = unsafe {
+        let text = mi::mi_stats_get_json(0, std::ptr::null_mut());
+        let figures = (!text.is_null()).then(|| CStr::from_ptr(text).to_bytes());
+        let figures = figures.and_then(|figures| serde_json::from_slice(figures).ok());
+        mi::mi_free(text.cast());
+        figures
+    };
+    figures.and_then(|it| it["allocated"]["current"].as_u64()).unwrap_or(0) as usize
 }

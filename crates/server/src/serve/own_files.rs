@@ -49,7 +49,7 @@ fn is_of_the_log(name: &str) -> bool {
 fn is_of_the_store(store: &Path, name: &str) -> bool {
     ["CURRENT", "IDENTITY", "LOCK", "LOG"].contains(&name)
         || ["LOG.old.", "MANIFEST-", "OPTIONS-"].iter().any(|start| name.starts_with(start))
-        || is_numbered(name, &["blob", "dbtmp", "sst"])
+        || is_numbered(name, &["blob", "dbtmp", "hot", "sst"])
         || is_numbered(name, &["log"]) && store.join(name).metadata().is_ok_and(|it| it.len() == 0)
 }
 

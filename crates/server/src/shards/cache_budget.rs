@@ -8,7 +8,9 @@
 //! They grow until the process is three quarters of its *ceiling*. The last quarter is for bursts.
 //! A cache that gave way to a burst's queues would miss more just when the node has no time to
 //! spare, and so keep the overload going. Within that quarter the caches therefore shrink only
-//! slowly, which is enough for what comes to stay, such as tokens.
+//! slowly, which is enough for what comes to stay, such as tokens. However long an overload lasts,
+//! that takes them no lower than their *floor*, which is half of what they could ever have, while
+//! half of that quarter is left.
 //!
 //! Bursts do not shrink with the budget, so a small node keeps more than a quarter for them, and
 //! the smallest lend nothing.
@@ -75,8 +77,14 @@ impl CacheBudget {
         };
         // A process can pass its ceiling and live, but a machine must never run out. So the quick
         // part begins while the machine still has half of the reserve.
-        let owed_bytes = excess(usual_bytes, reserve_bytes).div_ceil(SLOW_PARTS)
-            + excess(self.ceiling_bytes, reserve_bytes / 2) / QUICK_PARTS;
+        let urgent_bytes = excess(self.ceiling_bytes, reserve_bytes / 2) / QUICK_PARTS;
+        let above_floor_bytes =
+            match excess(self.ceiling_bytes - reserve_bytes / 2, reserve_bytes) > 0 {
+                true => usize::MAX,
+                false => now.cache_bytes.saturating_sub(usual_bytes / 2),
+            };
+        let slow_bytes = excess(usual_bytes, reserve_bytes).div_ceil(SLOW_PARTS);
+        let owed_bytes = slow_bytes.min(above_floor_bytes) + urgent_bytes;
         let free_bytes = usize::min(
             usual_bytes.saturating_sub(now.process_bytes),
             available_bytes.saturating_sub(reserve_bytes),
@@ -91,7 +99,7 @@ impl CacheBudget {
         let parts = (now.leaders * STANDBY_PARTS + now.standbys).max(STANDBY_PARTS);
         let per_leader_bytes = by_process_bytes.max(least_bytes) * STANDBY_PARTS / parts;
         self.per_leader_bytes.store(per_leader_bytes, Ordering::Relaxed);
-        owed_bytes > 0
+        slow_bytes > 0
     }
 }
 
@@ -120,13 +128,19 @@ mod tests {
 
     #[test]
     fn caches_take_what_is_unused_and_give_back_what_others_keep() {
-        assert_eq!(cache_mb([(500, 5), (900, 900), (500, 5)]), [1000, 600, 1000]);
+        assert_eq!(cache_mb([(500, 5), (700, 900), (500, 5)]), [1000, 800, 1000]);
     }
 
     #[test]
     fn a_burst_costs_the_caches_little_unless_it_passes_the_ceiling() {
         let [_, after_burst, beyond_ceiling] = cache_mb([(500, 5), (1000, 10), (1500, 10)]);
         assert!(after_burst > 900 && (300..=500).contains(&beyond_ceiling));
+    }
+
+    #[test]
+    fn a_long_overload_leaves_the_caches_their_floor_unless_it_nears_the_ceiling() {
+        let [_, overloaded, near_ceiling] = cache_mb([(500, 5), (990, 3600), (1250, 3600)]);
+        assert!(overloaded == 750 && (450..=500).contains(&near_ceiling));
     }
 
     #[test]

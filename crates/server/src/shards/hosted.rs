@@ -71,6 +71,7 @@ impl HostedReplica {
                 outgoing.announce(shard, &ToClient { from: id, body: ClientBody::View(view) })
             }
             Task::Warm(warm) => outgoing.warm(WarmJob { shard, id, cells, warm }),
+            Task::SaveHotCells(names) => host.warmers.save(host.disk.clone(), shard, names),
             Task::SendSnapshot { to, term } => {
                 self.transfers.set_leading(Some(term));
                 let offer = Offer { shard, from: id, to, term };

@@ -177,6 +177,7 @@ impl ReplicaFiles {
             log: log.front().zip(log.back()).map(|(first, last)| (first.index, last.index)),
             records: self.records.iter().cloned().collect(),
             streamed: Vec::new(),
+            hot_cells: self.stores[0].contents.iter().map(|(cell, _)| &cell[..]).collect(),
         }
     }
 

@@ -87,9 +87,12 @@ impl Deletions {
 
     /// Takes the ranges that are worth a compaction now.
     pub fn take_due(&self, db: &Database) -> Vec<Range> {
-        let gathered = Vec::from_iter(self.by_cells.lock().iter().filter_map(|(&cells, it)| {
-            (it.since.elapsed() > GATHER_FOR).then(|| (cells, it.range.clone(), it.bytes))
-        }));
+        let by_cells = self.by_cells.lock();
+        let gathered = by_cells.iter().filter(|(_, it)| it.since.elapsed() > GATHER_FOR);
+        let gathered =
+            Vec::from_iter(gathered.map(|(&cells, it)| (cells, it.range.clone(), it.bytes)));
+        // The sizes may have to be read from the disk.
+        drop(by_cells);
         let mut due = Vec::from_iter(gathered.into_iter().filter(|(_, (from, to), bytes)| {
             bytes * DELETED_PARTS >= db.approximate_bytes_between(from, to)
         }));

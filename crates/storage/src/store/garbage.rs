@@ -37,7 +37,8 @@ const LEVELS: u32 = 7;
 /// A file whose values are smaller than this on average, compressed, is taken for an old release's.
 const SMALL_BLOB_BYTES: u64 = MIN_BLOB_BYTES as u64 / 8;
 
-/// The size of a table. One blob file for this much is never too many. A sweep needs the room for a whole one.
+/// The size of a table. One blob file for this much is never too many. A sweep needs the room for a
+/// whole one.
 pub fn bytes_per_file(settings: &DiskSettings) -> u64 {
     settings.most_file_bytes().min(64 << 20)
 }

@@ -1,5 +1,6 @@
 //! The name of a set of cells, which is also the prefix of its keys in RocksDB.
 
+use onetrip_commands::tag_cell_of;
 use serde::{Deserialize, Serialize};
 
 pub(super) const PREFIX_BYTES: usize = 4;
@@ -41,4 +42,15 @@ impl CellsId {
         buffer.extend_from_slice(cell);
         buffer
     }
+}
+
+/// What all the keys of one tag begin with, if this is one of those.
+pub(super) fn tag_prefix(key: &[u8]) -> Option<&[u8]> {
+    let tag_bytes = tag_cell_of(key.get(PREFIX_BYTES..)?).len();
+    (tag_bytes > 0).then(|| &key[..PREFIX_BYTES + tag_bytes])
+}
+
+/// Whether all the keys between these belong to one tag.
+pub(super) fn is_within_a_tag(from: &[u8], until: &[u8]) -> bool {
+    tag_prefix(from).is_some_and(|prefix| until.starts_with(prefix))
 }

@@ -11,6 +11,7 @@
 //! - [`compression`]: whether new values are compressed.
 //! - [`view`]: reads for a replica, which need not wait for the disk.
 //! - [`page_cache`]: when such a read may try the files all the same.
+//! - [`hot_cells`]: what to read first after a restart.
 //! - [`frozen`]: reading a whole set of cells as of one moment.
 //! - [`read_ahead`]: why that is quick on a cold disk.
 //! - [`staged`]: filling a new one.
@@ -35,6 +36,7 @@ mod flush;
 mod frozen;
 mod garbage;
 mod headroom;
+pub(crate) mod hot_cells;
 mod id;
 mod io_priority;
 mod manifest;
@@ -252,6 +254,12 @@ impl Store {
 
     pub fn unflushed_bytes(&self) -> u64 {
         self.db.unflushed_bytes()
+    }
+
+    /// The write buffers are charged to the cache.
+    pub fn memory_bytes(&self) -> usize {
+        let number = |name| self.db.property(name) as usize;
+        number("rocksdb.block-cache-usage") + number("rocksdb.estimate-table-readers-mem")
     }
 
     pub fn update_headroom(&self) {

@@ -13,6 +13,11 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
+/// What a read takes along on each side: about a player, compressed.
+const NEIGHBOURS_BYTES: libc::off_t = 12 << 10;
+/// A longer read is of an index, a filter or a large value.
+const MOST_BLOCK_BYTES: usize = 20 << 10;
+
 /// How the store's file system can be read without waiting.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum PageCache {
@@ -26,6 +31,7 @@ pub enum PageCache {
 
 thread_local! {
     static MAY_WAIT: Cell<bool> = const { Cell::new(true) };
+    static WANTS_NEIGHBOURS: Cell<bool> = const { Cell::new(false) };
     static REFUSALS: Cell<u64> = const { Cell::new(0) };
 }
 
@@ -60,6 +66,26 @@ impl PageCache {
         let _restore = Restore(MAY_WAIT.replace(self != PageCache::CanRefuse));
         read()
     }
+}
+
+/// See [`CellsView::with_neighbours`](super::CellsView::with_neighbours).
+pub fn with_neighbours<T>(read: impl FnOnce() -> T) -> T {
+    WANTS_NEIGHBOURS.set(true);
+    let result = read();
+    WANTS_NEIGHBOURS.set(false);
+    result
+}
+
+/// Whether the kernel says that none of this is in memory, which Linux can from 6.5 on. Unlike a
+/// refused read, the question starts no read of the disk.
+#[cfg(target_env = "gnu")]
+fn is_on_disk_only(file: libc::c_int, offset: libc::off_t, bytes: usize) -> bool {
+    const CACHESTAT: libc::c_long = 451;
+    // A block shares its first and last page with its neighbours, so we ask about its middle.
+    let (range, mut pages) = ([offset as u64 + bytes as u64 / 2, 1], [0u64; 5]);
+    // SAFETY: the arrays have the layout of the kernel's two structures.
+    let failure = unsafe { libc::syscall(CACHESTAT, file, &raw const range, &raw mut pages, 0) };
+    failure == 0 && pages[0] == 0
 }
 
 /// How many of this thread's reads have failed because they would have waited.
@@ -99,10 +125,22 @@ unsafe extern "C" fn pread(
     offset: libc::off_t,
 ) -> isize {
     if MAY_WAIT.get() {
+        if WANTS_NEIGHBOURS.get()
+            && bytes <= MOST_BLOCK_BYTES
+            && is_on_disk_only(file, offset, bytes)
+        {
+            let from = (offset - NEIGHBOURS_BYTES).max(0);
+            let length = offset - from + bytes as libc::off_t + NEIGHBOURS_BYTES;
+            unsafe { libc::posix_fadvise(file, from, length, libc::POSIX_FADV_WILLNEED) };
+        }
         super::read_ahead::note_read(file, offset..offset + bytes as libc::off_t);
         return unsafe { libc::pread64(file, into, bytes, offset) };
     }
-    let read = unsafe { read_cached(file, into, bytes, offset) };
+    // Starting the read would cost this thread tens of microseconds, and leave the neighbours out.
+    let read = match is_on_disk_only(file, offset, bytes) {
+        true => -1,
+        false => unsafe { read_cached(file, into, bytes, offset) },
+    };
     // Some kernels answer zero in place of refusing, which RocksDB would take for a file that was
     // cut short. Whatever the reason for a failure, a thread that may wait will read again, and
     // report it if it is real.

@@ -10,6 +10,8 @@ use std::ptr;
 use onetrip_commands::{DELETED_PER_PAUSE, VisitOrPause};
 use rust_rocksdb::{AsRawPtr, DB, ReadTier, ffi_raw as ffi};
 
+use super::id::is_within_a_tag;
+
 /// How RocksDB says that it has given up among deleted cells.
 pub const TOO_MANY_SKIPPED: &str = "Too many internal keys skipped";
 
@@ -27,7 +29,7 @@ pub fn scan(
     disk_allowed: bool,
     visit: VisitOrPause,
 ) -> Result<(), Stopped> {
-    let mut cursor = Cursor::new(db, until, disk_allowed);
+    let mut cursor = Cursor::new(db, from, until, disk_allowed);
     cursor.seek(from);
     loop {
         while let Some(value) = cursor.value() {
@@ -63,7 +65,7 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn new(db: &'a DB, until: &'a [u8], disk_allowed: bool) -> Cursor<'a> {
+    fn new(db: &'a DB, from: &[u8], until: &'a [u8], disk_allowed: bool) -> Cursor<'a> {
         let tier = if disk_allowed { ReadTier::All } else { ReadTier::BlockCache };
         // SAFETY: the cursor owns what is created here, and borrows `db` and `until`.
         unsafe {
@@ -73,6 +75,10 @@ impl<'a> Cursor<'a> {
                 options,
                 until.as_ptr().cast(),
                 until.len(),
+            );
+            ffi::rocksdb_readoptions_set_prefix_same_as_start(
+                options,
+                is_within_a_tag(from, until).into(),
             );
             ffi::rocksdb_readoptions_set_max_skippable_internal_keys(options, DELETED_PER_PAUSE);
             let iterator = ffi::rocksdb_create_iterator(db.as_raw_ptr(), options);

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener, FlushJobInfo};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
-    WriteBufferManager, WriteOptions,
+    SliceTransform, WriteBufferManager, WriteOptions,
 };
 
-use super::garbage;
 use super::io_priority::IoPriority;
+use super::{garbage, id};
 use crate::{DiskSettings, StorageError};
 
 const MIB: u64 = 1 << 20;
@@ -49,6 +49,13 @@ pub fn options(
     set_compaction(&mut options, settings);
     set_blobs(&mut options, settings, cache);
     options.set_block_based_table_factory(&table_options(cache));
+    // The filters know tags too, so that a walk within one skips the files that lack it.
+    options.set_prefix_extractor(SliceTransform::create(
+        "onetrip.tag",
+        |key| id::tag_prefix(key).unwrap_or(key),
+        Some(|key| id::tag_prefix(key).is_some()),
+    ));
+    options.set_prefix_seek_opt_in_only(true);
     // Each is turned off while the values do not compress: see [`super::compression`].
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_blob_compression_type(DBCompressionType::Zstd);

@@ -9,7 +9,7 @@ use onetrip_protocol::replica;
 use rust_rocksdb::{Error, ErrorKind, ReadOptions, ReadTier};
 
 use super::Store;
-use super::id::{CellsId, PREFIX_BYTES};
+use super::id::{CellsId, PREFIX_BYTES, is_within_a_tag};
 use super::page_cache::{self, PageCache};
 use super::resumable::{self, Stopped};
 use crate::StorageError;
@@ -49,6 +49,12 @@ impl CellsView {
         self.cells
     }
 
+    /// Runs `read`, in which a block that must come from the disk brings its neighbours along. A
+    /// player's cells lie in a few blocks, and the others will probably be wanted next.
+    pub fn with_neighbours<T>(&self, read: impl FnOnce() -> T) -> T {
+        page_cache::with_neighbours(read)
+    }
+
     /// Calls `read` with whether RocksDB may read its files. Unless disk reads are allowed, that is
     /// a miss as soon as it would wait, whatever RocksDB then makes of the failure.
     fn read<T>(&self, read: impl FnOnce(bool) -> T) -> T {
@@ -84,6 +90,7 @@ impl CellsView {
         for limit in [MANY_DELETED_CELLS, 0] {
             let mut options = read_options(from_files);
             options.set_iterate_upper_bound(&until[..]);
+            options.set_prefix_same_as_start(is_within_a_tag(&start, &until));
             options.set_allow_unprepared_value(!wants_values);
             options.set_max_skippable_internal_keys(limit);
             let mut cursor = self.store.db.rocks.raw_iterator_opt(options);

@@ -67,7 +67,7 @@ use self::replication::{Balance, Demand, Group, Sender};
 use self::shard::{Flusher, LastingLocks, LockState, Shard};
 pub(super) use self::shard::{TagSearch, marks_from};
 pub(super) use self::tail::Unstored;
-pub use self::tail::{LogMark, STANDBY_PARTS, Sought, Standby};
+pub use self::tail::{Cache, CellNames, HotCells, LogMark, STANDBY_PARTS, Sought, Standby};
 use self::transactions::Transactions;
 use super::{Context, Core, Milestone, Status, WarmId};
 use crate::deadline::Deadline;
@@ -347,6 +347,12 @@ impl Leader {
         self.maintenance.handle_warmed(core, cx, &self.phase, &mut self.shard, id);
         self.flusher.advance(core, cx, &mut self.shard, self.phase.is_serving(core), Some(id));
         self.pipeline(core, cx).handle_warmed(id);
+    }
+
+    /// The cache of cells, and the entry as of which that is.
+    pub fn cache(&mut self, core: &Core) -> (&mut Cache, Index) {
+        let end = self.shard.tail.end_index(core);
+        (self.shard.tail.cache(), end)
     }
 
     /// Takes out the leases that may now be granted, each with its holder.

@@ -37,7 +37,7 @@ use onetrip_commands::{
 use smallvec::SmallVec;
 
 use self::age::Age;
-use self::cache::Cache;
+pub use self::cache::{Cache, CellNames, HotCells};
 use self::closing::Closing;
 pub use self::overlay::Overlay;
 pub use self::standby::{STANDBY_PARTS, Standby};
@@ -460,6 +460,11 @@ impl Tail {
         let index = self.open_index(core);
         core.raft.propose(Vec::new());
         index
+    }
+
+    /// The cache of cells, which is as of [`Tail::end_index`].
+    pub fn cache(&mut self) -> &mut Cache {
+        self.cache.get_mut()
     }
 
     /// About how much memory the cache of cells takes.

@@ -6,9 +6,7 @@
 //! cell, which hardly ever changes, so a standby has those read for it by other threads.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
-use foldhash::fast::FixedState;
 use onetrip_commands::{Cell, split_cell, tag_cell_of};
 
 use super::cache::Cache;
@@ -25,9 +23,6 @@ const MOST_PREFETCHED: usize = 1_024;
 const MOST_WANTED: usize = 8_192;
 /// A key with a value up to this long is cached at its first write.
 const SMALL_VALUE_BYTES: usize = 128;
-/// It remembers one written cell for this much of the cache's bound, up to [`MOST_WRITTEN`].
-const BYTES_PER_WRITTEN: usize = 256;
-const MOST_WRITTEN: usize = 1 << 17;
 
 /// What a replica keeps of the cache while it does not lead.
 #[derive(Default)]
@@ -38,8 +33,6 @@ pub struct Standby {
     wanted: BTreeMap<Cell, Index>,
     /// Those that were wanted by this entry have been asked for.
     asked_through: Index,
-    /// Parts of the hashes of cells that were written and not cached.
-    written: Vec<u16>,
     judge_at_us: u64,
     keep_until_us: u64,
 }
@@ -53,6 +46,11 @@ impl Standby {
     /// Gives the cache to a new leader.
     pub(super) fn take_cache(&mut self) -> Option<Cache> {
         std::mem::take(self).cache
+    }
+
+    /// Its cache, if it has one.
+    pub fn cache(&mut self) -> Option<&mut Cache> {
+        self.cache.as_mut()
     }
 
     /// About how much memory it takes.
@@ -73,9 +71,6 @@ impl Standby {
         }
         if now_us < self.keep_until_us {
             self.cache.get_or_insert_with(|| Cache::new(max_bytes, seed)).set_bound(max_bytes);
-            if self.written.is_empty() {
-                self.written = vec![0; MOST_WRITTEN.min(max_bytes / BYTES_PER_WRITTEN)];
-            }
         } else {
             *self = Standby::default();
         }
@@ -105,11 +100,12 @@ impl Standby {
             };
             let Some(value) = value else { continue };
             let is_small_key = field.is_empty() && value.len() <= SMALL_VALUE_BYTES;
-            // The lookup earns the cell its stay, as the command's read did on the leader.
-            if cache.get(cell).is_none()
-                && (is_small_key || is_written_again(&mut self.written, cell))
-            {
-                cache.note_read(cell, Some(value));
+            // The lookup earns the cell its stay, as the command's read did on the leader. Most
+            // that are written only once, such as bought items, are not read for hours.
+            match cache.get(cell) {
+                Some(_) => {}
+                None if is_small_key => cache.note_read(cell, Some(value)),
+                None => cache.note_doubtful_use(cell, value),
             }
             if field.is_empty() && cache.get(tag).is_none() && self.wanted.len() < MOST_WANTED {
                 self.wanted.entry(tag.to_vec()).or_insert(index);
@@ -149,14 +145,6 @@ impl Standby {
     }
 }
 
-/// Notes that a cell was written, and says whether it probably was a short while ago too. Most
-/// that are written only once, such as bought items and imported keys, are not read for hours.
-fn is_written_again(written: &mut [u16], cell: &[u8]) -> bool {
-    let hash = FixedState::default().hash_one(cell);
-    let slot = (hash as usize >> 16).checked_rem(written.len());
-    slot.is_some_and(|slot| std::mem::replace(&mut written[slot], hash as u16) == hash as u16)
-}
-
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
@@ -181,6 +169,7 @@ mod tests {
             standby.judge(0, true, 1 << 20, 0);
             write(&mut standby, 1, cell.clone(), Some(value));
             assert_eq!(standby.bytes(), 0);
+            (0..20).for_each(|_| standby.tick());
             write(&mut standby, 2, cell.clone(), Some(&value[1..]));
             let mut cache = standby.take_cache().unwrap();
             assert_eq!(cache.get(&cell), Some(Some(&value.as_bytes()[1..])));

@@ -4,9 +4,14 @@
 //! its read makes about four. Active players' cells are few, so they are kept here, one hash lookup
 //! away.
 //!
-//! It evicts by the clock algorithm, with a count in place of the bit. The cells stand in a
-//! [queue](records), and each read earns a cell *credit*. When room is needed, the oldest cell
-//! either pays one credit and goes to the back, or has none and is evicted.
+//! It evicts much as S3-FIFO does. The cells stand in two [queues](records), and each read earns a
+//! cell *credit*. A new cell is *on trial*, and when room is needed, the oldest of those either has
+//! credit and joins the main queue, or is evicted. So a bulk load or a scan, which uses each cell
+//! once, evicts only its own. The main queue makes room only once few cells are on trial: its
+//! oldest pays one credit and goes to the back, or has none and is evicted.
+//!
+//! A large value comes on trial only at its second use, since a login reads dozens that are not
+//! wanted again. [`ghosts`] know of the first use.
 //!
 //! It also knows of cells that do not exist: the headers of absent keys, the fields that a key's
 //! [directory] lacks, and the [gaps] in the sweeps' indexes.
@@ -16,6 +21,8 @@
 
 pub mod directory;
 mod gaps;
+mod ghosts;
+mod hot;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -27,13 +34,23 @@ use onetrip_commands::split_cell;
 
 use self::directory::Directory;
 pub use self::gaps::Gaps;
-use self::records::{HEADER_BYTES, Location, Records};
+use self::ghosts::{Ghost, Ghosts};
+use self::hot::Written;
+pub use self::hot::{CellNames, HotCells};
+use self::records::{HEADER_BYTES, Location, Queue, Records};
 use crate::replica::slots::Slots;
 
 /// A cell's slot in the index, with its part of the spare ones.
 const SLOT_BYTES: usize = 24;
 /// Larger values would push out many small ones, and their reads are dominated by copying anyway.
 const MAX_VALUE_BYTES: usize = 4 << 10;
+/// A value beyond this is large.
+const SMALL_VALUE_BYTES: usize = 256;
+/// The cells on trial may keep one part in this many of the bound from the main queue.
+const TRIAL_PARTS: usize = 16;
+/// A cell on trial earns nothing for so many ticks, or twice that. One command reads a cell several
+/// times, and a transaction does so for some round trips.
+const YOUNG_TICKS: u8 = 6;
 /// A hash table stops its thread while it grows, so the index is made of this many small ones.
 const TABLES: usize = 64;
 /// A miss costs about the same whatever the cell's size, so a read earns a record one credit for
@@ -65,18 +82,39 @@ pub struct Cache {
     swept_since_tick: usize,
     /// What walks have read to make directories, less what has been earned since.
     walked_bytes: usize,
+    ghosts: Ghosts,
+    /// The cells on trial from the first of these on are too young to earn credit.
+    young_from: [Location; 2],
+    ticks: u8,
+    /// These three are for [`hot`].
+    written: Option<Written>,
+    has_new_hot_cells: bool,
+    is_being_listed: bool,
 }
 
-/// Which table of the index has a cell, and its hash there.
+/// A cell's hash.
 #[derive(Clone, Copy)]
 pub struct Hash {
-    table: usize,
-    within: u32,
+    whole: u64,
+}
+
+impl Hash {
+    /// Which table of the index has the cell.
+    fn table(self) -> usize {
+        (self.whole >> 32) as usize % TABLES
+    }
+
+    /// Its hash there.
+    fn within(self) -> u32 {
+        self.whole as u32
+    }
 }
 
 impl Cache {
     /// An empty cache. The caller seeds the hash, so that a simulation can be repeated.
     pub fn new(max_bytes: usize, seed: u64) -> Cache {
+        let mut ghosts = Ghosts::default();
+        ghosts.advance(max_bytes);
         Cache {
             gaps: Gaps::default(),
             records: Records::default(),
@@ -87,6 +125,12 @@ impl Cache {
             moving: Vec::new(),
             swept_since_tick: 0,
             walked_bytes: 0,
+            ghosts,
+            young_from: Default::default(),
+            ticks: 0,
+            written: None,
+            has_new_hot_cells: false,
+            is_being_listed: false,
         }
     }
 
@@ -124,18 +168,23 @@ impl Cache {
     pub fn tick(&mut self) {
         while self.swept_since_tick < MIN_SWEPT_A_TICK && !self.make_room(0) {}
         self.swept_since_tick = 0;
+        self.ticks = (self.ticks + 1) % YOUNG_TICKS;
+        if self.ticks == 0 {
+            self.young_from = [self.young_from[1], self.records.end(Queue::Trial)];
+            self.ghosts.advance(self.max_bytes);
+        }
     }
 
     /// Starts to fetch the cell's slot in the index.
     pub fn prefetch_slot(&self, cell: &[u8]) -> Hash {
         let hash = self.hash(cell);
-        self.index[hash.table].prefetch(hash.within);
+        self.index[hash.table()].prefetch(hash.within());
         hash
     }
 
     /// Waits for that slot, and starts to fetch the record's beginning, or else all of it.
     pub fn prefetch_record(&mut self, hash: Hash, is_whole: bool) {
-        if let Some((_, at)) = self.index[hash.table].find(hash.within, |_| true) {
+        if let Some((_, at)) = self.index[hash.table()].find(hash.within(), |_| true) {
             let bytes = if is_whole { self.records.get(at).bytes() } else { 64 };
             self.records.prefetch(at, bytes);
         }
@@ -147,11 +196,19 @@ impl Cache {
             let (header, field) = split_cell(cell).filter(|(_, field)| !field.is_empty())?;
             return self.directory(header)?.lacks(field).then_some(None);
         };
+        let is_young = self.is_young(at);
         let record = self.records.get(at);
-        let earned = (CREDIT_BYTES / record.bytes()).clamp(1, MAX_CREDIT_PER_READ) as u8;
-        *record.credit = (*record.credit + earned).min(REMEMBERED_READS * earned);
+        if !is_young {
+            self.has_new_hot_cells |= *record.credit == 0;
+            let earned = (CREDIT_BYTES / record.bytes()).clamp(1, MAX_CREDIT_PER_READ) as u8;
+            *record.credit = (*record.credit + earned).min(REMEMBERED_READS * earned);
+        }
         let is_absent = record.value.is_empty() && !record.directory.is_empty();
         Some((!is_absent).then_some(record.value))
+    }
+
+    fn is_young(&self, at: Location) -> bool {
+        at.queue() == Queue::Trial && !at.is_before(self.young_from[0])
     }
 
     /// The directory of the key with this header, if the header is here.
@@ -191,9 +248,26 @@ impl Cache {
             // A key keeps its header for as long as it has any other cell.
             (None, _) => &directory::EMPTY,
         };
+        let value = value.unwrap_or_default();
+        self.offer([cell, value, directory], value.len() <= SMALL_VALUE_BYTES);
+    }
+
+    /// As [`Cache::note_read`], but however small the cell is, it is added only at its second use.
+    pub fn note_doubtful_use(&mut self, cell: &[u8], value: &[u8]) {
+        self.offer([cell, value, new_directory(cell)], false);
+    }
+
+    fn offer(&mut self, parts @ [cell, ..]: [&[u8]; 3], is_added_at_first_use: bool) {
         let hash = self.hash(cell);
-        if self.find(hash, cell).is_none() {
-            self.add(hash, 0, [cell, value.unwrap_or_default(), directory]);
+        if self.find(hash, cell).is_some() {
+            return;
+        }
+        match self.ghosts.take(hash.whole) {
+            Some(Ghost::Evicted) => self.add(hash, Queue::Main, 0, parts),
+            None | Some(Ghost::JustRefused) if !is_added_at_first_use => {
+                self.ghosts.note_refused(hash.whole)
+            }
+            _ => self.add(hash, Queue::Trial, 0, parts),
         }
     }
 
@@ -201,9 +275,10 @@ impl Cache {
     ///
     /// Commands read a cell before they change it, so one that is not here is probably a new field.
     /// Many of those, such as the items that players buy, are not read again for hours. They are
-    /// therefore added only while most of the room is free, and otherwise at their first read.
+    /// therefore added only if small, while most of the room is free, and otherwise when read.
     pub fn note_write(&mut self, cell: &[u8], value: Option<&[u8]>) {
-        self.update(cell, value, self.bytes() < self.max_bytes / 4);
+        let is_small = value.is_some_and(|value| value.len() <= SMALL_VALUE_BYTES);
+        self.update(cell, value, is_small && self.bytes() < self.max_bytes / 4);
     }
 
     /// The same, but a cell that is not here is added only if the caller `admits` it.
@@ -222,13 +297,25 @@ impl Cache {
             None => {}
         }
         let hash = self.hash(cell);
+        if let Some(written) = &mut self.written {
+            written.hashes.insert(hash.whole);
+        }
         match (self.find(hash, cell), value) {
-            (Some(at), Some(value)) => match self.records.get(at).value {
-                old if old.len() == value.len() => old.copy_from_slice(value),
+            (Some(at), Some(value)) => match (self.is_young(at), self.records.get(at).value) {
+                (_, old) if old.len() == value.len() => old.copy_from_slice(value),
+                // The command that makes a key has just found it absent, which is no second use.
+                (true, old)
+                    if old.len() <= SMALL_VALUE_BYTES && value.len() > SMALL_VALUE_BYTES =>
+                {
+                    self.remove(hash, at);
+                    self.ghosts.note_refused(hash.whole);
+                }
                 _ => self.replace(hash, at, cell, Some(value), None),
             },
             (Some(at), None) => self.remove(hash, at),
-            (None, Some(value)) if admits => self.add(hash, 0, [cell, value, new_directory(cell)]),
+            (None, Some(value)) if admits => {
+                self.add(hash, Queue::Trial, 0, [cell, value, new_directory(cell)])
+            }
             (None, _) => {}
         }
     }
@@ -247,7 +334,8 @@ impl Cache {
         kept.clear();
         kept.extend_from_slice(if value.is_some() { old.directory } else { old.value });
         self.remove(hash, at);
-        self.add(hash, credit, [cell, value.unwrap_or(&kept), directory.unwrap_or(&kept)]);
+        let queue = if credit > 0 { Queue::Main } else { at.queue() };
+        self.add(hash, queue, credit, [cell, value.unwrap_or(&kept), directory.unwrap_or(&kept)]);
         self.moving = kept;
     }
 
@@ -257,11 +345,17 @@ impl Cache {
     }
 
     /// Adds a cell that is not here, unless it is too large or no room is found for it.
-    fn add(&mut self, hash: Hash, credit: u8, parts @ [cell, value, directory]: [&[u8]; 3]) {
+    fn add(
+        &mut self,
+        hash: Hash,
+        queue: Queue,
+        credit: u8,
+        parts @ [cell, value, directory]: [&[u8]; 3],
+    ) {
         let bytes = HEADER_BYTES + cell.len() + value.len() + directory.len() + SLOT_BYTES;
         let is_small = value.len() <= MAX_VALUE_BYTES && cell.len() <= usize::from(u16::MAX);
         if is_small && bytes <= self.max_bytes && self.make_room(bytes) {
-            let at = self.records.push(credit, parts);
+            let at = self.records.push(queue, credit, parts);
             self.insert(hash, at);
         }
     }
@@ -279,7 +373,14 @@ impl Cache {
             if has_room && dead_bytes <= self.records.bytes() / 2 {
                 return true;
             }
-            let Some(oldest) = self.records.front() else { break };
+            let [trial_bytes, main_bytes] =
+                [Queue::Trial, Queue::Main].map(|queue| self.records.bytes_in(queue));
+            let queue = match price {
+                0 if dead_bytes > 0 => self.records.deadest(),
+                _ if trial_bytes > self.max_bytes / TRIAL_PARTS || main_bytes == 0 => Queue::Trial,
+                _ => Queue::Main,
+            };
+            let Some(oldest) = self.records.first_from(self.records.start(queue)) else { break };
             self.sweep(oldest, price);
             self.swept_since_tick += 1;
         }
@@ -300,13 +401,17 @@ impl Cache {
         }
     }
 
-    /// Takes the oldest record off the queue. A live one goes to the back if it can pay `price`.
+    /// Takes the oldest record off its queue. A live one goes to a back if it can pay `price`.
     fn sweep(&mut self, oldest: Location, price: u8) {
-        let record = self.records.get(oldest);
+        let (queue, record) = (oldest.queue(), self.records.get(oldest));
         if record.is_dead() {
-            return self.records.pop();
+            return self.records.pop(queue);
         }
-        let credit = record.credit.checked_sub(price);
+        let has_passed_trial = queue == Queue::Trial && *record.credit > 0;
+        let (next_queue, credit) = match has_passed_trial {
+            true => (Queue::Main, Some(*record.credit)),
+            false => (queue, record.credit.checked_sub(price)),
+        };
         let (cell_len, value_len) = (record.cell.len(), record.value.len());
         self.moving.clear();
         self.moving.extend_from_slice(record.cell);
@@ -314,36 +419,37 @@ impl Cache {
             self.moving.extend_from_slice(record.value);
             self.moving.extend_from_slice(record.directory);
         }
-        self.records.pop();
+        self.records.pop(queue);
         let (cell, rest) = self.moving.split_at(cell_len);
         let hash = self.hash(cell);
         let moved_to = credit.map(|credit| {
-            self.records.push(credit, [cell, &rest[..value_len], &rest[value_len..]])
+            self.records.push(next_queue, credit, [cell, &rest[..value_len], &rest[value_len..]])
         });
         self.unindex(hash, oldest);
-        if let Some(at) = moved_to {
-            self.insert(hash, at);
+        match moved_to {
+            Some(at) => self.insert(hash, at),
+            None if queue == Queue::Trial => self.ghosts.note_evicted(hash.whole),
+            None => {}
         }
     }
 
     fn hash(&self, cell: &[u8]) -> Hash {
-        let hash = self.hasher.hash_one(cell);
-        Hash { table: (hash >> 32) as usize % TABLES, within: hash as u32 }
+        Hash { whole: self.hasher.hash_one(cell) }
     }
 
     fn find(&mut self, hash: Hash, cell: &[u8]) -> Option<Location> {
         let is_same = |at| self.records.get(at).cell == cell;
-        self.index[hash.table].find(hash.within, is_same).map(|(_, at)| at)
+        self.index[hash.table()].find(hash.within(), is_same).map(|(_, at)| at)
     }
 
     fn insert(&mut self, hash: Hash, at: Location) {
-        self.index[hash.table].insert(hash.within, at);
+        self.index[hash.table()].insert(hash.within(), at);
         self.cells += 1;
     }
 
     fn unindex(&mut self, hash: Hash, at: Location) {
-        let table = &mut self.index[hash.table];
-        let slot = table.find(hash.within, |other| other == at);
+        let table = &mut self.index[hash.table()];
+        let slot = table.find(hash.within(), |other| other == at);
         table.remove(slot.expect("a live record is in the index").0);
         self.cells -= 1;
     }

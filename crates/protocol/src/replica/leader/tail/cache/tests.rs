@@ -1,7 +1,11 @@
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use onetrip_commands::{Key, header_cell};
+
 use super::*;
-use crate::replica::leader::testing::Leading;
+use crate::replica::Task;
+use crate::replica::leader::testing::{Host, Leading};
 use crate::settings::TICK_US;
 
 /// Reads a cell as the leader does, and says whether the cache had it.
@@ -13,6 +17,11 @@ fn read(cache: &mut Cache, cell: u32, value_bytes: usize) -> bool {
     was_here
 }
 
+/// Lets so much time pass that the next read of each cell counts as another use.
+fn age(cache: &mut Cache) {
+    (0..2 * YOUNG_TICKS).for_each(|_| cache.tick());
+}
+
 #[test]
 fn it_never_gives_a_stale_value_nor_grows_beyond_its_bound() {
     let (mut cache, mut newest) = (Cache::new(0, 1), BTreeMap::<Vec<u8>, Vec<u8>>::new());
@@ -22,7 +31,8 @@ fn it_never_gives_a_stale_value_nor_grows_beyond_its_bound() {
         let (cell, bytes_before) = (draw(0, 500).to_string().into_bytes(), cache.bytes());
         match draw(1, 1000) {
             0 => cache.set_bound([0, 300, 20_000, 100_000, 10 << 20][draw(2, 5) as usize]),
-            1..50 => {
+            1..5 => cache.tick(),
+            5..50 => {
                 cache.note_write(&cell, None);
                 newest.remove(&cell);
             }
@@ -69,8 +79,12 @@ fn an_idle_leader_gives_memory_back_within_a_second() {
 #[test]
 fn credit_does_not_delay_a_large_drop_of_the_bound() {
     let mut cache = Cache::new(1_000_000, 1);
-    (0..10_000).for_each(|turn| _ = read(&mut cache, turn % 1000, 750));
-    (0..1000 / MAX_SWEPT).for_each(|_| cache.set_bound(400_000));
+    for _ in 0..10 {
+        (0..1000).for_each(|cell| _ = read(&mut cache, cell, 750));
+        age(&mut cache);
+    }
+    assert!(cache.bytes() > 750_000);
+    (0..2000 / MAX_SWEPT).for_each(|_| cache.set_bound(400_000));
     assert!(cache.bytes() <= 450_000);
 }
 
@@ -85,11 +99,18 @@ fn cells_that_are_only_written_evict_nothing() {
 #[test]
 fn a_small_cell_outlasts_a_large_one_that_is_read_as_often() {
     let mut cache = Cache::new(100_000, 1);
-    for _ in 0..2 {
+    for _ in 0..3 {
         read(&mut cache, 0, 10);
         read(&mut cache, 1, 750);
+        age(&mut cache);
     }
-    (2..450).for_each(|cell| _ = read(&mut cache, cell, 750));
+    // Others come, are used for a while, and leave.
+    for first in (2..450).step_by(4) {
+        for _ in 0..3 {
+            (first..first + 4).for_each(|cell| _ = read(&mut cache, cell, 750));
+            age(&mut cache);
+        }
+    }
     assert_eq!((read(&mut cache, 0, 10), read(&mut cache, 1, 750)), (true, false));
 }
 
@@ -104,4 +125,91 @@ fn a_value_that_keeps_changing_its_length_evicts_nothing_and_takes_little_room()
         assert!(cache.bytes() < 200_000);
         assert!((0..600).all(|cell| read(&mut cache, cell, 100)));
     }
+}
+
+#[test]
+fn no_bulk_load_scan_or_run_of_logins_evicts_the_active_cells() {
+    let header = |number: u32| header_cell(&Key::user(&number.to_le_bytes()));
+    let load = |cache: &mut Cache, number, value_bytes| {
+        cache.note_read(&header(number), None);
+        cache.get(&header(number));
+        cache.note_write(&header(number), Some(&vec![0; value_bytes]));
+    };
+    type Flood<'a> = &'a dyn Fn(&mut Cache, u32);
+    let floods: [Flood; 4] = [
+        &|cache, number| load(cache, number, 20),
+        &|cache, number| load(cache, number, 750),
+        &|cache, number| (0..3).for_each(|_| _ = read(cache, number, 20)),
+        &|cache, number| _ = read(cache, number, 750),
+    ];
+    for flood in floods {
+        let mut cache = Cache::new(1_000_000, 1);
+        let use_active = |cache: &mut Cache| {
+            let misses = (0..2000).filter(|&cell| !read(cache, cell, [20, 750][cell as usize % 2]));
+            (misses.count(), age(cache)).0
+        };
+        (0..8).for_each(|_| _ = use_active(&mut cache));
+        assert_eq!(use_active(&mut cache), 0);
+        for number in 10_000..300_000 {
+            flood(&mut cache, number);
+            if number % 100 == 0 {
+                cache.tick();
+            }
+        }
+        assert_eq!(use_active(&mut cache), 0);
+    }
+}
+
+#[test]
+fn a_cell_that_is_used_seldom_gets_in_during_a_flood() {
+    let mut cache = Cache::new(1_000_000, 1);
+    (0..20_000).for_each(|cell| _ = read(&mut cache, cell, 20));
+    age(&mut cache);
+    (0..20_000).for_each(|cell| _ = read(&mut cache, cell, 20));
+    let mut flood = 1 << 20..;
+    let hits = (0..40).map(|_| {
+        flood.by_ref().take(2000).for_each(|cell| _ = read(&mut cache, cell, 20));
+        read(&mut cache, u32::MAX, 20)
+    });
+    assert!(hits.skip(20).all(|is_hit| is_hit));
+}
+
+#[test]
+fn a_large_value_takes_no_memory_until_its_second_use() {
+    let mut cache = Cache::new(1_000_000, 1);
+    (0..3).for_each(|_| assert!(!read(&mut cache, 7, 750)));
+    assert_eq!(cache.bytes(), 0);
+    age(&mut cache);
+    assert_eq!([(); 2].map(|()| read(&mut cache, 7, 750)), [false, true]);
+}
+
+#[test]
+fn the_listed_cells_come_back_after_a_restart_unless_they_were_written_meanwhile() {
+    let header = |number: u32| header_cell(&Key::user(&number.to_be_bytes()));
+    let (mut host, mut cache) = (Host::new(), Cache::new(10 << 20, 1));
+    (0..6000).for_each(|number| cache.note_read(&header(number), Some(b"old")));
+    age(&mut cache);
+    (0..5000).for_each(|number| assert!(cache.get(&header(number)).is_some()));
+    let mut hot = HotCells::new(CellNames::default(), 0, 0);
+    let names = loop {
+        host.now.mono_us += TICK_US;
+        host.step(|_, cx| hot.tick(cx, Some(&mut cache), 9, 9));
+        if let Some(Task::SaveHotCells(names)) = host.out.tasks.pop() {
+            break names.sorted();
+        }
+    };
+
+    let store = BTreeMap::from_iter((0..6000).map(|it| (header(it), Bytes::from("old"))));
+    let (mut cache, mut hot) = (Cache::new(10 << 20, 2), HotCells::new(names, host.now.mono_us, 0));
+    host.step(|_, cx| hot.tick(cx, Some(&mut cache), 9, 8));
+    assert!(host.out.tasks.is_empty(), "the store may lack what was written before");
+    cache.update(&header(1), None, false);
+    host.step(|_, cx| hot.tick(cx, Some(&mut cache), 10, 9));
+    cache.update(&header(2), Some(b"new"), false);
+    while let Some(Task::Warm(warm)) = host.out.tasks.pop() {
+        let warmed = warm.run(&mut host.executor, &store);
+        host.step(|_, cx| hot.handle_warmed(cx, Some(&mut cache), &warmed, 9));
+    }
+    let cached = (0..6000).filter(|&number| cache.get(&header(number)).is_some());
+    assert!(cached.eq([0].into_iter().chain(3..5000)));
 }
