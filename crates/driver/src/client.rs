@@ -35,18 +35,16 @@ pub struct Client {
 
 impl Client {
     /// A client inside a node, which reaches that node without a socket. The node must pass on each
-    /// change of the map with [`Client::set_map`], and keep the `clock`'s calendar current. Under
-    /// overload it takes `refusals_bytes` to remember which commands it has refused.
+    /// change of the map with [`Client::set_map`], and keep the `clock`'s calendar current.
     pub fn embedded(
         host: &Endpoint,
         workers: Arc<dyn Workers>,
         clock: Arc<Clock>,
         map: Arc<ClusterMap>,
         settings: ClientSettings,
-        refusals_bytes: usize,
     ) -> Client {
         Client {
-            shards: Shards::start(host.clone(), workers, clock, map, &settings, refusals_bytes),
+            shards: Shards::start(host.clone(), workers, clock, map, &settings),
             version: settings.version.clone(),
             max_pending: (settings.max_pending, settings.max_pending_bytes),
             user: UserId::NODE,
@@ -71,12 +69,6 @@ impl Client {
     /// Has a node's client forward nothing to these nodes, and run their shards' commands itself.
     pub fn avoid(&self, nodes: Vec<NodeId>) {
         self.shards.avoid(nodes);
-    }
-
-    /// These shards have a new leader, which may be further away than the last.
-    pub fn note_new_leader(&self, shards: &[ShardId]) {
-        let known = shards.iter().filter(|&&shard| shard < self.shards.count());
-        known.for_each(|&shard| self.shards.admission.note_new_leader(shard));
     }
 
     /// From now on, refuses the writes that may grow these shards by more than they can spare.

@@ -7,7 +7,6 @@
 
 #![warn(missing_docs)]
 
-mod admission;
 mod client;
 mod clock;
 mod error;
@@ -22,11 +21,10 @@ mod shards;
 mod stats;
 mod stream;
 
-pub use admission::Crowd;
 pub use client::Client;
 pub use clock::{Clock, moment, outlast};
 pub use error::Error;
-pub use intake::{Intake, Pace};
+pub use intake::Intake;
 pub use onetrip_pacing::Uptime;
 pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;

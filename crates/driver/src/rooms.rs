@@ -11,6 +11,7 @@ use onetrip_commands::Command;
 use onetrip_protocol::credits::Room;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
+use onetrip_protocol::transaction::SHARDS_OF_ROOM;
 
 use crate::StreamId;
 
@@ -46,17 +47,21 @@ pub enum Need {
 /// The memory that one command holds until it ends.
 #[derive(Clone, Copy)]
 pub struct Place {
-    shard: ShardId,
+    /// That of its first key.
+    pub shard: ShardId,
+    spans_shards: bool,
     is_readers: bool,
     bytes: u32,
 }
 
 pub struct Rooms {
     by_shard: Vec<ShardsRoom>,
+    /// The memory of the commands that span shards, which have a bound of their own.
+    spanning_bytes: AtomicUsize,
     /// If not, every shard has room for everything.
     is_any_short: AtomicBool,
-    /// The sessions' bound in bytes, and the least that a command counts for, by their bound on the
-    /// number of commands.
+    /// A gateway's bound in bytes for one shard, and the least that a command counts for, by the
+    /// bound on the number of commands.
     most_bytes: usize,
     least_bytes: usize,
 }
@@ -72,6 +77,8 @@ struct ShardsRoom {
     is_down: AtomicBool,
     /// Of the users who may write, and of the others, who must not hold those up.
     bytes: [AtomicUsize; 2],
+    /// The bound on those.
+    most_bytes: AtomicUsize,
     /// For how long the memory has been full.
     full_ticks: AtomicU32,
 }
@@ -81,6 +88,11 @@ impl ShardsRoom {
         self.places.load(Relaxed) < ENDLESS / 2
     }
 
+    /// It leaves the rest for the commands that a gateway sends before it looks again.
+    fn bound_bytes(&self, need: Need) -> usize {
+        self.most_bytes.load(Relaxed) / 4 * if need == Need::Spare { 2 } else { 3 }
+    }
+
     fn bytes_against(&self, is_readers: bool) -> usize {
         self.bytes[..=usize::from(is_readers)].iter().map(|it| it.load(Relaxed)).sum()
     }
@@ -88,18 +100,29 @@ impl ShardsRoom {
 
 impl Rooms {
     pub fn new(shards: u16, settings: &ClientSettings) -> Rooms {
-        let ample = |_| ShardsRoom { places: ENDLESS.into(), ..ShardsRoom::default() };
+        let ample = |_| ShardsRoom {
+            places: ENDLESS.into(),
+            most_bytes: settings.max_pending_bytes.into(),
+            ..ShardsRoom::default()
+        };
         Rooms {
             by_shard: (0..shards).map(ample).collect(),
+            spanning_bytes: AtomicUsize::new(0),
             is_any_short: AtomicBool::new(false),
             most_bytes: settings.max_pending_bytes,
             least_bytes: settings.max_pending_bytes / settings.max_pending,
         }
     }
 
-    /// It leaves the rest for the commands that a gateway sends before it looks again.
-    fn bound_bytes(&self, need: Need) -> usize {
-        if need == Need::Spare { self.most_bytes / 2 } else { self.most_bytes / 4 * 3 }
+    /// This node's sessions with the shard serve so many gateways, and have the memory of them all.
+    /// Its own may use half of that, since a cluster client sends all of a shard's commands there.
+    pub fn set_gateways(&self, shard: ShardId, count: usize) {
+        let most_bytes = self.most_bytes * (count / 2).max(1);
+        self.by_shard[usize::from(shard)].most_bytes.store(most_bytes, Relaxed);
+    }
+
+    fn are_many_spanning(&self) -> bool {
+        self.spanning_bytes.load(Relaxed) >= self.most_bytes * SHARDS_OF_ROOM / 2
     }
 
     pub fn is_any_short(&self) -> bool {
@@ -115,15 +138,20 @@ impl Rooms {
         let has_place = match need {
             Need::Read if room.are_reads_free.load(Relaxed) => true,
             Need::Read | Need::Write => room.places.load(Relaxed) > 0,
-            Need::Spare => room.places.load(Relaxed) > room.kept.load(Relaxed),
+            Need::Spare => {
+                room.places.load(Relaxed) > room.kept.load(Relaxed) && !self.are_many_spanning()
+            }
         };
-        let has_memory = room.bytes_against(!stream.user().may_write()) < self.bound_bytes(need)
+        let has_memory = room.bytes_against(!stream.user().may_write()) < room.bound_bytes(need)
             || need != Need::Spare && room.full_ticks.load(Relaxed) >= STUCK_AFTER_TICKS;
         has_place && has_memory || room.is_down.load(Relaxed)
     }
 
-    /// Takes the room for a command, whether there is any or not.
-    pub fn begin(&self, shard: ShardId, stream: StreamId, command: &Command) -> Place {
+    /// Takes the room for a command, whether there is any or not. One that has no `shard` of its
+    /// own takes room in that of its first key, or it would never give way to others.
+    pub fn begin(&self, shard: Option<ShardId>, stream: StreamId, command: &Command) -> Place {
+        let first = || command.keys.first().map_or(0, |key| key.shard(self.by_shard.len() as u16));
+        let (spans_shards, shard) = (shard.is_none(), shard.unwrap_or_else(first));
         let (room, is_readers) = (&self.by_shard[usize::from(shard)], !stream.user().may_write());
         if room.is_scarce() && !(command.read_only && room.are_reads_free.load(Relaxed)) {
             room.places.fetch_sub(1, Relaxed);
@@ -131,17 +159,25 @@ impl Rooms {
         let copies = if command.read_only { COPIES_OF_A_READ } else { 1 };
         let bytes = (copies * charged_bytes(command).max(self.least_bytes)).min(u32::MAX as usize);
         room.bytes[usize::from(is_readers)].fetch_add(bytes, Relaxed);
-        if room.bytes_against(true) >= self.bound_bytes(Need::Spare) && !self.is_any_short() {
+        if spans_shards {
+            self.spanning_bytes.fetch_add(bytes, Relaxed);
+        }
+        let is_short = room.bytes_against(true) >= room.bound_bytes(Need::Spare)
+            || spans_shards && self.are_many_spanning();
+        if is_short && !self.is_any_short() {
             self.is_any_short.store(true, Relaxed);
         }
-        Place { shard, is_readers, bytes: bytes as u32 }
+        Place { shard, spans_shards, is_readers, bytes: bytes as u32 }
     }
 
-    pub fn end(&self, Place { shard, is_readers, bytes }: Place) {
+    pub fn end(&self, Place { shard, spans_shards, is_readers, bytes }: Place) {
         let room = &self.by_shard[usize::from(shard)];
         room.bytes[usize::from(is_readers)].fetch_sub(bytes as usize, Relaxed);
+        if spans_shards {
+            self.spanning_bytes.fetch_sub(bytes as usize, Relaxed);
+        }
         if room.full_ticks.load(Relaxed) > 0
-            && room.bytes_against(true) < self.bound_bytes(Need::Write)
+            && room.bytes_against(true) < room.bound_bytes(Need::Write)
         {
             room.full_ticks.store(0, Relaxed);
         }
@@ -167,16 +203,68 @@ impl Rooms {
     /// Call it every [`TICK_US`]. True if so many shards have used their room up that the whole
     /// cluster is overloaded.
     pub fn tick(&self) -> bool {
-        let (mut is_any_short, mut used_up) = (false, 0);
+        let (mut is_any_short, mut used_up) = (self.are_many_spanning(), 0);
         for room in &self.by_shard {
             let bytes = room.bytes_against(true);
-            is_any_short |= room.is_scarce() || bytes >= self.bound_bytes(Need::Spare);
+            is_any_short |= room.is_scarce() || bytes >= room.bound_bytes(Need::Spare);
             used_up += usize::from(room.places.load(Relaxed) <= room.kept.load(Relaxed));
-            if bytes >= self.bound_bytes(Need::Write) {
+            if bytes >= room.bound_bytes(Need::Write) {
                 room.full_ticks.fetch_add(1, Relaxed);
             }
         }
         self.is_any_short.store(is_any_short, Relaxed);
         used_up > self.by_shard.len() / 4
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::UserId;
+
+    const NEEDS: [Need; 3] = [Need::Write, Need::Read, Need::Spare];
+
+    fn command(words: &[&str]) -> Command {
+        Command::parse(words, Default::default()).unwrap()
+    }
+
+    #[test]
+    fn commands_take_the_spare_places_first_and_reads_under_a_lease_take_none() {
+        let (rooms, stream) = (Rooms::new(2, &ClientSettings::default()), StreamId::fresh());
+        let after = |words: &[&str]| {
+            rooms.begin(Some(0), stream, &command(words));
+            NEEDS.map(|need| rooms.has_room(0, stream, need))
+        };
+        rooms.set(0, Room::Scarce { places: 2, spare: 1 }, true);
+        assert_eq!(after(&["GET", "a"]), [true, true, true]);
+        assert_eq!(after(&["INCR", "a"]), [true, true, false]);
+        assert_eq!(after(&["INCR", "a"]), [false, true, false]);
+        assert!(rooms.is_any_short() && rooms.has_room(1, stream, Need::Spare));
+        rooms.set(0, Room::Scarce { places: 1, spare: 0 }, false);
+        assert_eq!(after(&["GET", "a"]), [false; 3]);
+        rooms.set(0, Room::Ample, false);
+        rooms.tick();
+        assert!(!rooms.is_any_short());
+    }
+
+    #[test]
+    fn full_memory_makes_commands_wait_unless_it_stays_full_or_readers_have_filled_it() {
+        let settings = ClientSettings { max_pending: 16, ..ClientSettings::default() };
+        let rooms = Rooms::new(1, &settings);
+        let [writer, reader] = [true, false].map(|it| UserId::fresh(it).fresh_stream());
+        let has_room = |stream| NEEDS.map(|need| rooms.has_room(0, stream, need));
+        let begin = |stream, count, words: &[&str]| {
+            Vec::from_iter((0..count).map(|_| rooms.begin(Some(0), stream, &command(words))))
+        };
+        let reads = begin(reader, 6, &["GET", "a"]);
+        assert_eq!([writer, reader].map(has_room), [[true; 3], [false; 3]]);
+        reads.into_iter().for_each(|place| rooms.end(place));
+        let writes = begin(writer, 12, &["INCR", "a"]);
+        assert_eq!(has_room(writer), [false; 3]);
+        (0..STUCK_AFTER_TICKS).for_each(|_| _ = rooms.tick());
+        assert_eq!(has_room(writer), [true, true, false]);
+        writes.into_iter().for_each(|place| rooms.end(place));
+        begin(writer, 12, &["INCR", "a"]);
+        assert_eq!(has_room(writer), [false; 3]);
     }
 }

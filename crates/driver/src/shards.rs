@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use foldhash::quality::SeedableRandomState;
 use onetrip_commands::Command;
 use onetrip_protocol::assignment;
 use onetrip_protocol::calendar::{ClusterTime, SHORTEST_FREEZE_MS};
@@ -23,13 +22,12 @@ use onetrip_protocol::worker::{News, Order};
 use onetrip_transport::{Endpoint, Frame, LinkEvents, NodeIdentity};
 use parking_lot::{Mutex, RwLock};
 
-use crate::admission::{Admission, Crowd, Place, ShardSet};
 use crate::full_shards::FullShards;
 use crate::links::Links;
 use crate::live::Live;
-use crate::rooms::{self, Rooms, charged_bytes};
+use crate::rooms::{Place, Rooms};
 use crate::stats::LiveStats;
-use crate::{Clock, Completion, Error, Pace, Recipient, Sent, Stats, StreamId};
+use crate::{Clock, Completion, Error, Recipient, Sent, Stats, StreamId};
 
 /// A node pings the others this often.
 const TICKS_PER_PING: u64 = 20;
@@ -52,11 +50,7 @@ pub struct Waiter {
     began_us: u64,
     /// For how long the machine was known to have slept by then.
     slept_us: u64,
-    place: Place,
-    room: rooms::Place,
-    shard: Option<ShardId>,
-    /// Its shards, if it has several.
-    spanned: ShardSet,
+    pub(crate) place: Place,
     read_only: bool,
 }
 
@@ -79,7 +73,6 @@ pub(crate) struct Shards {
     pub clock: Arc<Clock>,
     stats: LiveStats,
     pub live: Live,
-    pub admission: Admission,
     pub rooms: Rooms,
     pub full: FullShards,
 }
@@ -97,7 +90,6 @@ impl Shards {
         clock: Arc<Clock>,
         map: Arc<ClusterMap>,
         settings: &ClientSettings,
-        refusals_bytes: usize,
     ) -> Arc<Shards> {
         let (id, region) = (host.client_id(), host.identity().region);
         let settings = &ClientSettings { own_node: Some(host.identity().node), ..settings.clone() };
@@ -112,7 +104,6 @@ impl Shards {
             clock,
             stats: LiveStats::default(),
             live: Live::new(settings),
-            admission: Admission::new(map.shards(), refusals_bytes, SeedableRandomState::random()),
             rooms: Rooms::new(map.shards(), settings),
             full: FullShards::new(),
         });
@@ -183,6 +174,7 @@ impl Shards {
                 let owner = assignment::owner(shard, holder, &usable).unwrap_or(own);
                 route.forward_to = (owner != own).then_some(owner);
                 route.gateways = if own == owner || own == holder { gateways } else { 1 };
+                self.rooms.set_gateways(shard, if own == owner { gateways } else { 1 });
             });
         });
     }
@@ -192,33 +184,17 @@ impl Shards {
     pub fn submission(
         &self,
         shard: Option<ShardId>,
-        (stream, pace): (StreamId, Pace),
+        stream: StreamId,
         command: Command,
         sent: Sent,
         (recipient, ticket): (Arc<dyn Recipient>, u64),
-    ) -> (Submission<Waiter>, Crowd) {
-        let mut spanned = ShardSet::default();
+    ) -> Submission<Waiter> {
         if shard.is_none() {
             self.stats.across_shards.fetch_add(1, Ordering::Relaxed);
-            spanned = ShardSet::of(&command, self.count);
         }
-        let holder = if pace == Pace::Free { stream } else { stream.user().bulk_stream() };
-        let (read_only, place) = (command.read_only, Place::new(holder, charged_bytes(&command)));
-        let crowd = self.admission.begin(shard, place);
-        // A transaction takes room in its first shard, or it would never give way to others.
-        let first = shard.or_else(|| Some(command.keys.first()?.shard(self.count)));
-        let token = Waiter {
-            room: self.rooms.begin(first.unwrap_or(0), stream, &command),
-            recipient,
-            ticket,
-            began_us: 0,
-            slept_us: 0,
-            place,
-            shard,
-            spanned,
-            read_only,
-        };
-        let submission = Submission {
+        let (read_only, place) = (command.read_only, self.rooms.begin(shard, stream, &command));
+        let token = Waiter { recipient, ticket, began_us: 0, slept_us: 0, place, read_only };
+        Submission {
             shard,
             stream: stream.0,
             link: None,
@@ -226,8 +202,7 @@ impl Shards {
             sent_us: self.clock.signed_us(sent.time()),
             latest_deadline_us: self.latest_deadline_us(sent),
             token,
-        };
-        (submission, crowd)
+        }
     }
 
     /// Makes a [`Shards::submission`], and submits it at once.
@@ -239,7 +214,7 @@ impl Shards {
         sent: Sent,
         recipient: (Arc<dyn Recipient>, u64),
     ) {
-        self.submit([self.submission(shard, (stream, Pace::Free), command, sent, recipient).0]);
+        self.submit([self.submission(shard, stream, command, sent, recipient)]);
     }
 
     /// Every command passes through here. Its time counts from now.
@@ -317,13 +292,7 @@ impl Shards {
             let outcome = result.map_err(Into::into);
             let took_us = time.now.mono_us.saturating_sub(waiter.began_us);
             self.stats.record(waiter.read_only, took_us, &outcome);
-            let done = outcome.as_ref().ok().map(|done| (done.path, took_us));
-            if done.is_none() && took_us >= self.live.request_timeout_us.load(Ordering::Relaxed) / 2
-            {
-                self.admission.note_timeout(waiter.shard, waiter.spanned, time.now);
-            }
-            self.admission.end(waiter.shard, waiter.place, waiter.read_only, done);
-            self.rooms.end(waiter.room);
+            self.rooms.end(waiter.place);
             waiter.recipient.complete(waiter.ticket, outcome);
         }
     }
@@ -336,11 +305,7 @@ impl Shards {
                 || map.as_ref().is_some_and(|map| map.owners(shard).contains(&node))
         };
         self.dispatch(time, |dispatcher| dispatcher.tick(time, resolves));
-        self.links
-            .host
-            .pool()
-            .pacer()
-            .set_overloaded(self.rooms.tick() | self.admission.tick(time.now));
+        self.links.host.pool().pacer().set_overloaded(self.rooms.tick());
         if ticks.is_multiple_of(TICKS_PER_PING) {
             self.links.host.ping_pairs();
         }

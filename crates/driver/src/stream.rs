@@ -41,11 +41,6 @@ impl UserId {
         self.0 < READER
     }
 
-    /// Stands for all its bulk loads where commands are counted. No connection has it.
-    pub(crate) fn bulk_stream(self) -> StreamId {
-        StreamId(u64::from(self.0) << USER_SHIFT | ((1 << USER_SHIFT) - 1))
-    }
-
     /// A stream of this user's that the process has not used before.
     pub fn fresh_stream(self) -> StreamId {
         static NEXT: AtomicU64 = AtomicU64::new(1);

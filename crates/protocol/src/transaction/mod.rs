@@ -67,7 +67,7 @@ use crate::line::Line;
 use crate::settings::{ClientSettings, LiveSettings};
 
 /// The coordinator serves all shards, so it may hold this many times what one shard's client may.
-const SHARDS_OF_ROOM: usize = 4;
+pub const SHARDS_OF_ROOM: usize = 4;
 /// The stream of the waiters' tries that an [usher](crate::usher) runs as transactions. A held
 /// write may wait for them, so they go before all other jobs, and never into a plain session.
 pub const TRIES_STREAM: u64 = (1 << USER_SHIFT) - 2;

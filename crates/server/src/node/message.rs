@@ -32,7 +32,7 @@ pub enum NodeMessage {
     WatchClaim(WatchClaim),
     /// The sender's disk is nearly full, and can spare this much.
     DiskCanSpare(Spare),
-    /// The sender has come to lead these shards.
+    /// The sender has come to lead these shards. Only release 0.5.0 sends it.
     HasTakenOver(Vec<ShardId>),
     /// The sender's links that lose packets.
     LossyLinks(Vec<LossyLink>),

@@ -41,11 +41,8 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::Serving(address)) => {
                 server.directory.announce(from, address, Instant::now())
             }
-            Ok(NodeMessage::DiskNearlyFull) => {}
+            Ok(NodeMessage::DiskNearlyFull | NodeMessage::HasTakenOver(_)) => {}
             Ok(NodeMessage::DiskCanSpare(spare)) => server.full_disks.hear(from, spare),
-            Ok(NodeMessage::HasTakenOver(shards)) => {
-                server.client().inspect(|client| client.note_new_leader(&shards));
-            }
             Ok(NodeMessage::LossyLinks(links)) => server.lossy_links.hear(from, links),
             Ok(NodeMessage::WatchClaim(claim)) => _ = server.watch_turns.hear(claim),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),

@@ -22,7 +22,6 @@ use super::folder::DataFolder;
 use super::node_clock::NodeClock;
 use super::node_file::NodeFileWriter;
 use super::sampler::Sampler;
-use super::takeovers::Takeovers;
 use crate::config::{ClusterConfig, Versions};
 use crate::node::{Event, NodeMessage, NodeState, Server, Start, clock_problem};
 use crate::shards::ReplicaStatus;
@@ -56,7 +55,6 @@ impl Driver {
         let mut has_copies_to_prune =
             self.folder.copies_aside().is_ok_and(|copies| copies.len() > 1);
         let mut sampler = Sampler::new(&self.server);
-        let mut takeovers = Takeovers::default();
         loop {
             let now = Instant::now();
             if now >= next_tick {
@@ -76,7 +74,6 @@ impl Driver {
                 if now >= next_holdings && self.node.phase() == Phase::Running {
                     next_holdings = now + HOLDINGS_EVERY;
                     let statuses = self.server.shards.statuses();
-                    takeovers.announce(&self.server, &statuses);
                     let holdings = self.holdings(&statuses);
                     self.node.handle_sample(now_us, sampler.sample(&self.server, &statuses));
                     self.node.handle_holdings(now_us, &holdings, &mut self.actions);

@@ -27,7 +27,6 @@ mod sampler;
 mod services;
 mod shutdown;
 mod stopped;
-mod takeovers;
 
 pub(crate) use self::folder::NODE_FILE_VERSION;
 pub use self::stopped::StoppedNode;
@@ -341,7 +340,6 @@ fn start_shards(
         },
         ceiling_bytes: resources.ceiling_bytes,
         inbox_bytes: resources.inbox_bytes,
-        refusals_bytes: resources.refusals_bytes,
         note_places: config.note_places(),
         snapshot_bytes_per_s: config.snapshot_mb_per_s << 20,
     };

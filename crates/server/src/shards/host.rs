@@ -50,8 +50,6 @@ pub struct ShardsSettings {
     pub ceiling_bytes: usize,
     /// Bound on the messages waiting for all workers together.
     pub inbox_bytes: usize,
-    /// The size of the table of commands that were refused for overload.
-    pub refusals_bytes: usize,
     /// Where the [`NoteFile`] may be kept, best first.
     pub note_places: Vec<PathBuf>,
     /// Bound on what all outgoing snapshots send together.

@@ -174,8 +174,7 @@ impl Shards {
         let workers = self.host.clone();
         let embed = || {
             stand_in::start(self.host.clone());
-            let bytes = self.host.settings.refusals_bytes;
-            Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings, bytes)
+            Client::embedded(endpoint, workers, clock.clone(), map.clone(), settings)
         };
         client.get_or_init(embed).set_map(map.clone());
     }

@@ -90,7 +90,6 @@ fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<
         replica: ReplicaSettings::new(nodes.into()),
         ceiling_bytes: 1 << 30,
         inbox_bytes: 1 << 20,
-        refusals_bytes: 1 << 10,
         note_places: Vec::new(),
         snapshot_bytes_per_s: 1 << 30,
     };
