@@ -34,7 +34,7 @@ use crate::ids::ShardId;
 
 /// The queue that a pool aims at while more is offered than it can run. It keeps the worker busy
 /// between two grants.
-pub const TARGET_QUEUE_US: u64 = 50_000;
+pub const TARGET_QUEUE_US: u64 = 30_000;
 
 /// Copying and logging so many bytes takes about as long as running a small request.
 const BYTES_A_CREDIT: usize = 1 << 10;

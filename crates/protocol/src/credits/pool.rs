@@ -52,12 +52,13 @@ pub(crate) struct Pool {
 struct Period {
     began_us: u64,
     run: u64,
-    least_wait_us: u64,
+    /// Other nodes' asks, and the node's own. Their requests have a queue each.
+    least_waits_us: [Option<u64>; 2],
 }
 
 impl Period {
     fn new(began_us: u64) -> Period {
-        Period { began_us, run: 0, least_wait_us: u64::MAX }
+        Period { began_us, run: 0, least_waits_us: [None; 2] }
     }
 }
 
@@ -76,10 +77,17 @@ impl Default for Pool {
 
 impl Pool {
     /// Answers an ask that has waited so long behind requests.
-    pub fn grant(&mut self, now_us: u64, from: ClientId, ask: Ask, waited_us: u64) -> Grant {
+    pub fn grant(
+        &mut self,
+        now_us: u64,
+        (from, is_own): (ClientId, bool),
+        ask: Ask,
+        waited_us: u64,
+    ) -> Grant {
         let [fresh, demand] = [ask.fresh, ask.demand].map(|it| it.min(u32::MAX.into()));
         self.period.run += fresh;
-        self.period.least_wait_us = self.period.least_wait_us.min(waited_us);
+        let least_us = &mut self.period.least_waits_us[usize::from(is_own)];
+        *least_us = Some(least_us.map_or(waited_us, |us| us.min(waited_us)));
         if now_us >= self.period.began_us + PERIOD_US {
             self.end_period(now_us);
         }
@@ -95,9 +103,10 @@ impl Pool {
     }
 
     fn end_period(&mut self, now_us: u64) {
-        let Period { began_us, run, least_wait_us } =
+        let Period { began_us, run, least_waits_us } =
             std::mem::replace(&mut self.period, Period::new(now_us));
         let length_us = now_us - began_us;
+        let least_wait_us = least_waits_us.into_iter().flatten().max().unwrap_or(0);
         self.run_rate += (run as f64 * 1e6 / length_us as f64 - self.run_rate) / MEAN_PERIODS;
         let excess_us = least_wait_us as f64 - TARGET_QUEUE_US as f64;
         if excess_us > 0.0 {

@@ -7,15 +7,20 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::ClientId;
+use crate::settings::TICK_US;
 
-/// The sessions hold what is answered in this time, which includes a round trip.
+/// The sessions keep as much waiting for credit as is answered in this time,
+const UNSENT_US: u64 = 200_000;
+/// and as much unanswered as in this, which includes a round trip.
 const HELD_US: u64 = 750_000;
-/// While the leader is silent they hold as much more, up to this. So a change of leader keeps no
-/// connection from sending to other shards.
+/// After a silence of the leader's, both are longer by that silence, up to this. So a change of
+/// leader keeps no connection from sending to other shards.
 const LONGEST_EXCUSED_SILENCE_US: u64 = 2_000_000;
+/// That ends gradually, by this much in a tick, as spare capacity works the backlog off.
+const EXCUSE_FADES_BY_US: u64 = TICK_US / 4;
 /// What can wait is taken only while less than this much waits for credit. It is enough to last
 /// from one tick to the next.
-const SPARE_US: u64 = 100_000;
+const SPARE_US: u64 = 60_000;
 /// Beyond what their rates explain, so that a rate can grow from nothing.
 const LEAST_PLACES: u64 = 8;
 const LEAST_SPARE: u64 = 2;
@@ -76,9 +81,11 @@ impl Backlog {
         self.unanswered > self.answered_in(HELD_US * 2 / 3) + LEAST_PLACES / 2
     }
 
-    fn room(self) -> Room {
-        let held_us = HELD_US + self.silent_us.min(LONGEST_EXCUSED_SILENCE_US);
-        let places = (self.answered_in(held_us) + LEAST_PLACES).saturating_sub(self.unanswered);
+    fn room(self, excused_us: u64) -> Room {
+        let left = |time_us: u64, taken| {
+            (self.answered_in(time_us + excused_us) + LEAST_PLACES).saturating_sub(taken)
+        };
+        let places = left(UNSENT_US, self.unsent).min(left(HELD_US, self.unanswered));
         let spare = (self.answered_in(SPARE_US) + LEAST_SPARE).saturating_sub(self.unsent);
         Room::Scarce { places: places as u32, spare: spare.min(places) as u32 }
     }
@@ -90,6 +97,8 @@ pub(crate) struct Intake {
     /// Its own sessions' room, at the last tick.
     room: Room,
     scarce_until_us: u64,
+    /// See [`LONGEST_EXCUSED_SILENCE_US`].
+    excused_us: u64,
     gateways: Gateways,
     /// Until then the gateway goes by what the shard's owner has said.
     owners_word_until_us: u64,
@@ -134,9 +143,15 @@ impl Intake {
         if backlog.is_some_and(|it| it.unsent > 0 || it.is_lagging || was_scarce && it.is_long()) {
             self.scarce_until_us = now_us + SCARCE_FOR_US;
         }
+        // Any round trip leaves a shorter one in a session with few requests.
+        let silent_us = backlog.map_or(0, |it| it.silent_us).saturating_sub(UNSENT_US);
+        self.excused_us = self
+            .excused_us
+            .saturating_sub(EXCUSE_FADES_BY_US)
+            .max(silent_us.min(LONGEST_EXCUSED_SILENCE_US));
         self.room = match backlog {
             None => Room::Down,
-            Some(backlog) if now_us < self.scarce_until_us => backlog.room(),
+            Some(backlog) if now_us < self.scarce_until_us => backlog.room(self.excused_us),
             Some(_) => Room::Ample,
         };
         let mut own_part = None;

@@ -39,7 +39,7 @@ impl<T> Worker<T> {
         // It has waited among the node's own requests too.
         let waited_us =
             if is_own { now_us.saturating_sub(ask.mark.at_us) } else { self.requests_wait_us.0 };
-        let body = ClientBody::Credit(self.pool.grant(now_us, client, ask, waited_us));
+        let body = ClientBody::Credit(self.pool.grant(now_us, (client, is_own), ask, waited_us));
         let answer = ToClient { from, body };
         if let Some(copy) = self.leaders_relays(shard).and_then(|it| it.copy(client, &answer)) {
             host.send_to_peer(shard, copy);
