@@ -47,6 +47,8 @@ pub(crate) struct Pool {
     /// The sum of those demands.
     demand: u64,
     period: Period,
+    /// The last period's queue was beyond the target.
+    had_queue: bool,
 }
 
 struct Period {
@@ -71,6 +73,7 @@ impl Default for Pool {
             lanes: BTreeMap::new(),
             demand: 0,
             period: Period::new(0),
+            had_queue: false,
         }
     }
 }
@@ -109,12 +112,13 @@ impl Pool {
         let least_wait_us = least_waits_us.into_iter().flatten().max().unwrap_or(0);
         self.run_rate += (run as f64 * 1e6 / length_us as f64 - self.run_rate) / MEAN_PERIODS;
         let excess_us = least_wait_us as f64 - TARGET_QUEUE_US as f64;
-        if excess_us > 0.0 {
-            // One stall looks like this too, so the rate at most halves.
+        // A hiccup leaves a queue for one period, and windows that bound would prolong its effect.
+        if std::mem::replace(&mut self.had_queue, excess_us > 0.0) && excess_us > 0.0 {
+            // A long stall looks like this too, so the rate at most halves.
             let fitting = self.run_rate * DRAINS_IN_US / (DRAINS_IN_US + excess_us);
             self.rate = fitting.clamp(self.rate / 2.0, self.rate).max(LEAST_RATE);
             self.spare = 0.0;
-        } else {
+        } else if excess_us <= 0.0 {
             let lack = -excess_us / TARGET_QUEUE_US as f64;
             let grown = self.rate.max(self.run_rate) * (1.0 + GROWTH * lack);
             let most = FIRST_RATE.max(HEADROOM * self.run_rate.max(self.demand as f64));
