@@ -133,6 +133,11 @@ impl Rooms {
         self.by_shard[usize::from(shard)].are_reads_free.load(Relaxed)
     }
 
+    /// How many shards have scarce room.
+    pub fn scarce(&self) -> usize {
+        self.by_shard.iter().filter(|room| room.is_scarce()).count()
+    }
+
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
         let room = &self.by_shard[usize::from(shard)];
         let has_place = match need {

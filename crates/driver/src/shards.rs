@@ -269,7 +269,7 @@ impl Shards {
         let dispatcher = self.dispatcher.read();
         let pending = dispatcher.pending() + dispatcher.pending_in_sessions();
         drop(dispatcher);
-        self.stats.read(pending)
+        self.stats.read(pending, self.rooms.scarce())
     }
 
     fn dispatch(&self, time: ClusterTime, call: impl FnOnce(&mut Dispatcher<Waiter>)) {

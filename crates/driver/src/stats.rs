@@ -26,6 +26,9 @@ pub struct Stats {
     pub unknown: u64,
     /// Commands under way now.
     pub pending: u64,
+    /// Shards whose room is scarce now. Other nodes are not told.
+    #[serde(skip)]
+    pub scarce_shards: u64,
     /// The commands so far whose keys were in several shards.
     pub across_shards: u64,
 }
@@ -123,7 +126,7 @@ impl LiveStats {
         }
     }
 
-    pub fn read(&self, pending: usize) -> Stats {
+    pub fn read(&self, pending: usize, scarce_shards: usize) -> Stats {
         Stats {
             fast_writes: self.fast_writes.read(),
             ordered_writes: self.ordered_writes.read(),
@@ -133,6 +136,7 @@ impl LiveStats {
             try_again: self.try_again.load(Relaxed),
             unknown: self.unknown.load(Relaxed),
             pending: pending as u64,
+            scarce_shards: scarce_shards as u64,
             across_shards: self.across_shards.load(Relaxed),
         }
     }

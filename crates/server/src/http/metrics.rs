@@ -135,6 +135,8 @@ impl Reading {
         }
         let failures = [("tryagain", stats.try_again), ("unknown", stats.unknown)];
         out.counters("request_failures", "Requests that got no answer.", "error", failures)?;
+        let help = "Shards for which requests of this region wait for their leaders' credit.";
+        out.gauge("shards_short_of_credit", help, stats.scarce_shards as f64)?;
         out.gauge("requests_pending", "Requests under way.", stats.pending as f64)
     }
 
