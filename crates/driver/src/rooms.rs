@@ -58,6 +58,9 @@ pub struct Rooms {
     by_shard: Vec<ShardsRoom>,
     /// The memory of the commands that span shards, which have a bound of their own.
     spanning_bytes: AtomicUsize,
+    /// Most of this node's leaders are behind with the commands that cannot wait. Any other command
+    /// takes time from them, wherever its own leader is, so none has spare room.
+    is_behind: AtomicBool,
     /// If not, every shard has room for everything.
     is_any_short: AtomicBool,
     /// A gateway's bound in bytes for one shard, and the least that a command counts for, by the
@@ -75,6 +78,8 @@ struct ShardsRoom {
     kept: AtomicI64,
     are_reads_free: AtomicBool,
     is_down: AtomicBool,
+    /// If this node leads it and its room is scarce: 1 if any was spare, and -1 if none was.
+    own_spare: AtomicI64,
     /// Of the users who may write, and of the others, who must not hold those up.
     bytes: [AtomicUsize; 2],
     /// The bound on those.
@@ -108,6 +113,7 @@ impl Rooms {
         Rooms {
             by_shard: (0..shards).map(ample).collect(),
             spanning_bytes: AtomicUsize::new(0),
+            is_behind: AtomicBool::new(false),
             is_any_short: AtomicBool::new(false),
             most_bytes: settings.max_pending_bytes,
             least_bytes: settings.max_pending_bytes / settings.max_pending,
@@ -144,7 +150,9 @@ impl Rooms {
             Need::Read if room.are_reads_free.load(Relaxed) => true,
             Need::Read | Need::Write => room.places.load(Relaxed) > 0,
             Need::Spare => {
-                room.places.load(Relaxed) > room.kept.load(Relaxed) && !self.are_many_spanning()
+                room.places.load(Relaxed) > room.kept.load(Relaxed)
+                    && !self.are_many_spanning()
+                    && !self.is_behind.load(Relaxed)
             }
         };
         let has_memory = room.bytes_against(!stream.user().may_write()) < room.bound_bytes(need)
@@ -189,7 +197,7 @@ impl Rooms {
     }
 
     /// Takes what the shard's sessions have said.
-    pub fn set(&self, shard: ShardId, new: Room, has_lease: bool) {
+    pub fn set(&self, shard: ShardId, new: Room, has_lease: bool, is_led_here: bool) {
         let room = &self.by_shard[usize::from(shard)];
         let (places, spare) = match new {
             Room::Scarce { places, spare } => (places.into(), spare.into()),
@@ -199,6 +207,8 @@ impl Rooms {
         room.places.store(places, Relaxed);
         // Some reads go to the leader all the same, and they too must stop when it is full.
         room.are_reads_free.store(has_lease && places > 0, Relaxed);
+        room.own_spare
+            .store(if is_led_here && places < ENDLESS { spare.min(1) * 2 - 1 } else { 0 }, Relaxed);
         room.is_down.store(new == Room::Down, Relaxed);
         if room.is_scarce() {
             self.is_any_short.store(true, Relaxed);
@@ -218,6 +228,8 @@ impl Rooms {
             }
         }
         self.is_any_short.store(is_any_short, Relaxed);
+        let own_spare: i64 = self.by_shard.iter().map(|room| room.own_spare.load(Relaxed)).sum();
+        self.is_behind.store(own_spare < 0, Relaxed);
         used_up > self.by_shard.len() / 4
     }
 }
@@ -240,14 +252,16 @@ mod tests {
             rooms.begin(Some(0), stream, &command(words));
             NEEDS.map(|need| rooms.has_room(0, stream, need))
         };
-        rooms.set(0, Room::Scarce { places: 2, spare: 1 }, true);
+        rooms.set(0, Room::Scarce { places: 2, spare: 1 }, true, false);
         assert_eq!(after(&["GET", "a"]), [true, true, true]);
         assert_eq!(after(&["INCR", "a"]), [true, true, false]);
         assert_eq!(after(&["INCR", "a"]), [false, true, false]);
         assert!(rooms.is_any_short() && rooms.has_room(1, stream, Need::Spare));
-        rooms.set(0, Room::Scarce { places: 1, spare: 0 }, false);
+        rooms.set(0, Room::Scarce { places: 1, spare: 0 }, false, true);
         assert_eq!(after(&["GET", "a"]), [false; 3]);
-        rooms.set(0, Room::Ample, false);
+        rooms.tick();
+        assert_eq!(NEEDS.map(|need| rooms.has_room(1, stream, need)), [true, true, false]);
+        rooms.set(0, Room::Ample, false, true);
         rooms.tick();
         assert!(!rooms.is_any_short());
     }

@@ -244,7 +244,9 @@ impl Shards {
         if !news.is_empty() {
             self.dispatch(time, |dispatcher| {
                 news.drain(..).for_each(|(shard, news)| match news {
-                    News::Room { room, has_lease } => self.rooms.set(shard, room, has_lease),
+                    News::Room { room, has_lease, is_led_here } => {
+                        self.rooms.set(shard, room, has_lease, is_led_here)
+                    }
                     news => dispatcher.handle(time, shard, news),
                 })
             });

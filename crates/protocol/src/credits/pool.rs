@@ -54,13 +54,18 @@ pub(crate) struct Pool {
 struct Period {
     began_us: u64,
     run: u64,
-    /// Other nodes' asks, and the node's own. Their requests have a queue each.
+    /// In the host's queue, and in that of the node's own requests.
     least_waits_us: [Option<u64>; 2],
 }
 
 impl Period {
     fn new(began_us: u64) -> Period {
         Period { began_us, run: 0, least_waits_us: [None; 2] }
+    }
+
+    fn note_wait(&mut self, queue: usize, waited_us: u64) {
+        let least_us = &mut self.least_waits_us[queue];
+        *least_us = Some(least_us.map_or(waited_us, |us| us.min(waited_us)));
     }
 }
 
@@ -79,18 +84,16 @@ impl Default for Pool {
 }
 
 impl Pool {
+    /// An ask has waited so long among the node's own requests.
+    pub fn note_own_wait(&mut self, waited_us: u64) {
+        self.period.note_wait(1, waited_us);
+    }
+
     /// Answers an ask that has waited so long behind requests.
-    pub fn grant(
-        &mut self,
-        now_us: u64,
-        (from, is_own): (ClientId, bool),
-        ask: Ask,
-        waited_us: u64,
-    ) -> Grant {
+    pub fn grant(&mut self, now_us: u64, from: ClientId, ask: Ask, waited_us: u64) -> Grant {
         let [fresh, demand] = [ask.fresh, ask.demand].map(|it| it.min(u32::MAX.into()));
         self.period.run += fresh;
-        let least_us = &mut self.period.least_waits_us[usize::from(is_own)];
-        *least_us = Some(least_us.map_or(waited_us, |us| us.min(waited_us)));
+        self.period.note_wait(0, waited_us);
         if now_us >= self.period.began_us + PERIOD_US {
             self.end_period(now_us);
         }

@@ -86,7 +86,9 @@ impl Backlog {
             (self.answered_in(time_us + excused_us) + LEAST_PLACES).saturating_sub(taken)
         };
         let places = left(UNSENT_US, self.unsent).min(left(HELD_US, self.unanswered));
-        let spare = (self.answered_in(SPARE_US) + LEAST_SPARE).saturating_sub(self.unsent);
+        // With nothing waiting, the leader could have done more.
+        let spare_us = if self.unsent == 0 { 2 * SPARE_US } else { SPARE_US };
+        let spare = (self.answered_in(spare_us) + LEAST_SPARE).saturating_sub(self.unsent);
         Room::Scarce { places: places as u32, spare: spare.min(places) as u32 }
     }
 }

@@ -116,8 +116,7 @@ impl World {
                 let waited_ms = self.now_ms - at_ms;
                 figures.longest_queue_ms = figures.longest_queue_ms.max(waited_ms);
                 if let Message::Ask(ask) = message {
-                    let grant =
-                        self.pool.grant(now_us, (number as u64, false), ask, waited_ms * 1000);
+                    let grant = self.pool.grant(now_us, number as u64, ask, waited_ms * 1000);
                     self.send(number, Message::Grant(grant));
                 } else {
                     (runs, self.senders[number].run) = (runs + 1, self.senders[number].run + 1);

@@ -351,7 +351,12 @@ impl<T> Sessions<T> {
 
     /// What this node's gateway has yet to be told of the shard's room.
     pub(crate) fn take_room(&mut self) -> Option<News> {
-        Some(News::Room { room: self.intake.take_news()?, has_lease: self.local.has_lease() })
+        let (room, own) = (self.intake.take_news()?, self.plain.settings_mut().own_node);
+        Some(News::Room {
+            room,
+            has_lease: self.local.has_lease(),
+            is_led_here: self.leader() == own,
+        })
     }
 
     /// See [`ClientSettings::most_credit`].

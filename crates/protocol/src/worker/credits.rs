@@ -36,11 +36,11 @@ impl<T> Worker<T> {
     ) {
         let Some(from) = self.replica(shard).map(|replica| replica.id()) else { return };
         let (now_us, is_own) = (self.time.now.mono_us, self.own.is_some_and(|it| it.1 == client));
-        // It has waited among the node's own requests too.
-        let waited_us =
-            if is_own { now_us.saturating_sub(ask.mark.at_us) } else { self.requests_wait_us.0 };
-        let body = ClientBody::Credit(self.pool.grant(now_us, (client, is_own), ask, waited_us));
-        let answer = ToClient { from, body };
+        let mut grant = self.pool.grant(now_us, client, ask, self.requests_wait_us.0);
+        if is_own {
+            grant.waited_us = now_us.saturating_sub(ask.mark.at_us);
+        }
+        let answer = ToClient { from, body: ClientBody::Credit(grant) };
         if let Some(copy) = self.leaders_relays(shard).and_then(|it| it.copy(client, &answer)) {
             host.send_to_peer(shard, copy);
         }

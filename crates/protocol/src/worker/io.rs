@@ -104,6 +104,8 @@ pub enum News {
         room: Room,
         /// Most reads will be answered in this region, and so need no room.
         has_lease: bool,
+        /// This node is the shard's leader.
+        is_led_here: bool,
     },
     /// Sent at a tick, if either has changed.
     Condition {

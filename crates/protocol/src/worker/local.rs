@@ -74,7 +74,10 @@ impl<T> Worker<T> {
             match message {
                 // It waits behind the other nodes' requests too, or this node would have its credit
                 // back sooner than they do, and take all that the worker can run.
-                ToReplica::AskCredit(_) => host.send_request(node, shard, message),
+                ToReplica::AskCredit(_) => {
+                    self.pool.note_own_wait(waited_us);
+                    host.send_request(node, shard, message)
+                }
                 _ => self.queue_request(host, shard, client, message),
             }
         }
