@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicUsize};
 
 use onetrip_commands::Command;
+use onetrip_protocol::client::USER_SHIFT;
 use onetrip_protocol::credits::Room;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
@@ -21,6 +22,8 @@ pub const COMMAND_OVERHEAD_BYTES: usize = 448;
 const KEY_OVERHEAD_BYTES: usize = 3;
 /// A read with another command behind it on its tag is logged too, and both take memory.
 const COPIES_OF_A_READ: usize = 2;
+const USER_GROUPS: usize = 7;
+const STREAM_GROUPS: usize = 13;
 /// So many places stand for no limit, and are never used up.
 const ENDLESS: i64 = i64::MAX / 2;
 /// A shard whose memory stays full for longer than a round trip has commands that wait for their
@@ -50,7 +53,7 @@ pub struct Place {
     /// That of its first key.
     pub shard: ShardId,
     spans_shards: bool,
-    is_readers: bool,
+    stream: StreamId,
     bytes: u32,
 }
 
@@ -73,9 +76,11 @@ pub struct Rooms {
 #[derive(Default)]
 #[repr(align(64))]
 struct ShardsRoom {
-    /// What is left of the last [`Room`]. The last so many of the places are not spare.
+    /// What is left of the last [`Room`]'s places. The last so many of them are not spare, and its
+    /// extra ones lie below zero.
     places: AtomicI64,
     kept: AtomicI64,
+    extra: AtomicI64,
     are_reads_free: AtomicBool,
     is_down: AtomicBool,
     /// If this node leads it and its room is scarce: 1 if any was spare, and -1 if none was.
@@ -86,6 +91,9 @@ struct ShardsRoom {
     most_bytes: AtomicUsize,
     /// For how long the memory has been full.
     full_ticks: AtomicU32,
+    /// How many commands are under way, by their users and by their streams. Some share a count.
+    by_user: [AtomicU32; USER_GROUPS],
+    by_stream: [AtomicU32; STREAM_GROUPS],
 }
 
 impl ShardsRoom {
@@ -96,6 +104,18 @@ impl ShardsRoom {
     /// It leaves the rest for the commands that a gateway sends before it looks again.
     fn bound_bytes(&self, need: Need) -> usize {
         self.most_bytes.load(Relaxed) / 4 * if need == Need::Spare { 2 } else { 3 }
+    }
+
+    fn counts(&self, stream: StreamId) -> [&AtomicU32; 2] {
+        let (user, number) = ((stream.0 >> USER_SHIFT) as usize, stream.0 as usize);
+        [&self.by_user[user % USER_GROUPS], &self.by_stream[number % STREAM_GROUPS]]
+    }
+
+    /// Whether the backlog is mostly another user's, or that of a few other connections.
+    fn has_little(&self, stream: StreamId) -> bool {
+        let all: u32 = self.by_user.iter().map(|it| it.load(Relaxed)).sum();
+        let [users, streams] = self.counts(stream).map(|it| it.load(Relaxed));
+        users <= all / 4 || streams <= all / (4 * STREAM_GROUPS as u32)
     }
 
     fn bytes_against(&self, is_readers: bool) -> usize {
@@ -148,7 +168,10 @@ impl Rooms {
         let room = &self.by_shard[usize::from(shard)];
         let has_place = match need {
             Need::Read if room.are_reads_free.load(Relaxed) => true,
-            Need::Read | Need::Write => room.places.load(Relaxed) > 0,
+            Need::Read | Need::Write => {
+                let places = room.places.load(Relaxed);
+                places > 0 || places + room.extra.load(Relaxed) > 0 && room.has_little(stream)
+            }
             Need::Spare => {
                 room.places.load(Relaxed) > room.kept.load(Relaxed)
                     && !self.are_many_spanning()
@@ -171,6 +194,7 @@ impl Rooms {
         }
         let copies = if command.read_only { COPIES_OF_A_READ } else { 1 };
         let bytes = (copies * charged_bytes(command).max(self.least_bytes)).min(u32::MAX as usize);
+        room.counts(stream).iter().for_each(|it| _ = it.fetch_add(1, Relaxed));
         room.bytes[usize::from(is_readers)].fetch_add(bytes, Relaxed);
         if spans_shards {
             self.spanning_bytes.fetch_add(bytes, Relaxed);
@@ -180,12 +204,13 @@ impl Rooms {
         if is_short && !self.is_any_short() {
             self.is_any_short.store(true, Relaxed);
         }
-        Place { shard, spans_shards, is_readers, bytes: bytes as u32 }
+        Place { shard, spans_shards, stream, bytes: bytes as u32 }
     }
 
-    pub fn end(&self, Place { shard, spans_shards, is_readers, bytes }: Place) {
+    pub fn end(&self, Place { shard, spans_shards, stream, bytes }: Place) {
         let room = &self.by_shard[usize::from(shard)];
-        room.bytes[usize::from(is_readers)].fetch_sub(bytes as usize, Relaxed);
+        room.counts(stream).iter().for_each(|it| _ = it.fetch_sub(1, Relaxed));
+        room.bytes[usize::from(!stream.user().may_write())].fetch_sub(bytes as usize, Relaxed);
         if spans_shards {
             self.spanning_bytes.fetch_sub(bytes as usize, Relaxed);
         }
@@ -199,10 +224,11 @@ impl Rooms {
     /// Takes what the shard's sessions have said.
     pub fn set(&self, shard: ShardId, new: Room, has_lease: bool, is_led_here: bool) {
         let room = &self.by_shard[usize::from(shard)];
-        let (places, spare) = match new {
-            Room::Scarce { places, spare } => (places.into(), spare.into()),
-            Room::Ample | Room::Down => (ENDLESS, ENDLESS),
+        let (places, spare, extra) = match new {
+            Room::Scarce { places, spare, extra } => (places.into(), spare.into(), extra.into()),
+            Room::Ample | Room::Down => (ENDLESS, ENDLESS, 0),
         };
+        room.extra.store(extra, Relaxed);
         room.kept.store(places - spare, Relaxed);
         room.places.store(places, Relaxed);
         // Some reads go to the leader all the same, and they too must stop when it is full.
@@ -252,18 +278,33 @@ mod tests {
             rooms.begin(Some(0), stream, &command(words));
             NEEDS.map(|need| rooms.has_room(0, stream, need))
         };
-        rooms.set(0, Room::Scarce { places: 2, spare: 1 }, true, false);
+        rooms.set(0, Room::Scarce { places: 2, spare: 1, extra: 0 }, true, false);
         assert_eq!(after(&["GET", "a"]), [true, true, true]);
         assert_eq!(after(&["INCR", "a"]), [true, true, false]);
         assert_eq!(after(&["INCR", "a"]), [false, true, false]);
         assert!(rooms.is_any_short() && rooms.has_room(1, stream, Need::Spare));
-        rooms.set(0, Room::Scarce { places: 1, spare: 0 }, false, true);
+        rooms.set(0, Room::Scarce { places: 1, spare: 0, extra: 0 }, false, true);
         assert_eq!(after(&["GET", "a"]), [false; 3]);
         rooms.tick();
         assert_eq!(NEEDS.map(|need| rooms.has_room(1, stream, need)), [true, true, false]);
         rooms.set(0, Room::Ample, false, true);
         rooms.tick();
         assert!(!rooms.is_any_short());
+    }
+
+    #[test]
+    fn a_backlog_of_costly_commands_holds_back_only_the_user_or_the_connection_that_has_it() {
+        let stream = |user: u64, number: u64| StreamId(user << USER_SHIFT | number);
+        for (hogs, others_have_room) in [(1, [true, true]), (100, [false, true])] {
+            let rooms = Rooms::new(1, &ClientSettings::default());
+            (0..1000).for_each(|it| {
+                _ = rooms.begin(Some(0), stream(1, it % hogs), &command(&["INCR", "a"]))
+            });
+            rooms.set(0, Room::Scarce { places: 0, spare: 0, extra: 8 }, false, false);
+            let has_room = |stream| rooms.has_room(0, stream, Need::Write);
+            assert!(!has_room(stream(1, 0)));
+            assert_eq!([stream(1, 101), stream(2, 102)].map(has_room), others_have_room);
+        }
     }
 
     #[test]

@@ -86,7 +86,9 @@ impl<T> ShardClient<T> {
 
     pub(crate) fn backlog(&self) -> Backlog {
         let backlog = self.admission.backlog();
-        Backlog { unsent: backlog.unanswered.min(self.unsent.requests.len() as u64), ..backlog }
+        let unsent = backlog.unanswered.min(self.unsent.requests.len() as u64);
+        let unanswered = backlog.unanswered.saturating_sub(self.users.readers_requests() as u64);
+        Backlog { unanswered, unsent, ..backlog }
     }
 
     /// Whether the leader is answering, but only what it was sent long ago.

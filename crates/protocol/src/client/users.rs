@@ -50,6 +50,10 @@ impl UsersParts {
         }
     }
 
+    pub fn readers_requests(&self) -> usize {
+        self.readers.requests
+    }
+
     /// How many of the whole queue's requests and bytes count against a new request of `stream`.
     pub fn against(&self, stream: u64, (requests, bytes): (usize, usize)) -> (usize, usize) {
         let own = self.by_user.get(&(stream >> USER_SHIFT)).copied().unwrap_or_default();

@@ -43,6 +43,9 @@ pub enum Room {
         places: u32,
         /// The first so many of them would hardly wait.
         spare: u32,
+        /// So many more from senders that have little under way. The leader has credit for them,
+        /// and runs cheap requests ahead of the costly ones that it is behind with.
+        extra: u32,
     },
     /// The sessions refuse new commands at once, so there is no use in waiting.
     Down,
@@ -51,6 +54,7 @@ pub enum Room {
 /// One session's requests that the leader has yet to answer.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Backlog {
+    /// Not those of users who may not write, who must not hold the others up.
     pub unanswered: u64,
     /// Those of them that wait for credit.
     pub unsent: u64,
@@ -85,11 +89,16 @@ impl Backlog {
         let left = |time_us: u64, taken| {
             (self.answered_in(time_us + excused_us) + LEAST_PLACES).saturating_sub(taken)
         };
-        let places = left(UNSENT_US, self.unsent).min(left(HELD_US, self.unanswered));
+        let by_credit = left(UNSENT_US, self.unsent);
+        let places = by_credit.min(left(HELD_US, self.unanswered));
         // With nothing waiting, the leader could have done more.
         let spare_us = if self.unsent == 0 { 2 * SPARE_US } else { SPARE_US };
         let spare = (self.answered_in(spare_us) + LEAST_SPARE).saturating_sub(self.unsent);
-        Room::Scarce { places: places as u32, spare: spare.min(places) as u32 }
+        Room::Scarce {
+            places: places as u32,
+            spare: spare.min(places) as u32,
+            extra: (by_credit - places) as u32,
+        }
     }
 }
 
@@ -142,7 +151,8 @@ impl Intake {
     ) {
         let was_scarce = now_us < self.scarce_until_us;
         // Scarce room keeps a leader from lagging, but the backlog then shows that it would.
-        if backlog.is_some_and(|it| it.unsent > 0 || it.is_lagging || was_scarce && it.is_long()) {
+        if backlog.is_some_and(|it| it.unsent > 0 || (it.is_lagging || was_scarce) && it.is_long())
+        {
             self.scarce_until_us = now_us + SCARCE_FOR_US;
         }
         // Any round trip leaves a shorter one in a session with few requests.
@@ -195,9 +205,9 @@ impl Gateways {
         let all_sent = self.0.iter().map(|it| it.sent).sum::<f32>().max(f32::MIN_POSITIVE);
         let equal = if self.0.is_empty() { 1.0 } else { 0.5 / self.0.len() as f32 };
         let part = |sent: f32| match room {
-            Room::Scarce { places, spare } => {
+            Room::Scarce { places, spare, extra } => {
                 let of = |all: u32| (all as f32 * (sent / all_sent + equal).min(1.0)).ceil() as u32;
-                Room::Scarce { places: of(places), spare: of(spare) }
+                Room::Scarce { places: of(places), spare: of(spare), extra: of(extra) }
             }
             whole => whole,
         };
