@@ -79,7 +79,7 @@ pub struct Ask {
     pub rank: Option<Rank>,
     /// Its connection has been called, and so need not queue again yet.
     pub has_turn: bool,
-    /// The thread is too busy to have come to it, whatever room its shard has.
+    /// Its connection has had its share, so if it is overdue it is refused in spite of room.
     pub is_beyond_share: bool,
 }
 

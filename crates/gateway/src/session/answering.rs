@@ -86,7 +86,9 @@ impl Session {
                 self.replies.withhold_next(OUT_OF_TOUCH);
             }
             let Some((mut reply, purpose, version)) = self.replies.pop() else {
-                return self.read_again();
+                self.read_again();
+                // A read of a key with no tag waits for its turn, which may have come.
+                return self.send_held();
             };
             if let Purpose::Counted(positions) = &purpose {
                 for Published { counted_at, position, .. } in &mut published {

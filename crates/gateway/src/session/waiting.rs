@@ -25,11 +25,21 @@ pub(super) struct Doorway {
     /// The command that is being handled has waited in its socket at least since then.
     waiting_since: Option<Uptime>,
     is_beyond_share: bool,
+    /// A batch has had to wait after its beginning, and none has begun since. The next may find
+    /// room only for its own beginning, so it is beyond the connection's share.
+    has_overdrawn: bool,
 }
 
 impl Doorway {
     pub fn new(door: Arc<Door>) -> Doorway {
-        Doorway { door, rank: None, turn_left: 0, waiting_since: None, is_beyond_share: false }
+        Doorway {
+            door,
+            has_overdrawn: false,
+            rank: None,
+            turn_left: 0,
+            waiting_since: None,
+            is_beyond_share: false,
+        }
     }
 
     pub fn end_turn(&mut self) {
@@ -83,11 +93,13 @@ impl Session {
         match verdict {
             Verdict::Pass => {
                 self.doorway.turn_left = self.doorway.turn_left.saturating_sub(1);
+                self.doorway.has_overdrawn &= self.has_batch_begun();
                 self.batch.iter_mut().for_each(|batch| batch.entry = Entry::Passed);
                 Ok(None)
             }
             Verdict::Wait(rank, call) => {
                 self.doorway.rank = Some(rank);
+                self.doorway.has_overdrawn |= self.has_batch_begun();
                 Ok(Some(call))
             }
             Verdict::Refuse(refusal) => {
@@ -127,7 +139,7 @@ impl Session {
         let (shard, stream) = (self.intake.shard_of(key), self.stream());
         let is_local = !writes && self.intake.are_reads_free(shard);
         self.look_for_bulk_load(|it| !is_local && !it.intake.has_room(shard, stream, Need::Spare));
-        let has_begun = self.batch.as_ref().is_some_and(|batch| batch.entry == Entry::Passed);
+        let has_begun = self.has_batch_begun();
         let need = match writes {
             _ if self.is_bulk_load() && !self.repeats() && !is_local => Need::Spare,
             true => Need::Write,
@@ -143,8 +155,14 @@ impl Session {
             false => Patience::Endless,
         };
         let has_turn = self.doorway.turn_left > 0 || has_begun;
-        let (user, is_beyond_share) = (self.user(), self.doorway.is_beyond_share);
+        let user = self.user();
+        let is_beyond_share =
+            self.doorway.is_beyond_share || self.doorway.has_overdrawn && !has_begun;
         Some(Ask { shard, stream, need, patience, user, rank, has_turn, is_beyond_share })
+    }
+
+    fn has_batch_begun(&self) -> bool {
+        self.batch.as_ref().is_some_and(|batch| batch.entry == Entry::Passed)
     }
 
     fn is_repeat(&self, token: Option<&[u8]>) -> bool {

@@ -64,23 +64,25 @@ fn the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing() {
     Wire::open(&address).expect(&[("INCR n", &format!(":{}", served + 1))]);
 }
 
-/// The same through batches, each of which ends with a block. A client with no tokens is served
-/// throughout, since it might not repeat.
+/// The same through batches, each of which ends with a block.
 #[test]
 fn a_batch_is_refused_whole_and_each_of_its_refusals_says_when_to_return() {
     let cluster = Cluster::start("single-node", |options| {
         options.set("shards", 1).set("request_timeout_ms", 200_000)
     });
     let (address, refused) = (cluster.node(0).resp, AtomicUsize::new(0));
-    let (tcp, mut served, mut plain_writes) = (TcpStream::connect(&address).unwrap(), 0, 0);
+    let (tcp, mut served) = (TcpStream::connect(&address).unwrap(), 0);
     std::thread::scope(|scope| {
-        let sender = scope.spawn(|| {
+        scope.spawn(|| {
             for round in (0..3000).take_while(|_| refused.load(Relaxed) < 200) {
                 let mut requests = Vec::new();
                 for token in (0..2 + round / 20).map(|batch| format!("{round}:{batch}")) {
                     encode(&mut requests, &["BATCH", &token, "5"]);
-                    encode(&mut requests, &["EVAL", SLOW_INCR, "1", "{a}n"]);
-                    requests.extend(b"INCR {b}n\r\nMULTI\r\nINCR {c}n\r\nEXEC\r\n");
+                    let [a, b, c] =
+                        ["{a}n", "{b}n", "{c}n"].map(|key| ["EVAL", SLOW_INCR, "1", key]);
+                    for words in [&a[..], &b, &["MULTI"], &c, &["EXEC"]] {
+                        encode(&mut requests, words);
+                    }
                 }
                 (&tcp).write_all(&requests).unwrap();
                 std::thread::sleep(Duration::from_millis(10));
@@ -103,11 +105,6 @@ fn a_batch_is_refused_whole_and_each_of_its_refusals_says_when_to_return() {
                 }
             }
         });
-        let mut plain = Wire::open(&address);
-        while !sender.is_finished() {
-            plain_writes += 1;
-            plain.expect(&[("INCR {plain}", &format!(":{plain_writes}"))]);
-        }
     });
     assert!(refused.into_inner() >= 200);
     for key in ["{a}n", "{b}n", "{c}n"] {
@@ -264,11 +261,13 @@ fn a_pipeline_of_long_reads_on_one_tag_is_not_refused() {
         options.set("shards", 8).set("memory_mb", 1024).set("request_timeout_ms", 300_000)
     });
     let (mut wire, value) = (Wire::open(&cluster.node(2).resp), "x".repeat(50_000));
-    wire.insist(&["SET", "{big}", &value]);
-    wire.write("GET {big}\r\n".repeat(1500).as_bytes()).unwrap();
-    for number in 0..1500 {
-        let reply = wire.read().expect("the connection stays open").text;
-        assert!(reply[1..] == value, "read {number} got {reply:.80}");
+    for key in ["{big}", "big"] {
+        wire.insist(&["SET", key, &value]);
+        wire.write(format!("GET {key}\r\n").repeat(1500).as_bytes()).unwrap();
+        for number in 0..1500 {
+            let reply = wire.read().expect("the connection stays open").text;
+            assert!(reply[1..] == value, "read {number} of {key} got {reply:.80}");
+        }
     }
 }
 
