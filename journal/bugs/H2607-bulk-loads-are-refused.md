@@ -58,12 +58,14 @@ at `net.core.rmem_max`, since the kernel does not take up its own tuning again. 
 2,048 commands in a shard, so a pipeline of ten thousand takes a few round trips where it took one. Up
 to 64 connections without tokens that overload a node are slowed down, where they were refused.
 
+## The door
+
+The shares and counts above were **replaced** by [the door](../the-door.md), at which any number of loads
+wait for room. `hundreds_of_loads_are_not_refused` has 300 of them.
+
 ## What remains
 
 A write's deadline counts from its arrival at the node's machine, and a socket takes about 128 KiB
 before anything can slow its sender down. If a shard needs longer than the timeout for what its loads'
 sockets hold, some of that runs out of time. Counting from later would let a write take effect after
 its caller had given it up.
-
-A connection is held back only after a command, so each load has at least one under way, and two at
-first. Loads of very large values can fill a shard's room with those.

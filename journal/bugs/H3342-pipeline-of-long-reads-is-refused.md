@@ -1,6 +1,4 @@
-# H3342: a pipeline of long reads on one tag is refused on an idle cluster
-
-This bug is open.
+# H3342: a pipeline of long reads on one tag was refused on an idle cluster
 
 ## How it showed
 
@@ -14,13 +12,22 @@ Reads that are pipelined on one tag go through the log with their replies. Once 
 found no room there for 2.5 s, the leader refuses the rest, so that they cannot hold up the writes
 behind them for minutes.
 
-## Why it is not fixed
+## The fix
 
-The gateway would have to hold the pipeline back, as it does a [bulk load](H2607-bulk-loads-are-refused.md).
-But it learns that the replies are long only from the first of them, and by then it has started
-thousands. A smaller first window would cost every pipeline of short reads further round trips. No fix
-has been tried.
+The gateway learns that the replies are long only from the first of them, and by then it has started
+thousands. A smaller first window would cost every pipeline of short reads further round trips. So it
+takes such a refusal as it takes a reply for which it has no room itself: it drops that read and all
+behind it, and sends them again a few at a time. Each further refusal halves their number, and a read
+that goes alone is not logged, so this ends.
+
+The first version hung on a key with no tag. A read that was sent again waited for its turn, and
+nothing woke the connection when that had come already.
 
 ## The test
 
-`known-issues/slow/H3342-pipeline-of-long-reads-is-refused.py` is expected to fail.
+It is `a_pipeline_of_long_reads_on_one_tag_is_not_refused`.
+
+## What is left of it
+
+A read with a write behind it cannot be sent again, since it would see that write. It is still refused,
+which `docs/security.md` lists among the limits.

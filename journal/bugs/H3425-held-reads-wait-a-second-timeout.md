@@ -1,4 +1,4 @@
-# H3425: commands that were held back as a bulk load waited a second timeout (partly open)
+# H3425: commands that were held back as a bulk load waited a second timeout
 
 ## How it showed
 
@@ -28,10 +28,10 @@ It is `reads_that_are_held_back_in_an_outage_do_not_each_wait_a_timeout_of_their
 
 If a fault ends just after such a timeout, held commands are refused that could have run.
 
-## What remains
+## The second fix
 
-A command that is taken in late, but before any has timed out, still has a whole timeout from then.
-With no fault, 40 connections of 200 slow scripts each got their last replies after 12 to 17 s. By
-our reading those wait in the leader's queue of long scripts, which refuses them only in their turn.
-The session could give up at the deadline, but would then have to say `UNKNOWN` where the leader says
-`TRYAGAIN`. We did not try that. `known-issues/slow/H3425-held-writes-are-answered-late.py` is expected to fail.
+With no fault, 40 connections of 200 slow scripts each still got their last replies after 12 to 17 s,
+since the leader refused them only in their turn. They now wait for credit or [at the
+door](../the-door.md), and are refused there in time. The same program got its last reply after 10.2 s.
+The rule of the first fix is gone, since a shard that is down keeps nobody waiting at the door. The test is
+`pipelines_of_slow_scripts_are_answered_by_their_deadline`.

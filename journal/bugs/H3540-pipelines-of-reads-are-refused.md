@@ -1,4 +1,4 @@
-# H3540: pipelines of reads that began together were refused (partly open)
+# H3540: pipelines of reads that began together were refused
 
 ## How it showed
 
@@ -29,9 +29,9 @@ It is `pipelines_of_reads_that_begin_together_are_not_refused`.
 A deep pipeline of reads in one shard has half as many under way. With `memory_mb = 1024`, one of
 40,000 GETs took 1.7 to 2.1 s, where it had taken 1.0 to 1.8 s.
 
-## What remains
+## The second fix
 
-On five regions, 60 pipelines of 300 still had 909 reads refused, at two nodes of three. Each
-connection takes a 256th of the room before it counts as a load, and for reads that is twice as much.
-Halving it would count pipelines of two dozen reads as loads, and exempt them from the limits of an
-overload, so we left it. `known-issues/slow/H3540-sixty-pipelines-of-reads-are-refused.py` is expected to fail.
+On five regions, 60 pipelines of 300 still had 909 reads refused, since each connection took a 256th of
+the room before it counted as a load. Now every command waits [at the door](../the-door.md) while its
+shard's memory is full, whoever sends it. The same program had none of 90,000 refused. The test is
+`dozens_of_pipelines_of_reads_on_one_tag_are_not_refused_far_from_the_leader`.

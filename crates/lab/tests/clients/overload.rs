@@ -271,6 +271,31 @@ fn a_pipeline_of_long_reads_on_one_tag_is_not_refused() {
     }
 }
 
+/// Together they would take minutes, so most are refused. That must not wait for their turns.
+#[test]
+fn pipelines_of_slow_scripts_are_answered_by_their_deadline() {
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    let cluster = Cluster::start("three-regions", |options| {
+        options.set("shards", 1).set("request_timeout_ms", TIMEOUT.as_millis())
+    });
+    let address = &cluster.node(1).resp;
+    Wire::open(address).insist(&["SET", "a", "1"]);
+    let began = Instant::now();
+    std::thread::scope(|scope| {
+        for number in 0..40 {
+            scope.spawn(move || {
+                let command = format!("EVAL \"{SLOW_INCR}\" 1 {{{number}}}");
+                let replies = replies_to_repeats(address, &command, 200);
+                let is_answer = |it: &&String| {
+                    [":", "-TRYAGAIN ", "-UNKNOWN "].iter().any(|start| it.starts_with(start))
+                };
+                assert_eq!(replies.iter().filter(is_answer).count(), 200, "{replies:?}");
+            });
+        }
+    });
+    assert!(began.elapsed() < TIMEOUT * 3 / 2, "it took {:?}", began.elapsed());
+}
+
 /// The pipeline is eight times what a connection may have under way.
 #[test]
 fn reads_that_are_held_back_in_an_outage_do_not_each_wait_a_timeout_of_their_own() {

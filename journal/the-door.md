@@ -1,0 +1,50 @@
+# The door: waiting in the sockets, and refusing in one place
+
+## The problem
+
+Release 0.5.0 refused work for load in four places: the shards' limits before parsing and again after
+it, the gateway's shedding, and a rule for pipelines in an outage. Bulk loads needed shares, counts and
+exemptions to get past those, and were still refused in four known ways. A refusal said nothing of when
+to return, so 75,000 writes of excess drew 980,905 refusals. The oldest repeats went first, so new
+requests were refused for as long as the debt lasted. And a `BATCH` was built in full before it was refused.
+
+The leaders' credits now say how much room each shard has. This entry is about what a gateway does when
+there is none.
+
+## The design
+
+`crates/gateway/src/door/` has the rules, and `session/waiting.rs` asks them.
+
+- A command that finds no room suspends its connection, which is then not read.
+- Connections are called in order, for 16 commands each, and users take turns.
+- Waiting for seconds begins a *debt*. The wait is then 200 ms, and a repeat takes only spare room, or one
+  place for each eight that others take. Otherwise it is refused at once.
+- Each refusal books a place in an imaginary queue that moves as fast as commands pass, and names that time.
+- A connection that has never sent a token may not repeat, so it waits until its write's time is nearly up.
+
+## The options
+
+These were weighed on paper, and only the chosen one was built.
+
+| Option | Why not |
+|---|---|
+| Call connections by the age of their oldest command | One connection with a deep backlog would always be first, and in a debt its neighbours would be refused with it. |
+| Let repeats wait for spare room | A repeat would hold up the new commands behind it on its connection. |
+| Look at the raw bytes, as 0.5.0 did | That needs a second parser, which cannot see wide commands, long values, functions or blocks. Splitting a request into words allocates nothing, and the cost lay in what came after. |
+| Name a time that grows with the debt's age | All the refusals of a surge's end would name the longest time, and the room right after it would go unused. |
+| Name the exact time | The Rust client of 0.5.0 keeps each distinct text for good, up to 256. Six times that double, each stretched at random by up to as much again, cover the same span. |
+| Refuse whoever has had a full socket for seconds | That would show the queue at a sender with few connections, but a loader that sends tokens looks just the same. |
+
+## What failed
+
+- A batch is refused only at its beginning, and takes its places only as each round ends. So one
+  connection could keep finding room to begin and wait in the middle, and none of its batches was refused
+  until their input was a minute old. A wait in the middle now counts against the next batch.
+- A socket holds about 128 KiB, and a backlog beyond that waits at the sender, where the node cannot see
+  it. One connection of quick commands is therefore slowed down and never refused, whatever it offers.
+
+## Measurements
+
+`redis-cli --pipe` loaded 200,000 tagged keys of 100 bytes from eu, on five regions and ten shared cores,
+in 3.1, 3.1 and 3.1 s. Release 0.5.0 took 8.7 and 8.4 s in the same sitting. A connection may now have a
+sixteenth of all connections' buffers under way, where it had half of one shard's memory.
