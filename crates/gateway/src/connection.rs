@@ -355,7 +355,7 @@ impl Connection {
             if !starved {
                 steps += 1;
                 self.session.resume(cx);
-                self.session.now = Uptime::now();
+                self.session.now = Uptime::now_unless_suspended();
             }
             // Some short commands are costly, such as those that ask every shard.
             steps = steps.max(commands_in(self.session.now - began));
@@ -385,6 +385,7 @@ impl Connection {
             self.read_bytes =
                 (read * 2).max(self.read_bytes / 8 * 7).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         }
+        self.session.now = Uptime::now();
         self.session.forget_look_ups();
         self.input_ended = read == 0;
         self.received_bytes += read as u64;

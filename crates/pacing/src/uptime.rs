@@ -56,6 +56,12 @@ impl Uptime {
         Uptime::with_time_awake().0
     }
 
+    /// The present, or else the time before a suspend that no thread has noticed yet. That takes a
+    /// third as long, and will do for input which had arrived by the last [`Uptime::now`].
+    pub fn now_unless_suspended() -> Uptime {
+        Uptime { ns: SUSPENDED_NS.load(SeqCst) + FROZEN_NS.load(SeqCst) } + time_awake()
+    }
+
     /// The present, and [`time_awake`] at the very same moment.
     pub fn with_time_awake() -> (Uptime, Duration) {
         let awake = time_awake();
