@@ -156,6 +156,7 @@ repository.
 - [Fitting threads to the cores](threads-and-cores.md). Fuller threads, longer rounds on a crowded machine, and why the log stays uncompressed.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
   them, and links that compress.
+- [packed-json](packed-json.md): shorter JSON under TLS, with sizes that test no guess.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [real-packets](real-packets.md): a network of namespaces in the lab, and what 0.5.0 does on it.
 - [ordinary-networks](ordinary-networks.md): BBR on loss, warm windows, and QUIC with parity against second sends on TCP.
@@ -204,6 +205,7 @@ repository.
 - [where-the-time-goes](where-the-time-goes.md): the phases, shares and stragglers of the main job on many machines.
 - [forty-machines-at-0.4.0](forty-machines-at-0.4.0.md): the peak, failures and full disks.
 - [cost-of-0.5.0](cost-of-0.5.0.md): what the fixes to 0.4.0 cost, measured and added up.
+- [cost-of-the-data-path-in-0.6.0](cost-of-the-data-path-in-0.6.0.md): a flat profile, and six ideas that it rules out.
 - [cost-of-0.3.0](cost-of-0.3.0.md): two comparisons of 0.1.0 with 0.3.0, on one machine.
 - [cost-of-0.2.0](cost-of-0.2.0.md): two comparisons of 0.1.0 with 0.2.0, on one machine.
 - [data-path](data-path.md): forwarding, tokens and pacing together, on up to forty machines.

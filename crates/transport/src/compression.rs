@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! payload = COMPRESSED | the plain frame's header | the next part of the connection's zstd stream
+//!         | PACKED | the plain frame's header | its payload, packed by its shape
 //! ```
 //!
 //! A frame often holds a single value, which has far more in common with earlier values than with
@@ -10,18 +11,28 @@
 //!
 //! Compressing all that a write sends adds a fifth to its processor time. So a connection that
 //! gains little sends plain frames, and only tries again now and then.
+//!
+//! The size of such a frame tells what it has in common with earlier ones, which TLS is there to
+//! hide. So a node with TLS only [packs](crate::packing) its frames, unless it is told otherwise.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use onetrip_protocol::codec::Malformed;
+use onetrip_protocol::version::Version;
 use zstd::zstd_safe::CParameter::{CompressionLevel, HashLog, WindowLog};
 use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::ZSTD_e_flush;
 use zstd::zstd_safe::{CCtx, DCtx, DParameter, InBuffer, OutBuffer, compress_bound};
 
-use crate::Error;
 use crate::frame::{self, HEADER_BYTES};
+use crate::hello::wire_version;
+use crate::{Error, packing};
 
 /// The first byte of a payload that is a compressed frame. No other payload begins with it.
 const COMPRESSED: u8 = 7;
+/// The same for a packed frame.
+const PACKED: u8 = 15;
 /// A shorter frame has no value in it, and a longer one would hold up the thread.
 const FRAME_BYTES: std::ops::RangeInclusive<usize> = 256..=2 << 20;
 /// For that same reason, no more than about this much of a backlog is compressed.
@@ -36,10 +47,24 @@ const SAMPLE_BYTES: usize = 32 << 10;
 /// After a poor sample, twice as much goes plain as after the last, up to so many times its size.
 const LONGEST_REST: usize = 128;
 
+/// How a node shortens what it sends to other regions.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Compression {
+    /// By what repeats. Sizes can then be used to test guesses at the data.
+    #[default]
+    ByContent,
+    /// By the shape of JSON, which gains about half as much and tests no guess.
+    ByShape,
+    /// Not at all.
+    Off,
+}
+
 /// The sending end. It takes no memory until it has a frame to compress.
 #[derive(Default)]
 pub(crate) struct Compressor {
     pub is_short_of_cores: bool,
+    /// Set if it only packs. It is the oldest wire version that the peer may have as its newest.
+    packs_from: Option<Arc<AtomicU8>>,
     stream: Option<CCtx<'static>>,
     /// The size of the present sample, before and after.
     sample: (usize, usize),
@@ -49,9 +74,21 @@ pub(crate) struct Compressor {
 }
 
 impl Compressor {
+    /// `required_version` is the dialer's, which rises when an upgrade is finalized.
+    pub fn new(compression: Compression, required_version: &Arc<AtomicU8>) -> Option<Compressor> {
+        let packs_from = (compression == Compression::ByShape).then(|| required_version.clone());
+        (compression != Compression::Off).then(|| Compressor { packs_from, ..Default::default() })
+    }
+
     /// Takes whole frames with their headers, which must then be sent in the order of the calls.
     pub fn compress(&mut self, frames: &mut Vec<u8>) {
         let is_too_costly = self.is_short_of_cores && frames.len() > BYTES_AT_ONCE_WITHOUT_CORES;
+        if let Some(version) = &self.packs_from {
+            if !is_too_costly && version.load(Ordering::Acquire) >= wire_version(Version::V0_6) {
+                pack(frames);
+            }
+            return;
+        }
         if self.rest_bytes > 0 || is_too_costly || frames.len() < *FRAME_BYTES.start() {
             self.rest_bytes = self.rest_bytes.saturating_sub(frames.len());
             return;
@@ -112,6 +149,34 @@ impl Compressor {
     }
 }
 
+/// Packs each of these frames that gets shorter by it. With no JSON, nothing is copied.
+fn pack(frames: &mut Vec<u8>) {
+    let (mut packed, mut read, mut written) = (Vec::new(), 0, 0);
+    while let Some(length) = frames[read..].first_chunk()
+        && read < BYTES_AT_ONCE
+    {
+        let frame = read..read + HEADER_BYTES + u32::from_le_bytes(*length) as usize;
+        let (header, payload) = frames[frame.clone()].split_at(HEADER_BYTES);
+        read = frame.end;
+        packed.clear();
+        packed.extend([0; HEADER_BYTES].iter().chain(&[PACKED]).chain(header));
+        if frame.len() <= *FRAME_BYTES.end()
+            && packing::pack(payload, &mut packed)
+            && packed.len() < frame.len()
+        {
+            frame::write_header(&mut packed);
+            frames[written..][..packed.len()].copy_from_slice(&packed);
+            written += packed.len();
+        } else {
+            if written < frame.start {
+                frames.copy_within(frame.clone(), written);
+            }
+            written += frame.len();
+        }
+    }
+    frames.drain(written..read);
+}
+
 /// The receiving end. It takes no memory until a compressed frame arrives.
 #[derive(Default)]
 pub(crate) struct Decompressor(Option<DCtx<'static>>);
@@ -120,27 +185,37 @@ impl Decompressor {
     /// The payload as its sender first had it. Call it for each of a connection's payloads in turn.
     pub fn expand(&mut self, payload: Bytes) -> Result<Bytes, Error> {
         const MALFORMED: Malformed = Malformed { what: "compressed frame" };
-        let Some(rest) = payload.strip_prefix(&[COMPRESSED]) else { return Ok(payload) };
-        let (header, compressed) = rest.split_first_chunk::<HEADER_BYTES>().ok_or(MALFORMED)?;
+        let Some((&kind @ (COMPRESSED | PACKED), rest)) = payload.split_first() else {
+            return Ok(payload);
+        };
+        let (header, shortened) = rest.split_first_chunk::<HEADER_BYTES>().ok_or(MALFORMED)?;
         let [a, b, c, d, ..] = *header;
         let (bytes, limit) = (u32::from_le_bytes([a, b, c, d]) as usize, *FRAME_BYTES.end());
         if bytes > limit {
             return Err(Error::FrameTooLarge { bytes, limit });
         }
+        let mut plain = Vec::with_capacity(HEADER_BYTES + bytes + packing::SPARE_BYTES);
+        plain.extend_from_slice(header);
+        match kind {
+            PACKED => packing::unpack(shortened, bytes, &mut plain),
+            _ => self.decompress(shortened, bytes, &mut plain),
+        }
+        .ok_or(MALFORMED)?;
+        let mut plain = BytesMut::from(Bytes::from(plain));
+        Ok(frame::take_payload(&mut plain, limit)?.ok_or(MALFORMED)?)
+    }
+
+    /// Appends so many bytes to `plain`, which has room for them.
+    fn decompress(&mut self, compressed: &[u8], bytes: usize, plain: &mut Vec<u8>) -> Option<()> {
         let stream = self.0.get_or_insert_with(|| {
             let mut stream = DCtx::create();
             let parameter = DParameter::WindowLogMax(WINDOW_LOG);
             stream.set_parameter(parameter).expect("it is within zstd's bounds");
             stream
         });
-        let mut plain = Vec::with_capacity(HEADER_BYTES + bytes);
-        plain.extend_from_slice(header);
-        let mut input = InBuffer::around(compressed);
-        let mut room = OutBuffer::around_pos(&mut plain, HEADER_BYTES);
-        stream.decompress_stream(&mut room, &mut input).map_err(|_| MALFORMED)?;
-        let mut plain = BytesMut::from(Bytes::from(plain));
-        let payload = frame::take_payload(&mut plain, limit)?;
-        Ok(payload.filter(|_| input.pos == compressed.len()).ok_or(MALFORMED)?)
+        let (mut input, start) = (InBuffer::around(compressed), plain.len());
+        stream.decompress_stream(&mut OutBuffer::around_pos(plain, start), &mut input).ok()?;
+        (input.pos == compressed.len() && plain.len() == start + bytes).then_some(())
     }
 }
 
@@ -193,6 +268,20 @@ mod tests {
             ends.carry(&sizes.map(|bytes| make(rng, bytes)));
             sizes.iter().for_each(|&bytes| _ = ends.carry(&[make(rng, bytes)]));
         }
+    }
+
+    #[test]
+    fn frames_are_packed_only_once_the_upgrade_is_finalized() {
+        let (version, rng) = (Arc::default(), &mut StdRng::seed_from_u64(5));
+        let mut ends =
+            Ends(Compressor::new(Compression::ByShape, &version).unwrap(), Decompressor::default());
+        let most = FRAME_BYTES.end() - HEADER_BYTES;
+        let payloads = [noise(rng, 99), text(rng, 1_000), noise(rng, 999), text(rng, 1_000)];
+        version.store(wire_version(Version::V0_5), Ordering::Release);
+        assert_eq!(ends.carry(&payloads), 3_098 + 4 * HEADER_BYTES);
+        version.store(wire_version(Version::V0_6), Ordering::Release);
+        assert!(ends.carry(&payloads) < 2_700);
+        ends.carry(&[0, 1, 20, most, most + 1, most, most, 999].map(|bytes| text(rng, bytes)));
     }
 
     #[test]

@@ -45,7 +45,7 @@ pub(crate) async fn run(
     let may_burst = lane != Lane::Control && writer.link.carries_messages();
     let warming = may_burst.then(|| Warming::begin(stream.socket.tcp())).flatten();
     let mut connection = Connection {
-        compressor: stream.compresses.then(Compressor::default),
+        compressor: stream.compressor.take(),
         decompressor: Decompressor::default(),
         carrier: stream.carrier.take(),
         stream,

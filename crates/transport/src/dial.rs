@@ -17,6 +17,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::compression::{Compression, Compressor};
 use crate::frame::MAX_FRAME_BYTES;
 use crate::hello::{ADMIN_LANE, Answer, Credentials, Hello, wire_version};
 use crate::link::Writer;
@@ -40,7 +41,7 @@ pub struct Dialer {
     hello: Hello,
     region: Option<Region>,
     tls: Option<ClientTls>,
-    never_compresses: bool,
+    compression: Compression,
     /// The oldest wire version that a peer may have as its newest. All clones share it.
     pub(crate) required_version: Arc<AtomicU8>,
     pub(crate) traffic: Arc<Traffic>,
@@ -100,7 +101,7 @@ impl Dialer {
             hello: Hello::new(cluster, credentials),
             region: Some(region),
             tls: security.tls.as_ref().map(|tls| tls.dialing.clone()),
-            never_compresses: security.never_compresses,
+            compression: security.compression,
             required_version: Arc::new(wire_version(Version::OLDEST).into()),
             traffic: Arc::default(),
             quic_port: Arc::default(),
@@ -118,8 +119,8 @@ impl Dialer {
     }
 
     /// Only bytes between regions cost more than compressing them does.
-    pub(crate) fn compresses_to(&self, region: Option<Region>) -> bool {
-        !self.never_compresses && region != self.region
+    pub(crate) fn compressor_to(&self, region: Option<Region>) -> Option<Compressor> {
+        Compressor::new(self.compression, &self.required_version).filter(|_| region != self.region)
     }
 
     /// Within a region a lost packet is soon sent again, so connections there stay on TCP.
@@ -195,7 +196,7 @@ impl Dialer {
             stream.set_peer(welcome.from.node, self.receipts.clone());
             stream.limit = MAX_FRAME_BYTES;
             stream.counter.region = Some(welcome.from.region);
-            stream.compresses = self.compresses_to(stream.counter.region);
+            stream.compressor = self.compressor_to(stream.counter.region);
             stream.carrier = self.carrier_for(&stream, true);
             Ok((stream, welcome))
         };

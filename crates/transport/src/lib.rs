@@ -41,6 +41,7 @@ mod link;
 mod listen;
 mod log_limiter;
 mod names;
+mod packing;
 mod pair;
 mod path;
 #[cfg(test)]
@@ -60,6 +61,7 @@ mod unauthenticated;
 mod warming;
 
 pub use budget::{OpenFiles, SocketLimits};
+pub use compression::Compression;
 pub use connector::Connector;
 pub use dial::{Dialer, LinkEvents, QueueBounds};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};

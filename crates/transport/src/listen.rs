@@ -183,7 +183,7 @@ async fn handshake(
     let node = purpose.as_ref().ok().and_then(Purpose::node);
     let receipt = node.and_then(|node| endpoint.receipts().for_peer(node));
     node.inspect(|&node| stream.set_peer(node, endpoint.receipts().clone()));
-    stream.compresses = endpoint.0.dialer.compresses_to(preamble.region);
+    stream.compressor = endpoint.0.dialer.compressor_to(preamble.region);
     stream.carrier = endpoint.0.dialer.carrier_for(&stream, false);
     let answer: Answer = match &purpose {
         Ok(_) => Ok(Welcome { from: endpoint.identity(), client: endpoint.client_id(), receipt }),

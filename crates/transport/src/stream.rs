@@ -29,11 +29,11 @@ pub struct Stream<S = Socket> {
     /// The largest frame that the other side may send.
     pub(crate) limit: usize,
     pub(crate) counter: TrafficCounter,
-    /// Whether a link may compress what it sends on it.
-    pub(crate) compresses: bool,
+    /// Set between regions, for a link or a long transfer.
+    pub(crate) compressor: Option<Compressor>,
     /// Set by [`Stream::begin_bulk`]. Each payload then begins with a zero, unless it is
     /// compressed.
-    bulk: Option<Box<(Compressor, Decompressor)>>,
+    bulk: Option<Decompressor>,
     /// The node at the other end, if it has an id, and our receipts.
     pub(crate) peer: Option<(NodeId, Arc<Receipts>)>,
     /// The socket's, which a half of it would not tell.
@@ -70,7 +70,7 @@ impl Stream {
     /// Prepares it for a long transfer. Both ends must call this at the same point of the stream.
     /// Chunks between regions are then compressed, so it must not be used on a network thread.
     pub fn begin_bulk(&mut self) {
-        self.bulk = Some(Box::default());
+        self.bulk = Some(Decompressor::default());
         // The traffic then falls as soon as the sender slows down. Nothing else depends on this.
         _ = socket2::SockRef::from(self.socket.tcp()).set_tcp_notsent_lowat(LITTLE_UNSENT_BYTES);
     }
@@ -95,8 +95,8 @@ impl<S> Stream<S> {
         limit: usize,
         counter: TrafficCounter,
     ) -> Stream<S> {
-        let (compresses, bulk, peer, steering, carrier) = Default::default();
-        Stream { socket, input, limit, counter, compresses, bulk, peer, tcp, steering, carrier }
+        let (compressor, bulk, peer, steering, carrier) = Default::default();
+        Stream { socket, input, limit, counter, compressor, bulk, peer, tcp, steering, carrier }
     }
 
     /// Reports its losses, and follows the verdict on its path.
@@ -121,8 +121,8 @@ impl<S: AsyncWrite + Unpin> Stream<S> {
         let mut frame =
             [&[0; HEADER_BYTES + 1][usize::from(self.bulk.is_none())..], chunk].concat();
         frame::write_header(&mut frame);
-        if let Some(bulk) = self.bulk.as_mut().filter(|_| self.compresses) {
-            bulk.0.compress(&mut frame);
+        if let Some(compressor) = self.compressor.as_mut().filter(|_| self.bulk.is_some()) {
+            compressor.compress(&mut frame);
         }
         for piece in frame.chunks(1 << 20) {
             self.steer(Instant::now());
@@ -146,7 +146,7 @@ impl<S: AsyncRead + Unpin> Stream<S> {
         loop {
             if let Some(chunk) = frame::take_payload(&mut self.input, self.limit)? {
                 let Some(bulk) = &mut self.bulk else { return Ok(chunk) };
-                let chunk = bulk.1.expand(chunk)?;
+                let chunk = bulk.expand(chunk)?;
                 return Ok(chunk.slice(chunk.len().min(1)..));
             }
             self.input.reserve(self.input.len().max(1 << 10));

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::Context;
 use onetrip_protocol::node::ClusterMap;
-use onetrip_transport::{NodeTls, Security};
+use onetrip_transport::{Compression, NodeTls, Security};
 
 use super::{ClusterConfig, Config};
 
@@ -30,8 +30,12 @@ impl Config {
     }
 
     /// The sizes of compressed packets tell of their contents, which TLS is there to hide.
-    fn compresses_links(&self) -> bool {
-        self.compress_links.unwrap_or(self.tls_ca.is_none())
+    fn compression(&self) -> Compression {
+        match self.compress_links {
+            None if self.tls_ca.is_some() => Compression::ByShape,
+            None | Some(true) => Compression::ByContent,
+            Some(false) => Compression::Off,
+        }
     }
 
     /// Reads the certificates, if there are any.
@@ -52,7 +56,7 @@ impl Config {
         Ok(Security {
             tls,
             cluster_secret: self.cluster_secret.clone(),
-            never_compresses: !self.compresses_links(),
+            compression: self.compression(),
         })
     }
 }
@@ -108,13 +112,17 @@ mod tests {
     fn links_with_tls_are_compressed_only_on_request() {
         let tls = "tls_ca = 'a'\ntls_cert = 'b'\ntls_key = 'c'";
         let compresses = |lines: &str| {
-            Config::parse(&format!("name = 'a'\ndata_dir = 'd'\n{lines}"))
-                .unwrap()
-                .compresses_links()
+            Config::parse(&format!("name = 'a'\ndata_dir = 'd'\n{lines}")).unwrap().compression()
         };
         assert_eq!(
-            ["", tls, &format!("{tls}\ncompress_links = true")].map(compresses),
-            [true, false, true]
+            ["", tls, &format!("{tls}\ncompress_links = true"), "compress_links = false"]
+                .map(compresses),
+            [
+                Compression::ByContent,
+                Compression::ByShape,
+                Compression::ByContent,
+                Compression::Off
+            ]
         );
     }
 

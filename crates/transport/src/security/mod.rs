@@ -26,8 +26,8 @@ pub struct Security {
     /// Known to the nodes alone. It tells them from clients where there are no certificates to do
     /// so.
     pub cluster_secret: Option<Secret>,
-    /// Nothing that this node sends is compressed, so its size says nothing of what it holds.
-    pub never_compresses: bool,
+    /// It decides what the sizes of this node's packets say of what they hold.
+    pub compression: crate::Compression,
 }
 
 impl Security {

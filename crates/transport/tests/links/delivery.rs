@@ -1,3 +1,4 @@
+use onetrip_transport::Compression;
 use std::time::Duration;
 
 use onetrip_protocol::message::Lane;
@@ -56,16 +57,17 @@ async fn messages_arrive_whole_and_in_order_over_tls() {
 
 #[tokio::test]
 async fn a_link_between_regions_compresses_unless_that_is_forbidden() {
-    for never_compresses in [false, true] {
+    for compression in [Compression::ByContent, Compression::ByShape, Compression::Off] {
         let mut a = TestNode::start(0, Security::default());
-        let b = TestNode::start(1, Security { never_compresses, ..Security::default() });
+        let b = TestNode::start(1, Security { compression, ..Security::default() });
         b.link_to(0, &a.address);
         for number in 0..100 {
             let message = format!("{number:04} is a number;").repeat(60);
             assert!(b.endpoint.send(0, Lane::Log, &raw(0, message.as_bytes())));
             assert!(a.next().await == Heard::Peer(1, Lane::Log, 0, message.into()));
         }
-        assert_eq!(b.endpoint.traffic().wan_sent_bytes > 50_000, never_compresses);
+        let is_compressed = b.endpoint.traffic().wan_sent_bytes <= 50_000;
+        assert_eq!(is_compressed, compression == Compression::ByContent);
     }
 }
 
