@@ -41,6 +41,9 @@ struct Waiters {
     /// Each waiter's keys, in the order in which it prefers them.
     pops: [&'static [usize]; WAITERS],
     pushes: u8,
+    /// Lines note what their keys have been, and pass waiters over one by one. That takes many
+    /// more states.
+    lines_vouch: bool,
     broken: Option<Break>,
 }
 
@@ -129,7 +132,7 @@ impl Waiters {
                 state.was_empty[key] &= !(1 << waiter);
             }
         }
-        state.have_begun |= 1 << waiter;
+        state.have_begun |= u8::from(self.lines_vouch) << waiter;
         let is_due = |&key: &usize| {
             state.owed(key).any(|it| it == waiter) || self.breaks(Break::PopIgnoresRank)
         };
@@ -259,6 +262,7 @@ impl Model for Waiters {
                 state.in_time[waiter] = state.lengths;
             }
             Step::Die(waiter) => state.stages[waiter] = Stage::Dead,
+            Step::PassOver(waiter, _) if !self.lines_vouch => state.leave(waiter),
             Step::PassOver(waiter, key) => {
                 let all = [
                     &mut state.lines,
@@ -269,7 +273,7 @@ impl Model for Waiters {
                 all.into_iter().for_each(|sets| sets[key] &= !(1 << waiter));
             }
         }
-        for key in 0..KEYS {
+        for key in (0..KEYS).filter(|_| self.lines_vouch) {
             let seen =
                 if state.lengths[key] == 0 { &mut state.was_empty } else { &mut state.was_filled };
             seen[key] |= state.lines[key];
@@ -325,8 +329,10 @@ pub fn checks() -> Vec<Check> {
         Break::OneEmptyKeyIsEnough,
         Break::SightingOutlastsAbsence,
     ];
-    let model = |pops, pushes| move |broken| Waiters { pops, pushes, broken };
-    let (apart, crossed) = (model([&[1], &[0], &[0, 1]], 2), model([&[1, 0], &[0, 1], &[1, 0]], 4));
+    let model =
+        |pops, pushes, lines_vouch| move |broken| Waiters { pops, pushes, lines_vouch, broken };
+    let (apart, crossed) =
+        (model([&[1], &[0], &[0, 1]], 2, true), model([&[1, 0], &[0, 1], &[1, 0]], 4, false));
     let mut checks = Check::family("waiters: one for two keys", Size::Quick, &breaks, apart);
     checks.extend(Check::family("waiters: all for both keys", Size::Large, &[], crossed));
     checks
