@@ -15,16 +15,17 @@ const PERIOD: Duration = Duration::from_millis(400);
 /// A period in which more was lost shows a full link. Fewer packets than that prove nothing.
 const FULL_SHARE: f64 = 0.03;
 const FULL_PACKETS: u64 = 20;
-/// How long we back off before we try whether the link is still full.
-const FIRST_HOLD: Duration = Duration::from_secs(4);
-const LONGEST_HOLD: Duration = Duration::from_secs(64);
+/// How long we back off before we try whether the link is still full. If it is, that shows at once.
+/// One burst of losses looks the same at first, so the first time is short.
+const BACKING_OFF: Holds = Holds { first_s: 2, longest_s: 64, again_within_s: 3 };
 /// Backing off ends early once it has left half of the link unused for so many periods in a row.
 const WASTED_PERIODS: u32 = 4;
 /// A path that has lost nothing for so long is clean again.
 const CLEAN_AFTER: Duration = Duration::from_secs(60);
-/// How long QUIC is avoided after it has failed, or the link was full.
-const FIRST_SHUNNING: Duration = Duration::from_secs(6);
-const LONGEST_SHUNNING: Duration = Duration::from_secs(384);
+/// How long QUIC is avoided after it has failed.
+const SHUNNING: Holds = Holds { first_s: 6, longest_s: 384, again_within_s: 60 };
+/// A link counts as on QUIC for so long after it last was.
+const ON_QUIC_FOR: Duration = Duration::from_secs(12);
 /// Older packets count for less in [`Losses::recent_share`], by a factor of e in this time.
 const MEMORY: Duration = Duration::from_secs(30);
 /// Added to the packets that were sent, so that a quiet link's one loss is no large share.
@@ -93,22 +94,34 @@ struct State {
     used_quic_at: Option<Instant>,
 }
 
-/// A wait that grows fourfold if its cause comes back soon. It has the last one's length and end.
+/// The lengths of a wait that grows eightfold if its cause comes back soon after its end.
+struct Holds {
+    first_s: u64,
+    longest_s: u64,
+    again_within_s: u64,
+}
+
+/// The length in seconds and the end of the last such wait.
 #[derive(Default)]
-struct Hold(Option<(Duration, Instant)>);
+struct Hold(Option<(u64, Instant)>);
 
 impl Hold {
     fn is_on(&self, now: Instant) -> bool {
         self.0.is_some_and(|(_, ends)| now < ends)
     }
 
-    fn begin(&mut self, now: Instant, first: Duration, longest: Duration) {
-        if self.is_on(now) {
-            return;
+    /// The length of the last one, unless it has ended too long ago to count.
+    fn recent_s(&self, now: Instant, holds: &Holds) -> Option<u64> {
+        let (length_s, ends) = self.0?;
+        ((now - ends).as_secs() < holds.again_within_s).then_some(length_s)
+    }
+
+    fn begin(&mut self, now: Instant, holds: &Holds) {
+        if !self.is_on(now) {
+            let grown_s = self.recent_s(now, holds).map(|last_s| holds.longest_s.min(8 * last_s));
+            let length_s = grown_s.unwrap_or(holds.first_s);
+            self.0 = Some((length_s, now + Duration::from_secs(length_s)));
         }
-        let last = self.0.filter(|&(_, ends)| now - ends < longest);
-        let length = last.map_or(first, |(length, _)| longest.min(4 * length));
-        self.0 = Some((length, now + length));
     }
 }
 
@@ -163,11 +176,14 @@ impl Path {
     }
 
     pub fn shun_quic(&self, now: Instant) {
-        self.0.lock().shunning_quic.begin(now, FIRST_SHUNNING, LONGEST_SHUNNING);
+        self.0.lock().shunning_quic.begin(now, &SHUNNING);
     }
 
+    /// A link that stays full has no room for parity.
     pub fn shuns_quic(&self, now: Instant) -> bool {
-        self.0.lock().shunning_quic.is_on(now)
+        let state = self.0.lock();
+        state.shunning_quic.is_on(now)
+            || state.backing_off.recent_s(now, &BACKING_OFF) > Some(BACKING_OFF.first_s)
     }
 
     pub fn losses(&self, now: Instant) -> Losses {
@@ -175,7 +191,7 @@ impl Path {
         state.end_period_if_due(now);
         let (Packets { sent, lost }, recent) = (state.total, state.recent);
         let recent_share = recent.1 / (recent.0 + BENEFIT_OF_DOUBT_PACKETS);
-        let is_on_quic = state.used_quic_at.is_some_and(|at| now - at < 2 * FIRST_SHUNNING);
+        let is_on_quic = state.used_quic_at.is_some_and(|at| now - at < ON_QUIC_FOR);
         let is_long = state.is_long;
         Losses { sent_packets: sent, resent_packets: lost, recent_share, is_long, is_on_quic }
     }
@@ -207,8 +223,7 @@ impl State {
     fn back_off_if_full(&mut self, now: Instant) {
         let (sent, lost) = (self.period.sent.max(self.last_period.sent), self.period.lost);
         if is_full(Packets { sent, lost }) && !self.backing_off.is_on(now) {
-            self.backing_off.begin(now, FIRST_HOLD, LONGEST_HOLD);
-            self.shunning_quic.begin(now, FIRST_SHUNNING, LONGEST_SHUNNING);
+            self.backing_off.begin(now, &BACKING_OFF);
             self.capacity = self.last_period.sent as f64 / PERIOD.as_secs_f64();
         }
     }
@@ -258,7 +273,19 @@ mod tests {
             assert_eq!(path.period(5_000, 1_000), Full);
             path.lasts(Full, 4_000, 4).as_secs()
         });
-        assert_eq!(holds_s, [4, 16, 64, 64]);
+        assert_eq!(holds_s, [2, 16, 64, 64]);
+        assert!(path.0.shuns_quic(path.1));
+    }
+
+    #[test]
+    fn bursts_of_losses_with_seconds_between_them_are_not_held_against_a_link() {
+        let mut path = Reporter::new();
+        for _ in 0..5 {
+            assert_eq!(path.period(5_000, 1_000), Full);
+            assert!(!path.0.shuns_quic(path.1));
+            assert_eq!(path.lasts(Full, 5_000, 5).as_secs(), BACKING_OFF.first_s);
+            assert_eq!([(); 10].map(|()| path.period(5_000, 5)), [Lossy; 10]);
+        }
     }
 
     #[test]

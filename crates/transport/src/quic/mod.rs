@@ -161,9 +161,13 @@ impl Carrier {
                 self.state = State::Closed;
             }
         }
-        let would_help = steering.verdict == Verdict::Lossy
-            && steering.packet_bytes <= LARGEST_TCP_PACKET_BYTES
-            && (has_cores || self.is_sending);
+        let would_help = match steering.verdict {
+            Verdict::Clean => false,
+            // Its own window backs off, and it outlasts a burst of losses better than CUBIC.
+            Verdict::Lossy | Verdict::Full if self.is_sending => true,
+            Verdict::Lossy => has_cores && steering.packet_bytes <= LARGEST_TCP_PACKET_BYTES,
+            Verdict::Full => false,
+        };
         self.wants_quic = (would_help || port.when == UseQuic::Always)
             && self.quic.required_version.load(Ordering::Acquire) >= wire_version(Version::V0_6)
             && !self.path.shuns_quic(now);

@@ -36,14 +36,22 @@ pub struct Window {
     round_began: Instant,
     acked_bytes: u64,
     lost_bytes: u64,
+    last_acked_bytes: u64,
     /// The losses of packets that were sent before this say nothing about the present window.
     shrunk_at: Instant,
 }
 
 impl Window {
     fn new(now: Instant) -> Window {
-        let (bytes, round_began, shrunk_at) = (FIRST_BYTES, now, now);
-        Window { bytes, in_flight_bytes: 0, round_began, acked_bytes: 0, lost_bytes: 0, shrunk_at }
+        Window {
+            bytes: FIRST_BYTES,
+            in_flight_bytes: 0,
+            round_began: now,
+            acked_bytes: 0,
+            lost_bytes: 0,
+            last_acked_bytes: 0,
+            shrunk_at: now,
+        }
     }
 
     /// Whether it holds the sender back. Packets are paced, so it does before it is quite full.
@@ -58,11 +66,15 @@ impl Window {
         }
         let (acked, lost) = (self.acked_bytes, self.lost_bytes);
         if is_full(Packets { sent: (acked + lost) / PACKET_BYTES, lost: lost / PACKET_BYTES }) {
-            self.shrink(now, acked.min(self.bytes) / 4 * 3);
+            // An outage empties a round, and one burst of losses is no reason to send less. So a
+            // window that was mostly unused first shrinks to twice what a round has carried.
+            let carried = acked.max(self.last_acked_bytes).min(self.bytes);
+            self.shrink(now, if self.bytes > 3 * carried { 2 * carried } else { carried / 4 * 3 });
         } else if sent > self.shrunk_at {
             self.bytes = (self.bytes + self.bytes / 8).min(WINDOW_BYTES.into());
         }
         (self.round_began, self.acked_bytes, self.lost_bytes) = (now, 0, 0);
+        self.last_acked_bytes = acked;
     }
 
     fn shrink(&mut self, now: Instant, bytes: u64) {
@@ -133,4 +145,14 @@ fn it_ignores_one_loss_in_a_hundred_and_settles_near_what_a_full_link_carries() 
     assert!((700_000..1_200_000).contains(&window.bytes), "{}", window.bytes);
     run(&mut window, u64::MAX);
     assert_eq!(window.bytes, u64::from(WINDOW_BYTES));
+}
+
+#[test]
+fn one_outage_leaves_room_for_the_rate_before_it() {
+    let began = Instant::now();
+    let (mut window, at) = (Window::new(began), |ms| began + std::time::Duration::from_millis(ms));
+    window.note_acked(at(100), at(1), 1_000_000);
+    window.on_congestion_event(at(400), at(290), false, 2_000_000);
+    window.note_acked(at(400), at(300), 1_200);
+    assert_eq!(window.bytes, 2_000_000);
 }
