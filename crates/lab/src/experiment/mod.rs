@@ -41,6 +41,8 @@ enum Name {
     LossyLinks,
     /// With real packets, the best region for leaders loses 1% on all its links. It needs root
     LossyRegion,
+    /// With real packets, 0.1% are lost, and one link drops all for 0.2 s every 10 s. It needs root
+    FlickeringLink,
     /// With real packets, and one link that is too small for its load. It needs root
     NarrowLink,
     /// With real packets, the leader dies before its successor has sent much. It needs root
@@ -176,6 +178,7 @@ impl Args {
                 Name::Links => links::links,
                 Name::LossyLinks => network::lossy_links,
                 Name::LossyRegion => network::lossy_region,
+                Name::FlickeringLink => network::flickering_link,
                 Name::NarrowLink => network::narrow_link,
                 Name::ColdFailover => network::cold_failover,
                 Name::RoundTrips => latency::round_trips,

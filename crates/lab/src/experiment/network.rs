@@ -49,6 +49,8 @@ struct Story<'a> {
     fillers: &'a [usize],
     /// It is called as the warm-up begins.
     begin: &'a (dyn Fn(&Network) + Sync),
+    /// It is called as the timed seconds begin.
+    during: &'a (dyn Fn(&Network, Window) + Sync),
     pins_leaders: bool,
     kills_the_leader: bool,
 }
@@ -60,8 +62,7 @@ pub(super) fn lossy_links(harness: &mut Harness) -> Result<()> {
         let begin = |it: &Network| it.wire.set_all(Conditions { loss_percent, bottleneck: None });
         let label = format!("{loss_percent}% lost");
         let (outcome, _) = Story::new(&label, &[leader], &begin).tell(harness)?;
-        let refused = outcome.all_regions(0..usize::MAX).map(|it| it.sends.refused.count());
-        harness.figure("  refused sends", refused.sum::<u64>() as f64).at_most(|_| 0.0);
+        expect_no_refusals(harness, &outcome);
         for (percent, most_ms) in [(50.0, 10.0), (99.0, 40.0)] {
             let over_floor = |region| {
                 let times = outcome.series(region, Series::PlayerWrites);
@@ -95,6 +96,34 @@ pub(super) fn lossy_region(harness: &mut Harness) -> Result<()> {
     harness.series("  ", &outcome, Series::PlayerWrites, 50.0);
     harness.series("  ", &outcome, Series::PlayerWrites, 99.0);
     Ok(())
+}
+
+pub(super) fn flickering_link(harness: &mut Harness) -> Result<()> {
+    let leader = harness.pinned_leaders().1;
+    let witness = nearest_others(harness, leader)[1];
+    let losing = |loss_percent| Conditions { loss_percent, bottleneck: None };
+    let begin = |network: &Network| network.wire.set_all(losing(0.1));
+    let during = |network: &Network, window: Window| {
+        for at_s in (5..window.end.duration_since(window.start).as_secs()).step_by(10) {
+            for (after_s, loss_percent) in [(0.0, 100.0), (0.2, 0.1)] {
+                window.sleep_until(at_s as f64 + after_s);
+                network.wire.set_between(leader, witness, losing(loss_percent));
+            }
+        }
+    };
+    let fillers = [leader];
+    let story = Story { during: &during, ..Story::new("one flickering link", &fillers, &begin) };
+    let (outcome, _) = story.tell(harness)?;
+    expect_no_refusals(harness, &outcome);
+    for percent in [50.0, 90.0, 99.0] {
+        harness.series("  ", &outcome, Series::PlayerWrites, percent);
+    }
+    Ok(())
+}
+
+fn expect_no_refusals(harness: &mut Harness, outcome: &Outcome) {
+    let refused = outcome.all_regions(0..usize::MAX).map(|it| it.sends.refused.count());
+    harness.figure("  refused sends", refused.sum::<u64>() as f64).at_most(|_| 0.0);
 }
 
 pub(super) fn narrow_link(harness: &mut Harness) -> Result<()> {
@@ -146,6 +175,7 @@ impl<'a> Story<'a> {
             route_options: "",
             fillers,
             begin,
+            during: &|_, _| {},
             pins_leaders: true,
             kills_the_leader: false,
         }
@@ -175,6 +205,7 @@ impl<'a> Story<'a> {
                 }));
                 window.sleep_until(0.0);
                 network.wire.take_traffic();
+                (self.during)(&network, window);
                 if self.kills_the_leader {
                     window.sleep_until(DEATH_AT_S.into());
                     nodes.kill(leader);
