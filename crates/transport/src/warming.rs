@@ -9,6 +9,7 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 
+use onetrip_protocol::message::Lane;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -20,6 +21,8 @@ use crate::steering::is_long;
 
 /// With packets of 1,500 bytes, that is 15 MB/s over 100 ms, and twice that a round trip later.
 const WARM_WINDOW_BYTES: u64 = 1_450_000;
+/// That holds the votes and heartbeats of hundreds of shards.
+const WARM_CONTROL_WINDOW_BYTES: u64 = 145_000;
 /// Twelve do it, unless the kernel shrinks an idle window again.
 const MOST_ROUNDS: u32 = 20;
 /// A node that starts in a large cluster has hundreds of new connections.
@@ -29,16 +32,19 @@ pub struct Warming {
     turn: Option<SemaphorePermit<'static>>,
     next_round: Pin<Box<Sleep>>,
     rounds: u32,
+    wanted_bytes: u64,
 }
 
 impl Warming {
     /// `None` if there is nothing to gain.
-    pub fn begin(tcp: &TcpStream) -> Option<Warming> {
-        padding_bytes(&tcp_info(tcp).ok()?)?;
+    pub fn begin(tcp: &TcpStream, lane: Lane) -> Option<Warming> {
+        let wanted_bytes =
+            if lane == Lane::Control { WARM_CONTROL_WINDOW_BYTES } else { WARM_WINDOW_BYTES };
+        padding_bytes(&tcp_info(tcp).ok()?, wanted_bytes)?;
         // CUBIC would stop opening the window at the first few milliseconds of jitter.
         replace_control(tcp, b"cubic", b"reno");
         let next_round = Box::pin(tokio::time::sleep(Duration::ZERO));
-        Some(Warming { turn: None, next_round, rounds: 0 })
+        Some(Warming { turn: None, next_round, rounds: 0, wanted_bytes })
     }
 
     /// How many bytes of padding to send now, or `None` once there is no more to gain.
@@ -46,10 +52,11 @@ impl Warming {
         let mut bytes = 0;
         while self.next_round.as_mut().poll(cx).is_ready() {
             let info = tcp_info(tcp).ok()?;
-            let wanted_bytes = padding_bytes(&info).filter(|_| self.rounds < MOST_ROUNDS)?;
+            let room_bytes =
+                padding_bytes(&info, self.wanted_bytes).filter(|_| self.rounds < MOST_ROUNDS)?;
             self.turn = self.turn.take().or_else(|| TURNS.try_acquire().ok());
             if self.turn.is_some() {
-                (bytes, self.rounds) = (wanted_bytes, self.rounds + 1);
+                (bytes, self.rounds) = (room_bytes, self.rounds + 1);
             }
             let round_trip = Duration::from_micros(info.tcpi_min_rtt.into());
             self.next_round.as_mut().reset(Instant::now() + round_trip * 9 / 8);
@@ -71,10 +78,10 @@ fn replace_control(tcp: &TcpStream, old: &[u8], new: &[u8]) {
 }
 
 /// A window grows to twice what is in flight. A quarter of it is left free for messages.
-fn padding_bytes(info: &libc::tcp_info) -> Option<usize> {
+fn padding_bytes(info: &libc::tcp_info, wanted_bytes: u64) -> Option<usize> {
     let (window, packet_bytes) = (info.tcpi_snd_cwnd, u64::from(info.tcpi_snd_mss));
     let is_opening = window < info.tcpi_snd_ssthresh
-        && u64::from(window) * packet_bytes < WARM_WINDOW_BYTES
+        && u64::from(window) * packet_bytes < wanted_bytes
         && is_long(info);
     let packets = (window - window / 4).saturating_sub(info.tcpi_unacked);
     let bytes = (u64::from(packets) * packet_bytes).saturating_sub(info.tcpi_notsent_bytes.into());
@@ -89,7 +96,7 @@ fn only_a_small_window_that_is_still_opening_on_a_long_path_is_padded() {
         (info.tcpi_snd_cwnd, info.tcpi_snd_ssthresh) = (40, u32::MAX);
         (info.tcpi_snd_mss, info.tcpi_min_rtt) = (1_402, 90_000);
         change(&mut info);
-        padding_bytes(&info)
+        padding_bytes(&info, WARM_WINDOW_BYTES)
     };
     assert_eq!(padding(|_| {}), Some(42_056));
     assert_eq!(padding(|info| info.tcpi_unacked = 26), Some(5_608));
