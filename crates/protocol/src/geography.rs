@@ -44,10 +44,10 @@ impl Geography {
         self.set_rtt_us(a, b, self.rtt_us(a, b).unwrap_or(0).saturating_add(UNKNOWN_US as u32));
     }
 
-    /// Counts the round trip of a resend too, but never makes the link look cut.
-    pub fn count_twice(&mut self, a: Region, b: Region) {
+    /// It never makes the link look cut.
+    pub fn lengthen(&mut self, a: Region, b: Region, by_us: u64) {
         if self.reaches(a, b) {
-            self.set_rtt_us(a, b, (2 * self.distance_us(a, b)).min(UNKNOWN_US - 1) as u32);
+            self.set_rtt_us(a, b, (self.distance_us(a, b) + by_us).min(UNKNOWN_US - 1) as u32);
         }
     }
 

@@ -56,6 +56,15 @@ pub enum Load {
     Full,
 }
 
+/// What the messages on a lossy link wait for, shortest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LossWait {
+    /// The parity that follows them, from which the receiver repairs a loss.
+    Parity,
+    /// A resend, which takes a round trip.
+    Resend,
+}
+
 /// What one node says of itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeHealth {
@@ -80,10 +89,10 @@ pub struct NodeHealth {
     /// The operator wants it to lead nothing. Each host takes this from the cluster map.
     #[serde(skip)]
     pub is_cordoned: bool,
-    /// The peers to which it loses so many packets that writes wait for resends. It tells each host
-    /// that apart from its heartbeats.
+    /// The peers to which it loses so many packets that writes wait. It tells each host that apart
+    /// from its heartbeats.
     #[serde(skip)]
-    pub lossy_links: Vec<NodeId>,
+    pub lossy_links: Vec<(NodeId, LossWait)>,
 }
 
 impl NodeHealth {
@@ -141,8 +150,8 @@ impl Health {
     }
 
     /// See [`NodeHealth::lossy_links`].
-    pub fn note_lossy_link(&mut self, from: NodeId, to: NodeId) {
-        self.0.entry(from).or_default().lossy_links.push(to);
+    pub fn note_lossy_link(&mut self, from: NodeId, to: NodeId, wait: LossWait) {
+        self.0.entry(from).or_default().lossy_links.push((to, wait));
     }
 
     /// Whether its replicas can be expected to answer. If not, it should neither lead nor witness.

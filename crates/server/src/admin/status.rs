@@ -283,7 +283,7 @@ impl ClusterStatus {
                 to: map.node(link.to)?.name.clone(),
                 lost_percent: f64::from(link.lost_per_million) / 1e4,
                 on_quic: link.is_on_quic,
-                avoided: link.is_avoided,
+                avoided: link.wait.is_some(),
             })
         });
         Ok(ClusterStatus {

@@ -123,7 +123,10 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
         let carrier = if link.on_quic { "QUIC" } else { "TCP" };
         text += if number == 0 { "\n" } else { "" };
         text += &format!("the link from {from} to {to} loses {percent:.3}% of its packets");
-        text += &format!(", on {carrier}{}\n", if link.avoided { ", and is avoided" } else { "" });
+        text += &format!(
+            ", on {carrier}{}\n",
+            if link.avoided { "; leaders allow for that" } else { "" }
+        );
     }
     if let Some(step) = status.next_upgrade_step() {
         text += &format!("\nthe active version is {}: {step}\n", status.active_version);

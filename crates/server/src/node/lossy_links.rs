@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use onetrip_protocol::health::LossWait;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
 use onetrip_transport::Losses;
@@ -19,12 +20,14 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const HEARD_FOR: Duration = Duration::from_secs(5);
 /// From this share on, a link is named. TCP's p99 leaves the floor there.
 const NAMED_SHARE: f64 = 0.000_03;
-/// From these on, it holds up most writes on TCP, and many on QUIC.
-const COSTLY_SHARE_ON_TCP: f64 = 0.000_3;
-const COSTLY_SHARE_ON_QUIC: f64 = 0.005;
-/// In how many of the last 32 looks it must have lost something. One outage is not enough.
-const NAMED_LOOKS: u32 = 4;
-const COSTLY_LOOKS: u32 = 12;
+/// From these on, many of its messages wait: for resends on TCP, for parity on QUIC, and for
+/// resends there too.
+const RESENDS_SHARE_ON_TCP: f64 = 0.000_3;
+const PARITY_SHARE_ON_QUIC: f64 = 0.005;
+const RESENDS_SHARE_ON_QUIC: f64 = 0.025;
+/// In how many of the last 32 looks it must have lost such a share. One outage is not enough.
+const NAMED_LOOKS: usize = 4;
+const COSTLY_LOOKS: usize = 12;
 /// A link that is avoided carries too little to show its losses, so it is tried again after this.
 const AVOIDED_FOR: Duration = Duration::from_secs(600);
 
@@ -35,8 +38,8 @@ pub struct LossyLink {
     /// Of its recent packets, or of those that made it be avoided.
     pub lost_per_million: u32,
     pub is_on_quic: bool,
-    /// Leaders and witnesses should keep off it.
-    pub is_avoided: bool,
+    /// If it is set, leaders and witnesses avoid the link where another way is quicker.
+    pub wait: Option<LossWait>,
 }
 
 #[derive(Default)]
@@ -79,9 +82,10 @@ impl LossyLinks {
 
 #[derive(Default)]
 struct History {
-    resent_packets: u64,
-    /// A bit for each look, which is set if something had been lost since the one before.
-    looks: u32,
+    /// As of the last look.
+    losses: Losses,
+    /// The share that was lost between each two of the last looks, newest first.
+    shares: [f64; 32],
     /// When it was last found costly, and how it was then.
     avoided: Option<(Instant, LossyLink)>,
 }
@@ -94,38 +98,66 @@ impl History {
         losses: Losses,
         is_measured: bool,
     ) -> Option<LossyLink> {
-        let Losses { resent_packets, recent_share, is_on_quic, .. } = losses;
-        let has_lost = std::mem::replace(&mut self.resent_packets, resent_packets) < resent_packets;
-        self.looks = if is_measured { self.looks << 1 | u32::from(has_lost) } else { 0 };
-        let costly_share = if is_on_quic { COSTLY_SHARE_ON_QUIC } else { COSTLY_SHARE_ON_TCP };
-        let is_avoided = self.looks.count_ones() >= COSTLY_LOOKS && recent_share >= costly_share;
+        let Losses { recent_share, is_on_quic, .. } = losses;
+        let old = std::mem::replace(&mut self.losses, losses);
+        let sent = (losses.sent_packets - old.sent_packets).max(1);
+        self.shares.rotate_right(1);
+        self.shares[0] = (losses.resent_packets - old.resent_packets) as f64 / sent as f64;
+        if !is_measured {
+            self.shares.fill(0.0);
+        }
+        let loses = |share, looks| {
+            recent_share >= share && self.shares.iter().filter(|&&it| it >= share).count() >= looks
+        };
+        let resends_share = if is_on_quic { RESENDS_SHARE_ON_QUIC } else { RESENDS_SHARE_ON_TCP };
+        let wait = [(resends_share, LossWait::Resend), (PARITY_SHARE_ON_QUIC, LossWait::Parity)]
+            .into_iter()
+            .find_map(|(share, wait)| loses(share, COSTLY_LOOKS).then_some(wait));
+        let is_named = loses(NAMED_SHARE, NAMED_LOOKS);
         let lost_per_million = (recent_share * 1e6) as u32;
-        let link = LossyLink { to, lost_per_million, is_on_quic, is_avoided };
-        if is_avoided {
+        let link = LossyLink { to, lost_per_million, is_on_quic, wait };
+        self.avoided.take_if(|(at, _)| now - *at >= AVOIDED_FOR);
+        // A share that lies at a threshold must not move leaders back and forth.
+        if wait.is_some() && wait >= self.avoided.and_then(|(_, link)| link.wait) {
             self.avoided = Some((now, link));
         }
-        let avoided = self.avoided.filter(|&(at, _)| now - at < AVOIDED_FOR).map(|it| it.1);
-        let is_named = self.looks.count_ones() >= NAMED_LOOKS && recent_share >= NAMED_SHARE;
-        avoided.or(is_named.then_some(link))
+        self.avoided.map(|(_, link)| link).or(is_named.then_some(link))
     }
 }
 
-#[test]
-fn a_link_is_avoided_only_for_lasting_loss_that_its_carrier_cannot_hide() {
-    // For each look, whether the link was named, and if so whether it was avoided.
-    let judge = |recent_share, is_on_quic, lossy_looks: u32| {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For each look, whether the link was named, and if so what it was taken to wait for.
+    fn judge(is_on_quic: bool, share_at: impl Fn(u32) -> f64) -> Vec<Option<Option<LossWait>>> {
         let (mut history, began) = (History::default(), Instant::now());
-        Vec::from_iter((1..700).map(|look: u32| {
-            let resent_packets = u64::from(look.min(lossy_looks)) * 100;
-            let losses = Losses { resent_packets, recent_share, is_on_quic, ..Losses::default() };
-            history.judge(began + LOOK_EVERY * look, 1, losses, true).map(|it| it.is_avoided)
+        let mut losses = Losses { is_on_quic, ..Losses::default() };
+        Vec::from_iter((0..700).map(|look| {
+            losses.sent_packets += 100_000;
+            losses.resent_packets += (share_at(look) * 1e5) as u64;
+            losses.recent_share = share_at(look).max(losses.recent_share * 0.97);
+            history.judge(began + LOOK_EVERY * look, 1, losses, true).map(|it| it.wait)
         }))
-    };
-    assert!(judge(0.5, false, 3).iter().all(Option::is_none));
-    assert!(judge(0.000_01, false, 999).iter().all(Option::is_none));
-    assert!(judge(0.001, true, 999)[3..].iter().all(|&it| it == Some(false)));
-    for looks in [judge(0.001, false, 20), judge(0.01, true, 20)] {
-        let seen = [2, 3, 10, 11, 600, 698].map(|look| looks[look]);
-        assert_eq!(seen, [None, Some(false), Some(false), Some(true), Some(true), None]);
+    }
+
+    #[test]
+    fn outages_and_slight_loss_move_nothing() {
+        let beside_outages = |share| move |look| if look % 20 == 10 { 0.5 } else { share };
+        assert!(judge(false, beside_outages(0.000_01)).iter().all(Option::is_none));
+        assert!(judge(true, beside_outages(0.001))[3..].iter().all(|&it| it == Some(None)));
+    }
+
+    #[test]
+    fn lasting_loss_counts_by_what_its_carrier_cannot_hide_and_long_after_its_end() {
+        use LossWait::{Parity, Resend};
+        for (share, is_on_quic, wait) in
+            [(0.001, false, Resend), (0.01, true, Parity), (0.03, true, Resend)]
+        {
+            let looks = judge(is_on_quic, |look| if look < 20 { share } else { 0.0 });
+            let (named, avoided) = (Some(None), Some(Some(wait)));
+            let seen = [2, 3, 10, 11, 600, 698].map(|look| looks[look]);
+            assert_eq!(seen, [None, named, named, avoided, avoided, None]);
+        }
     }
 }

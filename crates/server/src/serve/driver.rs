@@ -310,8 +310,9 @@ impl Driver {
         }
         let mut health = node.health(now_us);
         server.cluster_config().cordoned.iter().for_each(|&node| health.cordon(node));
-        let avoided = server.lossy_links.all().into_iter().filter(|(_, link)| link.is_avoided);
-        avoided.for_each(|(from, link)| health.note_lossy_link(from, link.to));
+        for (from, link) in server.lossy_links.all() {
+            link.wait.inspect(|&wait| health.note_lossy_link(from, link.to, wait));
+        }
         let start = |(peer, Boot { id: boot, disk, .. })| {
             let known = old.starts.get(&peer).filter(|it| it.boot == boot).copied();
             (peer, known.unwrap_or(Start { boot, disk, first_heard: Uptime::now() }))

@@ -6,7 +6,7 @@
 
 use super::spreading::{self, Assignment};
 use crate::geography::Geography;
-use crate::health::{Condition, Load, NodeHealth};
+use crate::health::{Condition, Load, LossWait, NodeHealth};
 use crate::ids::{Region, Regions, ReplicaId, majority};
 use crate::replica::{Context, Core};
 
@@ -16,6 +16,11 @@ const LEADER_GAIN_SHARE: f64 = 0.005;
 const SLIGHT_GAIN_US: f64 = 20_000.0;
 const NO_FURTHER_US: u64 = 5_000;
 const WITNESS_GAIN_US: u64 = 2_000;
+/// What loss adds to the slowest round trips of a link that repairs it, as measured at 1%.
+const PARITY_WAIT_US: u64 = 15_000;
+/// A leader's links carry the most. This outweighs what the ordered path gains between regions that
+/// are both within every floor, but not a leader well beyond one.
+const LOSSY_LINK_US: f64 = 30_000.0;
 
 /// These are added to a region's cost as the leader's place, and are no measurements. Each
 /// outweighs any distance and all those before it. The first is for leading out of
@@ -48,16 +53,34 @@ pub fn reached_from(core: &Core, cx: &Context, from: Region) -> Regions {
     reached.map(|voter| voter.region()).collect()
 }
 
-/// The distances between regions, with the resends that a lossy link between their voters needs.
+fn loss_wait(cx: &Context, a: &ReplicaId, b: &ReplicaId) -> Option<LossWait> {
+    let wait = |from: &ReplicaId, to: &ReplicaId| {
+        let links = &cx.surroundings.health.of(from.node()).lossy_links;
+        links.iter().find(|link| link.0 == to.node()).map(|link| link.1)
+    };
+    wait(a, b).max(wait(b, a))
+}
+
+/// What its lossy links add to a region's cost as the leader's place, beside their waits.
+pub fn loss_cost(core: &Core, cx: &Context, region: Region) -> f64 {
+    let voters = &core.committed.members.voters;
+    let Some(own) = voters.get(usize::from(region)) else { return 0.0 };
+    voters.iter().filter_map(|other| loss_wait(cx, own, other)).count() as f64 * LOSSY_LINK_US
+}
+
+/// The distances between regions, with the wait on each lossy link between their voters.
 pub fn distances(core: &Core, cx: &Context) -> Geography {
     let (voters, mut geography) =
         (&core.committed.members.voters, cx.surroundings.geography.clone());
-    let loses = |from: &ReplicaId, to: &ReplicaId| {
-        cx.surroundings.health.of(from.node()).lossy_links.contains(&to.node())
-    };
     for (place, a) in voters.iter().enumerate() {
-        let lossy = voters[..place].iter().filter(|b| loses(a, b) || loses(b, a));
-        lossy.for_each(|b| geography.count_twice(a.region(), b.region()));
+        for b in &voters[..place] {
+            let by_us = match loss_wait(cx, a, b) {
+                None => continue,
+                Some(LossWait::Parity) => PARITY_WAIT_US,
+                Some(LossWait::Resend) => geography.distance_us(a.region(), b.region()),
+            };
+            geography.lengthen(a.region(), b.region(), by_us);
+        }
     }
     geography
 }
@@ -143,6 +166,7 @@ fn rank_given(
         ];
         faults.iter().filter(|(applies, _)| *applies).map(|(_, cost)| cost).sum::<f64>()
             + owed.without(reached_from(core, cx, region)).len() as f64 * UNREACHED
+            + loss_cost(core, cx, region)
             + geography.leader_cost(region, is_incumbent, up, quorum, &share)
     };
     let mut ranking: Vec<_> = up.iter().map(|region| (region, cost(region))).collect();

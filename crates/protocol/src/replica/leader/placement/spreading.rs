@@ -7,7 +7,7 @@
 //! many commands span shards, a node must be full before leaders spread, since those commands pay
 //! for the distance between leaders.
 
-use super::costs::{distances, health_of, reached_from};
+use super::costs::{distances, health_of, loss_cost, reached_from};
 use crate::assignment::leading_region;
 use crate::geography::noise_us;
 use crate::health::{Condition, Load};
@@ -127,8 +127,10 @@ fn is_spread(core: &Core, cx: &Context, free: Regions) -> bool {
 fn ties(core: &Core, cx: &Context, regions: Regions, tolerance: Tolerance) -> Regions {
     let all = Regions::all(core.settings.regions);
     let distances = distances(core, cx);
-    let cost =
-        |region| distances.leader_cost(region, false, all, majority(all.len()), |_| 0.0) as u64;
+    let cost = |region| {
+        let distance = distances.leader_cost(region, false, all, majority(all.len()), |_| 0.0);
+        (distance + loss_cost(core, cx, region)) as u64
+    };
     let least = regions.iter().map(cost).min().unwrap_or(0);
     regions.iter().filter(|&it| cost(it) <= least + tolerance.tie * noise_us(least)).collect()
 }

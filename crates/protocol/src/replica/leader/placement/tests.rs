@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::geography::Geography;
-use crate::health::{Health, NodeHealth};
+use crate::health::{Health, LossWait, NodeHealth};
 use crate::replica::leader::shard::Shard;
 use crate::replica::leader::testing::{Host, at, voter};
 
@@ -60,8 +60,14 @@ fn leaders_and_witnesses_keep_off_a_lossy_link() {
         })
     };
     assert_eq!(places(&mut host), (0, None));
-    Arc::make_mut(&mut host.surroundings.health).note_lossy_link(voter(0).node(), voter(2).node());
-    assert_eq!(places(&mut host), (1, Some(Regions::from_iter([1, 2, 3]))));
+    let mut places_after = |wait, (from, to)| {
+        let health = Arc::make_mut(&mut host.surroundings.health);
+        health.note_lossy_link(voter(from).node(), voter(to).node(), wait);
+        places(&mut host)
+    };
+    // Another leader costs nothing, but another witness is further away than parity is late.
+    assert_eq!(places_after(LossWait::Parity, (0, 2)), (1, None));
+    assert_eq!(places_after(LossWait::Resend, (2, 0)), (1, Some(Regions::from_iter([1, 2, 3]))));
 }
 
 #[test]
