@@ -11,11 +11,14 @@ use onetrip_driver::{Error, Uptime};
 
 use super::Time;
 
-/// A change of leader leaves a shorter wait than this, and so refuses nothing.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// A leader's death leaves a shorter wait than this, even while its successor has too many shards.
+const PATIENCE: Duration = Duration::from_millis(3500);
 /// It is no more than this part of the timeout.
-const PATIENCE_PART: u32 = 4;
+const PATIENCE_PART: u32 = 2;
 const PATIENCE_IN_DEBT: Duration = Duration::from_millis(200);
+/// A shorter wait begins a debt too if a crowd has had it for this long. With little room to spare,
+/// a queue of three seconds would otherwise keep everybody late for half a minute.
+const LONGEST_CROWD: Duration = Duration::from_secs(9);
 /// A debt lasts for this long after the last of its commands was due back.
 const OUTLASTS: Duration = Duration::from_secs(1);
 /// A client stays away for up to twice as long, at random. The texts are few, since the Rust client
@@ -37,6 +40,8 @@ const LONGEST_GAP: Duration = Duration::from_millis(10);
 
 pub struct Debt {
     ends: Uptime,
+    /// When the last crowd was first seen, and last.
+    crowd: (Uptime, Uptime),
     /// When all that were refused could have passed, one after another.
     booked_until: Uptime,
     /// The time between two commands that pass.
@@ -47,11 +52,31 @@ pub struct Debt {
 
 impl Debt {
     pub fn new(now: Uptime) -> Debt {
-        Debt { ends: now, booked_until: now, gap: USUAL_GAP, measured_from: (now, 0) }
+        Debt {
+            ends: now,
+            crowd: (now, now),
+            booked_until: now,
+            gap: USUAL_GAP,
+            measured_from: (now, 0),
+        }
     }
 
     pub fn lasts(&self, now: Uptime) -> bool {
         now < self.ends
+    }
+
+    /// Whether a command that has waited since then would be refused during a debt.
+    pub fn is_late(since: Uptime, now: Uptime) -> bool {
+        now >= since + PATIENCE_IN_DEBT
+    }
+
+    /// Many connections are waiting with commands that are late.
+    pub fn note_crowd(&mut self, now: Uptime) {
+        let (first, last) = self.crowd;
+        self.crowd = (if now < last + OUTLASTS { first } else { now }, now);
+        if now >= self.crowd.0 + LONGEST_CROWD {
+            self.ends = self.ends.max(now + OUTLASTS);
+        }
     }
 
     pub(super) fn is_stale(&self, since: Uptime, Time { now, timeout, .. }: Time) -> bool {

@@ -39,6 +39,8 @@ pub use self::refused::RefusedTokens;
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// So many are called before the room that they have taken is looked at.
 const CALLED_AT_ONCE: usize = 16;
+/// So many late waiters are a crowd. Fewer may be loads that send tokens, which should only wait.
+const CROWD: usize = 32;
 /// Loads and repeats may take one place for so many of the others' commands, spare or not.
 const FAVOUR_COST: usize = 8;
 const MOST_FAVOURS: usize = 64;
@@ -228,6 +230,13 @@ impl Queue {
     fn call(&mut self, time: Time, rooms: &impl Rooms) -> bool {
         if self.waiters.is_empty() {
             self.last_ranks.clear();
+        }
+        let is_late = |ask: &Ask| match ask.patience {
+            Patience::Since(since) | Patience::Repeat(since) => Debt::is_late(since, time.now),
+            Patience::Until(_) | Patience::Endless => false,
+        };
+        if self.waiters.iter().filter(|it| is_late(&it.1)).nth(CROWD - 1).is_some() {
+            self.debt.note_crowd(time.now);
         }
         let (before, mut left) = (self.waiters.len(), CALLED_AT_ONCE);
         self.waiters.retain(|(rank, ask, call)| {

@@ -35,7 +35,7 @@ impl Stage {
     fn in_debt() -> Stage {
         let mut stage = Stage::new();
         let old = stage.write();
-        stage.wait_ms(2_000);
+        stage.wait_ms(3_500);
         assert!(matches!(stage.ask(old), Verdict::Refuse(_)));
         stage
     }
@@ -126,7 +126,7 @@ fn a_waiter_that_has_left_holds_nobody_up() {
 #[test]
 fn only_a_long_wait_begins_a_debt_and_calm_ends_it() {
     let mut stage = Stage::new();
-    for patience_ms in [2_000, 200, 200] {
+    for patience_ms in [3_500, 200, 200] {
         let ask = stage.write();
         let mut call = stage.queue_up(ask);
         stage.wait_ms(patience_ms - 1);
@@ -138,8 +138,20 @@ fn only_a_long_wait_begins_a_debt_and_calm_ends_it() {
     }
     stage.wait_ms(2_000);
     let mut call = stage.queue_up(stage.repeat());
-    stage.wait_ms(1_999);
+    stage.wait_ms(3_499);
     assert!(!is_called(&mut call));
+}
+
+#[test]
+fn a_short_wait_begins_a_debt_only_if_a_crowd_has_it_for_long() {
+    for (connections, seconds, is_debt) in [(CROWD, 8, false), (CROWD, 10, true), (4, 60, false)] {
+        let mut stage = Stage::new();
+        for _ in 0..2 * seconds {
+            let _calls = Vec::from_iter((0..connections).map(|_| stage.ask(stage.write())));
+            stage.wait_ms(500);
+        }
+        assert_eq!(stage.queue.debt.lasts(stage.time.now), is_debt);
+    }
 }
 
 #[test]
@@ -147,7 +159,7 @@ fn a_thread_that_is_behind_refuses_only_what_is_stale() {
     let mut stage = Stage::new();
     let ask = Ask { shard: 1, is_beyond_share: true, ..stage.write() };
     assert!(stage.passes(ask));
-    stage.wait_ms(2_000);
+    stage.wait_ms(3_500);
     assert!(matches!(stage.ask(ask), Verdict::Refuse(_)));
 }
 

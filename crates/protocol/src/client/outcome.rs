@@ -98,7 +98,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Failure {
         Failure::TryAgain(match refusal {
             Refusal::LogFull => "the shard's log is full",
-            Refusal::Overloaded => "the shard is overloaded",
+            Refusal::Overloaded => "the shard has answered nothing for seconds",
             Refusal::TooManyWaiting => "too many requests are waiting for this shard",
         })
     }
