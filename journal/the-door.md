@@ -18,7 +18,7 @@ there is none.
 - A command that finds no room suspends its connection, which is then not read.
 - Connections are called in order, for 16 commands each, and users take turns.
 - Waiting for seconds begins a *debt*. The wait is then 200 ms, and a repeat takes only spare room, or one
-  place for each eight that others take. Otherwise it is refused at once.
+  place for each 32 that others take. Otherwise it is refused at once.
 - Each refusal books a place in an imaginary queue that moves as fast as commands pass, and names that time.
 - A connection that has never sent a token may not repeat, so it waits until its write's time is nearly up.
 
@@ -40,6 +40,12 @@ These were weighed on paper, and only the chosen one was built.
 - A batch is refused only at its beginning, and takes its places only as each round ends. So one
   connection could keep finding room to begin and wait in the middle, and none of its batches was refused
   until their input was a minute old. A wait in the middle now counts against the next batch.
+- Repeats first had one place for each eight of the others'. But half of those are reads, and the repeats
+  were writes, so they added a quarter to the rate of writes. At 85% that alone kept new requests refused.
+- A debt first began after 2 s. When a leader died at 70%, its successor was short for 4 to 5 s, one
+  region's wait passed that, and the slowest write then took 12 s. It now begins after 3.5 s, or once 32
+  connections have been late for 9 s on end. That second rule comes from arithmetic alone: at 85%, a queue
+  of 3 s takes 20 s to drain.
 - A socket holds about 128 KiB, and a backlog beyond that waits at the sender, where the node cannot see
   it. One connection of quick commands is therefore slowed down and never refused, whatever it offers.
 

@@ -41,8 +41,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 const CALLED_AT_ONCE: usize = 16;
 /// So many late waiters are a crowd. Fewer may be loads that send tokens, which should only wait.
 const CROWD: usize = 32;
-/// Loads and repeats may take one place for so many of the others' commands, spare or not.
-const FAVOUR_COST: usize = 8;
+/// Loads and repeats may take one place for so many of the others' commands, spare or not. They
+/// are mostly writes, which cost more, and must still fit beside a load of 85%.
+const FAVOUR_COST: usize = 32;
 const MOST_FAVOURS: usize = 64;
 
 /// What the door asks about the shards.
@@ -239,12 +240,12 @@ impl Queue {
             self.debt.note_crowd(time.now);
         }
         let (before, mut left) = (self.waiters.len(), CALLED_AT_ONCE);
-        self.waiters.retain(|(rank, ask, call)| {
+        self.waiters.retain(|(rank, ask, _)| {
             let has_place = left > 0 && cost_of_place(ask, self.favours, rooms).is_some();
             if has_place {
                 (left, self.called_rank) = (left - 1, self.called_rank.max(*rank));
             }
-            let is_called = has_place || is_overdue(ask, &self.debt, time) || call.is_closed();
+            let is_called = has_place || is_overdue(ask, &self.debt, time);
             self.counts[usize::from(ask.shard)][ask.need as usize] -= u32::from(is_called);
             !is_called
         });

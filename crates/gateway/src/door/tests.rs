@@ -118,8 +118,8 @@ fn a_user_with_few_waiters_does_not_wait_for_anothers_many() {
 fn a_waiter_that_has_left_holds_nobody_up() {
     let mut stage = Stage::new();
     drop(stage.queue_up(stage.write()));
-    stage.wait_ms(1);
     stage.room.set(Room::Some);
+    stage.wait_ms(1);
     assert!(stage.passes(stage.write()));
 }
 
