@@ -10,6 +10,7 @@
 //! - [`sorting`]: the order in which they write them.
 //! - [`compression`]: whether new values are compressed.
 //! - [`view`]: reads for a replica, which need not wait for the disk.
+//! - [`whole_tag`]: many such reads of one player.
 //! - [`page_cache`]: when such a read may try the files all the same.
 //! - [`hot_cells`]: what to read first after a restart.
 //! - [`frozen`]: reading a whole set of cells as of one moment.
@@ -55,6 +56,7 @@ mod timed_wait;
 mod trial;
 mod tuning;
 mod view;
+mod whole_tag;
 mod write_limit;
 
 use std::collections::BTreeSet;

@@ -93,6 +93,11 @@ pub fn refusals() -> u64 {
     REFUSALS.get()
 }
 
+/// For reads that nobody needs. Says how many have failed since [`refusals`] gave `count`.
+pub fn forget_refusals_since(count: u64) -> u64 {
+    REFUSALS.replace(count) - count
+}
+
 fn would_wait() -> bool {
     std::io::Error::last_os_error().kind() == std::io::ErrorKind::WouldBlock
 }

@@ -12,6 +12,7 @@ use super::Store;
 use super::id::{CellsId, PREFIX_BYTES, is_within_a_tag};
 use super::page_cache::{self, PageCache};
 use super::resumable::{self, Stopped};
+use super::whole_tag::WholeTag;
 use crate::StorageError;
 
 /// A walk that passes this many in a row, which takes a few milliseconds, has its range compacted.
@@ -28,6 +29,7 @@ pub struct CellsView {
     /// The thread's count of refused reads when the present read began.
     refusals: Cell<u64>,
     key: RefCell<Vec<u8>>,
+    whole_tag: RefCell<WholeTag>,
 }
 
 impl CellsView {
@@ -41,6 +43,7 @@ impl CellsView {
             disk_allowed: Cell::new(false),
             missed: Cell::new(false),
             key: RefCell::default(),
+            whole_tag: RefCell::default(),
         }
     }
 
@@ -142,13 +145,12 @@ impl Cells for CellsView {
         let mut key = self.key.borrow_mut();
         let key = self.cells.key_in(&mut key, cell);
         self.read(|from_files| {
+            let (rocks, whole_tag) = (&self.store.db.rocks, &mut self.whole_tag.borrow_mut());
+            if let Some(known) = whole_tag.get(rocks, key, || read_options(from_files)) {
+                return known;
+            }
             let options = if from_files { &self.from_disk } else { &self.from_memory };
-            let found = self
-                .store
-                .db
-                .rocks
-                .get_pinned_opt(key, options)
-                .map_err(|error| self.note_failure(error));
+            let found = rocks.get_pinned_opt(key, options).map_err(|it| self.note_failure(it));
             found.ok()?.map(|value| Bytes::copy_from_slice(&value))
         })
     }

@@ -1,4 +1,6 @@
-use onetrip_commands::Cells;
+use std::collections::BTreeMap;
+
+use onetrip_commands::{Cells, Key, header_cell};
 use onetrip_protocol::replica::{ApplyBatch, Store};
 use onetrip_protocol::state::STATE_CELL;
 use onetrip_storage::{Frozen, Progress, Staged, Watcher};
@@ -436,4 +438,50 @@ fn a_store_that_waits_for_flushes_which_advance_is_not_stuck() {
         }
     }
     panic!("each long wait for a flush counted as being stuck");
+}
+
+/// Many reads of one tag are answered by a walk, and a walk skips the files that lack its tag.
+#[test]
+fn reads_within_a_tag_agree_with_what_was_written_however_it_lies_in_the_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let (cells, mut rng) = (found(&disk, 0), SmallRng::seed_from_u64(1));
+    let (view, mut newest) = (disk.view(cells), BTreeMap::new());
+    let name =
+        |tag: u32, key: u32| header_cell(&Key::user(format!("{{{tag}}}{key:03}").as_bytes()));
+    // Some tags have more cells than one walk takes.
+    let keys_of = |tag: u32| [20, 60, 300][tag as usize % 3];
+    for index in 1..=200 {
+        let tag = rng.next_u32() % 12;
+        let check = |newest: &BTreeMap<Vec<u8>, Bytes>, may_wait| {
+            view.allow_disk_reads(may_wait);
+            for cell in (0..=keys_of(tag)).map(|key| name(tag, key)) {
+                let found = view.get(&cell);
+                assert!(view.take_missed() && !may_wait || found.as_ref() == newest.get(&cell));
+            }
+            let (from, until, mut walked) = (name(tag, 5), name(tag, 999), Vec::new());
+            view.scan(&from, &until, &mut |cell, _| (walked.push(cell.to_vec()), true).1);
+            let expected = newest.range(from..until).map(|(cell, _)| cell);
+            assert!(view.take_missed() && !may_wait || walked.iter().eq(expected));
+        };
+        check(&newest, index % 2 == 0);
+        let packs = Vec::from_iter((0..40).map(|_| {
+            let length = [None, Some(0), Some(30), Some(750), Some(750), Some(40_000)];
+            let value = length[rng.next_u32() as usize % 6].map(|it| vec![index as u8; it].into());
+            (name(tag, rng.next_u32() % keys_of(tag)), value)
+        }));
+        for (cell, value) in &packs {
+            match value {
+                Some(value) => newest.insert(cell.clone(), Bytes::clone(value)),
+                None => newest.remove(cell),
+            };
+        }
+        disk.apply_batch(cells, ApplyBatch { packs, ..apply_batch(index) }, watch().0);
+        drop(freeze(&disk, cells));
+        check(&newest, true);
+        if index % 5 == 0 {
+            disk.flush().unwrap();
+            drop_page_cache(dir.path());
+        }
+    }
 }
