@@ -32,7 +32,6 @@ pub const ZSTD_LEVEL: i32 = 1;
 pub const WRITE_BUFFERS: i32 = 3;
 /// Only a store that is being filled has more than one flush at a time.
 pub const FLUSHES_AT_ONCE: i32 = 4;
-const PREPOPULATE_ON_FLUSH: i32 = 1;
 
 pub fn options(
     settings: &DiskSettings,
@@ -147,8 +146,6 @@ fn table_options(cache: &Cache) -> BlockBasedOptions {
     table.set_block_size(BLOCK_BYTES);
     // The index must stay in memory, and neighbouring names differ only in their last few bytes.
     table.set_index_block_restart_interval(8);
-    // What was just written is what will be read next, so a flush must not make it cold.
-    table.set_prepopulate_block_cache(PREPOPULATE_ON_FLUSH);
     table.set_bloom_filter(10.0, false);
     // In pieces, of which only the top level is pinned: at billions of keys they don't all fit.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
