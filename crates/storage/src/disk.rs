@@ -128,7 +128,7 @@ impl Disk {
         });
         let (log_bytes, measured) = (log.gauge(), store.clone());
         let _space_watcher = space.watch(move || {
-            measured.update_headroom();
+            measured.update_bounds();
             let mut stats = DiskStats::default();
             measured.report(&mut stats);
             let unflushed_bytes = measured.unflushed_bytes();

@@ -21,6 +21,7 @@
 //! - [`tight`]: getting it back when there is hardly any left.
 //! - [`garbage`]: getting back the space of very large values that were overwritten.
 //! - [`io_priority`]: who goes first on the disk.
+//! - [`memory`]: how much of its share RocksDB takes.
 //! - [`headroom`]: how much of the disk compactions may take.
 //! - [`write_limit`]: how fast flushes and compactions may write.
 //! - [`manifest`]: damage that would hang RocksDB, and power cuts that it would take for damage.
@@ -41,6 +42,7 @@ pub(crate) mod hot_cells;
 mod id;
 mod io_priority;
 mod manifest;
+mod memory;
 mod open_files;
 mod page_cache;
 mod queue;
@@ -81,6 +83,7 @@ use self::garbage::Collector;
 use self::headroom::{Compactions, Headroom};
 pub use self::id::CellsId;
 use self::io_priority::IoPriority;
+use self::memory::Memory;
 use self::page_cache::PageCache;
 use self::queue::{Job, Queue};
 pub(crate) use self::read_only::ReadOnlyStore;
@@ -102,6 +105,7 @@ pub(crate) struct Store {
     reclaimer: Reclaimer,
     collector: Collector,
     deletions: Deletions,
+    memory: Memory,
     unused: AtomicU64,
     /// The staged cells that an earlier process left, with their notes.
     unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
@@ -159,6 +163,7 @@ impl Store {
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
             deletions: Deletions::default(),
+            memory: Memory { cache: cache.into(), most_bytes: settings.memory_bytes },
             unused: AtomicU64::new(0),
             unfinished: Mutex::default(),
             bytes_written,
@@ -264,7 +269,12 @@ impl Store {
         number("rocksdb.block-cache-usage") + number("rocksdb.estimate-table-readers-mem")
     }
 
-    pub fn update_headroom(&self) {
+    /// Follows the room on the disk, and the store's need of memory.
+    pub fn update_bounds(&self) {
+        // Otherwise RocksDB's cache is all that a read may use without waiting.
+        if self.page_cache != PageCache::Unusable {
+            self.memory.fit_to(&self.db);
+        }
         self.db.headroom.set(self.db.space.unclaimed_bytes());
     }
 

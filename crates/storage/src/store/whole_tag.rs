@@ -1,7 +1,7 @@
 //! Reads a tag's cells in one walk, once several have been asked for one by one.
 //!
-//! A login reads dozens of a player's keys. Each lookup asks every level's filter and index anew, so
-//! together they take ten times as long as a walk over the same few blocks.
+//! A login reads dozens of a player's keys. Each lookup asks every level's filter and index anew,
+//! so together they take ten times as long as a walk over the same few blocks.
 
 use std::ops::Range;
 
