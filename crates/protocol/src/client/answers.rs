@@ -16,6 +16,7 @@ pub struct Answers {
     newest_sent_us: u64,
     /// The longest that a recent answer took, and when it came.
     slowest: (u64, u64),
+    late_until_us: u64,
 }
 
 impl Answers {
@@ -24,6 +25,9 @@ impl Answers {
     /// the least wait before a retry.
     pub fn note(&mut self, now_us: u64, sent_us: Option<u64>, wait_us: u64) {
         self.latest_us = now_us;
+        if sent_us.is_none_or(|sent_us| now_us >= sent_us + wait_us) {
+            self.late_until_us = now_us + wait_us;
+        }
         let Some(sent_us) = sent_us else { return };
         self.latest_direct_us = now_us;
         self.newest_sent_us = self.newest_sent_us.max(sent_us);
@@ -33,11 +37,9 @@ impl Answers {
         }
     }
 
-    /// How long ago the newest request that it has answered was sent, as of its last answer. Zero
-    /// if that has not come within `recent_us`.
-    pub fn lag_us(&self, now_us: u64, recent_us: u64) -> u64 {
-        let is_recent = now_us < self.latest_direct_us + recent_us;
-        if is_recent { self.latest_direct_us.saturating_sub(self.newest_sent_us) } else { 0 }
+    /// Whether it has lately answered a request that was overdue.
+    pub fn are_late(&self, now_us: u64) -> bool {
+        now_us < self.late_until_us
     }
 
     fn recent_slowest_us(&self, now_us: u64, wait_us: u64) -> u64 {

@@ -11,10 +11,6 @@ use crate::credits::{Backlog, cost};
 use crate::ids::{NodeId, Now};
 use crate::version::Version;
 
-/// A leader that answers only requests which were sent this long ago has a queue that credits do
-/// not see: one for the disk or for costly work, or any queue in a node of release 0.5.0.
-const LAGS_FROM_US: u64 = 1_000_000;
-
 #[derive(Default)]
 pub struct Unsent {
     /// Oldest first, each with its cost. Some may have been answered since.
@@ -91,10 +87,10 @@ impl<T> ShardClient<T> {
         Backlog { unanswered, unsent, ..backlog }
     }
 
-    /// Whether the leader is answering, but only what it was sent long ago.
+    /// Whether some requests have waited in a queue that credits do not see: one for the disk or
+    /// for costly work, or any queue in a node of release 0.5.0.
     pub(crate) fn lags(&self, now: Now) -> bool {
-        !self.admission.serves_other_keys(now)
-            && self.answers.lag_us(now.mono_us, LAGS_FROM_US) >= LAGS_FROM_US
+        self.answers.are_late(now.mono_us) && !self.admission.serves_other_keys(now)
     }
 
     /// Whether it refuses whatever it is given, because the leader is silent or has no room.

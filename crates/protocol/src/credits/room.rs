@@ -61,7 +61,7 @@ pub(crate) struct Backlog {
     /// Answers a second, while there were any.
     pub rate: u64,
     pub silent_us: u64,
-    /// The leader is answering only what it was sent long ago.
+    /// Some of the leader's answers come late.
     pub is_lagging: bool,
 }
 
