@@ -130,3 +130,22 @@ fn a_follower_that_a_bulk_load_waits_for_is_sent_the_backlog_at_full_speed() {
     let status = text.lines().find(|line| line.starts_with("n4 "));
     assert_eq!(status, Some("n4 votes"), "its witness holds records until it has caught up");
 }
+
+/// A cutoff is never taken back, so the leader must stop renewing it while the wait still grows.
+#[test]
+fn writes_that_wait_ever_longer_for_the_leader_keep_the_fast_path() {
+    for (late_writes, path) in [(1, "ordered"), (100, "fast")] {
+        let story = format!(
+            "cluster write_path=textbook idle_cutoffs=yes\ndrop Orphans\n\
+             hold Execute from=c1\nhold all from=c4\n{}wait 100ms\nc4 append last to x\n\
+             wait 1500ms\nallow Execute\nwait 2400ms\nallow all\nwait 1s\nend",
+            writes(late_writes)
+        );
+        let text = tell(&story);
+        assert!(
+            text.contains(&format!("last to x -> length 1 ({path})")),
+            "{}",
+            &text[story.len()..]
+        );
+    }
+}

@@ -124,6 +124,7 @@ impl Pipeline<'_, '_> {
         // A long script is limited by time, which would run out at another point in a replay.
         let is_long = mode.is_long && !broken(Break::LongScriptIsFast);
         let has_built_keys = write.with_built_keys.is_some();
+        self.shard.tail.note_deadline(self.core, self.cx.now, request.deadline);
         // A successor that has the cutoff would not replay it.
         let is_cut_off = self.shard.tail.state().replayable.cuts_off(request.deadline)
             && !broken(Break::FastBehindCutoff);

@@ -5,7 +5,7 @@
 //! on safety: the clock, and the end of every lock's life.
 
 use super::Tail;
-use crate::deadline::TermTime;
+use crate::deadline::{Deadline, TermTime};
 use crate::entry::Op;
 use crate::ids::Now;
 use crate::replica::Core;
@@ -13,6 +13,17 @@ use crate::replica::Core;
 /// No cutoff is taken back, so this is how long one can keep the fast path closed after the timeout
 /// has been lowered.
 const MAX_LEAD_MS: u64 = 15_000;
+/// Writes are coming late once so many have lost an eighth of their time on the way,
+const MANY_LATE_WRITES: u32 = 64;
+/// and until none has for this long.
+const LATE_FOR_US: u64 = 5_000_000;
+
+/// The writes that have lately waited long before they reached the leader, as for credit.
+#[derive(Default)]
+pub(super) struct LateWrites {
+    count: u32,
+    until_us: u64,
+}
 
 /// Whether the committed log rules out every write whose deadline has passed.
 pub fn is_committed_ahead(core: &Core, now: Now) -> bool {
@@ -21,10 +32,28 @@ pub fn is_committed_ahead(core: &Core, now: Now) -> bool {
 
 impl Tail {
     /// How far ahead of the clock a new cutoff lies. While the log is held up, it would help no
-    /// read, and the fast path is the writes' only way.
+    /// read, and the fast path is the writes' only way. While writes come late, it would put
+    /// them on the ordered path, which costs more just when there is no capacity to spare.
     fn lead_ms(&self, core: &Core, now: Now) -> u64 {
         let usual_ms = (core.settings.request_timeout_us / 1000 * 3 / 4).min(MAX_LEAD_MS);
-        if self.is_lagging(core, now) { usual_ms / 4 } else { usual_ms }
+        let LateWrites { count, until_us } = self.late_writes;
+        if self.is_lagging(core, now) {
+            usual_ms / 4
+        } else if count >= MANY_LATE_WRITES && now.mono_us < until_us {
+            usual_ms * 2 / 3
+        } else {
+            usual_ms
+        }
+    }
+
+    /// A write with this deadline has been run.
+    pub fn note_deadline(&mut self, core: &Core, now: Now, deadline: Deadline) {
+        let usual_ms = core.clock(now).ms + core.settings.request_timeout_us / 1000 * 7 / 8;
+        if matches!(deadline, Deadline::First(at) if at.ms < usual_ms) {
+            let LateWrites { count, until_us } = self.late_writes;
+            let count = if now.mono_us < until_us { count.saturating_add(1) } else { 1 };
+            self.late_writes = LateWrites { count, until_us: now.mono_us + LATE_FOR_US };
+        }
     }
 
     /// Whether the last cutoff is `gap_ms` old, or a sixth of its lead if that is more. None is

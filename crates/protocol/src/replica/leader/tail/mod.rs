@@ -87,6 +87,7 @@ pub struct Tail {
     ended_by_ms: u64,
     /// By this time on the term's clock, each attempt with a lock here is decided or never will be.
     locks_end_ms: u64,
+    late_writes: cutoff::LateWrites,
     term: Term,
     /// The entry that is being filled.
     ///
@@ -128,6 +129,7 @@ impl Tail {
             age: Age::resume(core.committed.age_ms, now),
             ended_by_ms: 0,
             locks_end_ms: 0,
+            late_writes: Default::default(),
             term: core.term(),
             open: Builder::default(),
             open_writes: 0,
