@@ -167,6 +167,11 @@ impl Client {
         self.shards.stats()
     }
 
+    /// The share of all shards that other nodes lead, and whose room is scarce.
+    pub fn share_short_elsewhere(&self) -> f32 {
+        self.shards.rooms.scarce_elsewhere() as f32 / f32::from(self.shards.count())
+    }
+
     /// Counts, in [`Stats::try_again`], commands that the caller refused without submitting them.
     pub fn note_refused(&self, count: u64) {
         self.shards.note_refused(count);

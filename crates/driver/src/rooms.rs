@@ -164,6 +164,11 @@ impl Rooms {
         self.by_shard.iter().filter(|room| room.is_scarce()).count()
     }
 
+    /// How many of those other nodes lead.
+    pub fn scarce_elsewhere(&self) -> usize {
+        self.by_shard.iter().filter(|it| it.is_scarce() && it.own_spare.load(Relaxed) == 0).count()
+    }
+
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
         let room = &self.by_shard[usize::from(shard)];
         let has_place = match need {

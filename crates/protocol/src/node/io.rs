@@ -176,6 +176,9 @@ pub struct Sample {
     pub across_shards: u64,
     /// The share of its leaders' requests that waited for a read of the disk.
     pub cold_share: f32,
+    /// The share of all shards that other nodes lead, and that are short of
+    /// [credit](crate::credits).
+    pub short_elsewhere: f32,
     /// How long a synced write took.
     pub sync_us: u64,
     /// Some replica [is behind](crate::replica::Status::is_behind).

@@ -52,6 +52,9 @@ const NEW_SHARD_US: u64 = 3_000_000;
 /// Reads of the disk explain them too, for as long as this share of requests waits for one. The
 /// data then does not fit in memory, and a next leader's cache would take minutes to do as well.
 const COLD_FROM: f32 = 0.05;
+/// So does an overload of the cluster, which shows in other nodes' shards being short of credit. A
+/// single slow leader among many has less than this share of them.
+const OVERLOADED_FROM: f32 = 0.125;
 /// The mean of the offered load moves by this part of the difference at each sample, so it is about
 /// 3 s old.
 const OFFERED_MOVES_BY: f32 = 1.0 / 16.0;
@@ -258,7 +261,10 @@ impl LoadTracker {
         // They take cores, and so hold messages up no more than they do the rest.
         let is_cold =
             cold.count() > WINDOW / 2 && self.lag.links_us < self.lag.cores_us + BUSY_MARGIN_US;
-        let has_more_work = is_surging || is_cold || now_us < self.has_new_shard_until_us;
+        let has_more_work = is_surging
+            || is_cold
+            || latest.short_elsewhere >= OVERLOADED_FROM
+            || now_us < self.has_new_shard_until_us;
         if self.load > Load::Light && has_more_work {
             self.excused_until_us = now_us + LONGEST_EXCUSE_US;
         } else if !self.has_long_queues() {
@@ -393,6 +399,17 @@ mod tests {
             assert!(!is_slow_after(20, &mut node, at_peak(), noise));
             assert!(is_slow_after(2, &mut node, fault, noise), "{fault:?}");
         }
+    }
+
+    #[test]
+    fn a_queue_makes_no_node_slow_while_other_leaders_are_short_of_credit_too() {
+        let is_slow_beside = |short_elsewhere| {
+            let (mut node, calm) = (Default::default(), Lag::default());
+            assert!(!is_slow_after(20, &mut node, at_peak(), calm));
+            let full = Sample { busy: 1.0, core_wait_us: 200_000, short_elsewhere, ..at_peak() };
+            is_slow_after(60, &mut node, full, calm)
+        };
+        assert_eq!([0.06, 0.5].map(is_slow_beside), [true, false]);
     }
 
     #[test]

@@ -19,6 +19,7 @@ struct Reading {
     syncs: (u32, Duration),
     offered: u64,
     across_shards: u64,
+    short_elsewhere: f32,
     /// The requests that its leaders ran, and those that waited for the disk.
     requests: (u64, u64),
     /// By worker, each with its latest queue delay.
@@ -97,6 +98,7 @@ impl Sampler {
             offered: after.offered.saturating_sub(before.offered),
             across_shards: after.across_shards.saturating_sub(before.across_shards),
             cold_share: cold as f32 / ran.max(1) as f32,
+            short_elsewhere: after.short_elsewhere,
             sync_us: self.sync.as_micros() as u64,
             is_behind: replicas.iter().any(|replica| replica.status.is_behind),
         }
@@ -142,6 +144,7 @@ impl Reading {
             cores: CoreTimes::now(),
             offered: stats.offered(),
             across_shards: stats.across_shards,
+            short_elsewhere: server.client().map_or(0.0, |client| client.share_short_elsewhere()),
             requests: counters.fold((0, 0), |(ran, cold), counters| {
                 (ran + counters.executed_writes + counters.reads, cold + counters.cold_requests)
             }),

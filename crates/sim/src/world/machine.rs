@@ -396,6 +396,7 @@ impl Machine {
             offered: (1000.0 * env.load) as u64,
             across_shards: (1000.0 * env.load * env.share_across_shards) as u64,
             cold_share: self.cold_share,
+            short_elsewhere: 0.0,
             sync_us: slowness.sync_us,
             is_behind: statuses.iter().any(|status| status.is_behind),
         };
