@@ -47,10 +47,13 @@ pub fn assignment(core: &Core, cx: &Context, up: Regions) -> Option<Assignment> 
     let usual = leading_region(core.shard, sharing)?;
 
     let condition = |region| health_of(core, cx, region).condition;
+    let loss_costs = sharing.iter().filter(|&it| up.contains(it)).map(|it| loss_cost(core, cx, it));
+    let least_loss_cost = loss_costs.reduce(f64::min).unwrap_or(f64::MAX);
     let is_able = |&region: &Region| {
         condition(region) < Condition::CatchingUp
             && !health_of(core, cx, region).is_cordoned
             && reached_from(core, cx, region).covers(up)
+            && loss_cost(core, cx, region) <= least_loss_cost
     };
     let able: Regions = up.iter().filter(is_able).collect();
     let now = match incumbent {
@@ -167,12 +170,14 @@ fn must_spread(core: &Core, cx: &Context, regions: Regions) -> bool {
 #[cfg(test)]
 mod tests {
     use std::hash::BuildHasher;
+    use std::sync::Arc;
 
     use foldhash::quality::FixedState;
 
     use super::*;
     use crate::geography::Geography;
-    use crate::replica::leader::testing::Host;
+    use crate::health::{LossWait, NodeHealth};
+    use crate::replica::leader::testing::{Host, voter};
 
     #[test]
     fn a_leader_keeps_a_shard_that_it_was_dealt_by_a_node_which_counted_one_region_more() {
@@ -183,6 +188,24 @@ mod tests {
             assert!(dealing_to(here, shard, lenient, ours).is_some());
             assert_eq!(dealing_to(3, shard, lenient, ours), None);
         }
+    }
+
+    #[test]
+    fn a_busy_region_with_more_lossy_links_than_another_free_one_is_dealt_no_shard() {
+        let (mut host, all) = (Host::new(), Regions::all(5));
+        for (a, b) in (0..5).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            host.surroundings.geography.set_rtt_us(a, b, if b < 2 { 50_000 } else { 200_000 });
+        }
+        let busy = NodeHealth { load: Load::Busy, ..NodeHealth::default() };
+        let health = all.iter().map(|region| (voter(region).node(), busy.clone()));
+        host.surroundings.health = Arc::new(health.collect());
+        let mut dealt_after_loss = |from, to| {
+            let health = Arc::make_mut(&mut host.surroundings.health);
+            health.note_lossy_link(voter(from).node(), voter(to).node(), LossWait::Parity);
+            host.step(|core, cx| assignment(core, cx, all).map(|it| (it.usual, it.now)))
+        };
+        assert_eq!(dealt_after_loss(3, 4), Some((0, 0)));
+        assert_eq!(dealt_after_loss(0, 2), Some((0, 1)));
     }
 
     /// Where the leader in `here` sends the shard, if its figures are `geography`.
