@@ -86,3 +86,6 @@ loss.
 A lost packet still delays everything behind it on its connection by a round trip. That is the p99
 of a lossy machine, and only a transport without that order, such as QUIC's datagrams, would remove
 it.
+
+Links have since gained BBR on loss, and QUIC with parity. See
+[ordinary-networks](ordinary-networks.md).

@@ -1,3 +1,126 @@
 # Staying at the floor on a network that loses packets
 
 With packets of 1,500 bytes, 0.5.0 falls seconds behind at 0.01% of loss ([the baseline](real-packets.md)).
+There are two causes. CUBIC takes each lost packet for a full link, and TCP holds up everything behind
+a lost packet for a round trip. A busy link sends 12,000 packets a second, so at 0.1% it is held up
+most of the time.
+
+All figures are from `onetrip-lab experiment lossy-links` and its neighbours: 50 s, nodes that are not
+root, no link-time optimisation, single runs. They are for players' writes in the worst region, in ms
+over the floor. The ten cores were shared with builds, which alone put p99 at 144 ms with no loss. So
+the lab ran under `chrt -r 1`. Processor time varied by a tenth from run to run, and includes that of
+the large SETs beside the players.
+
+## The result
+
+| Design | Loss | p50 | p99 | Refused | µs a write | Bytes a write |
+|---|---|---|---|---|---|---|
+| TCP, as a clean link still is | 0 | 4.5; 4.0 | 14; 18 | 0 | 635; 712 | 10,050 |
+| TCP with BBR (`quic = "never"`) | 0.01% | 4.5 | 123 | 0 | 568 | 10,300 |
+| | 0.1% | 50 | 219 | 0 | 562 | 12,350 |
+| | 1%, without `chrt` | 179 | 457 | 0 | 522 | |
+| Second sends on 16 TCP connections | 0.01% | 6.1 | 31 | 0 | 694 | 15,310 |
+| | 0.1% | 16 | 89 | 0 | 653 | 15,930 |
+| **QUIC with parity** | 0.01% | 8.0; 6.1 | 21; 20 | 0 | 703; 882 | 11,330 |
+| | 0.1% | 9.5 (30 s); 5.9; 6.3 | 32; 24; 20 | 0 | 765; 800; 837 | 11,310 |
+| | 1% | 7.8; 7.3 | 83; 30 | 0 | 887; 889 | 12,710 |
+
+The bytes leave out headers and resends. In the two pairs of runs that were back to back, QUIC took
+11% and 18% more processor time than a clean link's TCP, and 12% more bytes. So a link uses it only
+from its first lost packet until a minute after its last. Of that time, Reed-Solomon is about a fortieth
+of a leader's and encryption a hundredth. The rest is spread thinly over packets and copies.
+
+## Which messages need order
+
+The protocol is safe in any order, but slower. A write that overtakes the one that it follows takes the
+ordered path. An entry that overtakes its witness record is sent again whole. An append that overtakes
+another is rejected. Beneath the protocol, a link's zstd stream needs order, and a receipt or a timestamp
+must come before the messages that it covers, which is a rule of safety.
+
+The first plan was a QUIC stream or datagram for each batch, so that a loss delays only its own writes.
+Arithmetic ruled that out. A write depends on six to nine packets, so at 0.1% nearly 1% of writes would
+wait a round trip, beside the 0.55% that take the ordered path anyway. Redis replies come in order too.
+So p99 needs redundancy. And once losses are repaired within milliseconds, order costs next to nothing.
+
+## QUIC with parity
+
+Each direction stays the one stream of frames that TCP carried. The receiver reads quinn's stream out of
+order, and fills gaps from Reed-Solomon symbols that follow as datagrams, after 12 ms or 56 kB. Nothing
+above the transport changed, and the simulator's model of a link still holds.
+
+| Choice | Why |
+|---|---|
+| Reed-Solomon, not one XOR for ten packets | By calculation, two losses in one group would hold a busy link up 0.6% of the time. Surviving two in 46 takes fewer bytes, and leaves 0.05%. |
+| Symbols of 480 bytes over the stream's bytes | The library does not say where its packets begin. |
+| Parity for two more losses from 0.25% | By calculation, a busy link would otherwise be held up a third of the time at 1%. It was not measured alone. |
+| `quinn`, not `quinn-proto` by hand | It is far less code. A packet can wait one round more, when its connection is on another reactor than the socket. |
+| A congestion window of our own | quinn's CUBIC collapses as the kernel's does, and its BBR does not yield to loss. |
+| The TCP connection introduces the QUIC one, and stays | One way of authenticating serves clusters with and without TLS. A firewall only means that no offer is taken up. A dead process is still noticed at once. |
+| No QUIC where TCP's packets are over 9,000 bytes, or on a node that is short of cores | Forty times the packets would cost more than the loss. This was not measured. |
+
+A burst that takes more of a group than its parity covers still holds the link up for a round trip. If
+UDP is blocked while it is in use, the link is silent for its usual timeout, and then returns on TCP.
+
+## Second sends on TCP
+
+[The patch](ordinary-networks-second-sends.patch) applies to 434a865b. It puts each batch of the client
+lane on two of 16 further connections, and the receiver takes the first copy. It needs no UDP. But a lost
+packet holds its connection up for a round trip, in which that connection is given more batches, so at
+0.1% both copies are often late. Like the QUIC design, it keeps the stream's order. Giving that up would
+help it, at the costs above. It sends 55% more bytes, and the log would need as much again.
+
+It lost at 0.1%, and was not kept. It would still give a cluster that cannot open UDP a p99 of 31 ms at
+0.01%, where that now has 123.
+
+## Backing off
+
+A link is taken for full once it loses over 3%. The round trip's growth would tell sooner, but a change of
+route looks the same for minutes, and CUBIC on a lossy link is the worse mistake.
+
+| On 100 Mbit/s that are offered more | Packets dropped |
+|---|---|
+| CUBIC alone (0.5.0) | 0.07% |
+| Judged every 400 ms, and CUBIC for 4, 8, 16 s and so on; without `chrt` | 3.4% |
+| Judged at each loss, and CUBIC for 4, 16 and 64 s; without `chrt` | 0.64% |
+| **CUBIC for 2, 16 and 64 s, if the link is full again at once** | 0.49% |
+
+The last was for bursts of loss, which look like a full link for a moment. In `flickering-link`, an outage
+of 0.2 s every 10 s refused nothing. Most cost a second or two of slower writes. Twice in five, the link
+spent about ten seconds with TCP's tail afterwards, probably because QUIC's window had been cut and the
+backlog sent it back to TCP. A link that is both too small and lossy has not been measured. It should
+alternate between BBR and CUBIC.
+
+## Warm windows
+
+A new connection over a long path sends zeros, which any release reads as empty frames. It fills three
+quarters of its window once a round trip, until that holds 1,000 packets.
+
+The first attempt left a third of the windows at 36 to 250 packets, and one failover took 5.2 s on a very
+busy machine. CUBIC's HyStart had ended slow start at a few milliseconds of jitter. So a connection warms
+under Reno. The control link was left cold at first, and the failover then took 85 and 133 ms longer than
+with `initcwnd 1000`. With it warmed too, three pairs had 1,054 against 1,023 ms, 1,082 against 1,030, and
+1,065 against 1,078. In 0.5.0 it was 1,572 against 993.
+
+## Moving away from a lossy link
+
+The first rule counted a lossy link's round trip twice. With one region losing 1%, leaders and witnesses
+left it, and asia's median rose from 6 ms over the floor to 72. With all links losing 1%, witnesses moved to
+idle links until those too were found lossy, which is the p99 of 83 above. So a link on QUIC now counts
+15 ms more, and only one that waits for resends counts twice. Leaders also prefer the free region with the
+fewest lossy links. One outage used to raise the share of lost packets enough to move a witness for ten
+minutes, so the share must now be reached in twelve seconds out of 32.
+
+## The log's four connections
+
+With BBR, one connection could carry the log, which would save about 3 µs a write. They stay, since a host
+without the settings of `deploy/` needs them, and since spilling over from one to the next would reorder
+appends just when the first is backlogged.
+
+## Checks
+
+The lab's proxies carry UDP and lose one datagram in 500, so `onetrip-lab check --set 'quic="always"'`
+covers QUIC, though a stall of the log passes it by. Seeds 62 (with TLS), 63 (two nodes a region) and 61
+(40 s) kept every promise. The first run of seed 61, for 70 s, failed after its faults had healed: the
+checker's last pipeline of 16,384 untagged reads got `TRYAGAIN` for want of time. The machine's load was 180
+then. At a load of 110, such a pipeline took 2.6 to 3.2 s with QUIC and without, so QUIC is an unlikely
+cause, but the cause was not found.
