@@ -31,6 +31,23 @@ No function of ours has more than 1% by itself, or 2% of the workers' instructio
 | [No entry misses a held record, and fewer scripts are held](held-requests.md). | In a prototype, 2.4 and 1.7 µs. A missed record also made a leader close entries five times as often. |
 | A command reads one clock in place of three. Only a read of the socket looks for a suspend. | At most 0.4%, which was the share of those two clocks. |
 
+## Bulk loads
+
+A load's `MSET` of 35 kB crossed each link twice, and was logged twice. Its tag had no home, so it went
+to all five witnesses, and only the entry of a write that is at home refers to records.
+
+Letting those entries refer to records too would need a search for fifty values in each request. And a
+congested link drops witnesses' copies, so they would be missed just during a load. But four of five
+witnesses are hardly ever quicker than the log. So a write with 16 keys and 8 kB, whose tags the client
+does not know to be at home, now goes to the leader alone. Its witnesses get it if it is overdue.
+
+| For each player of 50 keys, in three alternate runs | Before | After |
+|---|---|---|
+| kB sent between nodes | 308, 308, 308 | 187, 187, 187 |
+| Processor time, ms | 3.5, 3.6, 3.4 | 2.8, 3.0, 2.9 |
+
+If its tags were at home after all, such a write takes the ordered path once. The answer tells the client.
+
 ## What is not worth building
 
 | Idea | Why not |

@@ -40,7 +40,8 @@ other four once the code was finished.
 | The same, if each field's name took 13 bits | 2.62 | 2.52 | 1.77 | 1.34 | 1.54 | It depends on the list of names |
 
 Packing takes 2.2 to 4.5 ns a byte, and unpacking 1.2 to 2.4, on a busy machine. That is about 7 µs for
-a write of the lab's. Frames with no JSON are only searched for `{"`.
+a write of the lab's. Frames with no JSON are only searched for `{"`. A version that went by whole words,
+to spare the processor's guesses at where strings end, was a sixth slower.
 
 With two nodes a region, TLS, 96 shards and 20,000 writes a second, in alternate runs of one program:
 

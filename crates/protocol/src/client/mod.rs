@@ -94,6 +94,9 @@ use crate::version::Version;
 
 /// What a pending request is charged beyond its command.
 const PENDING_OVERHEAD: usize = 384;
+/// A write with so many keys and bytes is taken for part of a bulk load.
+const IMPORT_KEYS: usize = 16;
+const IMPORT_BYTES: usize = 8 << 10;
 
 /// What the host must do after a call: send these messages, and give these results to their
 /// callers.
@@ -420,7 +423,9 @@ impl<T> ShardClient<T> {
         let is_read = command.read_only;
         let is_unwitnessed = Step::is_unwitnessed(command) || Gate::is_bulk(command);
         let (id, announces_span) = (Id::Write(seq), !is_unwitnessed && command.announces_span());
-        let kind = Kind::Write { deadline, hint, is_read, is_unwitnessed, announces_span };
+        let is_import = command.keys.len() >= IMPORT_KEYS && encoded.len() >= IMPORT_BYTES;
+        let kind =
+            Kind::Write { deadline, hint, is_read, is_unwitnessed, announces_span, is_import };
         self.begin(now, id, (kind, encoded), (footprint, request.follows), waiter);
         self.send_request(now, id, out);
     }

@@ -54,7 +54,7 @@ pub struct Pending<T> {
     pub answer: Option<(WriteResult, Position)>,
     /// Who has recorded the write, or confirmed the read, in the current view's term.
     pub confirmed: ByVoter<bool>,
-    /// The witnesses that a write was sent to.
+    /// The witnesses that a write was sent to, or that an import goes to if it is overdue.
     pub asked: Regions,
     /// The view in which a write was first sent, in the last term in which it was sent at all.
     pub first_view: ViewVersion,
@@ -102,6 +102,8 @@ pub enum Kind {
         is_unwitnessed: bool,
         /// It is witnessed, and says that it may give a time to live.
         announces_span: bool,
+        /// It is long and has many keys, as a bulk load's writes do.
+        is_import: bool,
     },
     Read {
         /// The sequence number of its logged copy, once a command is pipelined behind it.

@@ -80,7 +80,7 @@ impl<T> ShardClient<T> {
         let pending = self.pending.get_mut(id).expect("only pending requests are sent");
         let class = if is_readers(pending.stream) { Class::Readers } else { Class::Plain };
         let request = &pending.request;
-        let Kind::Write { hint, deadline, is_unwitnessed, .. } = &pending.kind else {
+        let Kind::Write { hint, deadline, is_unwitnessed, is_import, .. } = &pending.kind else {
             let read = ToReplica::Read { read: request.clone(), view: view.version };
             return send(view.leader.node(), read.in_class(class));
         };
@@ -97,6 +97,11 @@ impl<T> ShardClient<T> {
             }
         };
         pending.asked = witnesses;
+        // Its tags probably have no home yet, so the log will be as quick, and no entry could refer
+        // to its records. If the log is stalled, its witnesses are asked as if they were silent.
+        let is_put_off =
+            *is_import && (self.settings.write_path, *hint) == (WritePath::Best, Hint::Unknown);
+        let witnesses = if is_put_off { Regions::NONE } else { witnesses };
         if pending.first_view.term != view.version.term || broken(Break::ResendLooksNew) {
             pending.first_view = view.version;
         }

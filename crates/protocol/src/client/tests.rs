@@ -199,3 +199,31 @@ fn the_session_of_steps_does_not_add_an_old_freeze_to_a_new_one() {
     }
     assert_eq!(client.leader_clock.corrected_us(99_000_000, 109_000_000), 107_000_000);
 }
+
+#[test]
+fn an_import_goes_to_its_witnesses_only_once_it_is_overdue() {
+    let recorders = |out: Outbox<()>| {
+        let records = |it: &&(_, _)| matches!(it.1, ToReplica::Write { record: true, .. });
+        out.to_nodes.iter().filter(records).count()
+    };
+    for (keys, value_bytes, at_once) in [(20, 700, 0), (2, 7_000, 3), (20, 7, 3)] {
+        let (mut client, mut out) = (Reader::new(), Outbox::default());
+        let pairs = (0..keys).flat_map(|key| [format!("{{p}}{key}"), "v".repeat(value_bytes)]);
+        let words = Vec::from_iter(std::iter::once("MSET".into()).chain(pairs));
+        let mset = Command::parse(&words, Moment::default()).unwrap();
+        client.0.submit(NOW, 1, (mset, NEVER_US), (), &mut out);
+        assert_eq!(recorders(out), at_once);
+
+        let commit_rule = CommitRule::Fast(Quorum { named: Regions::NONE, at_least: 3 });
+        let executed = ClientBody::Executed {
+            id: RequestId { session: client.0.session.id(), seq: 1 }.into(),
+            result: WriteResult::Reply(Reply::OK.encode()),
+            position: Position { view: version(1, 1), index: Some(2), commit_rule },
+            advice: Default::default(),
+        };
+        assert_eq!(recorders(client.hear(0, executed)), 0);
+        let (overdue_us, mut out) = (client.0.settings.retry_after_us, Outbox::default());
+        client.0.tick(Now { mono_us: overdue_us, ..NOW }, &mut out);
+        assert_eq!(recorders(out), 3);
+    }
+}
