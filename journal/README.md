@@ -126,6 +126,7 @@ repository.
 - [full-disks](full-disks.md): one account of a disk's room, and what it does not cover yet.
 - [garbage](garbage.md): the space of overwritten values.
 - [zstd-tables](zstd-tables.md): one layout for all values under 32 KiB, at half the size.
+- [cold-players](cold-players.md): a leader's memory, what its cache admits, restarts and logins.
 - [erasure](erasure.md): the space of deleted data, and when its last trace is gone.
 - [many-nodes](many-nodes.md): heartbeats among a hundred nodes.
 - [cache-misses](cache-misses.md): what the leaders' caches keep, and where their memory comes from.

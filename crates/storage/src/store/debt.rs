@@ -5,34 +5,42 @@
 //! slowed. A bulk load on busy cores would otherwise take twice the room of its data.
 
 use super::database::Database;
+use super::tuning::LEVELS;
 use crate::StorageError;
 
-/// In a small store the limit is this many write buffers: four times what the merging of the
-/// flushed files usually has to rewrite.
-const LEAST_LIMIT_BUFFERS: u64 = 64;
+/// Writes are slowed once the upper levels take this many write buffers, which is twice the usual,
+/// and also half as much as the last level.
+const LEAST_UPPER_BUFFERS: u64 = 26;
+/// RocksDB's default, for its estimate of what compactions have to rewrite.
+const USUAL_LIMIT_BYTES: u64 = 64 << 30;
 /// Only one compaction at a time can merge the flushed files, but it can be divided by key.
 const THREADS_WHEN_BEHIND: u32 = 4;
 
 /// What RocksDB was last told. Each change of an option writes a file, so they are made seldom.
 #[derive(Default)]
 pub struct Debt {
-    limit_bytes: u64,
+    is_slowed: bool,
     is_behind: bool,
 }
 
 impl Debt {
-    /// Call before each flush.
+    /// Call before each flush, and now and then while there is none.
     pub fn review(
         &mut self,
         db: &Database,
         buffer_bytes: u64,
         is_behind: bool,
     ) -> Result<(), StorageError> {
-        // RocksDB's estimate reaches this when the upper levels are about as large as the last.
-        let limit_bytes =
-            db.property("rocksdb.live-sst-files-size").max(LEAST_LIMIT_BUFFERS * buffer_bytes);
-        if limit_bytes.abs_diff(self.limit_bytes) > self.limit_bytes / 8 {
-            self.limit_bytes = limit_bytes;
+        let (mut upper_bytes, mut last_bytes) = (0, 0);
+        for file in db.rocks.live_files()? {
+            let is_last = file.level as u32 == LEVELS - 1;
+            *if is_last { &mut last_bytes } else { &mut upper_bytes } += file.size as u64;
+        }
+        // RocksDB's estimate counts each new byte ten times for each level, so by that alone a
+        // short lag would slow players' writes.
+        let is_slowed = upper_bytes > (LEAST_UPPER_BUFFERS * buffer_bytes).max(last_bytes / 2);
+        if std::mem::replace(&mut self.is_slowed, is_slowed) != is_slowed {
+            let limit_bytes = if is_slowed { buffer_bytes } else { USUAL_LIMIT_BYTES };
             db.set_option("soft_pending_compaction_bytes_limit", &limit_bytes.to_string())?;
         }
         if std::mem::replace(&mut self.is_behind, is_behind) != is_behind {

@@ -193,8 +193,8 @@ impl Flusher {
             drop(unflushed);
             let new_files = db.property("rocksdb.num-files-at-level0");
             db.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
+            debt.review(db, self.most_bytes as u64, new_files >= MANY_NEW_FILES)?;
             if bytes > 0 {
-                debt.review(db, self.most_bytes as u64, new_files >= MANY_NEW_FILES)?;
                 self.flush(db)?;
             }
             collector.steer_sweep(db)?;

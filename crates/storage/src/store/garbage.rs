@@ -19,7 +19,7 @@ use rust_rocksdb::metadata::{FileType, LiveFilesStorageInfoOptions};
 
 use super::database::Database;
 use super::deletions::LEAST_DELETED_BYTES;
-use super::tuning::MIN_BLOB_BYTES;
+use super::tuning::{LEVELS, MIN_BLOB_BYTES};
 use crate::space::Reservation;
 use crate::{DiskSettings, Fullness, StorageError};
 
@@ -33,7 +33,6 @@ const STEP_PARTS: u64 = 10;
 
 /// A sweep goes table by table, so each of its steps leaves a file for each.
 const FILES_PER_TABLE: u64 = 2 * STEP_PARTS;
-const LEVELS: u32 = 7;
 /// A file whose values are smaller than this on average, compressed, is taken for an old release's.
 const SMALL_BLOB_BYTES: u64 = MIN_BLOB_BYTES as u64 / 8;
 

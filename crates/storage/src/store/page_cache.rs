@@ -11,7 +11,9 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// What a read takes along on each side: about a player, compressed.
 const NEIGHBOURS_BYTES: libc::off_t = 12 << 10;
@@ -28,6 +30,10 @@ pub enum PageCache {
     /// Neither, so only RocksDB's own cache may be read.
     Unusable,
 }
+
+/// The kernel has shown that it knows which pages of the store's files it has. An overlay's files,
+/// for one, always seem to have none.
+static KNOWS_PAGES: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static MAY_WAIT: Cell<bool> = const { Cell::new(true) };
@@ -47,7 +53,10 @@ impl PageCache {
                 && about.f_type == libc::TMPFS_MAGIC;
             (is_ram_disk, read_cached(file.as_raw_fd(), (&raw mut byte).cast(), 1, 0))
         };
-        match (is_ram_disk, read >= 0 || would_wait()) {
+        let can_refuse = read >= 0 || would_wait();
+        let is_read = file.read_exact_at(&mut [0], 0).is_ok();
+        KNOWS_PAGES.store(is_read && is_cached(file.as_raw_fd(), 0) == Some(true), Relaxed);
+        match (is_ram_disk, can_refuse) {
             (true, _) => PageCache::HoldsEverything,
             (false, true) if cfg!(target_env = "gnu") => PageCache::CanRefuse,
             (false, _) => PageCache::Unusable,
@@ -76,16 +85,20 @@ pub fn with_neighbours<T>(read: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Whether the kernel says that none of this is in memory, which Linux can from 6.5 on. Unlike a
-/// refused read, the question starts no read of the disk.
-#[cfg(target_env = "gnu")]
-fn is_on_disk_only(file: libc::c_int, offset: libc::off_t, bytes: usize) -> bool {
+/// Whether the page with this byte is in memory or on its way there, which Linux tells from 6.5 on.
+/// Unlike a refused read, the question starts no read of the disk.
+fn is_cached(file: libc::c_int, offset: libc::off_t) -> Option<bool> {
     const CACHESTAT: libc::c_long = 451;
-    // A block shares its first and last page with its neighbours, so we ask about its middle.
-    let (range, mut pages) = ([offset as u64 + bytes as u64 / 2, 1], [0u64; 5]);
+    let (range, mut pages) = ([offset as u64, 1], [0u64; 5]);
     // SAFETY: the arrays have the layout of the kernel's two structures.
     let failure = unsafe { libc::syscall(CACHESTAT, file, &raw const range, &raw mut pages, 0) };
-    failure == 0 && pages[0] == 0
+    (failure == 0).then_some(pages[0] > 0)
+}
+
+/// A block shares its first and last page with its neighbours, so this goes by its middle.
+#[cfg(target_env = "gnu")]
+fn is_on_disk_only(file: libc::c_int, offset: libc::off_t, bytes: usize) -> bool {
+    KNOWS_PAGES.load(Relaxed) && is_cached(file, offset + bytes as libc::off_t / 2) == Some(false)
 }
 
 /// How many of this thread's reads have failed because they would have waited.

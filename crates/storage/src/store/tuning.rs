@@ -14,6 +14,7 @@ use super::{garbage, id};
 use crate::{DiskSettings, StorageError};
 
 const MIB: u64 = 1 << 20;
+pub const LEVELS: u32 = 7;
 /// So many flushed files are merged at a time.
 pub const MERGED_NEW_FILES: u64 = 8;
 /// Compaction has fallen behind once this many flushed files wait for it.
@@ -103,6 +104,8 @@ fn set_compaction(options: &mut Options, settings: &DiskSettings) {
     // An older file is compacted into the next level, where it is as old, and so on to the last.
     // By then its tombstones and new values have met all that they replace.
     options.set_ttl(settings.erasure_round().as_secs().max(1));
+    // Where a slowing begins: twice what players write at the peak. It falls while the debt grows.
+    options.set_delayed_write_rate(96 * MIB);
     options.set_max_bytes_for_level_base(8 * buffer_bytes);
     options.set_target_file_size_base(garbage::bytes_per_file(settings));
     // RocksDB's default, unless the disk is small.

@@ -186,7 +186,9 @@ impl HotCells {
             match cache.records.first_from(listing.next).filter(|_| listing.left > 0) {
                 Some(at) => {
                     let record = cache.records.get(at);
-                    if !record.is_dead() && (*record.credit > 0 || at.queue() == Queue::Main) {
+                    let is_hot = *record.credit > 0 || at.queue() == Queue::Main;
+                    // The name of a deleted key must not be kept on the disk.
+                    if is_hot && !record.is_dead() && !record.value.is_empty() {
                         listing.names.push(record.cell);
                     }
                     (listing.next, listing.left) = (at.after(record.bytes()), listing.left - 1);

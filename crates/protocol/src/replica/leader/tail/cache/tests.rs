@@ -188,8 +188,9 @@ fn the_listed_cells_come_back_after_a_restart_unless_they_were_written_meanwhile
     let header = |number: u32| header_cell(&Key::user(&number.to_be_bytes()));
     let (mut host, mut cache) = (Host::new(), Cache::new(10 << 20, 1));
     (0..6000).for_each(|number| cache.note_read(&header(number), Some(b"old")));
+    cache.note_read(&header(6000), None);
     age(&mut cache);
-    (0..5000).for_each(|number| assert!(cache.get(&header(number)).is_some()));
+    (0..5000).chain([6000]).for_each(|number| assert!(cache.get(&header(number)).is_some()));
     let mut hot = HotCells::new(CellNames::default(), 0, 0);
     let names = loop {
         host.now.mono_us += TICK_US;
@@ -198,6 +199,8 @@ fn the_listed_cells_come_back_after_a_restart_unless_they_were_written_meanwhile
             break names.sorted();
         }
     };
+
+    assert_eq!(names.as_bytes().len(), 5000 * (2 + header(0).len()));
 
     let store = BTreeMap::from_iter((0..6000).map(|it| (header(it), Bytes::from("old"))));
     let (mut cache, mut hot) = (Cache::new(10 << 20, 2), HotCells::new(names, host.now.mono_us, 0));

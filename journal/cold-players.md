@@ -1,0 +1,72 @@
+# Memory, and players who are not in it
+
+Each figure is from one run on a machine whose cores others took a quarter to a half of. So trust the bytes
+and counts more than the times.
+
+## An overloaded leader
+
+Five regions took 25,000 players, then 15,000 writes a second, and then four times that. Each node had a
+control group of 3,300 MB. These are the leader's MiB beside its caches and tokens.
+
+| | Steady | Overloaded |
+|---|---|---|
+| 0.5.0 | 793 | 1,092 |
+| With mimalloc 3.7, which has no 4 MiB pages, and with link buffers replaced once mostly unused | 607 | 871 |
+| Also with RocksDB's cache sized by its buffers, indexes and filters | 482 | 653 |
+
+A prototype of the second row had reached 632, with blob files. Tables undid that, since their blocks filled
+RocksDB's whole share, 290 MiB even on a follower. A heap profile (`MIMALLOC_PROFILE`) showed 104 MiB of
+flushed blocks and 180 of read ones, so not caching flushes would not have been enough. A follower went from
+515 MiB to 219. The price is that hot values over 4 kB have a quarter of that share, and beyond it are
+decompressed from the kernel's cache at each read.
+
+`onetrip_memory_part_bytes` adds up to the resident memory, but its part `other` is a remainder, which was 38
+to 42% of that leader. By the profile, more than half of it is blocks that one thread has freed and their
+owner has not yet collected.
+
+## What the cache admits
+
+With one queue, each new cell made an old one pay. So a flood of any length emptied the cache. A bulk load of
+150,000 players left 860 MiB in it, and now leaves 67. A login added 40 kB, and now adds 1.3.
+
+| Try | What went wrong |
+|---|---|
+| Remember a first use in a table of single slots | Two cells in one slot that were used in turn never got in, which was 40% in a test. Slots now come in fours, and a full four loses any of them. |
+| Count any second read as a second use | A login still added 40 kB, since one command reads its cells more than once. A use now counts only in a later third of a second. |
+| Admit everything while the cache is half empty | Not built. Logins would fill that half, at the cost of the kernel's cache. |
+
+## After a restart
+
+| Option | Outcome |
+|---|---|
+| Save the cache's contents | Not built. It is the quickest, but serves only a clean stop, and an old file would give wrong answers. |
+| Save the hot tags, and read all their cells | Not built. That reads 37 kB for the 2 that are wanted. |
+| **Save the hot cells' names, and read those in order** | Chosen. The list takes about 3 bytes a name. |
+
+A node with 60,000 active players among 150,000 was restarted from a cold disk, at 20,000 writes a second.
+
+| Requests that waited for the disk | 0 to 2 s | 2 to 4 s | 4 to 6 s | 6 to 24 s |
+|---|---|---|---|---|
+| With no list | 19,357 | 11,075 | 5,471 | 14,395 |
+| With the list of a run of 24 s | 15,704 | 6,730 | 2,493 | 9,665 |
+
+The list was read in about 4 s. Most of the later misses are of players whom so short a run had not used twice.
+
+## A cold login
+
+It is an `MGET` of 49 keys and an `HGETALL`. A read that must go to the disk now takes 12 kB on each side along,
+the filters know tags, and six lookups in one tag become one walk. A shard's thread asks the kernel whether a
+page is there, and no longer starts the read itself.
+
+| | Disk reads | Processor, ms |
+|---|---|---|
+| A cold `GET`, with blob files | 1.4 | 0.40 |
+| A cold `GET` now | 0.9 | 0.28 to 0.42 |
+| A login in a pipeline, with blob files | 8.4 | 5.1 |
+| A login in a pipeline now | 1.8 to 2.5 | 3.3 to 3.7 |
+| A login in one `MULTI` now | 1.8 to 2.2 | 2.1 to 2.3 |
+
+**The pipeline misses its target of 2 ms, and the store is no longer the reason.** A read is logged, with its reply, as
+soon as anything follows it in its tag, even another read. So each such login writes 40 kB to the log of every
+region. A client could instead answer the second read only after the first, and send it again if the first ran later.
+That is a change to the protocol, which we have not made.
