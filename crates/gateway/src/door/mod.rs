@@ -39,6 +39,10 @@ pub use self::refused::RefusedTokens;
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// So many are called before the room that they have taken is looked at.
 const CALLED_AT_ONCE: usize = 16;
+/// A shard's room is not spare while new commands wait for the same leader or the same thread. So
+/// repeats get none for this long after one has waited for longer than places take to come.
+const YIELD_FOR: Duration = Duration::from_millis(300);
+const SLIGHT_WAIT: Duration = Duration::from_millis(50);
 /// So many late waiters are a crowd. Fewer may be loads that send tokens, which should only wait.
 const CROWD: usize = 32;
 /// Loads and repeats may take one place for so many of the others' commands, spare or not. They
@@ -102,8 +106,10 @@ pub struct Door {
     queue: Mutex<Queue>,
     client: Client,
     intake: Arc<Intake>,
-    /// Somebody waits. It changes under the lock.
+    /// Somebody waits. These two change under the lock.
     is_in_use: AtomicBool,
+    /// As of the last command that has asked.
+    is_in_debt: AtomicBool,
     /// Only this thread counts here.
     passed: AtomicU64,
     first_waiter: Notify,
@@ -112,15 +118,16 @@ pub struct Door {
 impl Door {
     pub fn start(thread: &IoThread, client: Client, intake: Arc<Intake>) -> Arc<Door> {
         let queue = Mutex::new(Queue::new(client.shards(), Uptime::now()));
-        let (is_in_use, passed, first_waiter) = Default::default();
-        let door = Arc::new(Door { queue, client, intake, is_in_use, passed, first_waiter });
+        let (is_in_use, is_in_debt, passed, first_waiter) = Default::default();
+        let door =
+            Arc::new(Door { queue, client, intake, is_in_use, is_in_debt, passed, first_waiter });
         thread.spawn(door.clone().call_waiters());
         door
     }
 
     /// If so, any command may pass unasked, and is only counted.
     pub fn is_open(&self) -> bool {
-        !self.is_in_use.load(Relaxed) && !self.intake.is_short()
+        !(self.is_in_use.load(Relaxed) || self.is_in_debt.load(Relaxed) || self.intake.is_short())
     }
 
     pub fn note_passed(&self) {
@@ -135,6 +142,7 @@ impl Door {
     pub fn ask(&self, ask: Ask, now: Uptime) -> Verdict {
         let mut queue = self.queue.lock();
         let verdict = queue.ask(ask, self.time(now), &*self.intake);
+        self.is_in_debt.store(queue.debt.lasts(now), Relaxed);
         match verdict {
             Verdict::Pass => self.note_passed(),
             Verdict::Refuse(_) => self.client.note_refused(1),
@@ -187,6 +195,8 @@ struct Queue {
     counts: Vec<[u32; 3]>,
     /// See [`FAVOUR_COST`].
     favours: usize,
+    /// See [`YIELD_FOR`].
+    repeats_yield_until: Uptime,
     debt: Debt,
 }
 
@@ -194,7 +204,15 @@ impl Queue {
     fn new(shards: u16, now: Uptime) -> Queue {
         let counts = vec![[0; 3]; shards.into()];
         let (waiters, called_rank, last_ranks) = Default::default();
-        Queue { waiters, called_rank, last_ranks, counts, favours: 0, debt: Debt::new(now) }
+        Queue {
+            waiters,
+            called_rank,
+            last_ranks,
+            counts,
+            favours: 0,
+            repeats_yield_until: now,
+            debt: Debt::new(now),
+        }
     }
 
     fn ask(&mut self, mut ask: Ask, time: Time, rooms: &impl Rooms) -> Verdict {
@@ -203,10 +221,14 @@ impl Queue {
             ask.need = Need::Spare;
         }
         let is_overdue = is_overdue(&ask, &self.debt, time);
+        let may_take_spare = !is_put_last || time.now >= self.repeats_yield_until;
+        if matches!(ask.patience, Patience::Since(since) if time.now >= since + SLIGHT_WAIT) {
+            self.repeats_yield_until = time.now + YIELD_FOR;
+        }
         let ahead = &mut self.counts[usize::from(ask.shard)][ask.need as usize];
         if (ask.has_turn || *ahead == 0)
             && !(ask.is_beyond_share && is_overdue)
-            && let Some(cost) = cost_of_place(&ask, self.favours, rooms)
+            && let Some(cost) = cost_of_place(&ask, may_take_spare, self.favours, rooms)
         {
             let earned = usize::from(ask.need != Need::Spare);
             self.favours = (self.favours - cost + earned).min(MOST_FAVOURS * FAVOUR_COST);
@@ -241,7 +263,7 @@ impl Queue {
         }
         let (before, mut left) = (self.waiters.len(), CALLED_AT_ONCE);
         self.waiters.retain(|(rank, ask, _)| {
-            let has_place = left > 0 && cost_of_place(ask, self.favours, rooms).is_some();
+            let has_place = left > 0 && cost_of_place(ask, true, self.favours, rooms).is_some();
             if has_place {
                 (left, self.called_rank) = (left - 1, self.called_rank.max(*rank));
             }
@@ -254,9 +276,14 @@ impl Queue {
 }
 
 /// In favours. None if it can have no place now.
-fn cost_of_place(ask: &Ask, favours: usize, rooms: &impl Rooms) -> Option<usize> {
+fn cost_of_place(
+    ask: &Ask,
+    may_take_spare: bool,
+    favours: usize,
+    rooms: &impl Rooms,
+) -> Option<usize> {
     let has_room = |need| rooms.has_room(ask.shard, ask.stream, need);
-    if has_room(ask.need) {
+    if may_take_spare && has_room(ask.need) {
         return Some(0);
     }
     (ask.need == Need::Spare && favours >= FAVOUR_COST && has_room(Need::Write))

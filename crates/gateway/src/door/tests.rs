@@ -166,6 +166,7 @@ fn a_thread_that_is_behind_refuses_only_what_is_stale() {
 #[test]
 fn in_a_debt_repeats_get_the_spare_room_and_a_share_of_the_rest() {
     let mut stage = Stage::in_debt();
+    let late = stage.write();
     stage.room.set(Room::Some);
     let mut served = 0;
     for _ in 0..100 * FAVOUR_COST {
@@ -174,7 +175,9 @@ fn in_a_debt_repeats_get_the_spare_room_and_a_share_of_the_rest() {
     }
     assert_eq!((served, stage.queue.waiters.len()), (100, 0));
     stage.room.set(Room::Spare);
+    stage.wait_ms(300);
     assert!(stage.passes(stage.repeat()));
+    assert!(stage.passes(late) && !stage.passes(stage.repeat()), "it is not spare after all");
 }
 
 #[test]
