@@ -21,7 +21,9 @@ use crate::IoThread;
 
 /// A few milliseconds of work.
 const COMMANDS_A_PASS: usize = 1024;
-const CALLED_A_PASS: usize = 64;
+/// A pass calls more connections while they leave most of its allowance unused. A thread that also
+/// runs a busy leader makes few passes, and connections with little input would wait for many.
+const CALLED_A_PASS: [usize; 2] = [64, 256];
 /// A turn takes at least one command, however costly. Once the turns of those called have taken
 /// this long, the rest have theirs in the next pass.
 const LONGEST_PASS: Duration = Duration::from_millis(20);
@@ -50,8 +52,8 @@ struct State {
     postponed: Vec<Waker>,
     /// How many commands each of those last called may start.
     share: usize,
-    /// How many were in the queue then.
-    queued: usize,
+    /// How many the last pass could call.
+    most_called: usize,
 }
 
 /// A connection's place in the queue, while it has one.
@@ -68,7 +70,7 @@ impl FairnessLimiter {
             first_turn: None,
             postponed: Vec::new(),
             share: 0,
-            queued: 0,
+            most_called: CALLED_A_PASS[0],
         };
         let limiter =
             Arc::new(FairnessLimiter { state: Mutex::new(state), running_low: Notify::new() });
@@ -116,11 +118,6 @@ impl FairnessLimiter {
         .await
     }
 
-    /// How many connections were waiting when the last pass ended.
-    pub fn queued(&self) -> usize {
-        self.state.lock().queued
-    }
-
     /// Ends a turn in which so many commands were started.
     pub fn note_started(&self, commands: usize) {
         let mut state = self.state.lock();
@@ -138,9 +135,14 @@ impl FairnessLimiter {
             // been looked at.
             yield_now().await;
             let mut state = self.state.lock();
-            state.queued = state.queue.len();
-            let postponed = state.postponed.len().min(CALLED_A_PASS);
-            let count = state.queue.len().min(CALLED_A_PASS - postponed);
+            let used = COMMANDS_A_PASS - state.commands_left;
+            let fitting = match state.postponed.is_empty() {
+                true => state.most_called * (COMMANDS_A_PASS / 4 * 3) / used.max(1),
+                false => 0,
+            };
+            state.most_called = fitting.clamp(CALLED_A_PASS[0], CALLED_A_PASS[1]);
+            let postponed = state.postponed.len().min(state.most_called);
+            let count = state.queue.len().min(state.most_called - postponed);
             state.share = COMMANDS_A_PASS / (postponed + count).max(1);
             (state.commands_left, state.first_turn) = (COMMANDS_A_PASS, None);
             state.called += count as u64;
