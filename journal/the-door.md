@@ -17,8 +17,9 @@ there is none.
 
 - A command that finds no room suspends its connection, which is then not read.
 - Connections are called in order, for 16 commands each, and users take turns.
-- Waiting for seconds begins a *debt*. The wait is then 200 ms, and a repeat takes only spare room, or one
-  place for each 32 that others take. Otherwise it is refused at once.
+- Waiting for seconds begins a *debt*. A new command then waits for 200 ms while others like it are being
+  refused, and otherwise for a second. A repeat takes only spare room, or one place for each 32 that others
+  take, and is otherwise refused at once.
 - Each refusal books a place in an imaginary queue that moves as fast as commands pass, and names that time.
 - A connection that has never sent a token may not repeat, so it waits until its write's time is nearly up.
 
@@ -46,6 +47,14 @@ These were weighed on paper, and only the chosen one was built.
   region's wait passed that, and the slowest write then took 12 s. It now begins after 3.5 s, or once 32
   connections have been late for 9 s on end. That second rule comes from arithmetic alone: at 85%, a queue
   of 3 s takes 20 s to drain.
+- After a threefold surge, 600 to 4,400 new requests a second were still refused while 10,000 repeats were
+  served. A shard's room can be spare while the gateway's thread is not, so repeats now yield for 300 ms
+  whenever a new command has waited. That left 40 to 2,800 a second, and the leading region the slowest.
+- That region's thread also runs the leader, and so makes few passes, each of which called only 64 of its
+  hundreds of connections. A pass now calls up to 256 while they have little input. The region's median
+  then equalled the others', where it had been about twice theirs, and 0 to 1,900 a second were refused.
+- What remained was any hiccup of 200 ms, so that patience now holds only during the surge itself. Each of
+  these three steps has one run, on cores of which others took 27 to 43%, so trust only their direction.
 - A socket holds about 128 KiB, and a backlog beyond that waits at the sender, where the node cannot see
   it. One connection of quick commands is therefore slowed down and never refused, whatever it offers.
 

@@ -15,7 +15,12 @@ use super::Time;
 const PATIENCE: Duration = Duration::from_millis(3500);
 /// It is no more than this part of the timeout.
 const PATIENCE_PART: u32 = 2;
-const PATIENCE_IN_DEBT: Duration = Duration::from_millis(200);
+/// During a debt it is shorter, but outlasts a hiccup, since repeats then leave all the room.
+const PATIENCE_IN_DEBT: Duration = Duration::from_secs(1);
+/// It is this short while the new commands alone are too many, which holds for so long after one of
+/// them was refused.
+const PATIENCE_IN_SURGE: Duration = Duration::from_millis(200);
+const SURGE_OUTLASTS: Duration = Duration::from_millis(500);
 /// A shorter wait begins a debt too if a crowd has had it for this long. With little room to spare,
 /// a queue of three seconds would otherwise keep everybody late for half a minute.
 const LONGEST_CROWD: Duration = Duration::from_secs(9);
@@ -40,6 +45,7 @@ const LONGEST_GAP: Duration = Duration::from_millis(10);
 
 pub struct Debt {
     ends: Uptime,
+    surge_ends: Uptime,
     /// When the last crowd was first seen, and last.
     crowd: (Uptime, Uptime),
     /// When all that were refused could have passed, one after another.
@@ -54,6 +60,7 @@ impl Debt {
     pub fn new(now: Uptime) -> Debt {
         Debt {
             ends: now,
+            surge_ends: now,
             crowd: (now, now),
             booked_until: now,
             gap: USUAL_GAP,
@@ -65,9 +72,9 @@ impl Debt {
         now < self.ends
     }
 
-    /// Whether a command that has waited since then would be refused during a debt.
+    /// Whether a command that has waited since then would be refused during a surge.
     pub fn is_late(since: Uptime, now: Uptime) -> bool {
-        now >= since + PATIENCE_IN_DEBT
+        now >= since + PATIENCE_IN_SURGE
     }
 
     /// Many connections are waiting with commands that are late.
@@ -75,12 +82,21 @@ impl Debt {
         let (first, last) = self.crowd;
         self.crowd = (if now < last + OUTLASTS { first } else { now }, now);
         if now >= self.crowd.0 + LONGEST_CROWD {
-            self.ends = self.ends.max(now + OUTLASTS);
+            self.note_surge(now);
         }
     }
 
+    /// New commands have waited for too long.
+    pub fn note_surge(&mut self, now: Uptime) {
+        (self.surge_ends, self.ends) = (now + SURGE_OUTLASTS, self.ends.max(now + OUTLASTS));
+    }
+
     pub(super) fn is_stale(&self, since: Uptime, Time { now, timeout, .. }: Time) -> bool {
-        let patience = if self.lasts(now) { PATIENCE_IN_DEBT } else { PATIENCE };
+        let patience = match self.lasts(now) {
+            true if now < self.surge_ends => PATIENCE_IN_SURGE,
+            true => PATIENCE_IN_DEBT,
+            false => PATIENCE,
+        };
         now >= since + patience.min(timeout / PATIENCE_PART)
     }
 

@@ -236,7 +236,11 @@ impl Queue {
         }
         if is_overdue || is_put_last {
             let will_return = !matches!(ask.patience, Patience::Until(_));
-            return Verdict::Refuse(self.debt.refuse(time, will_return));
+            let refusal = self.debt.refuse(time, will_return);
+            if will_return && !is_put_last {
+                self.debt.note_surge(time.now);
+            }
+            return Verdict::Refuse(refusal);
         }
         *ahead += 1;
         let (call, called) = oneshot::channel();

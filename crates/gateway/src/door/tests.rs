@@ -126,7 +126,12 @@ fn a_waiter_that_has_left_holds_nobody_up() {
 #[test]
 fn only_a_long_wait_begins_a_debt_and_calm_ends_it() {
     let mut stage = Stage::new();
-    for patience_ms in [3_500, 200, 200] {
+    for (calm_ms, patience_ms) in [(0, 3_500), (0, 200), (0, 200), (500, 1_000), (0, 200)] {
+        stage.wait_ms(calm_ms);
+        // Such refusals keep a debt going, but are no surge.
+        if calm_ms > 0 {
+            assert!(matches!(stage.ask(stage.repeat()), Verdict::Refuse(_)));
+        }
         let ask = stage.write();
         let mut call = stage.queue_up(ask);
         stage.wait_ms(patience_ms - 1);
