@@ -18,6 +18,10 @@ The own witness is now shown a held write at once. It keeps the bytes beside the
 refused, which are never saved, confirmed or listed. They serve only to restore an entry, whose hash is
 checked. The message is a `Write` that asks for neither a record nor a run, and never leaves the process.
 
+Side by side at 25,000 writes a second on 8 shards, 0.5.0 sent 3,058 bytes and missed 167 records, and
+0.6.0 sent 2,554 and missed none. A machine that is very busy still misses a few, since a record can be
+over 30 ms late for other reasons.
+
 ## Scripts
 
 | Option | Result |

@@ -8,7 +8,8 @@ write of JSON from 1,100 bytes between regions to 3,280. At the peak rate and $0
 bytes are about $30,000 a month.
 
 The aim was 1,700 bytes, while no packet's size gives a secret away, even one that shares its value
-with a stranger's input. **We reached 1,890, so the aim is missed.**
+with a stranger's input. **The lab's values send 1,650 bytes where entries are large, and 1,890 where
+they are small. Other shapes gain less, so the aim is missed.**
 
 ## What a safe design can do
 
@@ -51,12 +52,13 @@ With two nodes a region, TLS, 96 shards and 20,000 writes a second, in alternate
 | Packed | 1,891; 1,888 | 329; 289 |
 
 A quarter of those cores' time went to others, so the times show only that the cost is not large. No
-answer was wrong. About 950 of the bytes are not values, and fewer will be where entries are larger.
+answer was wrong. About 950 of the bytes are not values. With one node a region, 8 shards and 15,000 writes a
+second, entries are nearly as large as at the peak, and one run sent 1,652 bytes.
 
 ## The way to 1,700
 
 Much of what is left is the names of fields. With a list of them, the lab's writes would send an
-estimated 1,650 bytes. The question is where the list comes from.
+estimated 240 bytes less. The question is where the list comes from.
 
 | The list | Verdict |
 |---|---|
