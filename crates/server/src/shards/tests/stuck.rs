@@ -78,3 +78,27 @@ async fn commands_run_after<T>(stick: impl FnOnce(&Arc<Shards>) -> T) {
     drop(stuck);
     nodes.iter().for_each(|shards| shards.stop());
 }
+
+#[test]
+fn a_thread_that_gets_stuck_in_the_log_holds_up_no_socket_and_no_worker() {
+    let dir = tempfile::tempdir().unwrap();
+    let (shards, probed) = start(dir.path());
+    let (rounds, hung_disk) = (keep_in_rounds(&shards), Arc::new(Mutex::new(())));
+    let (hanging, (tell, is_stuck)) = (hung_disk.lock(), mpsc::channel());
+    // The log's own thread writes until the log has proved quick, and these need no sync.
+    eventually(|| {
+        let (tell, hung_disk) = (tell.clone(), hung_disk.clone());
+        shards.host.disk.queue_save(Vec::new(), Some(Default::default()), move || {
+            let is_in_round = thread::current().name().unwrap().starts_with("shard-");
+            tell.send(is_in_round).unwrap();
+            is_in_round.then(|| drop(hung_disk.lock()));
+        });
+        is_stuck.recv().unwrap()
+    });
+    for ticket in 1..4 {
+        probe(&shards, ticket);
+        assert_eq!(probed.recv_timeout(Duration::from_secs(90)), Ok(ticket));
+    }
+    drop((hanging, rounds));
+    shards.stop();
+}
