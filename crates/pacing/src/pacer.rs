@@ -64,8 +64,6 @@ struct State {
     /// The latest to have begun, and when it was due.
     round: Round,
     beat: Option<Instant>,
-    /// It has left input behind, so the next begins at once.
-    is_behind: bool,
     /// How many threads have yet to end their reading in it, and their work.
     reading: usize,
     working: usize,
@@ -74,6 +72,12 @@ struct State {
     read_at: Option<Instant>,
     /// Threads outside the rounds that have input. Invariant: it is empty while there are none.
     held: Vec<Thread>,
+}
+
+impl State {
+    fn is_in_time(&self, round: Round) -> bool {
+        self.round == round && self.beat.is_some_and(|beat| beat.elapsed() < self.tempo.round)
+    }
 }
 
 impl Pacer {
@@ -168,12 +172,12 @@ impl Pacer {
             if length.is_zero() {
                 return None;
             }
-            let due = state.beat.filter(|_| !state.is_behind).map_or(now, |beat| beat + length);
+            let due = state.beat.map_or(now, |beat| beat + length);
             let is_open = state.round > last && state.working > 0;
-            if now >= due && (has_sockets || state.is_behind) || now >= due + length / 2 {
+            if now >= due && has_sockets || now >= due + length / 2 {
                 state.round = state.round.next();
                 state.beat = Some(if now < due + length / 2 { due } else { now });
-                (state.reading, state.working, state.is_behind) = (0, 0, false);
+                (state.reading, state.working) = (0, 0);
             } else if !is_open && has_sockets {
                 MutexGuard::unlocked(&mut state, || thread::sleep(due - now));
                 continue;
@@ -214,21 +218,24 @@ impl Pacer {
         held.iter().for_each(Thread::unpark);
     }
 
-    /// The thread has queued its saves and messages, and may have left input `behind`.
+    /// The thread has queued its saves and messages.
     ///
     /// If it is the last of its round, or the next has begun, it must see to the log and then write
     /// the links, and is told how long it may take over the log. A witness's answer gains a round
     /// by that, but each of a write's three to five hops loses the time.
-    pub fn end_work(&self, round: Round, is_behind: bool) -> Option<Duration> {
+    pub fn end_work(&self, round: Round) -> Option<Duration> {
         let mut state = self.state.lock();
-        state.is_behind |= is_behind;
         state.working -= usize::from(state.round == round);
-        let length = state.tempo.round;
-        let is_in_time = state.round == round
-            && !state.is_behind
-            && state.beat.is_some_and(|beat| beat.elapsed() < length);
-        let time_for_log = if is_in_time { (length / 4).max(HANDOVER) } else { Duration::ZERO };
+        let time_for_log = match state.is_in_time(round) {
+            true => (state.tempo.round / 4).max(HANDOVER),
+            false => Duration::ZERO,
+        };
         (state.round > round || state.working == 0).then_some(time_for_log)
+    }
+
+    /// Whether the next round is not yet due.
+    pub fn is_in_time(&self, round: Round) -> bool {
+        self.state.lock().is_in_time(round)
     }
 
     /// Unparks a thread outside the rounds that has input, once the rest has been read.
@@ -292,7 +299,7 @@ mod tests {
             assert!(reader.join().unwrap());
             assert_eq!(helper.join().unwrap(), (Some(round), true));
         });
-        let ends = [(); 3].map(|()| pacer.end_work(round, false));
+        let ends = [(); 3].map(|()| pacer.end_work(round));
         assert_eq!(ends, [None, None, Some(NEVER / 4)]);
     }
 
@@ -302,21 +309,12 @@ mod tests {
         let (stuck, first) = (join(&pacer), join(&pacer));
         pacer.state.lock().tempo.round = Duration::from_millis(1);
         pacer.end_reading(first);
-        assert_eq!(pacer.end_work(first, false), None);
+        assert_eq!(pacer.end_work(first), None);
         let second = pacer.begin_round(first, false).unwrap();
         pacer.end_reading(second);
         pacer.end_reading(stuck);
-        assert_eq!(pacer.end_work(stuck, false), Some(Duration::ZERO));
-        assert!(second > first && pacer.end_work(second, false).is_some());
-    }
-
-    #[test]
-    fn a_round_that_leaves_input_behind_is_followed_at_once_and_has_no_time_for_the_log() {
-        let pacer = busy_pacer(NEVER);
-        let round = join(&pacer);
-        pacer.end_reading(round);
-        assert_eq!(pacer.end_work(round, true), Some(Duration::ZERO));
-        assert_eq!(pacer.begin_round(round, true), Some(round.next()));
+        assert_eq!(pacer.end_work(stuck), Some(Duration::ZERO));
+        assert!(second > first && pacer.end_work(second).is_some());
     }
 
     #[test]

@@ -25,6 +25,9 @@ use super::worker_time::WorkerTime;
 const COSTLY_FROM: Duration = Duration::from_millis(1);
 /// In a longer round than this, the first workers' output does not wait for the last.
 const DISPATCH_EVERY: Duration = Duration::from_millis(1);
+/// After this long, the remaining workers wait while the thread sees to the sockets, which carry
+/// heartbeats. They come first in its next round.
+const LONGEST_WORK: Duration = Duration::from_millis(10);
 /// A worker that takes this share of a core would leave a thread too little time for the sockets.
 const HOT_SHARE: f32 = 0.6;
 const SHARE_OVER: Duration = Duration::from_millis(100);
@@ -81,6 +84,8 @@ pub struct Shift<'a> {
     thread: ThreadState,
     /// The workers whose output has yet to be handed over.
     held: Vec<MutexGuard<'a, Progress>>,
+    /// How many of the workers had their turn before its last round was cut short.
+    cut_after: usize,
     /// The last reading of the clock.
     now: Instant,
     /// The share of its last round that the thread spent on a core.
@@ -100,6 +105,7 @@ impl<'a> Shift<'a> {
             jobs,
             thread,
             held: Vec::new(),
+            cut_after: 0,
             now: Instant::now(),
             on_core: 1.0,
             apart: None,
@@ -120,8 +126,13 @@ impl<'a> Shift<'a> {
     ) -> bool {
         self.now = Instant::now();
         let has_more = member.watched(|| self.run_sessions(round, workers.clone()));
-        let (mut is_due, mut dispatched) = (false, self.now);
-        for number in workers {
+        let (mut is_due, began, mut dispatched) = (false, self.now, self.now);
+        let (turns, first) = (workers.enumerate(), std::mem::take(&mut self.cut_after));
+        for (turn, number) in turns.clone().skip(first).chain(turns.take(first)) {
+            if self.now > began + LONGEST_WORK {
+                (self.cut_after, is_due) = (turn, true);
+                break;
+            }
             if let Some(progress) = self.take(number).filter(|it| it.is_half_done) {
                 is_due |= member.watched(|| self.run_replicas(progress));
                 if self.now > dispatched + DISPATCH_EVERY {

@@ -68,20 +68,25 @@ impl Thread<'_> {
         pacer.end_reading(round);
 
         let read = Instant::now();
-        let is_behind = shift.work(member, Some(round), seat.own_first(shift.workers()));
+        let mut is_behind = shift.work(member, Some(round), seat.own_first(shift.workers()));
         Wait::Worker.record(read.elapsed());
 
         let mut has_written = false;
-        if let Some(time_for_log) = pacer.end_work(round, is_behind) {
+        if let Some(time_for_log) = pacer.end_work(round) {
             member.watched(|| disk.write_log_within(time_for_log));
             // What has waited for the sync, such as a follower's answer, then leaves in this round.
             if pacer.is_light() && !time_for_log.is_zero() {
-                shift.work(member, None, seat.own_first(shift.workers()));
+                is_behind = shift.work(member, None, seat.own_first(shift.workers()));
                 disk.wake_log();
             }
             has_written = pool.write(Output::Link, seat);
         }
         has_written |= pool.write(Output::Replies, seat);
+        // A backlog must not hurry the rounds, or it would multiply the packets too.
+        while is_behind && shift.apart().is_none() && pacer.is_in_time(round) {
+            is_behind = shift.work(member, None, seat.own_first(shift.workers()));
+            disk.wake_log();
+        }
         let effort = member.measure(began);
         shift.note_effort(effort);
         member.count(Effort { useful: effort.ran * u32::from(has_written), ..effort });
