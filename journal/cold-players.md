@@ -70,3 +70,21 @@ page is there, and no longer starts the read itself.
 soon as anything follows it in its tag, even another read. So each such login writes 40 kB to the log of every
 region. A client could instead answer the second read only after the first, and send it again if the first ran later.
 That is a change to the protocol, which we have not made.
+
+## One node's share, on a machine of its own
+
+A node had 8 cores and a control group of 2,400 MB, and was offered 75,000 writes a second with 290 logins. Its
+generator had another machine, and was itself late. The program had all of the above but the walks and the smaller
+cache of RocksDB. **It missed.**
+
+| Store | Active players | Writes a second | Processor time a write, µs | Refused |
+|---|---|---|---|---|
+| 75,000 players | 63,000 | 71,200 | 80 | 6.1 million |
+| 750,000 players | 63,000 | 50,900 | 116 | 8.4 million |
+| 750,000 players | 262,000 | about 14,000 in its first two minutes | | |
+
+Even the small store left the machine under a core to spare, so a cold start began an overload that did not end. In the
+last run the caches had 640 MiB, and the node read 390 MB/s for 14,000 cold requests a second, since each took its neighbours along. Now only
+a read for a player whose home is not cached does, which we have not run there. The allocator held
+300 to 415 MiB that nothing used, and we have not found why. With small caches and no overload it holds 55, and
+neither a quicker purge nor its options for full pages changed that.

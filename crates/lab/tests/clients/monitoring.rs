@@ -107,3 +107,18 @@ fn the_status_has_recent_requests_and_their_history() {
     let shown = cluster.onetrip(&cluster.node(0).name, &["status"]).unwrap().stdout;
     assert!(String::from_utf8(shown).unwrap().contains("in the last 60 s: "));
 }
+
+#[test]
+fn the_parts_of_a_nodes_memory_add_up_to_it() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let page = get(&cluster, "/metrics");
+    let sum = |start: &str| -> f64 {
+        let lines = page.lines().filter(|line| line.starts_with(start));
+        lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
+    };
+    let share = sum("onetrip_memory_part_bytes") / sum("onetrip_memory_bytes");
+    assert!((0.8..1.25).contains(&share), "{page}");
+    for part in ["store", "other", "program"] {
+        assert!(sum(&format!("onetrip_memory_part_bytes{{part=\"{part}\"}}")) > 0.0, "{part}");
+    }
+}

@@ -77,6 +77,8 @@ pub(super) enum WarmWork {
         /// Cells that the leader has in memory. The store may well have them only on disk, since
         /// nobody asks it for them.
         known: Effects,
+        /// See [`Warm::wants_neighbours`].
+        is_tag_cold: bool,
     },
     Cells(Vec<Cell>),
     Tag(super::leader::TagSearch),
@@ -115,10 +117,15 @@ impl Warm {
         self.id.number > 0 && !self.id.is_for_hot_cells()
     }
 
+    /// Whether it is for a player who has just come, and whose other cells will soon be wanted.
+    pub fn wants_neighbours(&self) -> bool {
+        matches!(self.work, WarmWork::Command { is_tag_cold: true, .. })
+    }
+
     fn read(&self, executor: &mut Executor, cells: &dyn Cells) {
         match &self.work {
             WarmWork::Cells(names) => names.iter().for_each(|cell| drop(cells.get(cell))),
-            WarmWork::Command { command, now_ms, is_long, also_read, known } => {
+            WarmWork::Command { command, now_ms, is_long, also_read, known, .. } => {
                 also_read.iter().for_each(|cell| drop(cells.get(cell)));
                 // The real run searches the disk neither for those, nor for a fresh token.
                 let stored =

@@ -54,7 +54,7 @@ impl Warmers {
         pool.run(move |executor| {
             let view = disk.view(cells);
             view.allow_disk_reads(true);
-            let warmed = match warm.is_awaited() {
+            let warmed = match warm.wants_neighbours() {
                 true => view.with_neighbours(|| warm.run(executor, &view)),
                 false => warm.run(executor, &view),
             };

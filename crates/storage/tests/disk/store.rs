@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use onetrip_commands::{Cells, Key, header_cell};
-use onetrip_protocol::replica::{ApplyBatch, Store};
+use onetrip_protocol::replica::{ApplyBatch, CellNames, Store};
 use onetrip_protocol::state::STATE_CELL;
 use onetrip_storage::{Frozen, Progress, Staged, Watcher};
 use rand::rngs::SmallRng;
@@ -484,4 +484,22 @@ fn reads_within_a_tag_agree_with_what_was_written_however_it_lies_in_the_files()
             drop_page_cache(dir.path());
         }
     }
+}
+
+#[test]
+fn hot_cells_come_back_in_order_and_a_damaged_list_is_none() {
+    let dir = tempfile::tempdir().unwrap();
+    let names = |text: &'static str| CellNames::from_iter(text.split(' ').map(str::as_bytes));
+    let loaded = || open(dir.path()).load(0).unwrap().unwrap().saved.hot_cells.as_bytes().to_vec();
+    let disk = open(dir.path());
+    found(&disk, 0);
+    disk.save_hot_cells(0, &names("sword gold bag gold"));
+    drop(disk);
+    assert_eq!(loaded(), names("bag gold sword").as_bytes());
+
+    let list = dir.path().join("store/000000.hot");
+    let mut bytes = fs::read(&list).unwrap();
+    *bytes.iter_mut().find(|byte| **byte == b'w').unwrap() = b'x';
+    fs::write(list, bytes).unwrap();
+    assert_eq!(loaded(), []);
 }

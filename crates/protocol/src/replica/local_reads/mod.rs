@@ -196,8 +196,9 @@ impl Holder {
                 let id = WarmId { term: core.term(), number, ..WarmId::default() };
                 let command = reads.commands[0].clone();
                 let (now_ms, also_read) = (cx.now.wall_ms, vec![tag_cell(command.keys[0].tag())]);
-                let known = Vec::new();
-                let work = WarmWork::Command { command, now_ms, is_long: false, also_read, known };
+                let (known, is_long, is_tag_cold) = (Vec::new(), false, true);
+                let work =
+                    WarmWork::Command { command, now_ms, is_long, also_read, known, is_tag_cold };
                 cx.out.tasks.push(Task::Warm(Warm { id, work }));
                 reads.warming = Some(id);
             }

@@ -4,7 +4,7 @@
 //! A dry run sees only the store, so left to itself it would read all of them from the disk again
 //! on its way to that value.
 
-use onetrip_commands::{Command, header_cell, inline_header_cell, tag_cell};
+use onetrip_commands::{Command, Key, header_cell, inline_header_cell, tag_cell};
 
 use super::{Tail, tokens};
 use crate::ids::Now;
@@ -32,7 +32,11 @@ impl Tail {
         let keys = command.keys.iter().filter(|key| !key.is_token()).take(MOST_KNOWN);
         let with_value = |cell: Vec<u8>| self.in_memory(&cell).map(|value| (cell, value));
         let known = keys.map(header_cell).filter_map(with_value).collect();
+        let is_cold = |key: &Key| self.in_memory(&tag_cell(key.tag())).is_none();
+        let is_tag_cold =
+            command.keys.len() > MOST_KNOWN || command.keys.first().is_some_and(is_cold);
         WarmWork::Command {
+            is_tag_cold,
             command: command.clone(),
             now_ms: now.wall_ms,
             is_long,
