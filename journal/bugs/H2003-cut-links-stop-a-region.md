@@ -22,6 +22,10 @@ The relay adds only copies, so it needs no safety rule. A question for the view 
 answers, since otherwise a leader that wakes from a pause would send everything twice. Its answer goes
 only by the relay, or else a link that is down in one direction would seem to have healed.
 
+We first forgot blocking pops, whose offers travel on the services' own lines. A tester found that a waiter at a
+relayed node was never called. Those lines now go round a cut link too (`services/src/relay.rs`), chosen by the
+nodes' health. Pub/sub still loses the messages that would cross it.
+
 ## The tests
 
 The scenario `follower_relays_round_a_cut_link`, and `every_region_writes_while_no_region_reaches_all_the_others`

@@ -15,6 +15,7 @@ mod message;
 mod node;
 mod pubsub;
 mod queues;
+mod relay;
 mod services;
 mod stale;
 

@@ -24,7 +24,7 @@ const PING_EVERY: Duration = Duration::from_millis(250);
 pub const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
 /// On a sound line, the last ping that was answered is younger than this.
 pub const LATELY: Duration = Duration::from_secs(1);
-const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(5);
+pub const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(5);
 /// Senders that can wait do so while a line has this much unsent,
 const CONGESTED_BYTES: usize = 1 << 20;
 /// and the line closes at this much.
@@ -217,7 +217,12 @@ impl Line {
         unsent.into()
     }
 
-    async fn receive(self: &Arc<Self>, mut chunk: &[u8], receiver: &Receiver) -> Result<(), Error> {
+    /// Handles the messages of one chunk.
+    pub async fn receive(
+        self: &Arc<Self>,
+        mut chunk: &[u8],
+        receiver: &Receiver,
+    ) -> Result<(), Error> {
         let (mut pause, mut turn_began) = (None, None);
         while !chunk.is_empty() {
             let (message, rest) = codec::decode_prefix(chunk)?;

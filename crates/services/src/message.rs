@@ -63,6 +63,9 @@ pub enum Message {
     Attend(u64, Guest),
     /// Accepts an `Offer` to that guest, with the try to run.
     Take(u64, Command),
+
+    /// As a connection's whole first chunk: the receiver is to [relay](crate::relay) the rest.
+    Through(NodeId),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -26,6 +26,9 @@ pub trait Host: Send + Sync + 'static {
     /// The nodes that are heard from, this one included.
     fn nodes_up(&self) -> Vec<NodeId>;
 
+    /// If this node does not reach `peer`: the nodes that reach both, by the length of the way.
+    fn relays_to(&self, peer: NodeId) -> Vec<NodeId>;
+
     /// Whether a majority of regions has lately shown this node that its map is current.
     fn has_lease(&self) -> bool;
 

@@ -5,17 +5,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onetrip_driver::Client;
+use onetrip_protocol::codec;
 use onetrip_protocol::ids::{NodeId, ShardId};
 use onetrip_transport::{BoxFuture, Endpoint, Stream};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use crate::line::{Line, Receiver};
+use crate::line::{CLOSE_AFTER_SILENCE, Line, Receiver};
 use crate::message::Message;
 use crate::node::{Host, Node};
 use crate::queues::{Queues, Ushers, run_relayed};
 use crate::stale::Checkpoints;
-use crate::{PubSub, StaleReads, Waiters};
+use crate::{PubSub, StaleReads, Waiters, relay};
 
 /// A line that could not be connected stays open for this long, which spaces out the tries.
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
@@ -75,10 +76,20 @@ impl Services {
     }
 
     /// Serves a connection that another node has dialed, until it ends.
-    pub async fn accept(self: Arc<Self>, from: NodeId, stream: Stream) {
+    pub async fn accept(self: Arc<Self>, from: NodeId, mut stream: Stream) {
         let line = Line::new(from);
         if !self.endpoint.is_removed(from) {
-            return self.run(line, Some(stream)).await;
+            let Ok(first) = stream.recv_within(CLOSE_AFTER_SILENCE).await else { return };
+            if let Ok(Message::Through(to)) = codec::decode(&first) {
+                return tokio::select! {
+                    _ = relay::serve(&self.endpoint, stream, to) => {}
+                    () = self.endpoint.removal_of(from) => {}
+                };
+            }
+            if line.receive(&first, &self.receiver()).await.is_err() {
+                line.close();
+            }
+            return self.run(line, Some(stream), None).await;
         }
         line.send(&Message::Removed);
         let receiver: Receiver = Arc::new(move |line, message| {
@@ -99,12 +110,23 @@ impl Services {
 
     async fn dial(self: Arc<Self>, line: Arc<Line>) {
         if line.peer == self.endpoint.identity().node {
-            return self.run(line, None).await;
+            return self.run(line, None, None).await;
         }
         let map = self.client.map();
         let member = map.nodes.iter().find(|it| line.is_for_messages && it.id == line.peer);
-        match self.endpoint.open_services(line.peer, member.map(|it| &*it.address)).await {
-            Ok(stream) => self.run(line, Some(stream)).await,
+        let relay = self.node.relays_for(&line).first().copied();
+        let open = async {
+            match relay {
+                Some(relay) => relay::open(&self.endpoint, relay, line.peer).await,
+                None => self.endpoint.open_services(line.peer, member.map(|it| &*it.address)).await,
+            }
+        };
+        let opened = tokio::select! {
+            opened = open => opened,
+            () = self.node.better_way(&line, relay) => return line.close(),
+        };
+        match opened {
+            Ok(stream) => self.run(line, Some(stream), relay).await,
             Err(error) => {
                 tracing::debug!(peer = line.peer, %error, "could not dial a line");
                 sleep(REDIAL_AFTER).await;
@@ -113,12 +135,17 @@ impl Services {
         }
     }
 
-    async fn run(self: Arc<Self>, line: Arc<Line>, stream: Option<Stream>) {
+    fn receiver(self: &Arc<Self>) -> Receiver {
         let services = self.clone();
-        let receiver: Receiver = Arc::new(move |line, message| services.handle(line, message));
+        Arc::new(move |line, message| services.handle(line, message))
+    }
+
+    async fn run(self: Arc<Self>, line: Arc<Line>, stream: Option<Stream>, relay: Option<NodeId>) {
+        let receiver = self.receiver();
         tokio::select! {
             () = line.run(stream, &receiver) => {}
             () = self.endpoint.removal_of(line.peer), if !line.is_for_messages => line.close(),
+            () = self.node.better_way(&line, relay) => line.close(),
         }
         self.pubsub.handle_closed(&line);
         self.ushers.handle_closed(&line);
@@ -131,7 +158,7 @@ impl Services {
             Message::Sync(number) => self.pubsub.handle_sync(line, number),
             Message::Synced(number) => self.pubsub.handle_synced(line, number),
             Message::Publish(envelope) => return self.pubsub.handle_envelope(envelope),
-            Message::Wait(..) => {}
+            Message::Wait(..) | Message::Through(_) => {}
             Message::Join(number, wait) => self.queues.handle_wait(line, number, wait),
             Message::Accept(number) => self.queues.handle_accept(line, number),
             Message::Yield(number, sources, since) => {

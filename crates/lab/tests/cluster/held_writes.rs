@@ -8,7 +8,7 @@ use onetrip_lab::resp::Value;
 
 use crate::harness::{TestCluster, eventually, is_unsettled};
 use crate::lost_waiters::{self, FAR, LEADER, WEST, send};
-use crate::queues::{answer, block};
+use crate::queues::{answer, block, let_news_spread};
 use crate::turns::crowd;
 
 /// Runs `test` while a job is pushed to `key` every 20 ms, up to `most` jobs.
@@ -87,4 +87,24 @@ fn waiters_that_died_with_their_leader_hold_up_nothing_for_good() {
     eventually("c has expired", || {
         (cluster.insist(FAR, &["LLEN", "c"]) == Value::Int(0)).then_some(())
     });
+}
+
+#[test]
+fn a_waiter_that_reaches_its_leader_only_by_a_relay_is_served_first() {
+    let cluster = TestCluster::on("five-regions");
+    // Each region then lacks a link, so wherever the leader is, one of the waiters is cut from it.
+    for (a, b) in [("us-east", "sa"), ("us-west", "eu"), ("eu", "asia")] {
+        cluster.apply(Fault::cut_link(a, b));
+    }
+    let names = cluster.names();
+    names.iter().for_each(|name| let_news_spread(&cluster, name, "q"));
+    let waiters = Vec::from_iter(names.iter().map(|it| block(&cluster, it, "q", "BLPOP q 0")));
+    let mut producer = cluster.client(LEADER);
+    send(&mut producer, &[&format!("RPUSH q {}", ["job"; 5].join(" ")), "LPOP q"]);
+    assert_eq!(answer(&mut producer), "5");
+    let stolen = producer.receive().unwrap();
+    assert!(stolen.to_string() == "(nil)" || is_unsettled(&stolen), "{stolen}");
+    for mut waiter in waiters {
+        assert_eq!(answer(&mut waiter), r#"["q", "job"]"#);
+    }
 }

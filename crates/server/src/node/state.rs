@@ -8,7 +8,7 @@ use onetrip_driver::Uptime;
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Regions};
-use onetrip_protocol::node::{BootId, ClusterMap, DiskId, Phase};
+use onetrip_protocol::node::{BootId, ClusterMap, DiskId, Member, Phase};
 
 /// What the node's state machine last knew.
 #[derive(Debug, PartialEq)]
@@ -43,6 +43,25 @@ impl NodeState {
     pub fn unfit_nodes(&self) -> Vec<NodeId> {
         let nodes = self.map.iter().flat_map(|map| map.present()).map(|node| node.id);
         nodes.filter(|&node| !self.health.can_own(node) || !self.up.contains(&node)).collect()
+    }
+
+    /// If the link between two nodes is down: those that reach both, by the length of the way.
+    pub fn relays_between(&self, own: NodeId, peer: NodeId) -> Vec<NodeId> {
+        let Some(map) = self.map.as_ref().filter(|_| !self.health.reaches(own, peer)) else {
+            return Vec::new();
+        };
+        let ends = Vec::from_iter(map.present().filter(|it| it.id == own || it.id == peer));
+        let is_between = |node: &&Member| {
+            self.up.contains(&node.id)
+                && ends.iter().all(|end| end.id != node.id && self.health.reaches(end.id, node.id))
+        };
+        let mut relays =
+            Vec::from_iter(map.present().filter(|_| ends.len() == 2).filter(is_between));
+        relays.sort_by_key(|relay| {
+            let legs = ends.iter().map(|end| self.geography.distance_us(end.region, relay.region));
+            legs.sum::<u64>()
+        });
+        relays.into_iter().map(|relay| relay.id).collect()
     }
 
     pub fn down_for(&self, time: Duration) -> Vec<NodeId> {

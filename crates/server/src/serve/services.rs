@@ -50,6 +50,10 @@ impl Host for ServerHost {
         self.server.node_state().up.clone()
     }
 
+    fn relays_to(&self, peer: NodeId) -> Vec<NodeId> {
+        self.server.node_state().relays_between(self.server.id, peer)
+    }
+
     fn has_lease(&self) -> bool {
         self.server.in_force.lease.holds_at(onetrip_driver::Uptime::now())
     }
