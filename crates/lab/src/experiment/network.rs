@@ -86,7 +86,7 @@ pub(super) fn lossy_region(harness: &mut Harness) -> Result<()> {
         others.iter().for_each(|&other| network.wire.set_between(lossy, other, conditions));
     };
     let story =
-        Story { pins_leaders: false, ..Story::new("one lossy region", &others[..1], &begin) };
+        Story { pins_leaders: false, ..Story::new("one lossy region", &others[1..2], &begin) };
     let (outcome, _) = story.tell(harness)?;
     let status = &outcome.observed.samples.last().context("no node gave its status")?.status;
     harness.figure("  links that the status names", status.lossy_links.len() as f64).at_least(1.0);
