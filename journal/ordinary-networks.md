@@ -85,9 +85,9 @@ route looks the same for minutes, and CUBIC on a lossy link is the worse mistake
 | **CUBIC for 2, 16 and 64 s, if the link is full again at once** | 0.49% |
 
 The last was for bursts of loss, which look like a full link for a moment. In `flickering-link`, an outage
-of 0.2 s every 10 s refused nothing. Most cost a second or two of slower writes. Twice in five, the link
-spent about ten seconds with TCP's tail afterwards, probably because QUIC's window had been cut and the
-backlog sent it back to TCP. A link that is both too small and lossy has not been measured. It should
+of 0.2 s every 10 s refused nothing, and each cost a second or two of slower writes. At first, two outages in
+five sent the link back to TCP for many seconds, since any backlog of a second counted against QUIC. Now only
+one counts during which the window must shrink again, and that happened in none of five. A link that is both too small and lossy has not been measured. It should
 alternate between BBR and CUBIC.
 
 ## Warm windows
@@ -108,7 +108,9 @@ left it, and asia's median rose from 6 ms over the floor to 72. With all links l
 idle links until those too were found lossy, which is the p99 of 83 above. So a link on QUIC now counts
 15 ms more, and only one that waits for resends counts twice. Leaders also prefer the free region with the
 fewest lossy links. One outage used to raise the share of lost packets enough to move a witness for ten
-minutes, so the share must now be reached in twelve seconds out of 32.
+minutes, so the share must now be reached in twelve seconds out of 32. In `lossy-region` all 32 shards
+then leave the region, and p50 stays within 6 ms. In one run of two in which the other free region also took
+the large SETs, 16 stayed, probably because its node was full.
 
 ## The log's four connections
 

@@ -30,6 +30,7 @@ pub struct Channel {
     next_parity: BoxFuture<Result<Bytes, ConnectionError>>,
     repairer: Repairer,
     reported: Packets,
+    backlogged_since: Option<std::time::Instant>,
 }
 
 fn next_datagram(connection: &Connection) -> BoxFuture<Result<Bytes, ConnectionError>> {
@@ -48,6 +49,7 @@ impl Channel {
             next_parity: next_datagram(&connection),
             repairer: Repairer::new(offset),
             reported: Packets::default(),
+            backlogged_since: None,
             connection,
         }
     }
@@ -113,8 +115,20 @@ impl Channel {
     }
 
     pub fn is_backlogged(&self) -> bool {
-        let window = self.connection.congestion_state().into_any().downcast::<Window>();
-        window.expect("every connection has one").is_limiting()
+        self.window().is_limiting()
+    }
+
+    /// For how long it had been backlogged when its window last had to shrink. A backlog that
+    /// drains without more losses, as after an outage, counts for nothing.
+    pub fn review_backlog(&mut self, now: std::time::Instant) -> Duration {
+        let window = self.window();
+        self.backlogged_since = window.is_limiting().then(|| self.backlogged_since.unwrap_or(now));
+        self.backlogged_since.map_or(Duration::ZERO, |since| window.shrunk_at - since)
+    }
+
+    fn window(&self) -> Box<Window> {
+        let window = self.connection.congestion_state().into_any().downcast();
+        window.expect("every connection has one")
     }
 
     pub fn has_ended(&self) -> bool {

@@ -92,7 +92,6 @@ pub(crate) struct Carrier {
     has_dialed: bool,
     state: State,
     wants_quic: bool,
-    backlogged_since: Option<Instant>,
     unsent_signal: Option<Signal>,
     /// Set from when a switch is put in the output until that has been written.
     is_switching: bool,
@@ -116,7 +115,6 @@ impl Carrier {
             has_dialed,
             state: State::Closed,
             wants_quic: false,
-            backlogged_since: None,
             unsent_signal: None,
             is_switching: false,
             is_sending: false,
@@ -148,9 +146,7 @@ impl Carrier {
             if self.is_sending {
                 self.path.note_use_of_quic(now);
             }
-            self.backlogged_since =
-                channel.is_backlogged().then(|| self.backlogged_since.unwrap_or(now));
-            let backlog = self.backlogged_since.map_or(Duration::ZERO, |since| now - since);
+            let backlog = channel.review_backlog(now);
             if backlog > SWITCH_BACKLOG {
                 self.path.shun_quic(now);
             }

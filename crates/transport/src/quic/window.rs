@@ -38,7 +38,7 @@ pub struct Window {
     lost_bytes: u64,
     last_acked_bytes: u64,
     /// The losses of packets that were sent before this say nothing about the present window.
-    shrunk_at: Instant,
+    pub shrunk_at: Instant,
 }
 
 impl Window {
