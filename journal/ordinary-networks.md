@@ -93,7 +93,8 @@ alternate between BBR and CUBIC.
 ## Warm windows
 
 A new connection over a long path sends zeros, which any release reads as empty frames. It fills three
-quarters of its window once a round trip, until that holds 1,000 packets.
+quarters of its window once a round trip, until that holds 1,000 packets. Only nodes that share a shard do
+so. Among 175 nodes, each would otherwise send about a gigabyte as it starts.
 
 The first attempt left a third of the windows at 36 to 250 packets, and one failover took 5.2 s on a very
 busy machine. CUBIC's HyStart had ended slow start at a few milliseconds of jitter. So a connection warms

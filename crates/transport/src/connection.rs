@@ -42,8 +42,8 @@ pub(crate) async fn run(
     writer: &Writer,
     mut receive: impl FnMut(Frame) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let may_burst = writer.link.carries_messages();
-    let warming = may_burst.then(|| Warming::begin(stream.socket.tcp(), lane)).flatten();
+    let warming =
+        stream.expects_bursts.then(|| Warming::begin(stream.socket.tcp(), lane)).flatten();
     let mut connection = Connection {
         compressor: stream.compressor.take(),
         decompressor: Decompressor::default(),

@@ -230,7 +230,8 @@ impl Dialer {
                 if opened.as_ref().is_err_and(Error::is_nobody_there) {
                     events.iter().for_each(|events| events.absent(node));
                 }
-                let (stream, _) = opened?;
+                let (mut stream, _) = opened?;
+                stream.expects_bursts = eager;
                 backoff.note_connected();
                 link.mark_connected();
                 events.iter().for_each(|events| events.connected(node));

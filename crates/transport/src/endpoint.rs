@@ -318,6 +318,10 @@ impl Endpoint {
         self.0.dialer.traffic.losses()
     }
 
+    pub(crate) fn shares_shards_with(&self, node: NodeId) -> bool {
+        self.0.peers.read().get(&node).is_some_and(|(peer, _)| peer.shares_shards)
+    }
+
     fn address(&self, node: NodeId) -> Result<String, Error> {
         self.0
             .peers

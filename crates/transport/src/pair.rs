@@ -161,7 +161,8 @@ pub(crate) struct Pair {
 
 impl Pair {
     /// Serves one connection. The calling task must be on `thread`.
-    pub async fn run(self, thread: IoThread, stream: Stream) -> Result<(), Error> {
+    pub async fn run(self, thread: IoThread, mut stream: Stream) -> Result<(), Error> {
+        stream.expects_bursts = self.endpoint.shares_shards_with(self.node);
         let receive = |frame| {
             self.endpoint.pair_frame(self.node, self.client, frame);
             Ok(())

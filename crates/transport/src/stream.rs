@@ -31,6 +31,8 @@ pub struct Stream<S = Socket> {
     pub(crate) counter: TrafficCounter,
     /// Set between regions, for a link or a long transfer.
     pub(crate) compressor: Option<Compressor>,
+    /// Whether a link should [warm](crate::warming) it.
+    pub(crate) expects_bursts: bool,
     /// Set by [`Stream::begin_bulk`]. Each payload then begins with a zero, unless it is
     /// compressed.
     bulk: Option<Decompressor>,
@@ -95,8 +97,20 @@ impl<S> Stream<S> {
         limit: usize,
         counter: TrafficCounter,
     ) -> Stream<S> {
-        let (compressor, bulk, peer, steering, carrier) = Default::default();
-        Stream { socket, input, limit, counter, compressor, bulk, peer, tcp, steering, carrier }
+        let (compressor, expects_bursts, bulk, peer, steering, carrier) = Default::default();
+        Stream {
+            socket,
+            input,
+            limit,
+            counter,
+            compressor,
+            expects_bursts,
+            bulk,
+            peer,
+            tcp,
+            steering,
+            carrier,
+        }
     }
 
     /// Reports its losses, and follows the verdict on its path.

@@ -2,8 +2,8 @@
 //!
 //! TCP begins with ten packets a round trip, and sends more only as it sees those arrive. A
 //! follower's connections carry next to nothing until it is elected, and would then need seven
-//! round trips to reach a leader's rate. So a new connection over a long path sends padding, about
-//! 2 MB in all. Padding is zeros, which are empty frames to the receiver.
+//! round trips to reach a leader's rate. So a new connection to a distant node that shares a shard
+//! sends padding, about 2 MB in all. Padding is zeros, which the receiver reads as empty frames.
 
 use std::pin::Pin;
 use std::task::Context;
@@ -25,7 +25,7 @@ const WARM_WINDOW_BYTES: u64 = 1_450_000;
 const WARM_CONTROL_WINDOW_BYTES: u64 = 145_000;
 /// Twelve do it, unless the kernel shrinks an idle window again.
 const MOST_ROUNDS: u32 = 20;
-/// A node that starts in a large cluster has hundreds of new connections.
+/// A node that starts in a large cluster has many new connections.
 static TURNS: Semaphore = Semaphore::const_new(16);
 
 pub struct Warming {
