@@ -21,9 +21,12 @@ use crate::IoThread;
 
 /// A few milliseconds of work.
 const COMMANDS_A_PASS: usize = 1024;
+/// While connections queue, they may have half of the time from pass to pass, up to this. Otherwise
+/// a leader's long rounds would leave its own node's clients a fraction of what other nodes get.
+const MOST_COMMANDS_A_PASS: usize = 4 * COMMANDS_A_PASS;
 /// A pass calls more connections while they leave most of its allowance unused. A thread that also
 /// runs a busy leader makes few passes, and connections with little input would wait for many.
-const CALLED_A_PASS: [usize; 2] = [64, 256];
+const CALLED_A_PASS: [usize; 2] = [64, 512];
 /// A turn takes at least one command, however costly. Once the turns of those called have taken
 /// this long, the rest have theirs in the next pass.
 const LONGEST_PASS: Duration = Duration::from_millis(20);
@@ -52,8 +55,11 @@ struct State {
     postponed: Vec<Waker>,
     /// How many commands each of those last called may start.
     share: usize,
-    /// How many the last pass could call.
+    /// How many the last pass could call, and how many commands it allowed.
     most_called: usize,
+    allowance: usize,
+    /// When it began, if it had any to call.
+    called_at: Option<Instant>,
 }
 
 /// A connection's place in the queue, while it has one.
@@ -71,6 +77,8 @@ impl FairnessLimiter {
             postponed: Vec::new(),
             share: 0,
             most_called: CALLED_A_PASS[0],
+            allowance: COMMANDS_A_PASS,
+            called_at: None,
         };
         let limiter =
             Arc::new(FairnessLimiter { state: Mutex::new(state), running_low: Notify::new() });
@@ -93,7 +101,9 @@ impl FairnessLimiter {
                 ticket.0 = None;
                 state.share
             }
-            None if state.queue.is_empty() && state.commands_left > 0 => state.commands_left,
+            None if state.queue.is_empty() && state.commands_left > 0 => {
+                state.commands_left.min(COMMANDS_A_PASS)
+            }
             None => {
                 ticket.0 = Some(state.called + state.queue.len() as u64);
                 state.queue.push_back(waker.clone());
@@ -135,16 +145,19 @@ impl FairnessLimiter {
             // been looked at.
             yield_now().await;
             let mut state = self.state.lock();
-            let used = COMMANDS_A_PASS - state.commands_left;
+            let used = state.allowance - state.commands_left;
+            let took = state.called_at.map_or(Duration::ZERO, |at| at.elapsed());
+            state.allowance = commands_in(took / 2).clamp(COMMANDS_A_PASS, MOST_COMMANDS_A_PASS);
             let fitting = match state.postponed.is_empty() {
-                true => state.most_called * (COMMANDS_A_PASS / 4 * 3) / used.max(1),
+                true => state.most_called * (state.allowance / 4 * 3) / used.max(1),
                 false => 0,
             };
             state.most_called = fitting.clamp(CALLED_A_PASS[0], CALLED_A_PASS[1]);
             let postponed = state.postponed.len().min(state.most_called);
             let count = state.queue.len().min(state.most_called - postponed);
-            state.share = COMMANDS_A_PASS / (postponed + count).max(1);
-            (state.commands_left, state.first_turn) = (COMMANDS_A_PASS, None);
+            state.share = (state.allowance / (postponed + count).max(1)).min(COMMANDS_A_PASS);
+            (state.commands_left, state.first_turn) = (state.allowance, None);
+            state.called_at = (!state.queue.is_empty()).then(Instant::now);
             state.called += count as u64;
             state.postponed.drain(..).for_each(Waker::wake);
             state.queue.drain(..count).for_each(Waker::wake);
@@ -183,7 +196,7 @@ mod tests {
         for _ in 0..500 {
             let before = total();
             yield_now().await;
-            assert!(total() - before <= 2 * COMMANDS_A_PASS);
+            assert!(total() - before <= 2 * MOST_COMMANDS_A_PASS);
         }
         assert!(started.iter().all(|count| count.load(Relaxed) > 0));
     }
