@@ -21,7 +21,7 @@ there is none.
   refused, and otherwise for a second. A repeat takes only spare room, or one place for each 32 that others
   take, and is otherwise refused at once.
 - Each refusal books a place in an imaginary queue that moves as fast as commands pass, and names that time.
-- A connection that has never sent a token may not repeat, so it waits until its write's time is nearly up.
+- A loader, or a connection that has never sent a token, may not repeat. It waits until its write's time is nearly up.
 
 ## The options
 
@@ -55,6 +55,12 @@ These were weighed on paper, and only the chosen one was built.
   then equalled the others', where it had been about twice theirs, and 0 to 1,900 a second were refused.
 - What remained was any hiccup of 200 ms, so that patience now holds only during the surge itself. Each of
   these three steps has one run, on cores of which others took 27 to 43%, so trust only their direction.
+- Through `BATCH`, the leading region's median then stayed at 1.5 to 15 s. Its thread's rounds were long
+  (input waited 60 ms for one), and 1,024 commands a pass let only 7,600 a second in. Queued connections may now
+  have half of the time between passes. In one run, that median was 0.3 to 1.2 s.
+- Loaders that send `ONCE` were refused like players: 24 of them had 8,721 and 40,414 writes refused when a
+  leader was killed. 48 KiB within 250 ms of being idle now mark a loader. Taking any deep backlog for one
+  was wrong, since a stall of the node gives players one too.
 - A socket holds about 128 KiB, and a backlog beyond that waits at the sender, where the node cannot see
   it. One connection of quick commands is therefore slowed down and never refused, whatever it offers.
 
@@ -63,3 +69,6 @@ These were weighed on paper, and only the chosen one was built.
 `redis-cli --pipe` loaded 200,000 tagged keys of 100 bytes from eu, on five regions and ten shared cores,
 in 3.1, 3.1 and 3.1 s. Release 0.5.0 took 8.7 and 8.4 s in the same sitting. A connection may now have a
 sixteenth of all connections' buffers under way, where it had half of one shard's memory.
+
+A refusal in a deep pipeline took about 1.3 µs under `ONCE`, and 3.2 µs as a `BATCH` of one command, by
+the samples of a profile. Release 0.5.0 took 1.0 and 6.0 µs by its threads' clocks, at 32 to a packet.

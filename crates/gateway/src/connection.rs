@@ -206,6 +206,7 @@ impl Connection {
         let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
         self.session.now = Uptime::now();
         self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
+        self.session.note_turn(self.received_bytes);
         let mut starved = self.take_commands(cx, allowed, false)?;
         if !starved && self.has_stale_input() {
             starved = self.take_commands(cx, REFUSED_PER_STARTED * allowed, true)?;
@@ -307,10 +308,12 @@ impl Connection {
 
     /// Notes what a turn has had to leave waiting for the thread, or at the door.
     fn watch_backlog(&mut self, starved: bool) {
+        let unread_bytes = || if starved { 0 } else { self.socket.unread_bytes() as u64 };
+        let arrived_bytes = || self.received_bytes + unread_bytes();
+        self.session.look_for_burst(arrived_bytes);
         if starved || !(self.wants_commands() || self.session.is_at_door()) {
             return self.backlog.clear();
         }
-        let arrived_bytes = || self.received_bytes + self.socket.unread_bytes() as u64;
         self.backlog.note(self.session.now, arrived_bytes);
     }
 

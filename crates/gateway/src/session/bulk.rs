@@ -5,8 +5,9 @@
 //! sender, where no deadline runs, and at the [door](crate::door) it gets the room that others
 //! leave.
 //!
-//! A client that sends tokens does repeat, and may be many players behind one connection. It is a
-//! bulk load only if its commands come without a break, and the door treats it like any other.
+//! A client that sends tokens usually repeats, and may be many players behind one connection. Their
+//! backlog grows by degrees, and the door may refuse it. One that is there at once is a loader's,
+//! and waits.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,9 @@ const BULK_PART: usize = 8;
 /// Where there is no room to spare, so many commands are enough, or so many bytes of several.
 const CROWDED_DEPTH: usize = 64;
 const CROWDED_BYTES: usize = 128 << 10;
+/// So much input, so soon after a connection was idle, has not come from players.
+const BURST_BYTES: u64 = 48 << 10;
+const BURST_WITHIN: Duration = Duration::from_millis(250);
 /// A long chain takes two round trips, so up to this size it may have a whole shard's room.
 const CHAIN_BYTES: usize = 2 << 20;
 /// A chain should take no more than this part of the timeout, since the next two wait for it.
@@ -44,6 +48,12 @@ pub(super) struct Bulk {
     /// The commands from this ticket on have come without a break.
     unbroken_from: u64,
     uses_tokens: bool,
+    /// Set from a burst until all its commands are answered.
+    has_burst: bool,
+    /// It has had input or commands under way since its last turn.
+    is_busy: bool,
+    /// When that began, and how much it had received by then.
+    woke: Option<(Uptime, u64)>,
     /// Set during a bulk load. See [`crate::shared::Shared::bulk_loads`].
     load: Option<Arc<()>>,
     crowded_at: Option<Uptime>,
@@ -61,6 +71,26 @@ impl Session {
     /// Whether its client is known to repeat what is refused.
     pub(super) fn repeats(&self) -> bool {
         self.bulk.uses_tokens
+    }
+
+    /// Whether its commands wait for as long as they can, whatever the node's debt.
+    pub(super) fn is_patient(&self) -> bool {
+        !self.repeats() || self.bulk.has_burst
+    }
+
+    /// Call as a turn begins, with all that the connection has received.
+    pub fn note_turn(&mut self, received_bytes: u64) {
+        if !std::mem::replace(&mut self.bulk.is_busy, true) {
+            self.bulk.woke = Some((self.now, received_bytes));
+        }
+    }
+
+    /// Call as it ends. `arrived_bytes` also counts what the socket holds.
+    pub fn look_for_burst(&mut self, arrived_bytes: impl FnOnce() -> u64) {
+        self.bulk.woke.take_if(|(at, _)| self.bulk.has_burst || self.now >= *at + BURST_WITHIN);
+        if let Some((_, before_bytes)) = self.bulk.woke {
+            self.bulk.has_burst = arrived_bytes() - before_bytes >= BURST_BYTES;
+        }
     }
 
     pub(super) fn note_repeats(&mut self, has_token: bool) {
@@ -140,6 +170,7 @@ impl Session {
         self.bulk.unbroken_from = self.replies.next_ticket();
         if self.replies.is_empty() {
             (self.bulk.last_chain, self.bulk.chain_weight) = (None, None);
+            (self.bulk.has_burst, self.bulk.is_busy) = (false, false);
         }
         let was_crowded = self.bulk.crowded_at.is_some_and(|at| self.now < at + OUTLASTS_A_CROWD);
         if self.replies.is_empty() || !was_crowded && !self.holds_part(BULK_PART) {
@@ -157,7 +188,7 @@ impl Session {
         let unbroken = (self.replies.next_ticket() - self.bulk.unbroken_from) as usize;
         let is_deep = own.max(unbroken) >= CROWDED_DEPTH
             || own > 1 && self.replies.likely_bytes() >= CROWDED_BYTES;
-        let is_load = match self.repeats() {
+        let is_load = match !self.is_patient() {
             true => unbroken >= CROWDED_DEPTH.max(own / 2) && self.holds_part(BULK_PART),
             false if is_deep && is_crowded(self) => {
                 self.bulk.crowded_at = Some(self.now);

@@ -69,7 +69,7 @@ impl Session {
 
     /// Whether a command that has waited since then would be refused, unless it had room.
     pub fn is_stale(&self, since: Uptime) -> bool {
-        self.repeats() && self.doorway.door.is_stale(since, self.now)
+        !self.is_patient() && self.doorway.door.is_stale(since, self.now)
     }
 
     /// `None` if these may be sent now. Otherwise give the call to [`Session::ask_again`].
@@ -146,7 +146,7 @@ impl Session {
             false => Need::Read,
         };
         let since = *self.doorway.waiting_since.get_or_insert(self.now);
-        let patience = match self.repeats() && !has_begun {
+        let patience = match !self.is_patient() && !has_begun {
             true if self.is_repeat(token) && !ops[0].blocks() && !is_local => {
                 Patience::Repeat(since)
             }

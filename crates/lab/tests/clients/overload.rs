@@ -74,9 +74,10 @@ fn a_batch_is_refused_whole_and_each_of_its_refusals_says_when_to_return() {
     let (tcp, mut served) = (TcpStream::connect(&address).unwrap(), 0);
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            for round in (0..3000).take_while(|_| refused.load(Relaxed) < 200) {
+            // It rises gently, since a batch that has begun waits for all that the shard has taken.
+            for round in (0..3000).take_while(|_| refused.load(Relaxed) < 20) {
                 let mut requests = Vec::new();
-                for token in (0..2 + round / 20).map(|batch| format!("{round}:{batch}")) {
+                for token in (0..1 + round / 50).map(|batch| format!("{round}:{batch}")) {
                     encode(&mut requests, &["BATCH", &token, "5"]);
                     let [a, b, c] =
                         ["{a}n", "{b}n", "{c}n"].map(|key| ["EVAL", SLOW_INCR, "1", key]);
@@ -85,7 +86,7 @@ fn a_batch_is_refused_whole_and_each_of_its_refusals_says_when_to_return() {
                     }
                 }
                 (&tcp).write_all(&requests).unwrap();
-                std::thread::sleep(Duration::from_millis(10));
+                std::thread::sleep(Duration::from_millis(50));
             }
             (&tcp).write_all(b"ECHO\r\n").unwrap();
         });
@@ -106,7 +107,7 @@ fn a_batch_is_refused_whole_and_each_of_its_refusals_says_when_to_return() {
             }
         });
     });
-    assert!(refused.into_inner() >= 200);
+    assert!(refused.into_inner() >= 20);
     for key in ["{a}n", "{b}n", "{c}n"] {
         assert_eq!(Wire::open(&address).call(&["GET", key]).text, format!("${served}"));
     }
@@ -183,6 +184,31 @@ fn dozens_of_loads_that_begin_together_are_not_refused() {
 #[test]
 fn hundreds_of_loads_are_not_refused() {
     Loads { loaders: 300, burst: 300, turns: 5_000, ..ONE_LOAD }.assert_served();
+}
+
+/// Their sockets hold seconds of work, for which players' commands would not be kept waiting.
+#[test]
+fn loads_that_send_tokens_are_not_refused() {
+    const SCRIPT: &str = "for _ = 1, 40000 do end return redis.call('INCR', KEYS[1])";
+    let cluster = Cluster::start("single-node", |options| {
+        options.set("shards", 1).set("request_timeout_ms", 300_000)
+    });
+    let (address, count) = (&cluster.node(0).resp, 1_500);
+    std::thread::scope(|scope| {
+        for loader in 0..4 {
+            let mut writes = Vec::new();
+            for token in (0..count).map(|number| format!("{loader}:{number}")) {
+                encode(&mut writes, &["ONCE", &token, "EVAL", SCRIPT, "1", "{n}"]);
+            }
+            let tcp = TcpStream::connect(address).unwrap();
+            let replies = BufReader::new(tcp.try_clone().unwrap()).lines().map(Result::unwrap);
+            scope.spawn(move || (&tcp).write_all(&writes).unwrap());
+            scope.spawn(move || {
+                assert_eq!(replies.take(count).find(|reply| !reply.starts_with(':')), None);
+            });
+        }
+    });
+    Wire::open(address).expect(&[("GET {n}", &format!("${}", 4 * count))]);
 }
 
 #[test]
