@@ -32,4 +32,6 @@ The reclaimer keeps a range until its bytes are gone.
 Deleting tables can drop a part of the range's tombstone. So the tombstone is flushed first, the part that
 covers a copy's note is never touched, and it is written again afterwards.
 
-The test is `discarded_cells_go_though_there_is_room_for_only_a_few_of_their_files`.
+The test is `discarded_cells_go_though_there_is_room_for_only_a_few_of_their_files`, which frees nothing
+without the fix. The first reproducer passed in the one run that stalled its node on quiet cores. On starved cores
+three runs gave no verdict that counts: two timed out, and in one the node had too little data to free enough.
