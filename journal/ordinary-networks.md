@@ -15,7 +15,9 @@ the large SETs beside the players.
 
 | Design | Loss | p50 | p99 | Refused | µs a write | Bytes a write |
 |---|---|---|---|---|---|---|
-| TCP, as a clean link still is | 0 | 4.5; 4.0 | 14; 18 | 0 | 635; 712 | 10,050 |
+| 0.5.0 | 0 | 5.2 | 21 | 0 | 676 | 13,850 |
+| | 0.1% | 9,900 | Failed | 209,232 | | |
+| TCP, as a clean link still is | 0 | 4.5; 4.0; 3.7 | 14; 18; 12 | 0 | 635; 712; 642 | 10,050 |
 | TCP with BBR (`quic = "never"`) | 0.01% | 4.5 | 123 | 0 | 568 | 10,300 |
 | | 0.1% | 50 | 219 | 0 | 562 | 12,350 |
 | | 1%, without `chrt` | 179 | 457 | 0 | 522 | |
@@ -23,12 +25,18 @@ the large SETs beside the players.
 | | 0.1% | 16 | 89 | 0 | 653 | 15,930 |
 | **QUIC with parity** | 0.01% | 8.0; 6.1 | 21; 20 | 0 | 703; 882 | 11,330 |
 | | 0.1% | 9.5 (30 s); 5.9; 6.3 | 32; 24; 20 | 0 | 765; 800; 837 | 11,310 |
+| | 0.1%, later | 6.2; 8.0; 9.3 | 189; 27; 124 | 0 | 875; 931; 983 | 11,450 |
 | | 1% | 7.8; 7.3 | 83; 30 | 0 | 887; 889 | 12,710 |
 
-The bytes leave out headers and resends. In the two pairs of runs that were back to back, QUIC took
-11% and 18% more processor time than a clean link's TCP, and 12% more bytes. So a link uses it only
+The bytes leave out headers and resends. In the three pairs of runs that were back to back, QUIC took
+11%, 18% and 36% more processor time than a clean link's TCP, and 12% more bytes. So a link uses it only
 from its first lost packet until a minute after its last. Of that time, Reed-Solomon is about a fortieth
 of a leader's and encryption a hundredth. The rest is spread thinly over packets and copies.
+
+**Two of the three later runs missed the target.** The machine's load was 160 to 190 by then, and the
+leading node was full. In the one whose logs were read, it was judged slow and handed shards off for ten
+seconds. The other has the same pattern. Their median seconds had a p99 of 17 and 24 ms. So QUIC's extra
+work may tip a node that is already full. This needs a run on a quiet machine.
 
 ## Which messages need order
 
@@ -100,7 +108,7 @@ The first attempt left a third of the windows at 36 to 250 packets, and one fail
 busy machine. CUBIC's HyStart had ended slow start at a few milliseconds of jitter. So a connection warms
 under Reno. The control link was left cold at first, and the failover then took 85 and 133 ms longer than
 with `initcwnd 1000`. With it warmed too, three pairs had 1,054 against 1,023 ms, 1,082 against 1,030, and
-1,065 against 1,078. In 0.5.0 it was 1,572 against 993.
+1,065 against 1,078. Two later ones had 1,064 against 1,014, and 960 against 1,014. In 0.5.0 it was 1,572 against 993.
 
 ## Moving away from a lossy link
 
@@ -123,7 +131,7 @@ appends just when the first is backlogged.
 
 The lab's proxies carry UDP and lose one datagram in 500, so `onetrip-lab check --set 'quic="always"'`
 covers QUIC, though a stall of the log passes it by. Seeds 62 (with TLS), 63 (two nodes a region) and 61
-(40 s) kept every promise. The first run of seed 61, for 70 s, failed after its faults had healed: the
-checker's last pipeline of 16,384 untagged reads got `TRYAGAIN` for want of time. The machine's load was 180
-then. At a load of 110, such a pipeline took 2.6 to 3.2 s with QUIC and without, so QUIC is an unlikely
-cause, but the cause was not found.
+(40 s) kept every promise. Seeds 61 (70 s) and 64 (60 s) failed after their faults had healed: the
+checker's last pipeline of 16,384 untagged reads got `TRYAGAIN` for want of time. Seed 61 failed in the
+same way with `quic = "never"`. Such a pipeline usually takes 3 s, with QUIC and without. The cause was not
+found.
