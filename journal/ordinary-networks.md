@@ -35,8 +35,10 @@ of a leader's and encryption a hundredth. The rest is spread thinly over packets
 
 **Two of the three later runs missed the target.** The machine's load was 160 to 190 by then, and the
 leading node was full. In the one whose logs were read, it was judged slow and handed shards off for ten
-seconds. The other has the same pattern. Their median seconds had a p99 of 17 and 24 ms. So QUIC's extra
-work may tip a node that is already full. This needs a run on a quiet machine.
+seconds. The other has the same pattern. Their median seconds had a p99 of 17 and 24 ms. Writes were as
+quick as usual until the verdict, which was for a lag of 111 ms. That is about the 100 ms for which `chrt -r`
+lets a busy thread keep a core from another, so it may be the method's fault. Or QUIC's extra work may tip a
+node that is already full. This needs a run on a quiet machine, without `chrt`.
 
 ## Which messages need order
 
