@@ -204,6 +204,7 @@ repository.
 [docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
 - [where-the-time-goes](where-the-time-goes.md): the phases, shares and stragglers of the main job on many machines.
+- [growing-to-175-nodes](growing-to-175-nodes.md): budgets and workers of added nodes, changes of the map, and starts.
 - [forty-machines-at-0.4.0](forty-machines-at-0.4.0.md): the peak, failures and full disks.
 - [cost-of-0.5.0](cost-of-0.5.0.md): what the fixes to 0.4.0 cost, measured and added up.
 - [cost-of-the-data-path-in-0.6.0](cost-of-the-data-path-in-0.6.0.md): a flat profile, and six ideas that it rules out.

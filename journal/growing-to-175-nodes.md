@@ -1,0 +1,48 @@
+# What grows with the number of nodes
+
+## The problem
+
+A reading of the code had listed what would break at 300 nodes, and three faults that spoiled `onetrip node add`. We
+mended those that cost a node its room, and measured the rest on 175 machines. **We have not run 300.**
+
+## A node that is added
+
+| Fault | What we chose | What else we weighed |
+|---|---|---|
+| A shard's memory was the node's divided by the shards of a bootstrap node, and could only shrink. After growing from one node to four, a witness had a quarter of its room. | The node keeps totals, and divides them each tick by the larger of the shards that it holds and that the map gives it. So shares shrink before replicas come. The window of entries and the retained log now follow too. | Scaling the first shares both ways was shorter. But a share that had been raised to its least size would then have grown beyond the budget. |
+| A ninth node got the end of each other node's run of shards, which all fell on 4 of its 16 workers. | A move picks the shard that crowds the receiver's workers least and relieves the giver's most. The map knows no node's count of workers, so it keeps a tally for ten usual counts. In growing to twelve nodes, each uses at least 12 of 16. | A table from shard to worker on each node would be exact. But every shard's sessions live in its worker too, and would have to move. |
+
+## A change of the map
+
+Each node passed a new map to every peer that it had last heard with the old one, though the maker had just sent it to
+all. Now it waits one heartbeat for the peer's own word, and meanwhile sends only to the eight whose turn it is. No
+message changed its form, and clusters of up to eight nodes send what they did.
+
+| | 20 to 25 nodes | 40 to 50 | 80 |
+|---|---|---|---|
+| Copies for each node, on a simulated network of 20, 40 and 80 | 7.9 | 8.4 | 8.7 |
+| MB that 25 and 50 processes sent beyond their idle traffic, before | 0.22 | 1.49 | |
+| The same, after | 0.18 | 0.96 | |
+| MB that they sent to start, before | 3.1 | 16.0 | |
+| The same, after | 3.4 | 12.8 | |
+
+The processes are single runs on eight cores that others also used, and a hundred did not start there within 50 s with
+either build. The map itself grows with the cluster, so a node's bytes still grow with it.
+
+## On real machines
+
+| | 5 nodes | 40 | 175 |
+|---|---|---|---|
+| From the first process until every shard was whole, with TLS | 3.9 s | 3.9 s | 19 s |
+| Until half of the machines were ready | 3.2 s | 3.2 s | 5.7 s |
+| A node's open files | 230 | | 1,180 |
+| A node's heartbeats and other control traffic | | 75 kB/s | 215 kB/s |
+| For a new map to reach every node, under a bulk load | | | 0.27 s |
+| `onetrip config set`, and `onetrip status`, under that load | | | 2.2 s, 0.4 s |
+
+| Left as it was | Why |
+|---|---|
+| Handshakes | Starting took each node about 5 s of processor time, mostly on its network threads. Starved machines heard no heartbeats for a second or two meanwhile, and 695 of 30,450 dials timed out and were repeated. |
+| Every node tells a starting peer all its marks | That is square for each node, and came to under 10 MB at 175. Marks are what exposes an old disk, so we did not thin them without a need. |
+| No link's bound is under 2 MiB | Requests and entries use only the links within the region and about two to each other region. That is 43 of 174 links, whose bounds add up to about their share. A follower's whole process took 0.95 GB of its 2 GB. |
+| A gateway's room for a shard is divided by all shards | It is 270 kB among 280 shards. A loader's connection was held to half of that, whatever its shards, and so to four players in flight. It now waits only for the room of each shard, and a shard's owner gives its own clients half of what it keeps for all gateways. |
