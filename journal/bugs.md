@@ -451,3 +451,5 @@ One line each: what went wrong, what found it, and its regression test.
   [D3641](bugs/D3641-repeat-of-trust-disks-vouches-for-a-later-start.md), `the_word_on_disks_is_not_repeated`
 - A restore passes over a silent node that has the only note of a revocation. Found by a test of a fix.
   [S3642](bugs/S3642-restore-passes-over-a-silent-nodes-note.md), which is open.
+- An overloaded leader crashed on an overdue write to a cold tag. Found by the trial of two billion keys.
+  [H6300](bugs/H6300-overdue-cold-write-overflows-the-stack.md), `an_overdue_write_on_a_cold_tag_is_refused_though_there_is_no_room_to_park_it`

@@ -110,6 +110,9 @@ impl Pipeline<'_, '_> {
 
     /// Runs the work to its reply, or as far as its first blocker.
     fn attempt(&mut self, mut work: Work, mode: ExecutionMode) {
+        // Even a write that is refused unrun reads its tags. With no room to park it, a miss brings
+        // it straight back here, so it must not miss again.
+        self.cx.store.allow_disk_reads(mode.may_read_disk);
         if let Work::Write(write) = &mut work {
             // While a staged decision waited, its locks may have been confirmed.
             write.completed.take_if(|decision| Step::is_stage(decision));

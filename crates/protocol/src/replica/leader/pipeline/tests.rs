@@ -3,6 +3,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use onetrip_commands::{Cell, Cells, Command, Executor, Key, Reply, header_cell, tag_cell};
 
+use crate::deadline::Deadline;
 use crate::ids::Regions;
 use crate::message::CommitRule::{Fast, FastAfter, Ordered};
 use crate::message::{Class, ClientBody, Execute, Origin, Quorum, Read, Request};
@@ -134,6 +135,22 @@ fn a_write_on_cold_cells_runs_when_they_have_been_warmed() {
         leader.handle_warmed(core, cx, warmed.id)
     });
     assert_eq!(answers, [(Reply::Int(1), Fast(ANY_FOUR))]);
+}
+
+/// It runs no command, but its tag is still read.
+#[test]
+fn an_overdue_write_on_a_cold_tag_is_refused_though_there_is_no_room_to_park_it() {
+    let mut shard = Leading::serving();
+    shard.write(request(id(1, 1), "INCR warm"));
+    (shard.host.core.settings.tail_bytes, shard.host.disk.is_cold) = (64 << 10, true);
+    let finds_no_room =
+        |seq: u64| !shard.write(request(id(2, seq), &format!("INCR {seq}"))).is_empty();
+    assert!((1..1000).any(finds_no_room));
+    // This one leaves disk reads off.
+    assert_eq!(shard.write(request(id(1, 2), "INCR warm")).len(), 1);
+    let overdue = Request { deadline: Deadline::Passed, ..request(id(3, 1), "INCR cold") };
+    let answers = shard.write(overdue);
+    assert!(matches!(&answers[..], [(Reply::Error(_), Ordered)]), "{answers:?}");
 }
 
 /// A store with nothing in it, which notes what it is asked for.
