@@ -147,6 +147,7 @@ repository.
 - [workers-own-sessions](workers-own-sessions.md): one owner for a shard's replica and sessions, and
   what 256 shards cost.
 - [one-kind-of-thread](one-kind-of-thread.md): a thread that reads, works and then writes.
+- [one-buffer-a-round](one-buffer-a-round.md): a design for requests that are never copied. **Not built.**
 - [pacing-once](pacing-once.md): one round for a whole node. **Replaced** by one-kind-of-thread.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
 - [profile-guided-build](profile-guided-build.md): a build guided by a profile takes 18% less
