@@ -54,7 +54,23 @@ These are single runs of the reference, from times when the host withheld little
 | Rounds of 0.9 ms, added at 45% | 14 | 192 | 12.7 | 24.9 |
 | No spinning | 8 | 197 | 12.6 | 28.2 |
 
-SECOND
+A second sitting had the fixes for backlogs, and JSON packed under TLS. It tried fuller threads (95%),
+rounds that grow from 3% of waiting, and more patience with stuck threads, all together. **None of its
+settings was adopted.** These too are single runs.
+
+| Run | Setting | µs a write | p50 | p99 |
+|---|---|---|---|---|
+| Reference | 0.5.0 | 177 | 10.3 | 19.5 |
+| | Those settings, with rounds of 0.9 ms | 197 | 10.3 | 19.8 |
+| | The same, with threads kept to cores | 188 | 11.3 | 27.8 |
+| Deployed | The defaults | 330 | 66 | 118 |
+| | Those settings, with two runtimes in place of one | 336 | 50 | 101 |
+| | The same, with threads kept to cores | 341 | 61 | 163 |
+| | Those settings, with rounds that grow twice as fast, and few workers set apart | 321 | 53 | 96 |
+
+The deployed run fills four fifths of that machine, and its latency is nearly all the wait for cores.
+In the reference run a leader had 8 to 13 threads. We suppose that several of its workers were set apart
+as hot, at 60% of a core each, which costs their requests a round again. **Try a higher share first.**
 
 ### Why the prototype's gain did not carry over
 
