@@ -93,7 +93,10 @@ These are from a machine that was compiling meanwhile, in two alternate runs eac
 One rule runs the workers again after the sync, which alone gave 0.27 and 0.35 ms. The other shortens
 a round with the square of the load. In five regions at 500 writes a second, the first version's p50
 was 2.2 and 2.0 ms against 3.0 and 2.5, for a quarter less processor time. Beside a script of 20 ms
-every 100 ms, a `PING` had a p99 of 0.8 ms, against 0.9. The uneven workloads were not timed.
+every 100 ms, a `PING` had a p99 of 0.8 ms, against 0.9.
+
+One pair of runs with `--workload uneven`, at 8,000 writes a second on ten cores, gave 844 µs a write
+and a p50 of 6.4 ms, against 882 and 7.7 for 0.5.0.
 
 ## What else was tried
 
