@@ -2,8 +2,9 @@
 
 ## How it showed
 
-One of 175 overloaded nodes aborted with a stack overflow, a second after it had won an election. Nothing was lost.
-We found the cause by listing the cycles in the program's call graph. The code of 0.5.0 has it too.
+Five of 175 overloaded nodes aborted with a stack overflow within 15 minutes. No answer was wrong. They left no trace
+of the stack, so we listed the cycles in the program's call graph, and made this one overflow in a test. The code of
+0.5.0 has it too. The trial has not been run with the fix.
 
 ## The cause
 
