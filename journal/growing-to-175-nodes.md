@@ -42,7 +42,8 @@ either build. The map itself grows with the cluster, so a node's bytes still gro
 
 | Left as it was | Why |
 |---|---|
-| Handshakes | Starting took each node about 5 s of processor time, mostly on its network threads. Starved machines heard no heartbeats for a second or two meanwhile, and 695 of 30,450 dials timed out and were repeated. |
+| Handshakes | Starting took each node about 8 s of processor time, half of it on its network threads. Starved machines heard no heartbeats for a second or two meanwhile, and 695 of 30,450 dials timed out and were repeated. |
 | Every node tells a starting peer all its marks | That is square for each node, and came to under 10 MB at 175. Marks are what exposes an old disk, so we did not thin them without a need. |
-| No link's bound is under 2 MiB | Requests and entries use only the links within the region and about two to each other region. That is 43 of 174 links, whose bounds add up to about their share. A follower's whole process took 0.95 GB of its 2 GB. |
+| No link's bound is under 2 MiB | Requests and entries use only the links within the region and about two to each other region. That is 43 of 174 links, whose bounds add up to about their share. But an idle node had 600 MB that no metric names, and a busy one 1 GB. We did not find out whose. |
+| Packets of an idle node | It sent 3,200 a second, half of them bare acknowledgements. Each peer costs two heartbeats and two answers of its link. With the tunnel's work, that took a core of the four. |
 | A gateway's room for a shard is divided by all shards | It is 270 kB among 280 shards. A loader's connection was held to half of that, whatever its shards, and so to four players in flight. It now waits only for the room of each shard, and a shard's owner gives its own clients half of what it keeps for all gateways. |
