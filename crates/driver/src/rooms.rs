@@ -61,9 +61,6 @@ pub struct Rooms {
     by_shard: Vec<ShardsRoom>,
     /// The memory of the commands that span shards, which have a bound of their own.
     spanning_bytes: AtomicUsize,
-    /// Most of this node's leaders are behind with the commands that cannot wait. Any other command
-    /// takes time from them, wherever its own leader is, so none has spare room.
-    is_behind: AtomicBool,
     /// If not, every shard has room for everything.
     is_any_short: AtomicBool,
     /// A gateway's bound in bytes for one shard, and the least that a command counts for, by the
@@ -83,8 +80,7 @@ struct ShardsRoom {
     extra: AtomicI64,
     are_reads_free: AtomicBool,
     is_down: AtomicBool,
-    /// If this node leads it and its room is scarce: 1 if any was spare, and -1 if none was.
-    own_spare: AtomicI64,
+    is_led_here: AtomicBool,
     /// Of the users who may write, and of the others, who must not hold those up.
     bytes: [AtomicUsize; 2],
     /// The bound on those.
@@ -133,7 +129,6 @@ impl Rooms {
         Rooms {
             by_shard: (0..shards).map(ample).collect(),
             spanning_bytes: AtomicUsize::new(0),
-            is_behind: AtomicBool::new(false),
             is_any_short: AtomicBool::new(false),
             most_bytes: settings.max_pending_bytes,
             least_bytes: settings.max_pending_bytes / settings.max_pending,
@@ -166,7 +161,7 @@ impl Rooms {
 
     /// How many of those other nodes lead.
     pub fn scarce_elsewhere(&self) -> usize {
-        self.by_shard.iter().filter(|it| it.is_scarce() && it.own_spare.load(Relaxed) == 0).count()
+        self.by_shard.iter().filter(|it| it.is_scarce() && !it.is_led_here.load(Relaxed)).count()
     }
 
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
@@ -178,13 +173,15 @@ impl Rooms {
                 places > 0 || places + room.extra.load(Relaxed) > 0 && room.has_little(stream)
             }
             Need::Spare => {
-                room.places.load(Relaxed) > room.kept.load(Relaxed)
-                    && !self.are_many_spanning()
-                    && !self.is_behind.load(Relaxed)
+                room.places.load(Relaxed) > room.kept.load(Relaxed) && !self.are_many_spanning()
             }
         };
-        let has_memory = room.bytes_against(!stream.user().may_write()) < room.bound_bytes(need)
-            || need != Need::Spare && room.full_ticks.load(Relaxed) >= STUCK_AFTER_TICKS;
+        // Readers' costly requests could keep other readers waiting for good. The sessions know
+        // whose they are, and refuse only that user.
+        let is_readers = !stream.user().may_write();
+        let has_memory = room.bytes_against(is_readers) < room.bound_bytes(need)
+            || need != Need::Spare
+                && (is_readers || room.full_ticks.load(Relaxed) >= STUCK_AFTER_TICKS);
         has_place && has_memory || room.is_down.load(Relaxed)
     }
 
@@ -238,8 +235,7 @@ impl Rooms {
         room.places.store(places, Relaxed);
         // Some reads go to the leader all the same, and they too must stop when it is full.
         room.are_reads_free.store(has_lease && places > 0, Relaxed);
-        room.own_spare
-            .store(if is_led_here && places < ENDLESS { spare.min(1) * 2 - 1 } else { 0 }, Relaxed);
+        room.is_led_here.store(is_led_here, Relaxed);
         room.is_down.store(new == Room::Down, Relaxed);
         if room.is_scarce() {
             self.is_any_short.store(true, Relaxed);
@@ -259,8 +255,6 @@ impl Rooms {
             }
         }
         self.is_any_short.store(is_any_short, Relaxed);
-        let own_spare: i64 = self.by_shard.iter().map(|room| room.own_spare.load(Relaxed)).sum();
-        self.is_behind.store(own_spare < 0, Relaxed);
         used_up > self.by_shard.len() / 4
     }
 }
@@ -290,8 +284,7 @@ mod tests {
         assert!(rooms.is_any_short() && rooms.has_room(1, stream, Need::Spare));
         rooms.set(0, Room::Scarce { places: 1, spare: 0, extra: 0 }, false, true);
         assert_eq!(after(&["GET", "a"]), [false; 3]);
-        rooms.tick();
-        assert_eq!(NEEDS.map(|need| rooms.has_room(1, stream, need)), [true, true, false]);
+        assert_eq!((rooms.scarce(), rooms.scarce_elsewhere()), (1, 0));
         rooms.set(0, Room::Ample, false, true);
         rooms.tick();
         assert!(!rooms.is_any_short());
@@ -322,7 +315,7 @@ mod tests {
             Vec::from_iter((0..count).map(|_| rooms.begin(Some(0), stream, &command(words))))
         };
         let reads = begin(reader, 6, &["GET", "a"]);
-        assert_eq!([writer, reader].map(has_room), [[true; 3], [false; 3]]);
+        assert_eq!([writer, reader].map(has_room), [[true; 3], [true, true, false]]);
         reads.into_iter().for_each(|place| rooms.end(place));
         let writes = begin(writer, 12, &["INCR", "a"]);
         assert_eq!(has_room(writer), [false; 3]);
