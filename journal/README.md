@@ -78,6 +78,7 @@ repository.
 - [overload](overload.md): when requests are refused, and when they only wait.
 - [twice-the-best-rate](twice-the-best-rate.md): cheap refusals, pauses, and old repeats.
 - [onset-and-end-of-overload](onset-and-end-of-overload.md): why refusals begin no sooner, and how they end.
+- [credits](credits.md): leaders grant what they can run, and the rest waits unsent.
 - [the-door](the-door.md): waiting in the sockets, refusing in one place, and saying when to return.
 - [memory](memory.md): keeping a node within its budget.
 - [costly-requests](costly-requests.md): requests that are short to send and costly to run.

@@ -33,8 +33,8 @@ pub(crate) use self::room::{Backlog, Intake};
 use crate::ids::ShardId;
 
 /// The queue that a pool aims at while more is offered than it can run. It keeps the worker busy
-/// between two grants.
-pub const TARGET_QUEUE_US: u64 = 30_000;
+/// between two grants, and is longer than any round of a busy thread, which is no queue.
+pub const TARGET_QUEUE_US: u64 = 100_000;
 
 /// Copying and logging so many bytes takes about as long as running a small request.
 const BYTES_A_CREDIT: usize = 1 << 10;

@@ -23,7 +23,9 @@ const LEAST_RATE: f64 = 100.0;
 const GROWTH: f64 = 0.15;
 /// up to so many times what is run. Windows then bind nobody, even after a hiccup, and a surge
 /// finds room for a quarter of a second's work.
-const HEADROOM: f64 = 2.5;
+const HEADROOM: f64 = 2.0;
+/// A rate beyond that falls by this part in a period.
+const FADES_BY: f64 = 0.03;
 /// A queue beyond the target is to be gone in about this time.
 const DRAINS_IN_US: f64 = 300_000.0;
 /// A worker with no queue shares out so many more credits, for lanes that send in bursts.
@@ -125,7 +127,7 @@ impl Pool {
             let lack = -excess_us / TARGET_QUEUE_US as f64;
             let grown = self.rate.max(self.run_rate) * (1.0 + GROWTH * lack);
             let most = FIRST_RATE.max(HEADROOM * self.run_rate.max(self.demand as f64));
-            self.rate = self.rate.max(grown.min(most));
+            self.rate = grown.min(most.max(self.rate * (1.0 - FADES_BY)));
             if least_wait_us < TARGET_QUEUE_US / 5 && (self.demand as f64) < self.rate {
                 let steps = length_us as f64 / PERIOD_US as f64;
                 self.spare = (self.spare + MOST_SPARE * steps / SPARE_STEPS).min(MOST_SPARE);
