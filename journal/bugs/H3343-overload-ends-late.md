@@ -1,6 +1,7 @@
 # H3343: an overload can end long after its cause
 
-This bug is open.
+This bug is open. [Credits](../credits.md#results) have replaced the limits that are described below, and
+that entry has the newest figures.
 
 ## How it showed
 
