@@ -68,8 +68,24 @@ above the transport changed, and the simulator's model of a link still holds.
 | The TCP connection introduces the QUIC one, and stays | One way of authenticating serves clusters with and without TLS. A firewall only means that no offer is taken up. A dead process is still noticed at once. |
 | No QUIC where TCP's packets are over 9,000 bytes, or on a node that is short of cores | Forty times the packets would cost more than the loss. This was not measured. |
 
-A burst that takes more of a group than its parity covers still holds the link up for a round trip. If
-UDP is blocked while it is in use, the link is silent for its usual timeout, and then returns on TCP.
+A burst that takes more of a group than its parity covers still holds the link up for a round trip.
+
+UDP may stop while it is in use. At first each connection then waited for its own timeout, which is 10 s
+on the log's lane, since its switch to TCP went by the dead carrier. Writes stopped everywhere for 4 to
+6 s, or for 15 s under light traffic or on a busy machine. Probably the limit on a backlog hid the longer
+wait in the other runs. Now a connection with QUIC open gives up after 2 to 2.5 s without an answer, on
+any lane, and ends all such connections on its path, even idle ones. They are dialed again on TCP. A
+frame that is stuck half-way no longer earns answers, which could make its connection look alive.
+
+| What stops | Longest gap in writes before, in s | After |
+| --- | --- | --- |
+| All UDP is dropped | 4.6 to 15.2 | 2.8 to 3.4 |
+| Sending UDP is refused | 4.7 to 5.1 | 2.9 to 3.0 |
+| Datagrams of 1,024 bytes and more | 4.9 to 10.9 | 2.4 to 3.7 |
+| UDP to one node | 3.4 | 2.4 to 2.9 |
+
+The cost is that a peer which is paused for as long loses these connections too, and QUIC for a while.
+Sending the lost bytes again by TCP would spare the new connections, but needs a copy of all in flight.
 
 ## Second sends on TCP
 

@@ -28,6 +28,8 @@ use crate::warming::Warming;
 use crate::{Error, Frame, Stream};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// On any lane. UDP may stop while TCP still passes, so giving up early can end the wait.
+const QUIC_TIMEOUT_INTERVALS: u32 = 4;
 const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 /// A connection is congested once the kernel has held unsent bytes at this many looks in a row.
@@ -146,6 +148,7 @@ impl Connection {
         cx: &mut Context,
         receive: &mut impl FnMut(Frame) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        let mut has_read = false;
         loop {
             let mut had_large_frame = false;
             let limit = self.stream.limit;
@@ -158,8 +161,10 @@ impl Connection {
             if had_large_frame {
                 *input = BytesMut::from(&input[..]);
             }
-            self.owes_answer |= !input.is_empty();
+            // Part of a frame earns an answer only as it grows, or a stuck one would look alive.
+            self.owes_answer |= has_read && !input.is_empty();
             let Poll::Ready(read) = self.poll_read(cx)? else { return Ok(()) };
+            has_read = true;
             self.unanswered_intervals = None;
             self.read_bytes = (read * 8).clamp(self.read_bytes, MAX_READ_BYTES);
         }
@@ -353,6 +358,7 @@ impl Connection {
     }
 
     fn keep_alive(&mut self, cx: &mut Context, mut timer: Pin<&mut Sleep>) -> Result<(), Error> {
+        self.carrier.as_mut().map_or(Ok(()), |it| it.watch_for_silence(cx))?;
         loop {
             if !self.is_timer_set {
                 if !self.owes_answer && self.unanswered_intervals.is_none() {
@@ -367,7 +373,9 @@ impl Connection {
             self.is_timer_set = false;
             if let Some(intervals) = &mut self.unanswered_intervals {
                 *intervals += 1;
-                if *intervals > self.timeout_intervals {
+                let is_on_quic = self.carrier.as_ref().is_some_and(|it| it.depends_on_quic());
+                let most = if is_on_quic { QUIC_TIMEOUT_INTERVALS } else { self.timeout_intervals };
+                if *intervals > most {
                     self.carrier.iter().for_each(|it| it.note_silence());
                     return Err(Error::TimedOut);
                 }

@@ -9,6 +9,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 /// Losses are judged over periods of this length, which hold a round trip.
 const PERIOD: Duration = Duration::from_millis(400);
@@ -90,6 +91,7 @@ struct State {
     capacity: f64,
     wasted_periods: u32,
     shunning_quic: Hold,
+    silences: watch::Sender<()>,
     is_long: bool,
     used_quic_at: Option<Instant>,
 }
@@ -138,6 +140,7 @@ impl Path {
             wasted_periods: 0,
             last_period: Packets::default(),
             shunning_quic: Hold::default(),
+            silences: watch::Sender::new(()),
             is_long: false,
             used_quic_at: None,
         }))
@@ -177,6 +180,18 @@ impl Path {
 
     pub fn shun_quic(&self, now: Instant) {
         self.0.lock().shunning_quic.begin(now, &SHUNNING);
+    }
+
+    /// QUIC has fallen silent on one connection, and so is not to be trusted on any.
+    pub fn note_silence(&self, now: Instant) {
+        self.shun_quic(now);
+        self.0.lock().silences.send_replace(());
+    }
+
+    /// Ends at the first [`Path::note_silence`] after this call.
+    pub fn next_silence(&self) -> impl Future<Output = ()> + use<> {
+        let mut silences = self.0.lock().silences.subscribe();
+        async move { _ = silences.changed().await }
     }
 
     /// A link that stays full has no room for parity.

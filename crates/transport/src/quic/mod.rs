@@ -9,6 +9,9 @@
 //! Each direction stays one ordered stream of frames, and [`Signal::Switch`] in it says that the
 //! next frame is on the other carrier. Nothing above this module can tell which is in use. The TCP
 //! connection stays open, and its end still tells at once that the peer's process has gone.
+//!
+//! A switch cannot leave a carrier that has died. So once one connection that depends on QUIC gets
+//! no answer, all such connections on its path end, and are dialed again on TCP.
 
 mod channel;
 mod parity;
@@ -91,6 +94,8 @@ pub(crate) struct Carrier {
     path: Arc<Path>,
     has_dialed: bool,
     state: State,
+    /// Ends if the path falls silent after the channel began to open.
+    silence: BoxFuture<()>,
     wants_quic: bool,
     unsent_signal: Option<Signal>,
     /// Set from when a switch is put in the output until that has been written.
@@ -111,6 +116,7 @@ impl Carrier {
     pub fn new(quic: Quic, path: Arc<Path>, has_dialed: bool) -> Carrier {
         Carrier {
             quic,
+            silence: Box::pin(path.next_silence()),
             path,
             has_dialed,
             state: State::Closed,
@@ -208,6 +214,7 @@ impl Carrier {
     }
 
     fn begin_opening(&mut self, open: impl Future<Output = io::Result<Channel>> + Send + 'static) {
+        self.silence = Box::pin(self.path.next_silence());
         self.state = State::Opening(Box::pin(async { timeout(HANDSHAKE_TIMEOUT, open).await? }));
     }
 
@@ -261,10 +268,21 @@ impl Carrier {
         self.is_sending ^= std::mem::take(&mut self.is_switching);
     }
 
-    /// The peer has stopped answering. That may be QUIC's fault, so the next connection avoids it.
+    /// That holds even after a switch back to TCP, since the switch may not have arrived.
+    pub fn depends_on_quic(&self) -> bool {
+        self.is_receiving || matches!(self.state, State::Open(_))
+    }
+
+    /// The peer has stopped answering. That may be QUIC's fault, so the whole path gives it up.
     pub fn note_silence(&self) {
-        if self.is_sending || self.is_receiving {
-            self.path.shun_quic(Instant::now());
+        if self.depends_on_quic() {
+            self.path.note_silence(Instant::now());
         }
+    }
+
+    /// Fails once another connection has found the path silent. It wakes an idle task for that.
+    pub fn watch_for_silence(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let is_silent = self.depends_on_quic() && self.silence.as_mut().poll(cx).is_ready();
+        if is_silent { Err(Error::TimedOut) } else { Ok(()) }
     }
 }

@@ -54,6 +54,7 @@ impl Network {
 struct Linked {
     nodes: [TestNode; 2],
     network: Arc<Network>,
+    lane: Lane,
     sent: u64,
 }
 
@@ -86,7 +87,7 @@ impl Linked {
         let addresses = nodes.each_ref().map(|node| node.address.parse().unwrap());
         tokio::spawn(network.clone().carry_udp(udp, addresses));
         tokio::spawn(network.clone().carry_tcp(tcp, nodes[1].address.clone()));
-        Linked { nodes, network, sent: 0 }
+        Linked { nodes, network, lane: Lane::Log, sent: 0 }
     }
 
     fn finalized(self) -> Linked {
@@ -100,7 +101,7 @@ impl Linked {
         let rng = &mut StdRng::seed_from_u64(self.sent);
         let (bytes, most) = (rng.random_range(1..6_000), [3, 255][self.sent as usize / 500 % 2]);
         let message = Vec::from_iter((0..bytes).map(|_| rng.random_range(0..=most)));
-        assert!(self.nodes[0].endpoint.send(1, Lane::Log, &raw(0, &message)));
+        assert!(self.nodes[0].endpoint.send(1, self.lane, &raw(0, &message)));
         message
     }
 
@@ -110,7 +111,7 @@ impl Linked {
         while !is_enough(self) {
             assert!(began.elapsed() < Duration::from_secs(120), "it was never enough");
             for message in [(); 10].map(|()| self.send()) {
-                assert!(self.nodes[1].next().await == Heard::Peer(0, Lane::Log, 0, message.into()));
+                assert!(self.nodes[1].next().await == Heard::Peer(0, self.lane, 0, message.into()));
             }
         }
     }
@@ -189,4 +190,27 @@ async fn a_link_on_quic_connects_again_when_udp_stops_or_tcp_is_cut() {
         while linked.nodes[1].next().await != last {}
         linked.exchange_for(Duration::from_secs(1)).await;
     }
+}
+
+#[tokio::test]
+async fn silence_on_one_link_takes_the_idle_links_of_its_path_off_quic_too() {
+    let mut linked = Linked::start([UseQuic::Always; 2], 0).await.finalized();
+    for lane in [Lane::Recovery, Lane::Log] {
+        linked.lane = lane;
+        linked.exchange_by_udp(1 << 20).await;
+    }
+    linked.network.lost.store(1000, Relaxed);
+    let (began, connections) = (Instant::now(), linked.network.tcp_connections.load(Relaxed));
+    while linked.network.tcp_connections.load(Relaxed) == connections {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never dialed again");
+        linked.send();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let last = Heard::Peer(0, Lane::Log, 0, linked.send().into());
+    while linked.nodes[1].next().await != last {}
+
+    // A link that was still on QUIC would lose this.
+    linked.lane = Lane::Recovery;
+    let first = Heard::Peer(0, Lane::Recovery, 0, linked.send().into());
+    assert!(linked.nodes[1].next().await == first);
 }
