@@ -25,8 +25,10 @@ object in a frame, wherever it lies, so no message changes.
 
 A size still tells each string's length, as it always did, and now also its alphabet, such as hex or
 lower case. A stranger who can break the JSON's quotes can have a secret read as if it stood outside
-a string, and so learn how many digits it begins with. No input makes the size depend on whether a
-guess is right. Only its author has tested that, with guesses in six places.
+a string, and so learn how many digits it begins with. We claimed that no input makes the size
+depend on whether a guess is right. A tester found right and wrong guesses alike in seven places, but also
+one exception: after a stray quote, ` tru` shows whether the secret begins with `e`. The three words give
+away four letters at most, and the attack cannot move on through the secret.
 
 ## The options
 
