@@ -36,3 +36,11 @@ stopped erasure on all the others. The default of a week keeps the log for 21 ho
 The test searches every file of three nodes for six values. Its first run found one that we had only suspected:
 the reply of a `GETDEL`, which the shard kept as the last of its session. A client confirms a reply only with
 its next write, and dropping one sooner could cost a repeat its answer. The manual gives that time.
+
+## A race that could have lost a write
+
+`a_power_cut_in_a_round_of_erasure_is_no_damage` failed once on a crowded machine, with a panic in raft-engine. The
+call that rewrites old files is meant for tests. Unlike an ordinary purge, it does not spare a file whose last batch has
+been written but not yet indexed. So it deleted that file, and the panic stopped the write from being confirmed. The
+round now copies first, and then keeps writes out while it copies the rest and deletes the files. No test forces that
+interleaving, since it needs the writer to be stopped inside the library for several syncs.

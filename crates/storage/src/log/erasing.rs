@@ -8,6 +8,9 @@ use raft_engine::internals::LogQueue;
 use super::shared::Shared;
 use crate::StorageError;
 
+/// raft-engine's number for the last step before it deletes files.
+const STEP_OF_COPYING: u64 = 2;
+
 /// Remembers how far the log had got at the last round, or at the start.
 pub struct Eraser {
     newest_file: u64,
@@ -28,7 +31,12 @@ impl Eraser {
         // These panic on an error: see `StorageError::of_panic`.
         engine.purge_manager().must_rewrite_rewrite_queue();
         if engine.file_span(LogQueue::Append).0 <= self.newest_file {
-            engine.purge_manager().must_rewrite_append_queue(Some(self.newest_file), None);
+            // Unlike a purge, this would delete a file whose last batch is yet to be indexed. So
+            // the copying comes first, and writes then wait for the rest.
+            let (purger, through) = (engine.purge_manager(), Some(self.newest_file));
+            purger.must_rewrite_append_queue(through, Some(STEP_OF_COPYING));
+            let _writing = shared.writing.lock();
+            purger.must_rewrite_append_queue(through, None);
         }
         space.trim_spares(0).map_err(|it| StorageError::io("deleting a spare log file", &it))?;
         *self = Eraser::new(shared);

@@ -148,6 +148,7 @@ impl Log {
             disk_space,
             is_held: false.into(),
             is_erasure_due: false.into(),
+            writing: Default::default(),
             counters: SyncCounters::default(),
             totals: purging::Totals::default(),
             stopwatch: Stopwatch::default(),

@@ -98,6 +98,8 @@ pub struct Queue {
 
 pub struct Shared {
     pub engine: Engine,
+    /// Held for each write to the engine, and while [erasure](super::erasing) deletes files.
+    pub writing: Mutex<()>,
     pub space: Arc<Space>,
     pub disk_space: Arc<crate::space::Space>,
     pub queue: Mutex<Queue>,

@@ -209,7 +209,9 @@ impl Writer {
         self.shared.alarm.check()?;
         let (started, lsn) =
             (Instant::now(), self.catalog.finish_batch(&mut self.batch, &self.watermark)?);
+        let writing = self.shared.writing.lock();
         self.shared.engine.write(&mut self.batch, true)?;
+        drop(writing);
         self.shared.counters.record(started.elapsed());
         self.watermark.raise(lsn)?;
         self.last_sync = started.elapsed();
