@@ -22,7 +22,11 @@ The relay adds only copies, so it needs no safety rule. A question for the view 
 answers, since otherwise a leader that wakes from a pause would send everything twice. Its answer goes
 only by the relay, or else a link that is down in one direction would seem to have healed.
 
-We first forgot blocking pops, whose offers travel on the services' own lines. A tester found that a waiter at a
+The first version took any relayed answer for a new way while a question was open. Once the link had healed, each
+direct view ended the relay, and each late copy began it again and repeated every request. The simulator found that as
+a loop without end. A client now takes a relay only after it has asked for one.
+
+We also forgot blocking pops, whose offers travel on the services' own lines. A tester found that a waiter at a
 relayed node was never called. Those lines now go round a cut link too (`services/src/relay.rs`), chosen by the
 nodes' health. Pub/sub still loses the messages that would cross it.
 

@@ -28,6 +28,8 @@ const SILENT_US: u64 = 4 * UNANSWERED_US;
 pub struct Detour {
     /// When to ask the followers. Set while a question for the view has had no direct answer.
     ask_at_us: Option<u64>,
+    /// Until they have been asked, what they bring is a late copy, and shows no need of a relay.
+    has_asked: bool,
     way: Option<Way>,
 }
 
@@ -56,14 +58,14 @@ impl Detour {
     /// The question for each follower, if it is due.
     pub fn take_question(&mut self, now_us: u64) -> Option<ToReplica> {
         self.ask_at_us.filter(|&at_us| at_us <= now_us)?;
-        self.ask_at_us = Some(now_us + UNANSWERED_US);
+        (self.ask_at_us, self.has_asked) = (Some(now_us + UNANSWERED_US), true);
         Some(for_leader(&ToReplica::AskView))
     }
 
     /// True if that is a new way to `leader`, which may lack all that was sent before.
     fn hear(&mut self, now_us: u64, leader: NodeId, relay: NodeId) -> bool {
         let known = self.way.filter(|it| it.leader == leader && now_us < it.heard_us + SILENT_US);
-        if self.ask_at_us.is_some() && known.is_none_or(|way| way.relay == relay) {
+        if self.has_asked && known.is_none_or(|way| way.relay == relay) {
             self.way = Some(Way { leader, relay, heard_us: now_us });
             return known.is_none();
         }
