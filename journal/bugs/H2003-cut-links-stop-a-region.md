@@ -24,7 +24,8 @@ only by the relay, or else a link that is down in one direction would seem to ha
 
 The first version took any relayed answer for a new way while a question was open. Once the link had healed, each
 direct view ended the relay, and each late copy began it again and repeated every request. The simulator found that as
-a loop without end. A client now takes a relay only after it has asked for one.
+a loop without end. So did the answers of two leaders during a handoff. Each question to the followers now chooses
+one way at most, and only a view does.
 
 We also forgot blocking pops, whose offers travel on the services' own lines. A tester found that a waiter at a
 relayed node was never called. Those lines now go round a cut link too (`services/src/relay.rs`), chosen by the

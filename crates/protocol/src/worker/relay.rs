@@ -28,8 +28,9 @@ const SILENT_US: u64 = 4 * UNANSWERED_US;
 pub struct Detour {
     /// When to ask the followers. Set while a question for the view has had no direct answer.
     ask_at_us: Option<u64>,
-    /// Until they have been asked, what they bring is a late copy, and shows no need of a relay.
-    has_asked: bool,
+    /// Each question to them chooses one way at most. A new way repeats every request, and the
+    /// copies of the answers must not choose yet another.
+    may_choose: bool,
     way: Option<Way>,
 }
 
@@ -58,18 +59,23 @@ impl Detour {
     /// The question for each follower, if it is due.
     pub fn take_question(&mut self, now_us: u64) -> Option<ToReplica> {
         self.ask_at_us.filter(|&at_us| at_us <= now_us)?;
-        (self.ask_at_us, self.has_asked) = (Some(now_us + UNANSWERED_US), true);
+        (self.ask_at_us, self.may_choose) = (Some(now_us + UNANSWERED_US), true);
         Some(for_leader(&ToReplica::AskView))
     }
 
-    /// True if that is a new way to `leader`, which may lack all that was sent before.
+    /// Takes the view of `leader`. True if that is a new way, which may lack all that was sent.
     fn hear(&mut self, now_us: u64, leader: NodeId, relay: NodeId) -> bool {
-        let known = self.way.filter(|it| it.leader == leader && now_us < it.heard_us + SILENT_US);
-        if self.has_asked && known.is_none_or(|way| way.relay == relay) {
-            self.way = Some(Way { leader, relay, heard_us: now_us });
-            return known.is_none();
+        match &mut self.way {
+            Some(way) if way.leader == leader && now_us < way.heard_us + SILENT_US => {
+                way.heard_us = if way.relay == relay { now_us } else { way.heard_us };
+                false
+            }
+            _ if std::mem::take(&mut self.may_choose) => {
+                self.way = Some(Way { leader, relay, heard_us: now_us });
+                true
+            }
+            _ => false,
         }
-        false
     }
 }
 
@@ -158,7 +164,8 @@ impl<T> Worker<T> {
     ) {
         let Ok(message) = codec::decode::<ToClient>(message) else { return };
         let (now_us, leader) = (self.time.now.mono_us, message.from.node());
-        let is_new_way = self.detour(shard).is_some_and(|it| it.hear(now_us, leader, relay));
+        let is_new_way = matches!(message.body, ClientBody::View(_))
+            && self.detour(shard).is_some_and(|it| it.hear(now_us, leader, relay));
         self.take_answer(host, shard, message);
         if is_new_way {
             self.handle_order(host, shard, super::Order::Reconnect(leader));
