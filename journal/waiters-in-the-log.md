@@ -111,3 +111,11 @@ of which others took about 80%. They are the median and the 99th percentile, in 
 | A push takes | 95, 241 | 118, 297 | 144, 2,062 |
 
 The last row is the cost. With several busy keys, the shorter overtime has pushes wait more often.
+
+## A waiter that had accepted a dead leader's offer
+
+A tester killed leaders just after a push, and 31 of 1,584 waiters with keys in two shards were overtaken. On losing its
+place, such a waiter read its token and heard no offers meanwhile. That read was stuck behind the write that waited for
+it, so the new leader passed it over as silent. The read now gives way to offers, as the periodic one did, and none of
+1,584 was overtaken. `a_waiter_that_had_accepted_a_dead_leaders_offer_is_not_overtaken` tells that story, but it passed 15
+runs without the fix too, so it has not been seen to fail.

@@ -108,3 +108,29 @@ fn a_waiter_that_reaches_its_leader_only_by_a_relay_is_served_first() {
         assert_eq!(answer(&mut waiter), r#"["q", "job"]"#);
     }
 }
+
+#[test]
+fn a_waiter_that_had_accepted_a_dead_leaders_offer_is_not_overtaken() {
+    let cluster = TestCluster::on("three-regions");
+    cluster.wait_until("us-east leads all", |it| it.leaders().iter().all(|it| it.name == LEADER));
+    let keys = Vec::from_iter((0..300).map(|number| format!("q{number}")));
+    let waiters = crowd(&cluster, keys.iter().map(|key| format!("BLPOP {{first-{key}}} {key} 0")));
+    let mut thieves = Vec::from_iter((0..keys.len()).map(|at| cluster.client([WEST, FAR][at % 2])));
+    sleep(Duration::from_secs(2));
+    // The leader dies when each of these has got to another step.
+    for (key, thief) in keys.iter().zip(&mut thieves) {
+        send(thief, &[&format!("RPUSH {key} job"), &format!("LPOP {key}")]);
+        sleep(Duration::from_millis(1));
+    }
+    cluster.apply(Fault::kill([LEADER]));
+    let mut pushed = 0;
+    for ((key, mut thief), mut waiter) in keys.iter().zip(thieves).zip(waiters) {
+        let [push, pop] = [(); 2].map(|()| answer(&mut thief));
+        assert_ne!(pop, r#""job""#, "{key}");
+        if push == "1" {
+            assert_eq!(answer(&mut waiter), format!(r#"["{key}", "job"]"#));
+            pushed += 1;
+        }
+    }
+    assert!(pushed > 0);
+}

@@ -38,12 +38,13 @@ impl Call {
         &mut self,
         news: &mut mpsc::Receiver<News>,
     ) -> Result<(), Interruption> {
-        let mut has_accepted = false;
+        let (mut has_accepted, mut is_lost) = (false, false);
         loop {
             let (longest, look_every) = (self.client().request_timeout(), self.look_every());
+            let token_after = if is_lost { Duration::ZERO } else { look_every };
             let until_look = [
                 self.seen.gate.is_none().then(|| (longest / FIRST_LOOK_IN_A_TIMEOUT, self.seen.at)),
-                self.is_in_doubt().then_some((look_every, self.unused_at)),
+                self.is_in_doubt().then_some((token_after, self.unused_at)),
             ];
             let [gate_in, token_in] = until_look.map(|due| {
                 due.map_or(Duration::MAX, |(after, last)| after.saturating_sub(last.elapsed()))
@@ -52,7 +53,7 @@ impl Call {
             if heard.is_none() && gate_in >= token_in {
                 // The read may be stuck behind a write that waits for us to accept an offer.
                 tokio::select! {
-                    looked = self.look_at_token() => looked?,
+                    looked = self.look_at_token() => is_lost = looked.map(|()| false)?,
                     Some(news) = news.recv() => heard = Some(news),
                 }
             }
@@ -61,7 +62,7 @@ impl Call {
                 None => {}
                 Some(News::Lost) => {
                     self.unlisted.has_failed_try |= has_accepted;
-                    self.look_at_token().await?;
+                    is_lost = true;
                 }
                 Some(News::Missed) => {
                     self.open_tries -= 1;
