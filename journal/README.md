@@ -193,6 +193,7 @@ repository.
 - [leads-after-0.4.0](leads-after-0.4.0.md): suspected bugs, and where the checks fall short.
 - [time-of-the-tests](time-of-the-tests.md): where `./test` spent its time, and what was cut.
 - [loosened-tests](loosened-tests.md): verdicts on tests that were loosened after they failed.
+- [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md): verdicts on the tests that changed with credits, the door and the new store.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.
 - [following-the-guide](following-the-guide.md): the guides and examples, tried as they are written.
