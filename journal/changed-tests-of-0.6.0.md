@@ -1,14 +1,14 @@
 # Tests that changed with credits, the door and the new store
 
 A test may be replaced only by one as strict. These verdicts cover every test, judge, model and
-promise that was changed or removed since d72a2b9f. They come from a reader who wrote none of the
+promise that was changed or removed from d72a2b9f to abf33280. They come from a reader who wrote none of the
 changes, and who read the differences and ran nothing. Paths are under `crates/`.
 
 ## Weaker
 
 | Check | What is no longer caught | The smallest repair |
 |---|---|---|
-| The 23 tests of `driver/src/admission/tests.rs`, which went with their code | The tests of credits, rooms and the door cover floods, even shares, hogs, loads and a hiccup of 40 ms. None joins the three parts. So nothing shows that a stall of seconds, a new leader that starts slowly or a longer route costs no refusal, that refusals end after a sick leader is replaced, or that old repeats are not starved. | Add a stall of 2.5 s at 70% load and a longer route to `protocol/src/credits/tests.rs`. Add a cluster test that kills a leader under a light load from players, and allows no refusal for load. |
+| The 23 tests of `driver/src/admission/tests.rs`, which went with their code | The tests of credits, rooms and the door cover floods, even shares, hogs, loads and a hiccup of 40 ms. None joins the three parts. So nothing shows that a stall of seconds, a new leader that starts slowly or a longer route costs no refusal, that refusals end after a sick leader is replaced, or that old repeats are not starved. A leader's death at 70% load has since [caused refusals](credits.md#results) where 0.5.0 had none. Nor does any test have a light connection beside hundreds of heavy ones of its user, which is now refused. | Add a stall of 2.5 s at 70% load and a longer route to `protocol/src/credits/tests.rs`. Add a cluster test that kills a leader under a light load from players, and allows no refusal for load. |
 | The targets of `experiment overload` | `small-surge` may have bad seconds for any time, where the limit was 3 s. `local-surge` and `lapse` need no longer keep 95% of home reads local. Runs are watched for 16 s, where it was 27. Three targets are new. | In `verdicts.rs`, delete the arm for `SmallSurge`, and make `AtLeast(95.0)` unconditional. Set `WATCHED_S` to 27. |
 | `pipelines_of_slow_scripts_are_answered_by_their_deadline`, for the program of H3425 | Replies that are 1 to 5 s late pass, and the bug's were 2 to 7 s late. It sends one pipeline a connection, where there were three. | Allow `TIMEOUT` and one second. |
 | `dozens_of_pipelines_of_reads_on_one_tag_are_not_refused_far_from_the_leader`, for the program of H3540 | The program read a key with no tag, through all five nodes. The test reads `{a}` through one. | Loop over the nodes, and over `a` and `{a}`. |
@@ -39,4 +39,5 @@ changes, and who read the differences and ran nothing. Paths are under `crates/`
 | The tests of a node's bounds, of stuck workers and of moving workers | Stricter | They keep their assertions, and add nodes with two shards and busy nodes. |
 | The tests of the pacer, the tempo, the crew and the reactor | As strict | Each rule that is left has its test. |
 | Those of packing jobs, suspects, shedding, glances, the sweep within the reserve and the allocator's option number | Nothing is lost | Their code is gone. |
+| The two tests of `driver/src/rooms.rs` that changed after they were written | As strict | They follow a rule that was deleted, and one that moved to the sessions. |
 | PROMISES.md and docs/checks.md | Stricter | Erasure and links that are down at several regions are new. No promise was cut. |
