@@ -19,7 +19,7 @@ use stories::Cause;
 use verdicts::{Target, Verdict};
 
 /// For how long a run goes on after its cause, unless `--seconds` says. Repeats go on after that.
-const WATCHED_S: u32 = 16;
+const WATCHED_S: u32 = 27;
 const NAME_WIDTH: usize = 14;
 const CELL_WIDTH: usize = 10;
 

@@ -46,8 +46,6 @@ pub fn judge(name: Name, story: &Story, outcome: &Outcome, best: f64) -> Vec<Ver
     let is_death = matches!(name, Name::Death | Name::DeepDeath);
     let bad_within_s = match name {
         Name::BusyDeath | Name::Restart => Some(12.0),
-        // Its backlog is too short to be put behind new requests.
-        Name::SmallSurge => None,
         _ => is_surge.then_some(3.0),
     };
     // A region that is cut off must refuse its own.
@@ -116,7 +114,7 @@ pub fn judge(name: Name, story: &Story, outcome: &Outcome, best: f64) -> Vec<Ver
             "local %",
             "home reads that were local, %",
             local.map(|reads| 100.0 * reads.local_share),
-            (story.cause == Cause::Nothing).then_some(AtLeast(95.0)),
+            Some(AtLeast(95.0)),
         ),
     ]
 }
