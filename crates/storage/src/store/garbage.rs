@@ -57,9 +57,9 @@ pub struct Collector {
     has_deletions: AtomicBool,
 }
 
-struct BlobFile {
+pub struct BlobFile {
     number: u64,
-    path: PathBuf,
+    pub path: PathBuf,
     bytes: u64,
 }
 
@@ -153,18 +153,22 @@ fn garbage_and_live_bytes(db: &Database) -> (u64, u64) {
 
 /// Those in use, oldest first.
 fn blob_files(db: &Database) -> Vec<BlobFile> {
+    live_blob_files(&db.rocks).unwrap_or_default()
+}
+
+pub fn live_blob_files(rocks: &rust_rocksdb::DB) -> Result<Vec<BlobFile>, StorageError> {
     let mut options = LiveFilesStorageInfoOptions::new();
     // Or it would flush first.
     options.set_wal_size_for_flush(u64::MAX);
-    let all = db.rocks.get_livefiles_storage_info(&options);
-    let blobs = all.iter().flatten().filter(|file| file.file_type() == FileType::BlobFile);
+    let all = rocks.get_livefiles_storage_info(&options)?;
+    let blobs = all.iter().filter(|file| file.file_type() == FileType::BlobFile);
     let mut files = Vec::from_iter(blobs.map(|file| BlobFile {
         number: file.file_number(),
-        path: db.rocks.path().join(&*file.relative_filename_lossy()),
+        path: rocks.path().join(&*file.relative_filename_lossy()),
         bytes: file.size(),
     }));
     files.sort_unstable_by_key(|file| file.number);
-    files
+    Ok(files)
 }
 
 impl BlobFile {
@@ -220,6 +224,17 @@ mod tests {
         keys.filter(|key| key[3] % 4 > 0).for_each(|key| rocks.delete(key).unwrap());
         rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
         store
+    }
+
+    #[test]
+    fn a_half_written_blob_file_goes_at_the_next_start_and_those_in_use_stay() {
+        let dir = tempfile::tempdir().unwrap();
+        let used = blob_files(&wasteful_store(dir.path()).db);
+        let (whole, torn) = (std::fs::read(&used[0].path).unwrap(), dir.path().join("000099.blob"));
+        std::fs::write(&torn, &whole[..whole.len() / 2]).unwrap();
+        std::fs::write(&used[0].path, [&whole[..whole.len() - 32], &[0; 32]].concat()).unwrap();
+        let _store = open(dir.path(), true);
+        assert!(!torn.exists() && used.iter().all(|file| file.path.exists()));
     }
 
     #[test]

@@ -55,6 +55,7 @@ mod staged;
 mod tight;
 #[cfg(target_env = "gnu")]
 mod timed_wait;
+mod torn_blobs;
 mod trial;
 mod tuning;
 mod view;
@@ -138,7 +139,9 @@ impl Store {
         let open_buffer = OpenBuffer::default();
         options.add_event_listener(open_buffer.clone());
         open_files::prepare(&mut options, dir, settings);
+        let torn = if must_exist && dir.is_dir() { torn_blobs::find(dir)? } else { Vec::new() };
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
+        torn_blobs::delete(&rocks, torn)?;
         let compression = Compression::default();
         let db = Database {
             rocks,
