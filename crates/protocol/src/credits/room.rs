@@ -6,7 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::ClientId;
+use super::Lanes;
+use crate::ids::{ClientId, NodeId};
 use crate::settings::TICK_US;
 
 /// The sessions keep as much waiting for credit as is answered in this time,
@@ -110,6 +111,10 @@ pub(crate) struct Intake {
     scarce_until_us: u64,
     /// See [`LONGEST_EXCUSED_SILENCE_US`].
     excused_us: u64,
+    /// The last that it knew of.
+    leader: Option<NodeId>,
+    /// What is left of the excuse of that node's lane.
+    lanes_excuse_us: u64,
     gateways: Gateways,
     /// Until then the gateway goes by what the shard's owner has said.
     owners_word_until_us: u64,
@@ -141,6 +146,22 @@ impl Intake {
         std::mem::take(&mut self.is_news).then_some(self.given)
     }
 
+    /// A silent leader's successor has too many shards for some seconds, and those that it already
+    /// led are as short of credit as the new ones. So all get the longest excuse. Connections would
+    /// otherwise stop at the first of them, the pool would not see what waits in the sockets, and
+    /// the whole deficit would fall on the busiest region.
+    pub fn note_leader(&mut self, now_us: u64, leader: NodeId, lanes: &mut Lanes) {
+        let lane = lanes.to(leader);
+        if self.leader.replace(leader).is_some_and(|it| it != leader) && self.excused_us > 0 {
+            lane.succeeded_us = Some(now_us);
+        }
+        let left_us = |since_us| {
+            let ticks = now_us.saturating_sub(since_us) / TICK_US;
+            LONGEST_EXCUSED_SILENCE_US.saturating_sub(ticks * EXCUSE_FADES_BY_US)
+        };
+        self.lanes_excuse_us = lane.succeeded_us.map_or(0, left_us);
+    }
+
     /// `backlog` is `None` if the shard is down. Other gateways than `own` are told by `tell`.
     pub fn tick(
         &mut self,
@@ -163,7 +184,9 @@ impl Intake {
             .max(silent_us.min(LONGEST_EXCUSED_SILENCE_US));
         self.room = match backlog {
             None => Room::Down,
-            Some(backlog) if now_us < self.scarce_until_us => backlog.room(self.excused_us),
+            Some(backlog) if now_us < self.scarce_until_us => {
+                backlog.room(self.excused_us.max(self.lanes_excuse_us))
+            }
             Some(_) => Room::Ample,
         };
         let mut own_part = None;

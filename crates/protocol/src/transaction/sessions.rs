@@ -344,6 +344,9 @@ impl<T> Sessions<T> {
             Backlog { is_lagging: plain.lags(now), ..plain.backlog().and(steps.backlog()) };
         let backlog = (!plain.is_down(now)).then_some(backlog);
         let may_tell = plain.settings_mut().version.has(Version::V0_6);
+        if let Some(leader) = plain.leader() {
+            self.intake.note_leader(now.mono_us, leader, &mut out.lanes);
+        }
         self.intake.tick(now.mono_us, self.client, backlog, |gateway, room| {
             out.to_gateways.extend(may_tell.then_some((gateway, ToGateway::Room(room))))
         });
