@@ -17,7 +17,7 @@ mod waits;
 pub use self::affinity::{Affinity, allowed_cores, keep_threads_to_cores, run_on_any_core};
 pub use self::crew::{Crew, Member, Seat};
 pub use self::pacer::{Pacer, Round};
-pub use self::tempo::{Effort, set_idle_cores};
+pub use self::tempo::{Effort, has_one_core, set_cores};
 pub use self::thread_times::{cpu_time, note_yielding_thread, thread_cpu_time, yielding_cpu_time};
 pub use self::uptime::{Uptime, time_awake};
 pub use self::waits::{Wait, WaitCounts};

@@ -1,6 +1,6 @@
 //! Decides whether a node works in rounds, how long they are, and how many threads share them.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Rounds begin once the listeners use this share of a core,
@@ -47,11 +47,18 @@ const LOAD_MOVES_BY: f32 = 0.25;
 
 /// The bits of an `f32`.
 static IDLE_CORES: AtomicU32 = AtomicU32::new(f32::INFINITY.to_bits());
+static HAS_ONE_CORE: AtomicBool = AtomicBool::new(false);
 
-/// Says how many more cores the process could lately have used. A node adds no threads that would
-/// only take turns on the same cores, since each of those has its own cost of waking.
-pub fn set_idle_cores(cores: f32) {
-    IDLE_CORES.store(cores.to_bits(), Relaxed);
+/// Says how many cores the process has, and how many more it could lately have used. A node adds no
+/// threads that would only take turns on the same cores, since each has its own cost of waking.
+pub fn set_cores(all: f32, idle: f32) {
+    HAS_ONE_CORE.store(all <= 1.0, Relaxed);
+    IDLE_CORES.store(idle.to_bits(), Relaxed);
+}
+
+/// Whether all of the process's threads take turns on one core.
+pub fn has_one_core() -> bool {
+    HAS_ONE_CORE.load(Relaxed)
 }
 
 pub(crate) fn idle_cores() -> f32 {

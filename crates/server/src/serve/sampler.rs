@@ -69,7 +69,7 @@ impl Sampler {
         };
         let yielding = (after.yielding_seconds - before.yielding_seconds) / seconds;
         let of_machine = share_of_capacity(used, yielding, idle, cores);
-        onetrip_pacing::set_idle_cores((idle.min(cores - used) + yielding) as f32);
+        onetrip_pacing::set_cores(cores as f32, (idle.min(cores - used) + yielding) as f32);
 
         let (mut of_workers, mut waits) = (0.0, Vec::new());
         for ((time_spent, queued), (earlier, _)) in after.workers.iter().zip(&before.workers) {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use onetrip_commands::Executor;
-use onetrip_pacing::{Effort, Member, Round};
+use onetrip_pacing::{Effort, Member, Round, has_one_core};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -191,7 +191,9 @@ impl<'a> Shift<'a> {
     /// Charges the worker for the time since the last one.
     fn hold(&mut self, mut progress: MutexGuard<'a, Progress>, is_costly: bool) {
         let before = std::mem::replace(&mut self.now, Instant::now());
-        let is_hot = progress.is_hot_after(self.now - before, self.on_core, self.now);
+        // On one core, a thread of its own would leave a busy worker less time, not more.
+        let is_hot =
+            progress.is_hot_after(self.now - before, self.on_core, self.now) && !has_one_core();
         let number = progress.worker.number;
         if (is_hot || is_costly) && self.apart().is_none_or(|apart| apart == number) {
             self.jobs[number].is_apart.store(true, Relaxed);
