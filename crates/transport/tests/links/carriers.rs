@@ -132,6 +132,8 @@ async fn no_message_is_lost_or_passed_as_a_link_moves_to_quic_and_loses_packets(
     let mut linked = Linked::start([UseQuic::Always, UseQuic::OnLoss], 10).await.finalized();
     linked.exchange_by_udp(5 << 20).await;
     assert_eq!(linked.network.tcp_connections.load(Relaxed), 1);
+    // The share counts only whole periods, and a quick machine is done within the first.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let [(1, losses)] = linked.nodes[0].endpoint.losses()[..] else { panic!() };
     assert!(losses.resent_packets > 0 && losses.recent_share > 0.0, "{losses:?}");
 }
