@@ -81,9 +81,50 @@ both releases. All three columns ran side by side.
 | Death, refusals and slowest write | 102,394, 30.0 s | 88,559, 21.8 s | 60,270, 13.2 s |
 
 The longer hold showed no clear gain, and was left out. **On nodes of one core, credits still complete fewer
-writes in an overload than 0.5.0 did, and drain more slowly.** We have not found why. The shares count only
+writes in an overload than 0.5.0 did, and drain more slowly.** The next section explains the deaths, but not the surges. The shares count only
 writes, and 0.5.0 gave half of its places to repeated writes and dropped reads. It also refused commands
 unparsed, and stretched its rounds to 10 ms where they are now 3.3 ms. Each of those is untested.
+
+## Why a death was worse than in 0.5.0
+
+These runs are `onetrip-lab experiment overload --story death --rate 24000 --seconds 3`, so each build was
+offered the same 16,800 writes a second. The machine was busy, and others took 4 to 54% of the cores. Runs of
+one build therefore differ widely. They were interleaved, but those with both changes had the quieter minutes.
+
+| Build | Refusals in each run | Slowest write in each, in seconds |
+|---|---|---|
+| 0.5.0 | none in five | 1.8, 4.0, 1.8, 1.9, 1.5 |
+| Credits as above | 28,174, 18,389, 58,938, 0, 0, 0 | 8.2, 7.5, 9.4, 4.0, 1.3, 3.5 |
+| More held for all the successor's shards | 6,543, 0, 7,243 | 6.3, 3.3, 5.0 |
+| No worker set apart | none in two | 3.4, 1.2 |
+| That, and no stuck thread replaced | none in three | 3.3, 1.6, 2.0 |
+| Both changes, as now | none in five | 1.2, 1.6, 3.3, 1.2, 1.4 |
+
+**The successor's workers were set apart, on a node with one core.** A worker that fills 60% of a core gets a
+thread of its own, and the backlog after a death brings that about. A log showed 14 such moves in one run, all
+for heat and none for costly requests. The node then had three to five threads on its core. In the three
+seconds after it took over, it ran 6,000 to 14,000 writes a second, and 12,000 to 17,000 with no worker apart.
+Its profile had the same shape either way, so we do not know just where that time goes. A hot worker now stays
+in the rounds if the process has one core. A full node of two or four cores may have the same fault, and was not measured.
+
+**The deficit fell on the busiest region.** In one run the slowest writes were 7.5 s in the dead node's
+region and 1.1 s in the smallest, where 0.5.0 had 1.3 and 1.4 s. Only the shards that had been silent could
+hold more than 200 ms. The successor's own shards share their credit, so connections stopped at the first
+of those, and a pool does not see what waits in sockets. That wait passed the door's 3.5 s, which began a
+debt. Now all the shards of a lane that takes over from a silent leader hold 2 s more, fading over 8 s.
+
+These did not help, in one run each:
+
+- One seat in place of two refused 12,158, and 10,737 if no stuck thread was replaced either.
+- Rounds of at least 10 ms on a busy node refused 11,521 at a rate of 22,000.
+- With neither credits nor rooms, the cluster collapsed at that rate, to between 300 and 5,100 writes a second.
+
+The door, pacing and zstd each had under 4% of the successor's samples by their own functions.
+
+**A threefold surge is still worse than in 0.5.0.** At the same nominal rate it completed 86% with both
+changes, 83% without, and 100% on 0.5.0, in one run each. That was not profiled. Release 0.5.0 began lower
+and then acknowledged 28,000 to 31,000 writes a second against 20,000 to 24,000, which fits its preferring
+repeated writes to reads. Count reads too before comparing again.
 
 ## What was not built
 
