@@ -154,13 +154,22 @@ fn more_names_may_match_than_one_reply_can_hold() {
     assert!(done.contains("put back 2,200 keys"), "{done}");
 }
 
-/// Kills a restore while it has closed the tag of `key`.
+/// Kills a restore while it has closed the tag of `key`. That lasts only a few round trips, so a
+/// restore that gets past it is started again.
 fn leave_closed(cluster: &TestCluster, pattern: &str, key: &str) {
-    let (restore, mut reader) = (start_restore(cluster, pattern), cluster.client("us-east-1"));
+    let mut reader = cluster.client("us-east-1");
+    let mut is_closed = || reader.call(&["EXISTS", key]).unwrap().is_error("TRYAGAIN a backup");
     eventually("the tag is closed", || {
-        reader.call(&["EXISTS", key]).unwrap().is_error("TRYAGAIN a backup").then_some(())
+        let mut restore = start_restore(cluster, pattern);
+        while !is_closed() {
+            if restore.has_ended() {
+                restore.finish().unwrap();
+                return None;
+            }
+        }
+        restore.stop();
+        (0..5).all(|_| is_closed()).then_some(())
     });
-    restore.kill();
 }
 
 #[test]
