@@ -113,3 +113,32 @@ order of keys, and passed.
 
 The test of waiters at the finalizing ran 150 times, 30 at once. The tests of users' settings and of a pop across the
 finalizing ran 150 times too. Most other new tests ran only 20 to 25 times, and the whole suite was not soaked.
+
+## After credits, QUIC, one kind of thread and the new store
+
+Two testers who wrote none of it recorded 13 million writes under overload and faults, and upgrades with the way back. None
+was lost, doubled, late or out of order. They found five faults that are now fixed: two ways to overtake a waiter, refused
+loads under `ONCE`, a stop of 15 s when UDP failed, and blob files that a crash left for ever. The second waiter fix is the
+tester's own patch, so nobody independent has checked it.
+
+| Check | Commit | Result |
+|---|---|---|
+| The outside checker, seed 600211 | abf33280 | It passed, with 888,632 requests and 118 faults. |
+| The same, seed 600977 | 04613474, the last change to the product | It passed, with 845,626 requests and 116 faults. |
+| The upgrade from 0.5.0, with the way back | 04613474 | Every one of 1,046,296 replies was right. |
+| Every test, once, on a crowded machine | abf33280 | All 1,856 passed. |
+| `./test` on a clean clone | abf33280 | It failed twice: no story caught the break `RefillIgnoresWrites`, and a test of QUIC asked for a share before its first period had ended. |
+| The same | 04613474 | The break was caught. The test of QUIC failed again, since it was mended only afterwards. It then passed 150 runs of 150, where it had failed 7 of 12. |
+
+The restore tests' `leave_closed` missed its moment in 2 runs of 6, since a tag is now closed more briefly. It now starts
+the restore again, and passed 14 of 14. No second reader has checked those two changes of tests.
+
+These are open:
+
+- `the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing` failed once in about 60 runs. Its message was not kept.
+- `pipelined_long_reads_stay_within_the_memory` takes about ten minutes, since untagged reads of 1 MB are now served, at about 16 a second.
+- Seed 7100140 with `--forgetful` did not settle on abf33280: one node had not committed the whole log. It has not been traced.
+- On a crowded machine, the fault check's last pipeline of untagged reads got `TRYAGAIN` in 3 runs of 8.
+- A node that restarts behind a cut link is not let back in to the shards whose leaders it cannot reach. 0.5.0 does the same.
+- Beside 300 connections with costly scripts, their answers came up to 30 s late, where 0.5.0 kept within 11 s.
+- The fix for 204 elections under a bulk load on 175 nodes has not been tried at that size.
