@@ -26,7 +26,7 @@ The quiet runs used five nodes of one core, and took 19,000 writes a second for 
 | Target | | Figure |
 |---|---|---|
 | Nothing is refused at up to 1% of loss | met | 0.5.0 refused 209,232 at 0.1%. |
-| p50 within 10 ms and p99 within 40 ms | met on undisturbed cores | In two runs of the final code, 4 to 5 and 13 to 16 ms at 0.01%, and 5 to 6 and 18 to 22 at 0.1%. A third, in which 4% of the cores went to other work, had 18 and 71 at 0.1%. Two of six earlier crowded runs missed too. |
+| p50 within 10 ms and p99 within 40 ms | **missed** in one run of three | In two runs of the final code, 4 to 5 and 13 to 16 ms at 0.01%, and 5 to 6 and 18 to 22 at 0.1%. A third had 18 and 71 at 0.1%. The machine was busy then, but only 4% of its own cores went to other work. Two of six earlier crowded runs missed too. |
 | No loss costs nothing, and a small link drops under 3% | met | p99 was 12 to 18 ms, against 21. The small link dropped 0.5%. |
 | A cold failover is as quick as a warm one | within the noise | It was 54 ms quicker to 53 ms slower in five runs. 0.5.0 was 580 ms slower. |
 | 2,600 bytes with random values | met | Quiet: 2,539 to 2,544, against 2,986 to 3,014 |
