@@ -24,6 +24,7 @@ repository.
 - [homes](homes.md): when a player's home region moves.
 - [stalls](stalls.md): what latency and memory do while the log is stalled.
 - [client-packages](client-packages.md): making stock libraries safe to retry, with `BATCH`.
+- [proxy](proxy.md): making any library safe from a process beside it, and what a library's own retry may get.
 - [long-replies](long-replies.md): reads that bring more than their connection can hold.
 - [local-reads](local-reads.md): linearizable reads at home, under leases that every commit waits for.
 - [services](services.md): stale reads, blocking pops and pub/sub, outside the protocol.
@@ -41,6 +42,7 @@ repository.
 ## Leaders, members and failures
 
 - [failover](failover.md): changing leaders quickly under load.
+- [pulses](pulses.md): replacing a silent leader in 0.6 s, but not one that only stumbles.
 - [health](health.md): working around hung disks and links that are down.
 - [splitting-the-leader](splitting-the-leader.md): one large object made into parts that own their
   state.
@@ -49,6 +51,9 @@ repository.
 - [moving-shards](moving-shards.md): the cluster map, and how fast shards move.
 - [cluster-settings](cluster-settings.md): users and settings in the map, and revoking a password
   on a node that is away.
+- [gateway-regions](gateway-regions.md): regions that hold no data, with no new format.
+- [balancing](balancing.md): moving shards off a busy node, without going to and fro.
+- [kubernetes](kubernetes.md): one config for many nodes, and a first start with no hand work.
 - [seats-and-places](seats-and-places.md): three copies in one region, and what the data survives.
 - [leases-of-removed-nodes](leases-of-removed-nodes.md): who may vouch that a map is current.
 - [peak-at-0.1.0](peak-at-0.1.0.md): the first release at peak load, with failures.
@@ -80,6 +85,8 @@ repository.
 - [onset-and-end-of-overload](onset-and-end-of-overload.md): why refusals begin no sooner, and how they end.
 - [credits](credits.md): leaders grant what they can run, and the rest waits unsent.
 - [the-door](the-door.md): waiting in the sockets, refusing in one place, and saying when to return.
+- [closed-in-a-surge](closed-in-a-surge.md): why a surge closed connections, and how soon repeats should return.
+- [paying-the-debt](paying-the-debt.md): pacing repeats by the leader's queue, and refusing early for a slow shard.
 - [memory](memory.md): keeping a node within its budget.
 - [costly-requests](costly-requests.md): requests that are short to send and costly to run.
 - [budgets](budgets.md): bounding what one client can take.
@@ -92,6 +99,7 @@ repository.
 - [data-layout](data-layout.md): how keys are stored. Its way of running scripts was **replaced**.
 - [script-sandbox](script-sandbox.md): why Lua runs inside WebAssembly.
 - [collections](collections.md): sets and sorted sets as counted trees.
+- [streams](streams.md): ids that a replay repeats, an index over positions, and reads that wait.
 - [lists](lists.md): a cell for each element, and runs of ids in the header.
 - [built-keys](built-keys.md): scripts that use keys which their request does not name.
 - [more-commands](more-commands.md): floats, bits, HSCAN and counting keys.
@@ -147,8 +155,9 @@ repository.
   repeats pipelines over the Redis port.
 - [workers-own-sessions](workers-own-sessions.md): one owner for a shard's replica and sessions, and
   what 256 shards cost.
+- [rounds-on-a-busy-machine](rounds-on-a-busy-machine.md): how late rounds were lost, and what a round's length costs.
 - [one-kind-of-thread](one-kind-of-thread.md): a thread that reads, works and then writes.
-- [one-buffer-a-round](one-buffer-a-round.md): a design for requests that are never copied. **Not built.**
+- [one-buffer-a-round](one-buffer-a-round.md): why requests that are never copied would gain 2%, and what else was tried.
 - [pacing-once](pacing-once.md): one round for a whole node. **Replaced** by one-kind-of-thread.
 - [pacing](pacing.md): a pacer for each thread. **Replaced** by pacing-once.
 - [profile-guided-build](profile-guided-build.md): a build guided by a profile takes 18% less
@@ -193,7 +202,7 @@ repository.
 - [leads-after-0.4.0](leads-after-0.4.0.md): suspected bugs, and where the checks fall short.
 - [time-of-the-tests](time-of-the-tests.md): where `./test` spent its time, and what was cut.
 - [loosened-tests](loosened-tests.md): verdicts on tests that were loosened after they failed.
-- [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md): verdicts on the tests that changed with credits, the door and the new store.
+- [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md): verdicts on the tests, judges and promises that changed.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.
 - [following-the-guide](following-the-guide.md): the guides and examples, tried as they are written.
@@ -206,8 +215,11 @@ repository.
 
 [docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
+- [results-of-0.6.0](results-of-0.6.0.md): etcd and Valkey behind the same delays, and the rooflines.
 - [where-the-time-goes](where-the-time-goes.md): the phases, shares and stragglers of the main job on many machines.
+- [full-size-trial](full-size-trial.md): two billion keys at the peak rate on 130 machines, and why some requests were refused.
 - [growing-to-175-nodes](growing-to-175-nodes.md): budgets and workers of added nodes, changes of the map, and starts.
+- [forty-machines-at-0.6.0](forty-machines-at-0.6.0.md): the peak, twice the peak and failures, beside 0.5.0.
 - [forty-machines-at-0.4.0](forty-machines-at-0.4.0.md): the peak, failures and full disks.
 - [cost-of-0.5.0](cost-of-0.5.0.md): what the fixes to 0.4.0 cost, measured and added up.
 - [cost-of-the-data-path-in-0.6.0](cost-of-the-data-path-in-0.6.0.md): a flat profile, and six ideas that it rules out.

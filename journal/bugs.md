@@ -310,7 +310,7 @@ One line each: what went wrong, what found it, and its regression test.
 - Slow links gave a script with a short chain across shards a final error. Found by an outside test of
   an earlier fix. [W3001](bugs/W3001-slow-links-refuse-a-short-chain.md), `crates/sim/tests/chains.rs`
 - Bulk loads that began together were refused, and other clients with them. Found by an outside test of
-  an earlier fix. [H2607](bugs/H2607-bulk-loads-are-refused.md), `crates/lab/tests/clients/overload.rs`
+  an earlier fix. [H2607](bugs/H2607-bulk-loads-are-refused.md), `crates/lab/tests/saturating/overload.rs`
 - Gateways took the way to a new leader for a queue, and went on refusing. Found by a trial on forty
   machines. [H3340](bugs/H3340-further-leader-passes-for-a-queue.md), `crates/driver/src/admission/tests.rs`
 - A new leader fenced no dead voter while its replay waited for a lock. Found by an outside check of
@@ -384,7 +384,7 @@ One line each: what went wrong, what found it, and its regression test.
 - A leaving subscriber misses messages from a node of 0.4.0. Found by a test of a fix.
   [W3564](bugs/W3564-leaver-misses-messages-of-0-4-0.md), which is open.
 - The only voter that can win withdraws for one that cannot. Found by the simulator.
-  [H3565](bugs/H3565-only-fit-candidate-withdraws.md), which is open.
+  [H3565](bugs/H3565-only-fit-candidate-withdraws.md), which is fixed.
 - A write that is replayed behind a lock is late for that lock's holder. Found by the simulator.
   [W3640](bugs/W3640-replay-behind-a-lock-is-late-for-its-holder.md), which is open.
 - A batch's token that was used for other commands ended the node. Found by an outside test of the core.
@@ -451,5 +451,11 @@ One line each: what went wrong, what found it, and its regression test.
   [D3641](bugs/D3641-repeat-of-trust-disks-vouches-for-a-later-start.md), `the_word_on_disks_is_not_repeated`
 - A restore passes over a silent node that has the only note of a revocation. Found by a test of a fix.
   [S3642](bugs/S3642-restore-passes-over-a-silent-nodes-note.md), which is open.
+- Messages passed each other when a proxy changed nodes. Found by an outside test of the proxy.
+  [O6400](bugs/O6400-messages-pass-each-other-behind-a-proxy.md), which is open in part.
 - An overloaded leader crashed on an overdue write to a cold tag. Found by the trial of two billion keys.
   [H6300](bugs/H6300-overdue-cold-write-overflows-the-stack.md), `an_overdue_write_on_a_cold_tag_is_refused_though_there_is_no_room_to_park_it`
+- With half of the links down, a region could not write, or elections went on. Found by the simulator.
+  [H2600](bugs/H2600-half-of-the-links-are-down.md), of which slow cases are open.
+- Under TLS, the sizes of abridged entries told how much of a guess at a key or value was right. Found by a second try at the packing.
+  [The try](packed-json.md#a-second-try-at-a-secret), `crates/protocol/src/replica/references/mod.rs`

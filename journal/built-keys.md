@@ -76,3 +76,6 @@ is free.
 Two limits remain. A long script runs once for each key, so 255 keys took 4.5 s, and one that names
 a key after the microsecond of `TIME` meets the limit. And such a script [joined no
 batch](bugs/H900-some-commands-join-no-batch.md).
+
+Since 0.6.0 one run finds all of a script's keys, and the limit is that of any request.
+[BullMQ needed that](streams.md#what-the-frameworks-needed-besides).

@@ -110,3 +110,22 @@ with the store. We put four bugs into the server, one at a time, and ran `onetri
 - entries are given out before they are committed;
 - a backup's cursor is five entries late;
 - `hdel` is left out.
+
+## Times and transactions
+
+A studio could not fill a ledger, since nothing joined the halves of a trade. An entry's effects are one
+list, and did not say which request had made them.
+
+| Option | Why not, or why |
+|---|---|
+| A note before each request's effects | A note is a deletion, so every write would cost the leader's tail and five stores one more cell. |
+| A mark in the list of effects | The abridging of entries and the leader's index both take that list apart, and would have to carry it. |
+| Marks only while somebody reads the feed | The first changes after a cursor would lack them, until the leaders had heard. |
+| **An operation that counts the effects since the last one** | Operations travel unchanged, and replicas pass over this one. It takes four bytes, and 24 for a transaction across shards. |
+
+A transaction across shards is named after its attempt, which its decision and its releases all carry. Any other
+is named after its first change's position, which costs no byte. The time is the leader's date as it logs. The
+attempt's birth would be the same in both halves, but a request can join a batch seconds after that. We did not
+store the decision's date in its record, since three stored forms would have changed for a difference of one round trip.
+
+`MATCH` filters at the node that reads the log, so that a ledger of wallets is not sent everybody's saved games.

@@ -88,3 +88,27 @@ last run the caches had 640 MiB, and the node read 390 MB/s for 14,000 cold requ
 a read for a player whose home is not cached does, which we have not run there. The allocator held
 300 to 415 MiB that nothing used, and we have not found why. With small caches and no overload it holds 55, and
 neither a quicker purge nor its options for full pages changed that.
+
+## A login as one request
+
+| Option | Outcome |
+|---|---|
+| Each answer carries the leader's place in its log, and the second read is sent again if it ran first | Not built. A cold `HGETALL` often overtakes a cold `MGET`, so the leader would have to hold reads behind reads, and the forwarder would need the same rule. |
+| Send the block outside its line, and its reads apart once anything follows | Not built. A write soon after a login would then hold up the connection for up to a further round trip. |
+| Give each read of the block its own limits | Not built. One request could hold a thread for seven times as long. |
+| **Send up to seven reads that arrive together as an ordinary block** | Chosen. No message changes. |
+
+On a store of 40,000 players, a pipelined cold login now takes 1.7 ms of processor time and 1.95 disk reads, from 2.5 ms and
+2.1. Each is one run of 1,200 logins, on cores of which others took over half.
+
+The price is one `TRYAGAIN` for reads whose replies together are over 8 MB, if a later command of their tag comes in another
+round. Seven `GET`s cannot meet that. `--logins` has the simulator's judges of order watch such pipelines.
+
+Two later runs on this machine say little, since others took half of their cores. With 40,000 writes a second offered and 1,500 MB,
+a store of 0.8 GB completed 41,000 at 84 µs each, and one of 4.5 GB only 16,000 at 142 µs. The larger had 5 cold requests for a
+hundred writes in place of 0.4, since its caches had shrunk to 231 MiB. In a third run a heap profile found 299 MiB in use in a process of
+740, so the allocator's slack under overload is what takes the caches' room. That is still open.
+
+A last try of 60 s had six cores, of which others took 44%, and a generator that fell seconds behind. With 262,000 players of three keys,
+no logins and the store on a RAM disk, it completed 56,800 of 75,000 writes a second at 68 µs each, and refused 21% of the requests.
+Of about 1,400 MiB, `other` had 14 to 16% and `allocator` 13 to 17%. So one node's share is still not shown.

@@ -243,3 +243,83 @@ command.
 | [Backup, restore and verify](parallel-backup.md) | Four nodes a region are three times as fast as one. | They were 3.9, 2.6 and 3.7 times as fast. | **missed** for restore |
 | [A hundred nodes](many-nodes.md) on one machine | They start and serve. | They did, slowly. | met |
 | Two billion keys and 1.5 TB | They are loaded and served. | Not run. | **missed** |
+
+## Release 0.4.0
+
+These figures were measured on release 0.4.0, unless a section names another. All runs had default
+settings, fsync on and every answer checked, and no answer was wrong. The load is [the reference
+workload](../docs/benchmarks.md#the-reference-workload), with one read for each write.
+
+**p50 and p99 are those of players' writes, in milliseconds over [the
+floor](../docs/protocol.md#the-problem).** Five figures are for us-east, us-west, eu, asia and sa, and one
+is for the worst region. Processor time and bytes are for one write and its read, summed over all
+the nodes.
+
+### Beside etcd
+
+`onetrip-lab experiment compare` sends 500 plain writes of 750 bytes a second, with the leaders in
+us-east. All regions ran on one virtual machine, with a RAM disk and added delays.
+
+| Median write in ms, on 32 cores | us-east | us-west | eu | asia | sa |
+|---|---|---|---|---|---|
+| The floor | 90.0 | 100.0 | 140.0 | 150.0 | 175.0 |
+| **Onetrip** | 91.7 | 101.7 | 141.8 | 151.8 | 176.8 |
+| Onetrip without witnesses (`write_path=direct`) | 92.0 | 152.4 | 152.6 | 162.6 | 182.5 |
+| CURP as in the paper (`write_path=textbook`) | 92.0 | 141.7 | 183.0 | 221.7 | 201.7 |
+| Plain Raft (`write_path=raft`) | 91.8 | 162.8 | 182.8 | 242.8 | 207.9 |
+| etcd 3.4 | 92.3 | 163.1 | 183.3 | 243.2 | 208.0 |
+
+### Beside earlier versions and the roofline
+
+`scripts/bench-in-ram 100000 24` offers 100,000 writes a second. In three runs on an idle virtual
+machine with 32 AMD EPYC cores, a write took 98 to 100 µs and 2,530 bytes between regions, with a
+p50 of 7 and a p99 of 13 to 15. Release 0.1.0 took 195 µs, so halving that is just **missed**, and
+[the roofline](new-data-path.md#the-roofline) is 49. At twice that rate, one run of three
+refused 1.5 million requests, and all took over 21 GiB.
+
+### Other workloads
+
+Each row is one run of `scripts/bench-in-ram` with the arguments shown, on a virtual machine with 32
+AMD EPYC cores. **Its host was crowded and withheld several of them,** so the rows are noisy, and
+two runs were overloaded. A p99 of 60,000 means that over 1% of the writes failed.
+
+| Load | Arguments | p50 | p99 | Refused | µs a write | Bytes between regions |
+|---|---|---|---|---|---|---|
+| The reference workload | `100000 12` | 8.0 | 35.2 | 0 | 114.5 | 2,519 |
+| With 256 shards | `100000 12 --set shards=256` | 9,811.5 | 60,000.0 | 1,036,131 | 159.0 | 6,888 |
+| With TLS and a password | `100000 12 --tls --password secret` | 385.4 | 5,133.8 | 169,646 | 106.9 | 2,945 |
+| With values that compress | `100000 12 -- --values json` | 15.9 | 743.7 | 0 | 138.0 | 1,006 |
+| With 2.4 reads a write | `100000 12 -- --reads-per-write 2.4` | 16.6 | 386.8 | 0 | 132.7 | 3,237 |
+| With four connections a region | `100000 12 -- --connections 4` | 257.8 | 702.8 | 0 | 103.9 | 3,332 |
+| Uneven traffic, with trades | `50000 12 -- --workload uneven` | 101.8 | 519.5 | 0 | 176.0 | 3,008 |
+| Light load | `10000 12` | 2.6 | 6.7 | 0 | 297.3 | 2,599 |
+
+| Target | |
+|---|---|
+| 256 shards take at most 10% more processor time than 32. | **missed** |
+| TLS and a password take at most 10% more. | **missed** |
+| Values that compress send at most 1,400 bytes between regions. | met |
+
+### Forty machines
+
+Each trial is one run of [`scripts/trial`](../docs/benchmarks.md#on-real-machines) with
+`--rate 600000 -- --connections 1000`, on forty shared virtual machines with 8 AMD EPYC cores each. [The
+journal](forty-machines-at-0.4.0.md) has the details, and what we know of each miss.
+
+At 600,000 writes a second, p50 was 37, 19, 22, 28 and 13, and p99 was 158, 105, 121, 144 and 65.
+Nothing was refused. A write took 136 µs, and 2,597 bytes between regions.
+
+A node's return after 20 s refused nothing, and its slowest write took 0.46 s. These trials
+**missed** their targets, chiefly to refuse nothing:
+
+| Trial | Measured |
+|---|---|
+| Twice the peak (`--rate 1200000`) | Of the eighth of the load that was recorded, 2.8% was refused. |
+| Five local reads a write (`--reads-per-write 5`) | Every region was overloaded, and the one recorded generator had 29% refused. |
+| A leading node loses power (`--fault 3:I:freeze`) | Refusals that had begun before it reached 65,865, and a repeated write took 18 s. |
+| It dies after its log has stalled (`--fault 60:I:late=6`) | 11,471 requests were refused, and the slowest write took 3.9 s. |
+| A surge of 10 s (`--surge-factor 3`) | Refusals went on 20 s after the surge. |
+| 220 million keys, memory for a sixth of them, and a rebuild (`--preload 4400000`) | Writes fell to 490,000 a second, with refusals throughout. The rebuild took 317 s. |
+
+[Two billion keys](../docs/capacity.md#machines) carried the rate on 130 small machines, but 0.3% of the
+requests were refused.

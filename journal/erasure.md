@@ -42,5 +42,11 @@ its next write, and dropping one sooner could cost a repeat its answer. The manu
 `a_power_cut_in_a_round_of_erasure_is_no_damage` failed once on a crowded machine, with a panic in raft-engine. The
 call that rewrites old files is meant for tests. Unlike an ordinary purge, it does not spare a file whose last batch has
 been written but not yet indexed. So it deleted that file, and the panic stopped the write from being confirmed. The
-round now copies first, and then keeps writes out while it copies the rest and deletes the files. No test forces that
-interleaving, since it needs the writer to be stopped inside the library for several syncs.
+round now copies first, and then keeps writes out while it copies the rest and deletes the files. `storage/tests/faults/erasing.rs`
+forces that interleaving, by stopping the writer at each of its readings of the clock.
+
+## Restarts
+
+Under a kill every 10 s, a name once stayed 3 s too long. A round was saved as done while its work on the log and on
+blob files was still to come, so a kill could lose it. A node that starts within ten minutes of a round now repeats that work.
+We have not repeated the run.

@@ -103,3 +103,50 @@ was every repeat's reply, but for the three kinds of block that the changelog na
 
 `onetrip status --wait` can succeed while its text still says that a node's replicas have restarted.
 The verdict comes from the replicas themselves, and that line from the node's last look at them.
+
+## From the Debian package, for 0.6.0
+
+The reader was a model that had not seen the project, and began at the README. It used the programs
+of ee1266c0 and of 0.5.0. It read the package's recipe and units before deploying, and no Rust until
+the first pass was over. Each "machine" was an overlay of `/etc`, `/usr` and `/var` on a RAM disk, into
+which `apt install` put the package. All shared one network namespace, with the guide's addresses on
+its loopback and no delays. So the configs' `0.0.0.0` became each node's address, and each node got
+less memory and fewer threads. **There was no systemd.** The units' commands ran as unprivileged
+users, without the units' other restrictions, and the TCP settings were not applied.
+
+| Step | Outcome |
+|---|---|
+| Deploy three regions with TLS and passwords, one config having CRLF and a byte order mark | As written, up to the proxy |
+| The README's purchase, through the proxy and repeated at a node | Bought once |
+| Users, `--tokens required`, a password file with CRLF and a byte order mark | As written |
+| `status`, `top`, `verify` and `/metrics` | As written. Every metric that six of the pages name was there |
+| Backups to a folder and a file, `--follow`, a rollback, and `--until` with `--match` | As written |
+| The feed, from now and from a backup | As written, with `FEEDGAP` after the rollback |
+| Replace a live node, and rebuild one under its name; add and remove a region with only gateways | As written |
+| Restore on the old machines | Refused until the configs had an admin again. The error said so |
+| From 0.5.0 node by node, back, forward again, and finalize, all by `apt` | As written. One client's 1,180 increments under `ONCE` each counted once, and `verify` passed |
+
+It found no fault of the programs, and these faults of the documents and the package:
+
+- **The guide's last step failed as written.** Step 3 exports `ONETRIP_USER=admin`, which the proxy
+  reads too, so it offered `default`'s password as the admin's and got `WRONGPASS`. By its `--help`, a proxy
+  started in that shell with no `--password-file` would serve its machine as the admin.
+- The proxy's unit was explained only in its own comment. `init` writes `ca.pem` for its owner alone, and
+  the unit's user could not read a plain copy. The guide now installs the unit's three files.
+- The guide gave the proxy one node. When that had been replaced, a restarted proxy reached nothing.
+  A running one did not follow a restore into a new cluster, which it does only through a node in `--to`.
+- The first `onetrip user add` made every bootstrap node raise `OnetripConfigDisagrees`, since the guide
+  to deploying did not say to delete the users from the configs.
+- No page showed `redis-cli` with TLS and a password, or how to rehearse on one machine.
+- `scripts/build-deb` could not pack a program that was built already, and the guide did not say where
+  the package appears. Removing the package left the proxy's unit enabled. That fix was not run.
+- The command for `@node` lacked `--tls-ca`, `config apply` lacked `sudo`, and `apt -y` refused to go back
+  without `--allow-downgrades`. `bootstrap` asks for no confirmation within a minute of `init`.
+
+One start failed with "Address already in use" on the peer port. Our script had taken the old process
+for gone once its main thread was, which is the likely cause. After it waited for every thread, none
+of the upgrade's nine restarts failed.
+
+Left as they are: a backup prints its cursor, which has 3 kB with 256 shards. The README's script raises
+a Lua error for a player with no wallet, and changes nothing. `init` suggests running `onetrip serve`
+by hand, where the guide uses the unit.

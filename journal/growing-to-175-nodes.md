@@ -3,7 +3,7 @@
 ## The problem
 
 A reading of the code had listed what would break at 300 nodes, and three faults that spoiled `onetrip node add`. We
-mended those that cost a node its room, and measured the rest on 175 machines. **We have not run 300.**
+mended those that cost a node its room, and measured the rest on 175 machines. **We have only simulated 300.**
 
 ## A node that is added
 
@@ -47,3 +47,58 @@ either build. The map itself grows with the cluster, so a node's bytes still gro
 | No link's bound is under 2 MiB | Requests and entries use only the links within the region and about two to each other region. That is 43 of 174 links, whose bounds add up to about their share. But an idle node had 600 MB that no metric names, and a busy one 1 GB. We did not find out whose. |
 | Packets of an idle node | It sent 3,200 a second, half of them bare acknowledgements. Each peer costs two heartbeats and two answers of its link. With the tunnel's work, that took a core of the four. |
 | A gateway's room for a shard is divided by all shards | It is 270 kB among 280 shards. A loader's connection was held to half of that, whatever its shards, and so to four players in flight. It now waits only for the room of each shard, and a shard's owner gives its own clients half of what it keeps for all gateways. |
+
+## Half of the nodes were slow
+
+A node compared itself with the peers that were not slow. So each one that became slow lowered the bar for the next, and
+with holds of up to 320 s, 91 of 175 were slow on an idle cluster.
+
+| Option | Outcome |
+|---|---|
+| Allow only so many slow nodes | Not built. Places that came free would go to others for ever, and a really bad node might find none. |
+| Compare with a higher quantile of all peers | Not built. A whole region that is slow would be missed. |
+| **While a twelfth of the other regions' nodes lag, compare with all, and ask for 75 ms** | Chosen. |
+
+In a model of a hundred busy nodes, of which a changing fifth lose 43% of their time, none now becomes slow in ten minutes. One
+that stops for 150 ms at a time still does, and so does a whole region that falls behind.
+
+## Leaders herded
+
+With all five regions allowed to lead, 10 to 20 nodes of 130 led five to eight shards in a bulk load, and 70 led none. We
+read three causes from the code, and each now has a test. We have not run the cure on real machines.
+
+| Cause | Now |
+|---|---|
+| A slow node's shards went no further than to the most central region, even where the operator allows all. | `leader_regions` are never too far. |
+| Only the region with the fewest lossy links was dealt shards, and busy machines all have some. | Only the worse half is avoided. |
+| Stand-ins were dealt anew whenever any node turned slow, and a full one kept what it had. | A stand-in keeps a shard until it is slow or overworked, and the next is one that has room. |
+
+## Three hundred simulated nodes
+
+The nodes' own state machines ran on a simulated network with round trips of up to 160 ms, with eight shards for each node
+of a region, and no replicas behind them. Computing takes no time there, so the bytes are what shows the growth.
+
+| Nodes | 25 | 75 | 150 | 300 |
+|---|---|---|---|---|
+| Until all run, ms | 270 | 270 | 270 | 270 |
+| What a node sends meanwhile, kB | 14 | 53 | 149 | 546 |
+| Until all have a new map, ms | 80 | 80 | 80 | 80 |
+| What a node sends in that second, kB | 25 | 80 | 170 | 370 |
+| And in an idle second, kB | 14 | 44 | 90 | 185 |
+
+Only the start grows faster than the cluster, since a starting peer is told all marks. **We have not loaded data into 300 nodes.**
+
+Among 50 idle processes a node sent about 1,000 packets a second, of which eight go to each peer. We left that. Cluster time,
+the lease on the users and the check for a reverted machine all go by heartbeats of the last 1.25 s, and answering a link half
+as often would save an eighth.
+
+## Starved leaders looked fit
+
+At the peak rate nearly all refusals came from two leaders whose hosts took 25 to 50% of their time. Credit kept their queues
+short, so the wait was in other nodes. When one did hand off, it looked well after 10 s and took all its shards back.
+
+| Option | Outcome |
+|---|---|
+| Any leader that lacks credit while others do not is slow | Not built. A hot key would send its shard round for ever, and a lone leading node would be slow under any overload. |
+| Take shards back one at a time | Not built. Each try costs refusals, and stolen time can be measured without one. |
+| **It must also be stopped twice as much as its peers, and stays slow until a minute after that ends** | Chosen. It has unit tests, and has not run on real machines. |

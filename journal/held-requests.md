@@ -50,6 +50,10 @@ request does not mind, since it runs by the clock as it is after the answer. An 
 to the time that the answer took. So that must be under four fifths of the deadlines' margin, which is
 200 ms by default. A later answer has the read run again, and reads are held until answers are prompt.
 
+So are they after a freeze has spoilt one. At first that read ran early again, and seed 7100140 with
+`--forgetful` never settled: its clocks differed by a tenth, so a peer set the gateway's forward in every
+round trip. The read began anew each time, never timed out, and logged an entry for each try.
+
 From us-east, an `MGET` of 20 players took 96 ms where it had taken 186. Plain reads are still held.
 They take one trip either way, and a held one is exact.
 
@@ -77,3 +81,8 @@ together](bugs/D2500-frozen-peer-vouches-for-a-frozen-leader.md). These designs 
 | Followers refuse such an entry from a leader whose timestamps lag. Four of five must take it. | From us-east that is 115 ms. A new leader must count the copies of its last entries, as Fast Paxos does, and a woken leader must take entries back. |
 | The same with a majority, where a node that was frozen restarts as one whose disk may be old. | It escapes the argument, since follower 1 then has no say. But every freeze beyond the margin of 250 ms must restart a leader, where only one of a second does now, and a frozen node must drop those entries from its disk. We think it the most promising. |
 | A neighbour in the region answers the probe, within a millisecond. | It needs several nodes a region, and fails if one host or one snapshot freezes two of them. That weakens a promise. |
+
+We looked once more, at treating a write as an early read is treated: run it at once, and let only its reply wait
+for the probe. If the probe then shows a freeze, the overdue write is already behind it in the log. A read can be
+run again, but nothing takes those two entries back. Nor can a later request's own timestamp release it, since one
+that was sent during the freeze looks just like one that was sent after it. So the README states two trips.

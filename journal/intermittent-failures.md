@@ -445,3 +445,51 @@ It spoiled whichever table the folder listed first. A slow run reaches the flush
 minute, and a kill during that flush leaves a table that is in no manifest. We did not catch that in 16
 crowded runs, though some had two tables. With such a table planted and spoiled, the test fails in the
 same way. It now spoils the table that the node has named in its first failure.
+
+## All cluster tests with a tenth of their processor time
+
+Before the release of 0.6.0 we ran the 382 cluster tests once at ee1266c0, twenty at a time. They had about four cores, at load
+averages of 400 to 1,300, and their data was on a RAM disk. That took 1,071 s, and 13 failed.
+
+| Tests | How they failed | What we did |
+|---|---|---|
+| Five | They assumed a speed, a token's life, an open connection or a steady leader. | [They are changed.](changed-tests-of-0.6.0.md#the-cluster-tests-and-the-fault-check-on-a-starved-machine) |
+| `no_write_is_acknowledged_before_a_majority_has_synced`, `flushes_leave_no_half_of_a_trade`, `commands_on_all_keys_and_watches…`, `pipelines_apply_once_and_in_order…` and `a_renamed_region_keeps_its_leaders…` | An event did not come within 90 s. In the last, the new leaders' node was slow throughout. | Nothing, since they already wait for the event. |
+| Two of `held_writes` | `FLUSHDB` passed its 10 s. | Nothing, since that it is not starved is what they assert. |
+| `a_command_that_is_sent_as_its_leader_dies_overtakes_no_waiter` | One waiter of 100 was overtaken. Its node had been starved into elections, so we infer that it was silent for 1.5 s, after which a waiter is passed over by design. | Nothing. |
+
+**The disk matters too.** A first run had its data on the real disk, while builds had left 14 GB of dirty
+pages. The kernel throttled every write, and 9 of the first 38 tests failed, with 24 of 33 in `released`. On the RAM disk, and at a
+lower load, none of the first 38 did. That kernel lets a page stay dirty for ten minutes, so the build of `./test` could be written
+back in the middle of its cluster tests. `./test` now calls `sync` before them.
+
+## A round of erasure that lost a confirmed batch's keys
+
+The storage's `faults` failed one run of six, in `a_round_of_erasure_spares_a_file_whose_last_write_is_not_yet_indexed`. The next
+start found that the log "has lost some of shard 0's entries 1 to 1". **The fault was the product's,** and no release has it.
+
+A round closes the file in use, and has raft-engine copy what is live in it. raft-engine reads each key's value, writes the copy,
+and then marks the key as copied if its newest value lies in that file. A batch could be in the file and not yet in the index. If
+it was indexed between the reading and the marking, its keys counted as copied, though the copies had their old values. The file
+was then deleted. A batch with entries left a log that the next start refused. By our reading, one with only keys, such as a
+vote, would have been undone.
+
+The round now closes the file, waits for the write that is under way, and only then copies. An ordinary purge never copies the
+file in use, so it has no such gap. The test is unchanged.
+
+| That test, on a crowded machine | Before | After |
+|---|---|---|
+| 8 copies before, and 12 after | 9 of 240 failed | 0 of 360 |
+| With a sleep of 4 to 60 ms at each of the eraser's readings of the clock | 3 of 16 | 0 of 16 |
+
+No test forces that moment. The test meets it only when its wait of 400 ms ends during the copying.
+
+## The fault check on a starved machine
+
+The fault check of `./test` passed five runs of five on eight reserved cores and a RAM disk, at load averages of 170 to 480. Three
+other runs failed. In two, the whole check had only a few cores or a stalled disk, and the cluster did not settle within 90 s.
+
+In the third, the disk stalled every node for over a minute. Pops through proxies ended as `UNKNOWN`, and a job came back into its
+list 85 s after it was pushed. We infer that one of those pops had taken it, and that its node put it back, as the manual says. No
+job was lost or doubled. The judge knows no such return, since the other teams repeat a pop until they know its outcome, and it
+reported a write that took effect after its deadline. **That gap in the judge is open.** It needs an outage of 60 s.

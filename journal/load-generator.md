@@ -95,5 +95,5 @@ one run on ext4, five nodes counted 732 MB where the kernel counted 737.
 A value is computed from its player and its version, so it is checked without a copy, like a random
 one. The first try had ids of 16 digits, and zstd made 3.8 to 4.7 to 1 of it in batches of 4 to 32
 kB. That would have flattered any compression that we build. With 32 digits it is [3.3 to
-4.1](../docs/benchmarks.md#values-that-compress). We did not aim at 3 to 1 for a value by itself,
+4.1](../docs/benchmarks.md#the-reference-workload). We did not aim at 3 to 1 for a value by itself,
 since only long repeats would give that in 200 bytes.

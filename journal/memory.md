@@ -29,3 +29,36 @@ enforced by the allocator.
 
 By the same shares, 2 million pending writes of about 600 B need 1.2 GB of tail at one leader, so a
 budget of 12 GB. That is arithmetic; `onetrip-lab experiment full-witness` measures it.
+
+## What the remainder was
+
+At 175 nodes, `other` was 600 MB on an idle node and 1 GB on a busy one. These are the MiB of a heap profile of one leader
+among 20 nodes with TLS, whose `other` was 223 of 342.
+
+| Holder | MiB | Now |
+|---|---|---|
+| The caches' tables of refused cells, at up to 8 MiB for each leader and standby | 36 | Counted in `caches` |
+| The door's table of refused tokens | 32 | Counted in `connections` |
+| Batches that threads keep for their next round, each grown to the largest | 30 | Bounded by bytes, and counted in `links` |
+| Links' buffers, of which those for reading never shrank | 32 | They shrink after a quiet half second, and are counted in `links` |
+| The sessions' hints | 16 | Counted in `requests` |
+
+In a second run, on a more crowded machine, `other` was 12 to 13% of three busy nodes, and 20 to 23% once they were quiet. The profile finds
+only 14 MiB of the 67 there, so most of it is probably blocks that one thread has freed and their owner has yet to collect.
+
+## What does not shrink the allocator's slack
+
+One node with `memory_mb = 1500` and eight workers had 60,000 players, 15,000 writes a second, and five times that for 16 s. Two ran
+at a time on eight shared cores, and the overloads differed. These are the MiB of `other` and `allocator` together, from one run each.
+
+| | Before the surge | The most | Once the load had ended |
+|---|---|---|---|
+| As it is | 161 | 395 | 315 |
+| `MIMALLOC_GENERIC_COLLECT=1000`, which collects ten times as often | 147 | 378 | 273 |
+| `MIMALLOC_PURGE_DELAY=10` and `MIMALLOC_PAGE_FULL_RETAIN=0` | 145 | 325 | 318 |
+| `MIMALLOC_PAGE_RECLAIM_ON_FREE=-1` | 171 | 336 | 312 |
+| Each shard thread calls `mi_collect(false)` twice a second | 163 | 488 | 341 |
+| The same with `mi_collect(true)` | 143 | 478 | 294 |
+
+None is kept. **So blocks that wait for a shard thread to collect them are not the cause,** as we had guessed. What stays after the
+surge may be pages that a few long-lived blocks pin, such as cells that were cached meanwhile. A heap of the caches' own would test that.

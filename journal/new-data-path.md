@@ -233,7 +233,7 @@ entry before Raft sees it, so nothing on disk changes. This saved 730 bytes in t
 estimated 200 more.
 
 **Links compress with zstd, as a stream for each connection.** On [our JSON
-values](../docs/benchmarks.md#values-that-compress), zstd gives 1.8 to 1 for a value alone, 3.3 for
+values](../docs/benchmarks.md#the-reference-workload), zstd gives 1.8 to 1 for a value alone, 3.3 for
 4 kB of them and 4.1 for 32 kB. lz4 gives 1.4, 2.0 and 2.3. About 1,850 of the remaining bytes are
 values, so compressing each alone would leave an estimated 1,650 bytes, and lz4 in batches barely
 1,400. A link that gains under a tenth sends plain frames, and tries again on one frame in 64. The

@@ -1,47 +1,82 @@
-# Requests as slices of one buffer: a design
+# Requests as slices of one buffer: why it was not built
 
-This is not built. It is the next step after [one kind of thread](one-kind-of-thread.md), and the
-savings are estimates.
+After [one kind of thread](one-kind-of-thread.md), the next step was to keep each request as a range of
+one block from socket to log, for an estimated 25 µs of 137. **A profile with call stacks gave it about 2%.**
+So we removed some allocations in place, and tried five other things. A write's time was not halved.
 
-## The problem
+## The design, and what it would remove
 
-In the shape of forty machines, a write and its read take 55 allocations and 218 copies of 128 bytes
-or more. Copying, allocation, the gateway, links, the client and the worker's loop come to 65 µs of
-137, and no caller has over 1.2 µs of the first two. Most of that is waiting for memory, since each
-small allocation is a cold line. So mending one caller at a time [gained 3 µs](cost-of-the-workers.md).
+These are shares of all the nodes' samples, on fifteen nodes with TLS, JSON, 256 shards and 36,000 writes a
+second. The machine was crowded, and the build had no link-time optimisation.
 
-## What the rounds give it
+| Step | What it removes | Share |
+|---|---|---|
+| A runtime reads all its sockets into one block a round. | Nothing. Words are already slices of a buffer that the thread lends. | 0 |
+| The gateway writes each command once, and the intake goes. | All of making a command is 0.9%, and handing it over 0.9%. The dispatcher is already read once a batch. | At most 1% |
+| An inbox takes one reference to a block, and a list of ranges. | Part of cutting frames and queuing the pieces, which is 0.6% | 0.3% |
+| A link's queue is a list of ranges. | The copy into the queue. A request is already encoded once for all its peers. | 0.3% |
+| A witness's record is the range that arrived. | Three copies | 0.5% |
 
-Within a round, reading ends before work begins, and work ends before links are written. So what a
-thread has read is immutable while workers use it, whichever thread they are on, and most of it is
-dead when the round ends. The end of `Shift::work` is the one place where output is handed over.
+For that, a range would keep its block alive, so budgets would have to charge whole blocks, and old requests
+be copied out. A block would also hold several users' bytes.
 
-## The design
+The estimate was wrong because it added up whole stages. Most of each is something else:
 
-1. **A runtime reads all its sockets into one block for each round**, of 64 KiB or more. A request is
-   a range of that block. Only one that is cut short by the end of a read is copied, to its connection.
-2. **The gateway writes each command once, in the form in which it travels**, into a second block,
-   with gaps of fixed width for the date, the stamp and the options. Today `dated`, `allow_jobs`
-   and `set_stamp` may each make a new program. `Dispatcher::pass` needs no exclusive lock, so the
-   connection's task can fill the gaps and append the order to its worker's list at once. The intake's
-   list and task then go.
-3. **An inbox takes one reference to a block for each round**, with a list of ranges, and not one
-   for each piece of a frame. Counting references is 3% of the workers' time.
-4. **A link's queue is a list of ranges**, which the round's last thread checksums and encrypts
-   straight from the blocks. A write that goes to a leader and three witnesses is then encoded once.
-   Today each copy goes into a batch, then into the link's buffer, and then into a TLS record.
-5. **A witness's record is the range that arrived.** It is copied once into the arena, which it
-   outlives the round in, and the log's batch points there until the sync has ended.
+| Stage | Share | Of which |
+|---|---|---|
+| Redis connections | 11.7% | The kernel 4.1, TLS 2.0, and parsing, commands and replies 4.0 |
+| Links | 18.8% | The kernel 5.5, packing JSON 5.5, and TLS 3.2 |
+| Sessions and forwarding | About 11% | Ticks 1.4, and decoding 1.1. The rest looks up each request's state. |
 
-## What must not go wrong
+All copying is 6.4% and all allocation about 5%. The largest copies are RocksDB's, with their page faults.
 
-- **A range keeps its whole block alive.** A session holds a request for a round trip, or for seconds in an
-  outage. Blocks of one round die together, as a rule. But a request that is still there after two
-  ticks must be copied out, and budgets must be charged for whole blocks until then.
-- A worker that is set apart, a stuck thread and a slow log all outlive their round. So a block is
-  freed by its count of references, and never merely because its round has ended.
-- A block holds several users' requests. Nothing may be sent from it but by a range that was parsed.
-- No form on the wire needs to change but the gaps, which must wait for a new version.
+## What was changed
 
-Steps 3 and 4 stand alone, and should come first: they touch neither the gateway nor the protocol,
-and will show whether the estimate of 25 µs holds.
+Allocations were sampled by a probe on every hundredth, on ten nodes at 10,000 writes a second. No change
+here is large enough to show in a write's time.
+
+| Change | For a write and its read |
+|---|---|
+| A program is written with its release in it. | 2.0 fewer allocations |
+| A read that may be sent again is kept encoded. | 1.7 |
+| A string's reply is encoded at its size, and the gateway takes its memory over. | 2.4 |
+| A timestamp's frame is allocated once. | 2.5 |
+| A socket that has not been written is not asked for unsent bytes. | 1.2 such calls, from 1.7 |
+| TLS is not asked to read a socket that has nothing, and users' parts of a queue lie inline. | Not counted |
+
+In all, allocations fell from 96 to 91. The second run had other changes too, and more packets. System calls
+were 9.7 and 10.5.
+
+One profile began while the clients were connecting, and had 7% in P-384. The TLS library had made that the
+first key exchange that a dialer offers. With X25519 a new connection costs a node 0.8 and 1.1 ms in two runs
+on a busy machine, against 1.9 and 3.0.
+
+## What failed
+
+Like runs differ by more than any of these gains. So the nodes [changed variant every 370 ms](one-buffer-a-round-alternating.patch)
+within one run, on 32 cores that ran nothing else. These are the shard threads' times against the plain
+variant, in three runs.
+
+| Variant | Deployed, 50,000 a second: means, each ± 0.5% | Reference, 80,000: medians |
+|---|---|---|
+| Each allocation fetches mimalloc's next block ahead. | +0.2, −0.4, +0.1% | −0.3, −0.5, −0.5% |
+| That, and [a stack of freed blocks](leader-and-store-allocator.patch), for the fourth time | −1.0, −0.6, −1.0% | −1.8, −1.6, −1.7% |
+| One connection for the log in place of four | −0.5, −0.2, +0.1% | |
+| No packing at all | −2.6, −2.6, −2.0% | |
+
+**A profile's shares overstate a gain.** Fetching ahead took the allocator from 5.1% of the samples to 3.8%,
+and gained nothing: we suppose that the wait only moved to the block's first use. Packing had 5.5% in its
+first form, and its second costs 2.4%.
+
+| Also tried | Result |
+|---|---|
+| Finding words eight bytes at a time, with no branches | Packing was 20 to 55% slower, and unpacking a tenth quicker. |
+| [AVX-512 for the usual words](one-buffer-a-round-vectors.patch) | The same bytes. Unpacking took about 60% of the time, and packing 80 to 110%. That is under 1% of a write, for a second form of the code. |
+
+## What is left
+
+| Idea | Estimate | Why not |
+|---|---|---|
+| Our own TLS records, sealed and opened in a thread's buffer | 3% deployed | It is cryptography that a library should keep. Its unbuffered interface makes the same copies. |
+| Fewer bare acknowledgements | 1% | A client that uses Nagle's rule would wait 40 ms. |
+| No ticks for idle sessions and settled replicas | 1 to 2% deployed | Each has a dozen timers. |

@@ -86,13 +86,85 @@ several gateways.
 
 Large values are slow too, since they travel to the deciding shard and into its log.
 
+## Long reads
+
+A pipeline of 1,200 reads of 100 KB took 10 to 50 s on one node of 512 MB, where it had taken 1 s. Going down
+to batches of three did not help, and nor did sending fewer batches at once. There were three causes.
+
+1. **A batch's size went by its count.** A leader fetched 512 values, answered a megabyte or nothing, and did
+   not say why. It now says `TooLarge`, the next read goes alone to show a size, and batches follow the mean
+   of their connection's replies. They grow fivefold at most, since 400 short replies before the long ones
+   would otherwise cost 400 failures. Limiting each shard's peek to its share was not built, since one large value
+   among small ones would then fail a batch that fits.
+2. **The values were dropped on their way.** They all go to one worker, whose queue held 0.7 MB, and the
+   reading then waited for its timeout. A plain `MGET` across shards met that too. The workers now share some
+   room for the recovery lane.
+3. **A batch could not follow another** unless it had a key in the shard by whose instants that one went.
+   Its leader took it for malformed, and the rest of the chain took locks. A peek may now have no key.
+
+These are single runs on a machine with a load of 60 to 90. Each column has the changes before it too.
+
+| Seconds | Before | 1 | 2 | 3 |
+|---|---|---|---|---|
+| One node: 1,200 reads of 100 KB on 40 keys | 51, half refused | 54, half refused | 13 | 3.0 |
+| 600 such reads of different keys | 20, most refused | 20, most refused | 14 | 1.7 |
+| 120 reads of 1 MB | 10, half refused | 0.65 | 0.76 | 1.3 |
+| Five regions, from eu: 300 reads of 100 KB | 8.3 | 8.0 | 6.4 | 2.5 |
+| 30 reads of 1 MB | 9.2 | 4.6 | | 4.9 |
+
+Five mixtures of short and long values took 1.2 to 3.5 s on five regions, from 4.1 to 15.5 s.
+A value of over half a megabyte is still read alone, in a round trip of its own.
+
+## Waste that a profile and a loop found
+
+These are from one node on four or six cores, of which other work took about half. No build had link-time
+optimisation. "Side by side" means two labs at once on the same cores, since like runs in turn differed by 40%.
+
+**A pipeline that kept rewriting the same keys stalled until the next whole second.** A shard refuses to lock a key
+that twelve decisions have lately changed, so that the client moves its home there. But a contended chain's home is
+its lowest shard, whatever it hears. So it asked again and again, until the key's count was halved. Such a home now
+counts as certain. We found this by chance, while looking for an input that hangs a connection.
+
+| Side by side, one run each | Before | After |
+|---|---|---|
+| 40 pipelines of the same four `SET`s: in all, and the slowest | 4,492 and 996 ms | 63 and 8 ms |
+| `redis-benchmark -c 8 -P 4 -t set -r 200`: `SET`s a second, and p99 | 1,073 and 846 ms | 6,479 and 28 ms |
+| Five regions, each with `-c 2 -P 50 -r 1000`: the regions' medians | 1,313 to 1,453 ms | 1,365 to 1,404 ms |
+
+So the cost of shared keys across regions has another cause, which is the five gateways' turns of two commits each.
+The home of a crowd of plain transactions is chosen by a like rule (`transaction/crowds.rs`). We did not try to stall it.
+
+**A long chain did some work once for each shard.** Its deciding leader decoded all the requests again whenever a
+lock was granted, which was 11% of the samples of `redis-cli --pipe`, and is now 2.4%. The coordinator also looked
+through them all for each shard's tokens, for 3.6%. The two were timed only together.
+
+| Side by side, three runs | Before | After |
+|---|---|---|
+| `redis-cli --pipe` of 80,000 `SET`s, seconds | 3.4, 3.0, 2.8 | 2.5, 2.4, 2.4 |
+| Its processor time, µs a `SET` | 56, 49, 50 | 43, 41, 42 |
+| `redis-benchmark -P 16 -t set -r 1000000`, µs a `SET` | 88, 100, 90 | 125, 97, 81 |
+
+**Short pipelines on many keys still run at about a third of the rate of tagged ones.** In one run `-P 16` gave
+15,800 `SET`s and 27,600 `GET`s a second, against 54,200 and 113,000 with tags. Sixteen keys lie in about thirteen
+shards, each of which gets a lock and two releases. The profile of that is flat.
+
+We tried putting the chains that reach the coordinator together into one attempt, of up to 256 commands.
+
+| `SET`s a second, two alternate runs | Apart | Together |
+|---|---|---|
+| `-P 16 -r 1000000` | 25,500; 20,700 | 39,200; 30,600 |
+| `-P 4 -r 1000000` | 14,600; 16,000 | 16,700; 17,800 |
+| `-P 4 -r 10000` | 13,600; 15,000 | 18,900; 11,300 |
+
+It was not kept. An attempt of 256 keys meets another gateway's lock sixteen times as often as one of 16, and
+across regions each meeting would cost all its connections a commit or two. One stopped shard would hold them all up
+too. It may pay where commits are quick, but would need a rule for telling so. The prototype also crashed, since it
+looked at a chain that its unfinished attempt had already taken along.
+
 ## What remains
 
-On one node with 512 MB, 1,200 reads of 100 KB on 40 keys take 10 to 22 s, where they took 1 s, and writes
-behind them time out. A batch of reads that is too large for its leader fails only after a second, and does
-not say why. Even batches of six then fail while several are under way, so the rest take locks, and their
-replies are logged. Going down to three reads did not help. Sending fewer batches at once was worse, and had
-reads time out on five regions. The leader should answer as many reads as fit, and say so at once.
+Large writes move at about 2 MB a second from eu, and 20 on one node. Their values go to the deciding shard,
+which takes one shard's room in two round trips. They would have to wait in their own shards instead.
 
 Of 1,000 `ZADD`s of 100 members on two sets, about 100 still time out on five regions.
 

@@ -40,6 +40,49 @@ quick as usual until the verdict, which was for a lag of 111 ms. That is about t
 lets a busy thread keep a core from another, so it may be the method's fault. Or QUIC's extra work may tip a
 node that is already full. This needs a run on a quiet machine, without `chrt`.
 
+### What the bad runs have in common
+
+Four more runs at 0.1% were made while other work took cores. All missed, in the order of the wire's own
+lateness, which only a want of cores causes.
+
+| Share of the cores that went to others | The wire's lateness at p99, ms | p99 over the floor, ms |
+|---|---|---|
+| 38% | 11 | 137 |
+| 22%, on eight cores | 47 | 12,600 |
+| 48% | 89 | Failed |
+| 50%, a quarter of it to the host | 129 | Failed |
+
+So the rig needs about five whole cores, and a run whose wire is milliseconds late says nothing of the
+transport. But a profile of the third showed a fault of ours. A starved receiver loses packets in bursts. After
+each read it then tried to repair every group with a gap, at a cost of groups times symbols times gaps, and
+decoded groups that a resend was about to fill. That took over 8% of all the rig's time, just when it had
+none. Now only the first gap is repaired, and then the next.
+
+After that, one run had 152 ms with the wire 16 ms late. Three under `chrt -r 1` kept the wire within 1.1 ms, and
+had a p50 of 6 to 7 ms and a p99 of 43, 209 and 43. **So those did not show the target.** Their misses were single
+seconds or short runs of them, in which writes took about 100 ms more. A run with no loss had two such seconds too,
+and a p99 of 31. In the last run the leading node said that it was full, no UDP socket overflowed, and the bad second
+came as the host began to take time. The cause of the longer spells is not known.
+
+### On a quiet machine
+
+The tail was the machine's. These runs are of ee1266c0, with no change of the transport and without `chrt`. A machine of
+32 cores ran three at a time and nothing else, each as `taskset -c TEN_CORES onetrip-lab experiment lossy-links --loss L
+--scratch /dev/shm/NAME`. None is left out, and none refused a request. A star marks the round in which the host
+withheld 64 s from the cores, where it withheld 7 s in the second and under 1 s in the others.
+
+| Loss | p50 | p99 | The wire's lateness at p99 | µs a write |
+|---|---|---|---|---|
+| 0 | 5.4*; 3.4; 4.1 | 17*; 8.4; 10 | 1.8*; 0.9; 0.6 | 669*; 615; 633 |
+| 0.01% | **11.0***; 8.0; 7.3 | 32*; 21; 19 | 3.6*; 3.0; 1.4 | 850*; 813; 747 |
+| 0.1% | 9.8*; 8.6; 8.0; 7.2; 6.4; 7.8 | 35*; 23; 20; 21; 16; 20 | 3.5*; 2.9; 1.3; 1.3; 1.3; 1.5 | 821*; 819; 733; 749; 750; 759 |
+| 1% | 14.2; 10.7; 9.5 | 66; 51; 60 | 4.2; 2.4; 1.9 | 878; 850; 820 |
+
+At 0.01% and 0.1%, at most two seconds of a run had a p99 that was 35 ms over the usual median in two regions. The
+worst median was mostly that of us-east, whose node leads and takes the large SETs too. In `narrow-link`, 0.62% of the
+packets were dropped, and the link carried 91 of its 100 Mbit/s. In two pairs of `cold-failover`, the slowest write took
+760 and 767 ms cold, and 769 and 758 warm. Release 0.5.0 was not run again.
+
 ## Which messages need order
 
 The protocol is safe in any order, but slower. A write that overtakes the one that it follows takes the

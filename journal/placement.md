@@ -78,3 +78,43 @@ had.
 
 A handoff pauses its shard for 200 to 300 ms, which shows in that second's p99 when there are 32
 shards. We have not shortened it.
+
+## A leader that overflows
+
+In [the trial at full size](full-size-trial.md#what-went-wrong), sound leaders beside starved partners refused requests for minutes,
+since only regions that cost no latency could take their shards.
+
+| Option | Outcome |
+|---|---|
+| Pass shards on whenever a node is full and leads most of them | Not built. It would take one back as soon as it had room for it, and pass one on again. |
+| Call such a node slow | Not built. It would lose all its shards within two seconds, and its region's gateways would go round it. |
+| Say in the heartbeat that it overflows | Not built. 0.5.0 must read the heartbeat, and "full and strained" says enough. |
+| **A full node that has lacked credit for 4 s counts its own region as unwell, and ranks the rest as usual** | Chosen. |
+
+Its shards leave over eight seconds, until it keeps up. It then counts as full for a minute, and as strained until it has had room for
+30 s. No shard returns to a node that is both, and from a far region they return over eight seconds. Nothing moves while a third of
+the shards lack credit elsewhere, or a quarter of the peers are full and strained. The price is that a node which stays full keeps
+fewer than its share until the peak ends, with the rest further from some players.
+
+**The sign of starving had seldom been given.** A pool counted as short once demand was 1.5 times what it ran. But sessions hold
+200 ms of work and leave the rest in the sockets, and a throttled leader showed 1.35 to 1.45 for ten seconds. The bound is now 1.2.
+Our first version also remembered any surge for 10 s, so one hiccup of the others put the relief off by 14.
+
+Ten processes shared six cores, but for us-west-1, which had one. Both nodes of us-east took 60 ms to sync. From second 5 or 6, 14 busy
+loops shared us-west-1's core. These are single runs at 11,000 writes a second, and others took a quarter of the cores' time.
+
+| Requests refused | 0 to 10 s | 10 to 20 s | 20 to 30 s | 30 to 40 s | What us-west-1 did |
+|---|---|---|---|---|---|
+| Before | 677 | 27,547 | 20,042 | 11,383 | It led eight shards for 22 s, stalled, lost them, and took them all back. |
+| After | 0 | 27,473 | 3,310 | 0 | It got its eighth shard at second 12, and gave all to eu from 20 to 26, one or two a second. |
+
+**Slow scripts do not set this off.** A leader that refused a quarter of a load of scripts stayed as it was. In the one run that we
+traced, a leader whose workers were full of scripts never counted as short of credit.
+
+## Going round a node that is rebuilt
+
+A node that is catching up, or holds a shard that no node of its region yet serves, is no longer its region's owner. The heartbeats
+already said both. It is spared only if it is one of four or more, since after a restart of a whole region the first node to catch up
+would otherwise forward for all. Among twelve processes at 3,000 writes a second, an emptied node sent 0.4 MB to other regions
+during its rebuild, where it had sent 5.3. Neither run refused anything, and 99.2% of the writes took the fast path in both. So we
+know that it is gone round, but not what that gains at full size.

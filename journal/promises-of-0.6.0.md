@@ -137,8 +137,118 @@ These are open:
 
 - `the_excess_is_refused_in_its_place_among_the_replies_and_changes_nothing` failed once in about 60 runs. Its message was not kept.
 - `pipelined_long_reads_stay_within_the_memory` takes about ten minutes, since untagged reads of 1 MB are now served, at about 16 a second.
-- Seed 7100140 with `--forgetful` did not settle on abf33280: one node had not committed the whole log. It has not been traced.
+- Seed 7100140 with `--forgetful` did not settle on abf33280: one node had not committed the whole log. It was [a read that ran again for ever](held-requests.md#reads-across-shards), and is fixed.
 - On a crowded machine, the fault check's last pipeline of untagged reads got `TRYAGAIN` in 3 runs of 8.
-- A node that restarts behind a cut link is not let back in to the shards whose leaders it cannot reach. 0.5.0 does the same.
+- A node that restarts behind a cut link is not let back in to the shards whose leaders it cannot reach. 0.5.0 does the same. It took links down at several regions, and is fixed: the lead visits a region that reaches the node.
 - Beside 300 connections with costly scripts, their answers came up to 30 s late, where 0.5.0 kept within 11 s.
 - The fix for 204 elections under a bulk load on 175 nodes has not been tried at that size.
+
+## After the proxy, streams, regions with only gateways, and pulses
+
+Two testers who wrote none of it recorded what clients sent and got under faults.
+
+| Subject | What was run | What was found |
+|---|---|---|
+| The proxy, streams and the feed | 60 faults, with 77,989 pipelined commands, 18,852 `XADD`s and 2,759 trades | A proxy that was frozen for 5 s ran a command and its library's repeat, 6 times of 6. That is fixed, and a third person checked the fix. The proxy also took twice its memory, which is now within a fifth at the default. Messages [could pass each other](bugs/O6400-messages-pass-each-other-behind-a-proxy.md), which was fixed later. Streams and the feed lost and doubled nothing. |
+| Regions with only gateways, moves, balancing, joined reads, pauses and rebuilds | 1.15 million recorded commands, 134 rebuilds with kills, the upgrade from 0.5.0, and 7,900 simulated schedules | No answer was wrong. Two schedules with five or six cut links lost service, which is a known issue. Three of six fault checks missed their promised times at load averages over 260, and their seeds passed on a quieter machine. One rebuild of a mixed cluster ended without a key. Its script repeated writes without a token, and a late `DEL` of a lost connection would explain that, but that run kept no full history. |
+
+An author found and fixed a hang: one long pipeline of untagged keys in fifteen stopped for good. The fix has no test. Seed
+7100140 was a real livelock, and is fixed, as is the node that restarts behind a cut link. The test of long reads takes a minute.
+
+A test of the store hung once in its set-up, since a starved compaction had left eight files unmerged. It now waits for that
+compaction. No second reader has checked that change, nor the last changes to the proxy's memory.
+
+A library that gives up within a second can double a write behind the proxy. That [cannot be closed](proxy.md#a-librarys-own-retry), and is now among the assumptions.
+
+These are open:
+
+- On a starved machine these tests fail now and then. Each passed when the whole suite ran.
+
+| Test | Failures | Cause |
+|---|---|---|
+| `the_excess_is_refused_in_its_place…` | 7 of 120 | Probably costly work is let in before its lateness shows. |
+| `dozens_of_pipelines_of_reads…` | 2 of 20 | Untagged reads are refused, which is a real fault. |
+| `a_pipeline_of_long_reads…` | 1 of 3 | A starved leader is deposed, and its successor cuts logged reads short. |
+| `pipelines_of_slow_scripts…` | 1 of 8 | A script passes its 50 ms. |
+| `loads_on_shared_keys…` | 6 of 18 | It passes its 10 s. |
+
+- The fault check on `two-gateways` passed two runs of four, and is not in `./test`. One failure was the last pipeline's
+  `TRYAGAIN`, and in the other two contended requests across shards waited 6 and 8 s. That seed passed on reserved cores.
+- New tests were soaked for 12 to 150 runs each, and most with fewer than 30 copies.
+
+### Two power cuts and an abandoned manifest
+
+`./test` on a clean clone of 494f9f12 failed in one test, `a_power_cut_in_a_round_of_erasure_is_no_damage`, which then failed
+10 runs of 14. The fault was in the store. One cut left a manifest half written. A second, during the next start, kept the new
+`CURRENT` and lost the manifest that it named. We then went back to the newest older manifest, which was the half-written one,
+and the node called its folder damaged. By its code, 0.5.0 can do the same, but erasure begins new manifests far more often. A
+start now first deletes any manifest that `CURRENT` never named. The test passed 12 runs of 12, and a unit test forces the case.
+
+The outside checker passed with seeds 700311 and 700877 before that fix, with 834,210 and 875,764 requests.
+
+## After publishers' epochs, overflowing leaders and the last changes
+
+A tester who wrote none of it recorded what clients sent and got, on real processes and a crowded machine. The runs marked
+"last" were on fba90c3e, which has all of the release's changes to the programs. The others were on 49846ba8.
+
+**One promise was broken, in two ways.** Behind a proxy, messages [passed each other](bugs/O6400-messages-pass-each-other-behind-a-proxy.md#what-remains).
+With two nodes a region and no fault, 26 of 801 did when scripts and `PUBLISH` alternated. The tester mended that. They still can when
+the publisher's node is frozen and the subscriber's dies meanwhile, which is now a known issue.
+
+| Promise | What was run | What was found |
+|---|---|---|
+| A message comes at most once, and in order | 379,958 messages through two proxies to four subscribers, under 49 kills, pauses and cuts, one at a time. Of three runs, one was last and one sent all scripts to one node | None was late or doubled. |
+| None is dropped without a fault | 9,620 messages, and 20,380 with three of six nodes on 0.5.0 | All came, and no node logged an error. |
+| A subscriber gets each message that counted it | 785 subscriptions came and went beside 8,702 such messages, also beside 0.5.0 | None was missed, and none came that had not counted it. |
+| Publishers take bounded memory | Last: 600,000 publishers that had moved, and 10,000 short connections | The node grew from 52 to 65 MB with the first 200,000, and no further. The proxy stayed at 28 MB. |
+| No call runs old code once a change is answered | 126 loads, six in a row, sent plainly, in repeated batches and through a proxy. Beside them ran 71,660 calls, also after `READONLY 5000`. One run had 19 faults, and one a node of 0.5.0 | No call ran old code, and no write behind the loads ran twice. |
+| One connection's commands keep their order | Last: 8,911 commands in pipelines on untagged keys, some of them busy, under 14 faults | All kept their order. A counter ended at 2,784, with 2,772 distinct replies and 42 in doubt. |
+| Going round a rebuilt node changes no answer | The fault check with four nodes a region, wipes and a replacement, seed 91001 | Every promise held in 29,916 requests. |
+| A starved leader sheds shards, and keeps answers right | 8,000 writes a second for 150 s on ten nodes, with two slow disks, one starved node and a kill | No answer was wrong. The starved node lost its four shards, took them back within 20 s and lost them again. No shard moved over seven times. |
+| Replicas end alike under TLS | Last: 25,815 writes of all types, with odd names and values of up to 70 KB, and 63,573 beside 0.5.0. Each run had a cut link and two kills | `verify` agreed, and every value was read back from the survivors. |
+| Regions that reach a majority write within 5 s | Last: 16 draws of two to four cut links among five regions, nine of them with a dead node | The longest gap was 2.9 s, and none of 22,164 replies was doubled. |
+| All of them | Last: the fault check with seed 91002, and with TLS and 91003 | Every promise held in 22,634 and 13,879 requests. |
+
+These are open:
+
+- No node logged that it overflowed, so only the older rule for slow leaders was seen at work. The new pacing of repeats met no surge here.
+- After the first run of messages under faults, one of six nodes was not running. No log had an error, and that run did not keep the output
+  of its restarts. The same seed then passed, as did over a dozen other restarts. Another lab may have taken its ports while it was down.
+- If a node dies while it runs a `FUNCTION LOAD`, a proxy repeats that pipeline for all of `--repeat-for`, and the commands behind
+  the load then get `UNKNOWN` too. That is safe, but slow.
+- 500 pipelined reads of untagged keys took 1.2 to 1.9 s from eu, and 0.3 to 0.5 s after `CLIENT ORDER TAG`. So the first run under TLS
+  ran out of time as it read its values back.
+
+## The release
+
+One change to the programs came after that tester: [a voter no longer stays alone in a later
+term](bugs/H2600-half-of-the-links-are-down.md#a-voter-stayed-alone-in-a-later-term). Only its author has read it. It has a
+scenario but no deliberate break, since it bears on no safety. The profile was trained, and the frozen data written, just before it.
+
+`scripts/make-release` stopped in its last archive, at a check of its own set-up that wanted three witnesses with 50 records
+each. They had 48, 59 and 48. It now counts all witnesses' records. We made that archive again with the same program, and copied the
+pins by hand. The archives now have streams too.
+
+| Check | Commit | Result |
+|---|---|---|
+| The upgrade from 0.5.0, with the way back | 31664d13, which has all of the release's code | Every reply to 1,044,220 requests was right. |
+| The outside checker, seed 810113 | The same code | It passed, with 933,715 requests and 121 faults. |
+| The same, seed 810977 | 48c8a83f | It passed, with 881,984 requests and 119 faults. |
+| `./test` on a clean clone | 31664d13 | It passed in 1,820 s, with those checks beside its build. |
+| The same | 48c8a83f | It passed in 1,913 s, with the soak beside its build. |
+| The fault check with two regions of gateways, seeds 81001 and 81002 | The same code | Every promise held, in 30,883 and 38,800 requests. |
+
+**A soak of three rounds at once failed, and we stopped it.** It ran beside a build that had a higher priority, at a load
+average of 1,400. The programs before `cluster`, `clients` among them, passed three times. In `cluster`, 56 tests failed 125 times, and the
+later programs were not reached. Nearly all the failures were labs that did not start, shards with no leader, and requests
+that timed out. None showed a lost or doubled write.
+
+But in eight of them a blocking pop got nil, or another command took its element. The promise allows that while the waiter's node
+is out of touch, as nodes there were for many seconds. **We did not check that this explains each.** They were in these tests:
+
+- `a_waiter_that_reaches_its_leader_only_by_a_relay_is_served_first`, twice
+- `a_waiter_that_had_accepted_a_dead_leaders_offer_is_not_overtaken`
+- `a_waiter_is_served_before_the_command_behind_the_push`
+- `a_near_waiter_for_two_keys_does_not_overtake_an_older_one`, twice
+- `a_waiter_is_served_between_the_commands_of_a_batch`
+- `a_waiter_with_no_room_for_its_element_gets_no_nil_and_a_block_cannot_move_it`

@@ -71,3 +71,44 @@ restarted the receiver, the source or the leader every few seconds. The copies r
 began anew for want of log, and `verify` agreed. The rebuild that once never ended, with 16,000 writes
 a second offered, was whole after 81 s with 32 snapshots for 32 shards. We found no fault. We did not
 cut the power during a copy, or resume one after `trust-disks` had given up committed entries.
+
+## On busy machines
+
+In [the trial at full size](where-the-time-goes.md#the-full-size), an emptied node took in 9 MB/s. That is twice a link's
+least rate, and its shards' nearest replicas were on two nodes. Pings there varied from 7 ms at the median to 95, and any
+delay of 4 ms counted as a queue of the copy's own making.
+
+The table has the share of a link of 125 MB/s that a model used with that jitter, when each delay lasted 50, 150 or 400 ms.
+
+| Rule | Used, % | Why not |
+|---|---|---|
+| A fixed tolerance of 4 ms | 4, 5, 19 | |
+| Four times the median change between periods | 81, 8, 19 | Jitter that outlasts a period has a median change of zero. |
+| Double the tolerance when a delay comes below the full rate | 81, 82, 78 | The first overshoot inflates that rate. On a clean link of 150 ms, the queue was over 10 ms for 5% of the time, from 0.8%. |
+| **Widen it when a delay comes below the rate of the last one, and otherwise narrow it** | 65, 71, 68 | Chosen. Clean links behave as before. |
+
+Under that jitter the copy's own queue is over 10 ms for a fifth of the time, which is the price. Two more changes are
+unmeasured. A sender sleeps on its own thread, since the runtime's timers fire only once a round, and it sent 32 kB each
+time. And a busy cluster of ten nodes or more deals a node's copies over all regions.
+
+## Tables in place of write buffers
+
+With the pace out of the way, the receiver stood still for 13 s of 24 while one thread merged its flushed files. These are
+single runs with 100,000 players of 50 JSON keys, which is 3.7 GB or 1.1 GB of store, on eight cores that others also used.
+
+| | Whole after | The receiver's processor time | Written | Store |
+|---|---|---|---|---|
+| Through the write buffers | 23.7 s | 47 s | 4.1 GB | 1.25 GB |
+| **Straight into tables of the last level** | 8.2 s | 14 s | 1.1 GB | 1.02 GB |
+
+Large values still go through the write buffer, to reach blob files. A table lands in the last level only if no file or
+running compaction spans its range, so compactions now end a file with each replica, and a table waits for a merge of flushed
+files. A node with over 128 replicas does neither. We did not try subcompactions, which would spread the old work over more
+threads and save none of it.
+
+## Room for the copies
+
+Two nodes fell behind in a bulk load with 16 GB stored and 7 GB free. Each began eight copies, filled its disk, gave them all up
+and began again. A copy now takes as many of the eight turns as its old replica's size takes of the room. That size is too low if the
+shard has grown much, so after a disk has filled, copies go one at a time for ten minutes. Deleting the old cells first would
+need no room, but they may be the only ones left after further failures.

@@ -55,3 +55,15 @@ five times as much or more. We did not find the cause of the long wait.
 
 We also checked the files in [bugs/](bugs) by script. Each id of that review has one, and each test
 that they name is run by `./test`, unless the file says that it was replaced.
+
+## The reproducers of 0.4.0's bugs, on 0.6.0
+
+All 164 ran once on ee1266c0, at load averages of 100 to 1,300, and 150 passed. These are the others.
+
+| How many | What happened |
+|---|---|
+| 7 | They passed when run again on a calmer machine, three of them once Redis was installed. The Go package's full-duplex pipeline had hung once, for a reason that we did not find, and then passed 16 runs. |
+| 3 | They also fail with 0.5.0, and are among the known issues or the assumptions: a frozen node's local reads, a bare majority's clocks, and a power cut that costs a machine. The fourth such, on cut links, now passes. |
+| 1 | **A regression, now fixed.** Each change of functions held its connection for a second, so the writes behind six loads were refused. Our own test of that had no distances, and passed. Changes in a row now wait together again, and the test has twelve. |
+| 1 | **Worse than 0.5.0.** With fifty clients on eight keys, 18 of 54 reads across shards timed out, and 54 of 269 trades. Beside it 0.5.0 had 3 of 61, and 12 of 338. That is [a known issue](bugs/H300-reads-across-shards-time-out-with-no-fault.md). |
+| 2 | They could not fill their disks in 100 s, since they write pipelines of 1 MB to untagged keys, [which are slow](order-without-tags.md#what-remains). So they proved nothing. |

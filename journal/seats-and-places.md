@@ -46,3 +46,23 @@ answer is none, although `salvage` could still save most of the data after a sec
   any one voter is taken to be missing.
 - Machines are told apart by their peer addresses' hosts. A lab has all its nodes on one loopback address, so
   that one case counts each node as a machine. Nodes behind one proxy count as one machine, which errs low.
+
+## Moving a region
+
+Before, a move was one `node replace` for each node, and then `node place`. That kept the number of nodes,
+and nothing checked where the copies ended up.
+
+| Option | What became of it |
+|---|---|
+| The tool runs those commands in turn | After an interruption it must work out which are left, and the check of places would race with another operator. |
+| A plan in the map, which the cluster carries out | It needs a form of its own, and a way to cancel. |
+| **One change of the map, which admits all new nodes and drains all others** | Chosen. The map is the plan, so a repeat changes nothing, and the way back is the same command with the old nodes. |
+
+A move is refused only if it adds a copy to a place that then has a majority. Refusing every map with such a
+place would also refuse the first move of a cluster that began in one. A copy counts for a place from when its
+move begins until its last old node is removed, so two moves at once cannot pass each other.
+
+`onetrip-lab experiment move-regions --rate 2000 --set shards=16` made its seven moves in 49 s on six shared
+cores, and refused none of 144,921 requests. Its places are only names, since the lab's delays go by region. An
+earlier run had no cores of its own, on a machine with 115 threads waiting. It refused 376 of 78,191, all in its
+first 50 s. No answer was wrong in either.

@@ -25,3 +25,22 @@ The S3 step now names the same packages as the other tests, and builds nothing. 
 the other linters. The four client packages wait out their repeats side by side.
 
 The counts are from the unit graph. We did not time these changes one by one.
+
+## Before the release of 0.6.0
+
+`./test` had grown to between 33 and 35 minutes, of which the build takes about 13. We had no idle machine, so the times here are
+from a crowded one, and the whole was not timed again.
+
+| Change | What it takes off the steps that run one after another |
+|---|---|
+| The clients' libraries are installed once, during the build. The linters, the packages' tests and the examples each did that. | Three installations, and the callers' builds. It also makes fewer requests that could fail. |
+| Clippy runs during the build, in a folder of its own. `DOCS_RS` spares it RocksDB's C++. | All of its time, unless the simulators end later. |
+| The chart's test runs beside the examples. | 26 s |
+
+We left these poles alone, since shortening them would crowd tests that read the clock.
+
+| Pole | Why it is long |
+|---|---|
+| The cluster tests | They use 3,800 s of processor time, so 32 cores are busy for much of their run. |
+| The storage's `faults` | Its stories run one after another, six seeds at a time, since they share a panic hook. It uses 140 s of processor time. |
+| The packages' table and `check.py` | They took 200 and 160 s side by side, so neither gains much alone. |

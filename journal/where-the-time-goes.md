@@ -75,6 +75,8 @@ We did not repeat the run with 0.5.0, to keep the machines' time for the full si
 
 ## The full size
 
+[The second try](full-size-trial.md) carried the rate.
+
 175 machines of 4 cores held 40 million players of 50 JSON keys: two billion keys and 1.5 TB, in 12.3 GB a node. We
 chose them from 207, by a short test of their speed. There were 280 shards, TLS and a password, and 4,000 MB of memory
 for each node. 29 further machines made the load. No build had link-time optimisation. Nearly all of the loading ran on

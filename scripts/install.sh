@@ -68,3 +68,12 @@ need_seaweedfs() {
   command -v weed >/dev/null ||
     micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge seaweedfs=4.18 >&2
 }
+
+# For the test of the Helm chart.
+need_helm() {
+  local prefix
+  prefix=$(realpath -m "${CARGO_TARGET_DIR:-target}/helm")
+  PATH=$prefix/bin:$PATH
+  [[ -x $prefix/bin/helm ]] || micromamba create --yes --quiet --prefix "$prefix" \
+    --channel conda-forge kubernetes-helm=4.2.0 go-yq=4.53.2 >&2
+}

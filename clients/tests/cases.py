@@ -223,9 +223,9 @@ def scripts_own_error_is_no_lost_connection(do, stage):
 def message_goes_out_once(do, stage):
     with stage.listening("@") as heard:
         assert do("call", "PUBLISH @ first") == "1"
-        stage.relay.at("PUBLISH", cut_at_reply(stage.first_place))
+        stage.relay.at("PUBLISH", cut_at_reply(1))
         assert do("call", "EVAL redis.call('PUBLISH','@','second') 0") == "nil"
-        stage.relay.at("PUBLISH", cut_at_reply(stage.first_place))
+        stage.relay.at("PUBLISH", cut_at_reply(1))
         assert not do("call", "PUBLISH @ third").startswith("-TRYAGAIN")
         stage.ask("PUBLISH @ last")
         assert sorted(heard() for _ in range(4)) == ["first", "last", "second", "third"]
@@ -235,7 +235,7 @@ def message_goes_out_once(do, stage):
 
 
 def every_cut(stage, replies):
-    return [cut_before, cut_during, *map(cut_at_reply, range(stage.first_place + replies))]
+    return [cut_before, cut_during, *map(cut_at_reply, range(1 + replies))]
 
 
 @case(ALL)
@@ -347,7 +347,7 @@ def node_of_the_previous_release_is_sent_no_new_word(do, stage):
 @case(ALL)
 def write_waits_for_a_node_that_is_starting_or_full(do, stage):
     for count, refusal in enumerate([STARTING, FULL], 1):
-        stage.relay.at("INCR", then_turn_away(cut_at_reply(stage.first_place), 1, refusal))
+        stage.relay.at("INCR", then_turn_away(cut_at_reply(1), 1, refusal))
         assert do("call", "INCR @") == str(count)
 
 
@@ -647,8 +647,8 @@ def command_with_an_untagged_key_keeps_its_place_among_later_calls(do, stage):
         batches = len(stage.relay.headers)
         verb = "turn_by_turn" if stage.language == "node" else "pipeline"
         assert do(verb, *(f"INCR {key}" for key in [first, *keys])).split("\t") == ["1"] * 21
-        # ioredis has sent all the later calls together, once the first needed no repeat.
-        assert (overtakers, len(stage.relay.headers) - batches) == ([0], 2 * (stage.language == "node"))
+        # All the later calls have gone together, once the first needed no repeat. In Rust, some may have gone with it.
+        assert overtakers == [0] and len(stage.relay.headers) - batches in {"node": [2], "rust": [1, 2]}[stage.language]
 
 
 @case("node")

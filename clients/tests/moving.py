@@ -134,7 +134,7 @@ class Moving(unittest.TestCase):
 
     def test_a_repair_goes_past_what_does_not_fit_or_was_left_out(self):
         self.old.mset({"replay": "x" * 2_000_000, "k" * 5000: 1, "cache:1": 1})
-        self.old.xadd("payments", {"ada": 1})
+        self.old.pfadd("payments", "ada")
         self.old.hset("wide", mapping={"a": 1, "f" * 5000: 1})
         self.old.zadd("board", {"ada": 0.123456789, "bo": float("-inf")})
         self.new.zadd("board", {"ada": 0.123457, "bo": float("-inf")})
@@ -160,6 +160,24 @@ class Moving(unittest.TestCase):
         self.assertEqual(len(self.compare("--repair")), 4)
         self.assertEqual(self.compare("--back"), [])
 
+    def test_streams_are_compared_and_copied_with_their_groups(self):
+        with self.old.pipeline() as block:
+            for number in range(1, 2500):
+                block.xadd("payments", {"ada": number}, id=f"{number}-1")
+            block.xgroup_create("payments", "audit", 0).xgroup_create("empty", "late", "$", mkstream=True)
+            block.xreadgroup("audit", "bo", {"payments": ">"}, count=1200).xdel("payments", "700-1", "2499-1")
+            block.xtrim("payments", minid=50, approximate=False).pexpire("payments", 9_000_000).execute()
+        for _ in range(10):
+            self.old.xadd("replays", {"all": "x" * 1_000_000})
+        self.assertEqual((self.survey(), len(self.compare("--repair")), self.compare()), ([], 3, []))
+        for ask in (lambda it: it.xinfo_groups("payments"), lambda it: it.xpending("payments", "audit")):
+            self.assertEqual(ask(self.new), ask(self.old))
+        self.new.xack("payments", "audit", "60-1")
+        self.assertEqual((len(self.compare("--back", "--repair")), self.compare()), (1, []))
+        self.assertEqual(self.old.xpending("payments", "audit")["pending"], 1199)
+        self.old.xadd("replays", {"all": "x" * 2_000_000})
+        self.assertEqual(self.survey(), ["b'replays' has too large an entry in it"])
+
     def test_collections_with_long_names_are_copied(self):
         for size in (4, 200, 2000, 4096):
             members = [f"{number:{size}}" for number in range(1000)]
@@ -184,10 +202,10 @@ class Moving(unittest.TestCase):
     def test_going_back_deletes_only_what_it_is_told_to_and_keeps_a_copy(self):
         self.old.mset({"gold": 1, "item:sold": "sword", "never-moved": 1, "item:replay": "x" * 2_000_000})
         for name in ("item:payments", "taken"):
-            self.old.xadd(name, {"ada": 100})
+            self.old.pfadd(name, "ada")
         self.new.mset({"gold": 2, "taken": "by the game"})
         self.assertEqual(len(self.compare("--back", "--repair")), 6)
-        self.assertEqual((self.old.dbsize(), self.old.get("gold"), self.old.xlen("taken")), (6, b"2", 1))
+        self.assertEqual((self.old.dbsize(), self.old.get("gold"), self.old.pfcount("taken")), (6, b"2", 1))
         self.compare("--back", "--repair", "--delete", "item:*")
         self.assertEqual((self.old.dbsize(), self.old.get("item:sold")), (5, None))
         with Path(self.folder, "deleted-from-redis.resp").open() as deleted:

@@ -37,7 +37,7 @@ class Link:
     def __init__(self, relay, near):
         self.relay, self.near, self.far = relay, near, socket.create_connection(("127.0.0.1", relay.node_port))
         self.is_frozen = self.is_mute = self.is_out_of_touch = False
-        self.replies_left, self.own_readings = None, 0
+        self.replies_left, self.own_questions = None, 0
         self.requests = near.makefile("rb")
         for side in (self.near, self.far):
             side.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -46,9 +46,9 @@ class Link:
         with contextlib.suppress(OSError):
             while request := read_frame(self.requests):
                 words = request.split(b"\r\n")[2::2]
-                if words[0] == b"SENT" and len(words) > 1:
+                if words[:2] == [b"INFO", b"onetrip"]:
                     # The Rust client's are no part of a request, and their replies take no place.
-                    self.own_readings += 1
+                    self.own_questions += 1
                     forward(self, request)
                     continue
                 if self.is_frozen:
@@ -71,8 +71,8 @@ class Link:
                 if reading := READING.fullmatch(reply):
                     skewed = (int(ms) + skew for ms, skew in zip(reading.groups(), self.relay.skews_ms, strict=True))
                     reply = b"*2\r\n:%d\r\n:%d\r\n" % tuple(skewed)
-                if reading and self.own_readings:
-                    self.own_readings -= 1
+                if self.own_questions and b"\ncluster_id:" in reply:
+                    self.own_questions -= 1
                 elif self.replies_left == 0:
                     break
                 elif self.replies_left:

@@ -46,8 +46,6 @@ class Stage:
     def __init__(self, port, language, prefix):
         self.port, self.language, self.prefix, self.user = port, language, prefix, "default"
         self.relay = Relay(port)
-        # Of a first command's reply. The Rust client sends no BATCH before it.
-        self.first_place = int(language != "rust")
         self.store = redis.from_url(
             f"redis://default:{PASSWORD}@127.0.0.1:{port}", decode_responses=True, socket_timeout=PATIENCE_S
         )

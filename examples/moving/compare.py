@@ -12,18 +12,25 @@ import argparse
 import os
 import re
 import sys
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterable, Iterator
+from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor
 from functools import cache
 
 import redis
 import survey
-from stores import Command, Entry, Store
+from stores import FIRST_PAGE_ITEMS, ITEMS_AT_ONCE, Entry, Store, packed
+from streams import Command
 
 # RedisShake copies the time that is left, so its own delay is added.
 EXPIRY_SLACK_MS = 60_000
 # For the same reason, a difference between the stores' clocks may end a key a little earlier.
 CLOCK_SLACK_MS = 2000
 DELETED_FILE = "deleted-from-redis.resp"
+# A job mostly waits for its round trips between regions.
+JOBS = min(4 * (os.cpu_count() or 1), 32)
+
+jobs_options: argparse.Namespace
 
 
 def expression_of(part: re.Match[bytes]) -> bytes:
@@ -49,7 +56,8 @@ def matches(name: bytes, patterns: list[bytes]) -> bool:
 
 def batches(store: Store, left_out: list[bytes]) -> Iterator[list[bytes]]:
     for keys in store.scan():
-        yield [key for key in keys if not matches(key, left_out)]
+        wanted = [key for key in keys if not matches(key, left_out)] if left_out else keys
+        yield from (wanted[at : at + ITEMS_AT_ONCE] for at in range(0, len(wanted), ITEMS_AT_ONCE))
 
 
 def misfits(source: Store, options: argparse.Namespace) -> Iterator[str]:
@@ -79,12 +87,27 @@ class Comparison:
         if not self.options.back:
             yield from survey.misfits(self.source, self.options.leave_out_db)
         yield from self.differing_libraries()
-        for keys in batches(self.source, self.options.leave_out):
+        in_redis = (self.target if self.options.back else self.source).ask_one("DBSIZE")
+        jobs = min(self.options.jobs, 1 + in_redis // ITEMS_AT_ONCE)
+        with ProcessPoolExecutor(jobs, initializer=begin_job, initargs=(self.options,)) as pool:
+            for store, are_sources in [(self.source, True), (self.target, False)]:
+                keys = batches(store, self.options.leave_out)
+                yield from in_order((pool.submit(job, it, are_sources) for it in keys), 2 * jobs)
+
+    def findings_among(self, keys: list[bytes], are_sources: bool) -> Iterator[str]:
+        if are_sources:
             for entries in self.source.read(keys):
-                yield from self.differing_keys({entry.key: entry for entry in entries})
-        for keys in batches(self.target, self.options.leave_out):
+                yield from self.differing_keys({entry.key: entry for entry in self.unless_plainly_copied(entries)})
+        else:
             for entries in self.target.read(self.source.lacks(keys)):
                 yield from self.extra_keys([entry for entry in entries if entry.exists()])
+
+    def unless_plainly_copied(self, rights: list[Entry]) -> list[Entry]:
+        """Most keys are small and equal, which one round trip shows."""
+        small = [right for right in rights if 0 < len(right.items) < FIRST_PAGE_ITEMS and right.kind != b"stream"]
+        pairs = zip(self.target.read_like(small), small, strict=True)
+        copied = {right.key for found, right in pairs if found and self.is_copy(found, right)}
+        return [right for right in rights if right.key not in copied]
 
     def differing_libraries(self) -> Iterator[str]:
         right, found = self.source.libraries(), self.target.libraries()
@@ -158,9 +181,35 @@ class Comparison:
     def keep_for_undoing(self, commands: list[Command]) -> None:
         if self.options.back and commands:
             with open(DELETED_FILE, "ab", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-                file.writelines(redis.Connection().pack_commands(commands))  # type: ignore[no-untyped-call]
+                # Other jobs add to it too, so this is one write.
+                file.write(b"".join(map(packed, commands)))
                 file.flush()
                 os.fsync(file.fileno())
+
+
+def begin_job(options: argparse.Namespace) -> None:
+    global jobs_options
+    jobs_options = options
+
+
+@cache
+def comparison_of_job() -> Comparison:
+    """Each process has connections of its own, from its first job on."""
+    return Comparison(Store(jobs_options.redis_url, "Redis"), Store(jobs_options.onetrip_url, "Onetrip"), jobs_options)
+
+
+def job(keys: list[bytes], are_sources: bool) -> list[str]:
+    return list(comparison_of_job().findings_among(keys, are_sources))
+
+
+def in_order(jobs: Iterable[Future[list[str]]], at_once: int) -> Iterator[str]:
+    under_way: deque[Future[list[str]]] = deque()
+    for begun in jobs:
+        under_way.append(begun)
+        if len(under_way) >= at_once:
+            yield from under_way.popleft().result()
+    for begun in under_way:
+        yield from begun.result()
 
 
 def never_moved(key: bytes, why: str) -> str:
@@ -186,7 +235,10 @@ def parse_options() -> argparse.Namespace:
         parser.add_argument(flag, action="append", default=[], type=os.fsencode, metavar="PATTERN", help=meaning)
     meaning = "accepts that this database is not moved"
     parser.add_argument("--leave-out-db", action="append", default=[], type=int, metavar="NUMBER", help=meaning)
+    parser.add_argument("--jobs", default=JOBS, type=int, metavar="N", help="how many processes compare at once")
     options = parser.parse_intermixed_args()
+    if options.jobs < 1:
+        parser.error("--jobs must be at least 1")
     if (options.repair or options.back) and not options.onetrip_url:
         parser.error("--repair and --back need both addresses")
     if options.delete and not (options.back and options.repair):
@@ -208,7 +260,7 @@ def main() -> int:
         # There may have been a failover meanwhile.
         old.refuse_cluster_replica()
         print(f"{old.ask_one('DBSIZE')} keys in Redis, {count} findings")
-    except (redis.RedisError, OSError, ValueError) as error:
+    except (redis.RedisError, OSError, ValueError, BrokenExecutor) as error:
         print(f"could not finish, after {count} findings: {error}", file=sys.stderr)
         return 2
     return int(count > 0)

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import redis
+from streams import Command, Stream
 
-Command = tuple[Any, ...]
 Item = TypeVar("Item")
 
 ITEMS_AT_ONCE = 1000
@@ -18,9 +18,12 @@ WRITTEN_BYTES_AT_ONCE = 2 << 20
 # No store tells a collection's size in bytes. If this guess is too low, `replies` halves its pipeline.
 ITEM_BYTES = 1 << 10
 FIRST_PAGE_ITEMS = 128
+# Each of them is as much work as several items.
+STREAM_COMMANDS_AT_ONCE = 250
 PATIENCE_S = 60
 
 SIZE = {b"string": "STRLEN", b"hash": "HLEN", b"set": "SCARD", b"zset": "ZCARD", b"list": "LLEN"}
+SIZE[b"stream"] = "XLEN"
 SCAN = {b"hash": "HSCAN", b"set": "SSCAN", b"zset": "ZSCAN"}
 ADD = {b"string": "SET", b"hash": "HSET", b"set": "SADD", b"zset": "ZADD", b"list": "RPUSH"}
 # What tells when fields or members expire, in the stores that let them, with the word before their number.
@@ -29,22 +32,29 @@ ITEM_EXPIRY = {b"hash": ("HPEXPIRETIME", "FIELDS"), b"set": ("SPEXPIRETIME", "ME
 HYPERLOGLOG = re.compile(rb"HYLL[\0\1].{11}", re.DOTALL)
 # From docs/redis-differences.md.
 VALUE_LIMIT = 1 << 20
-SIZE_LIMIT = {b"string": VALUE_LIMIT, b"hash": 100_000} | dict.fromkeys([b"set", b"zset", b"list"], 2**32 - 1)
+SIZE_LIMIT = dict.fromkeys(SIZE, 2**32 - 1) | {b"string": VALUE_LIMIT, b"hash": 100_000}
 NAME_LIMIT = 4 << 10
+GROUP_NAME_LIMIT = 1 << 10
 HASH_NAMES_LIMIT = 6 << 20
 
 
-def groups(items: Iterable[Item], bytes_of: Callable[[Item], int], most_bytes: int) -> Iterator[list[Item]]:
+def groups(
+    items: Iterable[Item], bytes_of: Callable[[Item], int], most_bytes: int, most_items: int = ITEMS_AT_ONCE
+) -> Iterator[list[Item]]:
     group: list[Item] = []
     total_bytes = 0
     for item in items:
-        if group and (len(group) == ITEMS_AT_ONCE or total_bytes + bytes_of(item) > most_bytes):
+        if group and (len(group) == most_items or total_bytes + bytes_of(item) > most_bytes):
             yield group
             group, total_bytes = [], 0
         group.append(item)
         total_bytes += bytes_of(item)
     if group:
         yield group
+
+
+def bytes_in(command: Command) -> int:
+    return sum(len(word) for word in command if isinstance(word, bytes))
 
 
 @dataclass
@@ -56,6 +66,8 @@ class Entry:
     # The arguments that add each field, member or element. They are sorted, but for a list's.
     items: list[tuple[bytes, ...]]
     has_expiring_items: bool = False
+    # Its items are then its facts.
+    stream: Stream | None = None
 
     def exists(self) -> bool:
         return self.kind != b"none"
@@ -80,6 +92,10 @@ class Entry:
         names = [item[self.kind == b"zset"] for item in self.items if self.kind in SCAN]
         if self.size > SIZE_LIMIT[self.kind] or any(len(name) > NAME_LIMIT for name in [self.key, *names]):
             return "is too large, or has too long a name in it"
+        if self.stream and self.stream.largest_entry_bytes() > VALUE_LIMIT:
+            return "has too large an entry in it"
+        if self.stream and any(len(name) > GROUP_NAME_LIMIT for name in self.stream.names()):
+            return "has a group or a consumer with too long a name"
         if any(len(item[-1]) > VALUE_LIMIT for item in self.items):
             return f"has too large {'a value' if self.kind == b'hash' else 'an element'} in it"
         if self.kind == b"hash" and sum(len(self.key) + len(name) for name in names) > HASH_NAMES_LIMIT:
@@ -115,13 +131,21 @@ class Entry:
         """The commands that make it anew, in blocks that are within Onetrip's limits."""
         # Onetrip writes the key's name with each item.
         parts = groups(self.items, lambda item: len(self.key) + sum(map(len, item)), WRITTEN_BYTES_AT_ONCE)
-        blocks: list[list[Command]] = [
-            [(ADD[self.kind], self.key, *(word for item in part for word in item))] for part in parts
-        ] or [[]]
+        blocks: list[list[Command]]
+        if self.stream:
+            commands = self.stream.commands()
+            blocks = list(groups(commands, bytes_in, WRITTEN_BYTES_AT_ONCE, STREAM_COMMANDS_AT_ONCE))
+        else:
+            blocks = [[(ADD[self.kind], self.key, *(word for item in part for word in item))] for part in parts] or [[]]
         blocks[0].insert(0, ("DEL", self.key))
         if self.expires_at_ms > 0:
             blocks[-1].append(("PEXPIREAT", self.key, self.expires_at_ms))
         return blocks
+
+
+def packed(command: Command) -> bytes:
+    words = [word if isinstance(word, bytes) else str(word).encode() for word in command]
+    return b"*%d\r\n%b" % (len(words), b"".join([b"$%d\r\n%b\r\n" % (len(word), word) for word in words]))
 
 
 def is_passing(reply: Any) -> bool:
@@ -146,6 +170,8 @@ class Store:
         self.name = name
         self.client: Any = redis.Redis.from_url(url, socket_timeout=15, protocol=2)
         self.client.response_callbacks.clear()
+        self.connection: Any = self.client.connection_pool.make_connection()
+        self.has_set_order = False
         # This is not repeated, so that a wrong address fails at once.
         self.is_onetrip = b"once_ttl_s" in self.client.execute_command("INFO", "onetrip")  # type: ignore[no-untyped-call]
         if self.is_onetrip and name == "Redis":
@@ -169,16 +195,15 @@ class Store:
         """The commands must be safe to repeat. A reply may be an error, but no passing one."""
         end_s = time.monotonic() + PATIENCE_S
         while True:
-            pipeline = self.client.pipeline(transaction=False)
-            for command in commands:
-                pipeline.execute_command(*command)
             try:
-                replies: list[Any] = pipeline.execute(raise_on_error=False)
+                replies = self.exchange(commands)
             except redis.RedisError as error:
+                self.connection.disconnect()
+                self.has_set_order = False
                 if not is_passing(error):
                     raise
                 replies = [error]
-            if not any(map(is_passing, replies)):
+            if not any(is_passing(reply) for reply in replies if isinstance(reply, Exception)):
                 return replies
             if len(commands) > 1 and not is_block:
                 # A node closes a connection whose replies outgrow its buffers.
@@ -187,6 +212,23 @@ class Store:
             if time.monotonic() > end_s:
                 raise redis.ConnectionError(f"{self.name} does not answer: {next(filter(is_passing, replies))}")
             time.sleep(0.5)
+
+    def exchange(self, commands: list[Command]) -> list[Any]:
+        """It is several times as quick as redis-py's pipeline."""
+        if not commands:
+            return []
+        if self.is_onetrip and not self.has_set_order:
+            # Otherwise reads of keys with no tags would wait for each other.
+            self.has_set_order = True
+            self.exchange([("CLIENT", "ORDER", "TAG")])
+        self.connection.send_packed_command([b"".join(map(packed, commands))])
+        read, replies = self.connection.read_response, []
+        for _ in commands:
+            try:
+                replies.append(read())
+            except redis.ResponseError as error:
+                replies.append(error.with_traceback(None))
+        return replies
 
     def ask(self, commands: list[Command]) -> list[Any]:
         return list(map(checked, self.replies(commands)))
@@ -227,11 +269,41 @@ class Store:
         entries = (Entry(key, kind, sizes.get(key, 0), expiries_ms.get(key, -2), []) for key, kind in kinds.items())
         for group in groups(entries, Entry.guessed_bytes, READ_BYTES_AT_ONCE):
             wanted = [entry for entry in group if entry.exists() and not entry.misfit()]
+            for entry in wanted:
+                if entry.kind == b"stream":
+                    self.read_stream(entry)
+            wanted = [entry for entry in wanted if entry.kind in ADD]
             first_pages = self.replies([entry.page(0, FIRST_PAGE_ITEMS) for entry in wanted])
             for entry, page in zip(wanted, first_pages, strict=True):
                 self.read_on(entry, page)
             self.find_expiring_items([entry for entry in wanted if entry.kind in self.kinds_with_expiring_items])
             yield group
+
+    def read_stream(self, entry: Entry) -> None:
+        try:
+            entry.stream = Stream(self.ask_one, entry.key)
+            entry.items = entry.stream.facts()
+        except redis.ResponseError:
+            if not self.lacks([entry.key]):
+                raise
+            entry.kind, entry.size, entry.expires_at_ms = b"none", 0, -2
+    def read_like(self, others: list[Entry]) -> list[Entry | None]:
+        """Reads keys in one round trip, taking them for copies of these. It gives None for one that is of
+        another kind, or that has a second page."""
+        if not self.has_exact_expiry:
+            return [None] * len(others)
+        entries = [Entry(other.key, other.kind, 0, 0, []) for other in others]
+        questions = [(("PEXPIRETIME", it.key), it.page(0, FIRST_PAGE_ITEMS)) for it in entries]
+        replies = self.replies([command for pair in questions for command in pair])
+        found: list[Entry | None] = []
+        for entry, other, expires_at_ms, page in zip(entries, others, replies[::2], replies[1::2], strict=True):
+            is_whole = not (isinstance(expires_at_ms, Exception) or isinstance(page, Exception) or entry.add_page(page))
+            if is_whole and entry.items and other.kind not in self.kinds_with_expiring_items:
+                entry.size = len(entry.items[0][0] if entry.kind == b"string" else entry.items)
+                entry.expires_at_ms = expires_at_ms
+            # A list's page does not say whether it is the last, unless it is short.
+            found.append(entry if entry.size and len(entry.items) < FIRST_PAGE_ITEMS else None)
+        return found
 
     def find_expiring_items(self, entries: list[Entry]) -> None:
         """Also drops those that have expired since they were read, or a copy would keep them for good."""

@@ -14,7 +14,9 @@ WRITES = """
     hincrbyfloat hmset hset hsetnx incr incrby incrbyfloat linsert lmove lmpop lpop lpush lpushx lrem lset ltrim mset
     msetnx persist pexpire pexpireat psetex rename renamenx rpop rpoplpush rpush rpushx sadd sdiffstore set setbit
     setex setnx setrange sinterstore smove sort spop srem sunionstore unlink zadd zdiffstore zincrby zinterstore zmpop
-    zpopmax zpopmin zrangestore zrem zremrangebylex zremrangebyrank zremrangebyscore zunionstore
+    zpopmax zpopmin zrangestore zrem zremrangebylex zremrangebyrank zremrangebyscore zunionstore xack xadd xautoclaim
+    xclaim xdel xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy xgroup|setid xreadgroup xsetid
+    xtrim
 """
 
 

@@ -41,7 +41,7 @@ are into one shard.
 
 ## The tests
 
-They are in `crates/lab/tests/clients/overload.rs`:
+They are in `crates/lab/tests/saturating/overload.rs`:
 `several_bulk_loads_into_one_shard_are_slowed_down_and_not_refused`,
 `dozens_of_loads_that_begin_together_are_not_refused` and
 `loads_of_large_values_through_a_small_log_are_not_refused`. Each counts the writes, and has a

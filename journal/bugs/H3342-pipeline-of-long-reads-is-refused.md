@@ -27,6 +27,13 @@ nothing woke the connection when that had come already.
 
 It is `a_pipeline_of_long_reads_on_one_tag_is_not_refused`.
 
+## The second fix
+
+With four copies on three cores, that test still failed 9 times in 12. The code had two gaps. A command that waited at the door
+was taken for one that had begun and might write, so no read ahead of it could be sent again. It now waits for them. And the
+first four reads after each round of repeats kept no copy of themselves, which they now do once a connection's replies are long.
+With both closed, five copies on three cores passed 15 times in 15.
+
 ## What is left of it
 
 A read with a write behind it cannot be sent again, since it would see that write. It is still refused,

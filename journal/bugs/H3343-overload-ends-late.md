@@ -1,7 +1,9 @@
 # H3343: an overload can end long after its cause
 
 This bug is open. [Credits](../credits.md#results) have replaced the limits that are described below, and
-that entry has the newest figures.
+[the newest entry](../closed-in-a-surge.md) has today's figures. At about 85% load, 3 to 12% of new requests are
+still refused 3 to 11 s after a threefold surge, and the slowest write takes 26 to 29 s. At about half
+of the capacity, refusals of new requests ended within 3 s.
 
 ## How it showed
 

@@ -35,3 +35,12 @@ On five regions, 60 pipelines of 300 still had 909 reads refused, since each con
 the room before it counted as a load. Now every command waits [at the door](../the-door.md) while its
 shard's memory is full, whoever sends it. The same program had none of 90,000 refused. The test is
 `dozens_of_pipelines_of_reads_on_one_tag_are_not_refused_far_from_the_leader`.
+
+## What remains
+
+On a crowded machine, that test still got `too many requests are waiting for this shard` in 2 runs of 12. The code shows two ways,
+and we have not told them apart. Reads of an untagged key pass the door without taking room, and are sent later. And a read's logged
+copy outlives the read, while the gateway frees the memory of both when the read is answered.
+
+We tried holding the untagged reads back while their shard's memory is full. The refusal still came, so that was dropped. The
+gateway should count the copies that its session still holds. No test shows the fault at will.

@@ -1,6 +1,6 @@
 # H3565: the only voter that can win withdraws for one that cannot
 
-This bug is open.
+This bug is fixed.
 
 **Who found it.** The simulator, in seed 33900058 with `--harsh` at 59448381. Later changes have given
 that seed another schedule.
@@ -16,8 +16,7 @@ withdraws, whether or not the other reaches a majority. In the test it does so t
 In that seed the old leader was even elected, and then resigned. A replaced node had called once after
 a restart, and stayed among the mute peers for good. So ballots were still relayed across the cut.
 
-**What might fix it.** Withdraw only for a candidate that reaches a majority, and forget mute peers that
-are no members. We tried neither, since there was no time left to test a new rule of elections.
+**Fix.** A pre-candidate withdraws only for one that reaches a majority, unless it reaches none itself.
+Mute peers that are no members are still not forgotten.
 
-**Test.** `writes_resume_in_time_when_a_busy_leader_is_left_with_one_follower`, which is expected to
-fail.
+**Test.** `writes_resume_in_time_when_a_busy_leader_is_left_with_one_follower`.

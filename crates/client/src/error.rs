@@ -32,7 +32,7 @@ pub enum ConnectError {
     #[error("the cluster has no region named {name}; it has {known}")]
     UnknownRegion { name: String, known: String },
     #[error(transparent)]
-    Tls(#[from] onetrip_transport::SecurityError),
+    Tls(std::io::Error),
 }
 
 /// A node's reason for TRYAGAIN or UNKNOWN, kept for good so that an [`Error`] can hold it. Nodes

@@ -1,8 +1,8 @@
 //! The Rust client. It speaks to the nodes' Redis ports.
 //!
-//! A command goes to the node of this region that holds its key. Every write goes under a ONCE
-//! token, and the client repeats it, through another node if need be, until it is answered. So a
-//! failover never applies a command twice.
+//! A command goes to the node of this region that holds its key. It goes under BATCH, and the
+//! client repeats it, through another node if need be, until it is answered. So a failover never
+//! applies a command twice.
 //!
 //! ```no_run
 //! use onetrip_client::{Client, Options, Reply};
@@ -38,22 +38,17 @@
 
 #![warn(missing_docs)]
 
-mod chain;
+mod call;
 mod client;
-mod clock;
-mod connection;
-mod dialer;
 mod error;
-mod nodes;
 mod options;
 mod pipeline;
-mod request;
+mod reply;
 mod router;
-mod stretch;
 
 pub use client::Client;
 pub use error::{ConnectError, Error};
-pub use onetrip_commands::Reply;
-pub use onetrip_transport::Secret;
+pub use onetrip_dial::Secret;
 pub use options::{ClientSettings, Options};
 pub use pipeline::{Answer, Pipeline};
+pub use reply::Reply;

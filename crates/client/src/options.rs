@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use onetrip_transport::Secret;
+use onetrip_dial::Secret;
 
 /// How to reach a cluster.
 #[derive(Clone, Debug, Default)]

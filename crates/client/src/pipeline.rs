@@ -1,30 +1,28 @@
 //! Redis commands, written as their words.
 
-use std::hash::BuildHasher;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::quality::RandomState;
-use onetrip_commands::{Key, Op, Reply, is_option, late, limits};
-use onetrip_resp::encode;
+use onetrip_repeats::{Kind, Request, Table};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
-use crate::connection::Message;
-use crate::request::{Fate, Request};
+use crate::call::Call;
+use crate::client::LONGEST_WAIT;
+use crate::reply::Shape;
 use crate::router::Submission;
-use crate::stretch::Order;
-use crate::{Client, Error};
+use crate::{Client, Error, Reply};
 
-/// A program may give the largest number for "never", which could not be added to a time.
-const LONGEST_WAIT: Duration = Duration::from_secs(100 * 365 * 86_400);
-/// The client's own tokens live at least this long, so that it can see a write through a failover.
-const LEAST_OWN_LIFE: Duration = Duration::from_secs(60);
 /// Even a token with no life at all must have time for its first send.
 const LEAST_SEND_TIME: Duration = Duration::from_millis(500);
+/// A node keeps a token for half of its life more, within these bounds.
+const LEAST_GRACE: Duration = Duration::from_secs(4);
+const MOST_GRACE: Duration = Duration::from_secs(60);
+/// The nodes' limits.
+const REQUEST_BYTES: usize = 4 << 20;
+const TOKEN_BYTES: usize = 256;
 
 /// An ordered sequence of commands, like a Redis connection but free to make.
 ///
@@ -36,22 +34,16 @@ const LEAST_SEND_TIME: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Pipeline {
     client: Client,
-    /// Seeded anew for each pipeline, so that their tags differ.
-    tags: RandomState,
+    number: u64,
     /// Unless it is the cluster's.
     once_ttl: Option<Duration>,
-    order: Arc<Mutex<Order>>,
 }
 
 impl Client {
     /// A new pipeline, whose commands have no order relative to those of any other.
     pub fn pipeline(&self) -> Pipeline {
-        Pipeline {
-            client: self.clone(),
-            tags: RandomState::default(),
-            once_ttl: None,
-            order: Arc::default(),
-        }
+        let number = self.0.next_pipeline.fetch_add(1, Relaxed);
+        Pipeline { client: self.clone(), number, once_ttl: None }
     }
 }
 
@@ -85,163 +77,109 @@ impl Pipeline {
         W: AsRef<[u8]>,
     {
         let (caller, told) = oneshot::channel();
-        // Outside a block, a gateway answers these itself, and not in the encoding of a `Reply`.
-        let is_gateways = |name: &W| ["ping", "echo"].iter().any(|it| is_option(name.as_ref(), it));
-        let is_wrapped = !is_block && commands[0].first().is_some_and(is_gateways);
-        match self.prepare(token, commands, is_block || is_wrapped) {
-            Ok((mut submission, is_message)) => {
-                submission.request.caller = Some(caller);
-                let router = &self.client.0.submissions;
-                let mut order = self.order.lock().expect("nothing panics under this lock");
-                if is_message {
-                    order.send_message(submission, router);
-                } else {
-                    let may_publish = || commands.iter().any(|words| may_publish(words));
-                    order.send_call(submission, may_publish, router);
-                }
+        let (shared, copy) = (&self.client.0, |word: &W| Bytes::copy_from_slice(word.as_ref()));
+        let commands =
+            Vec::from_iter(commands.iter().map(|it| Vec::from_iter(it.iter().map(copy))));
+        let view = shared.cluster.view();
+        let prepared = self.prepare(&view.table, token, &commands, is_block).and_then(|request| {
+            let room = &shared.rooms[request.slot().map_or(0, |slot| view.shard_of(slot))];
+            let place = room.enter(request.bytes().len(), self.client.settings());
+            Ok((
+                place.ok_or(Error::TryAgain("too many requests are waiting for this shard"))?,
+                request,
+            ))
+        });
+        match prepared {
+            Ok((_place, request)) => {
+                let shapes = commands.iter().map(|words| Shape::of(words)).collect();
+                let call =
+                    Call { caller, shapes, is_block, is_script: request.is_script(), _place };
+                _ = shared.submissions.send(Submission { pipeline: self.number, request, call });
             }
             Err(error) => _ = caller.send(Err(error)),
         }
-        Answer { told, is_wrapped }
+        Answer(told)
     }
 
-    /// Also says whether it publishes, and has no key to keep its order by.
-    fn prepare<W: AsRef<[u8]>>(
+    fn prepare(
         &self,
+        table: &Table,
         token: Option<&[u8]>,
-        commands: &[&[W]],
+        commands: &[Vec<Bytes>],
         is_block: bool,
-    ) -> Result<(Submission, bool), Error> {
-        let ops = parse(commands)?;
-        if !is_block && ops[0].blocks() {
+    ) -> Result<Request, Error> {
+        check(table, token, commands).map_err(Error::Invalid)?;
+        let (mut last, mut send_time) = (Vec::new(), None);
+        if let Some(token) = token {
+            let (life, time) = self.life_and_send_time();
+            // Every send states the life, since the cluster's setting may have changed.
+            let (token, life_ms) = (Bytes::copy_from_slice(token), life.as_millis().to_string());
+            (last, send_time) =
+                (vec!["ONCE".into(), token, "PX".into(), life_ms.into()], Some(time));
+        }
+        let mut request = if is_block {
+            let mut block = Request::block();
+            commands.iter().for_each(|words| block.queue(table, words));
+            last.push("EXEC".into());
+            block.end_block(&last);
+            block
+        } else if token.is_some() && Request::single(table, &commands[0]).kind() == Kind::Free {
+            Request::single(table, &commands[0])
+        } else {
+            last.extend_from_slice(&commands[0]);
+            Request::single(table, &last)
+        };
+        if matches!(request.kind(), Kind::Pop | Kind::Waiting) {
             let why = "ERR a blocking pop would hold up the other calls on its connection; send it \
                        through a Redis library";
             return Err(Error::Invalid(why.into()));
         }
-        let keys = || ops.iter().flat_map(Op::keys).map(|name| (name, Key::user(name)));
-        let shards = self.client.0.rooms.len() as u16;
-        let mut tags: Vec<_> = keys().map(|(_, key)| self.tags.hash_one(key.tag())).collect();
-        tags.sort_unstable();
-        tags.dedup();
-        // A pipeline's messages share a tag, which keeps their order.
-        let is_message = tags.is_empty() && ops.iter().any(Op::publishes);
-        tags.extend(is_message.then(|| self.tags.hash_one(())));
-        // The node keeps a token under the least of the tags.
-        let least = keys().min_by(|(_, left), (_, right)| left.tag().cmp(right.tag()));
-        let shard = least.as_ref().map_or(0, |(_, key)| key.shard(shards));
-        let is_across = tags.len() > 1 && keys().any(|(_, key)| key.shard(shards) != shard);
-
-        let is_bare_publish = !is_block && token.is_none() && ops[0].publication().is_some();
-        // A script or a block with no key needs a token too, since it may publish.
-        let writes = !is_bare_publish && ops.iter().any(Op::writes);
-        let (now, settings) = (Instant::now(), self.client.settings());
-        let patience = Duration::from_micros(settings.give_up_after_us).min(LONGEST_WAIT);
-        let given = token.map(|token| self.given(token, patience));
-        let once = given.or_else(|| writes.then(|| self.own()));
-        let send_time = once.as_ref().map_or(patience, |once| once.send_time.min(patience));
-        let send_by_date =
-            SystemTime::now() + once.as_ref().map_or(LONGEST_WAIT, |once| once.send_time);
-        let bytes = write(once.as_ref(), commands, is_block);
-        let place = self.client.0.rooms[usize::from(shard)].enter(bytes.len(), settings);
-        let replies = if is_block { commands.len() + 2 } else { 1 };
-        let called = self.client.0.freezes.mark();
-        let request = Request {
-            message: Message { bytes, replies, send_by: now + send_time, send_by_date, called },
-            token: once.map(|once| (once.token, least.map(|it| it.0.clone()).unwrap_or_default())),
-            is_bare_publish,
-            caller: None,
-            hold: None,
-            give_up_at: now + patience,
-            fate: Fate::Unapplied,
-            why: "no node has answered in time",
-            _place: place.ok_or(Error::TryAgain("too many requests are waiting for this shard"))?,
-        };
-        let (pipeline, shard) = (self.tags.hash_one(()), (!is_across).then_some(shard));
-        let has_untagged_key = keys().any(|(name, key)| key.tag().len() == name.len());
-        Ok((Submission { pipeline, tags, has_untagged_key, shard, request }, is_message))
+        send_time.into_iter().for_each(|time| request.limit_sends(&self.client.0.cluster, time));
+        Ok(request)
     }
 
     /// This call may be the caller's last repeat, at the very end of the token's life. So our own
     /// repeats must fit well into the grace for which a token is kept beyond that. A client that
     /// is set to repeat for longer than any grace allows has its tokens kept for that much longer.
-    fn given(&self, token: &[u8], patience: Duration) -> Once {
+    fn life_and_send_time(&self) -> (Duration, Duration) {
         let life = self.once_ttl.unwrap_or_else(|| self.client.once_ttl()).min(LONGEST_WAIT);
-        let grace = |life_ms| Duration::from_millis(late::grace_ms(late::kept_ms(life_ms)));
-        let extra = patience.min(life / 2).saturating_sub(grace(u64::MAX) / 2);
-        let send_time = (life.min(grace(life.as_millis() as u64)) / 2).max(LEAST_SEND_TIME) + extra;
-        Once { token: Bytes::copy_from_slice(token), life: life + extra, send_time }
-    }
-
-    fn own(&self) -> Once {
-        let life = self.client.once_ttl().max(LEAST_OWN_LIFE);
-        let token = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-        Once { token, life, send_time: life / 2 }
+        let extra = self.client.0.patience.min(life / 2).saturating_sub(MOST_GRACE / 2);
+        let grace = (life / 2).clamp(LEAST_GRACE, MOST_GRACE);
+        (life + extra, (life.min(grace) / 2).max(LEAST_SEND_TIME) + extra)
     }
 }
 
-struct Once {
-    token: Bytes,
-    /// Every send states it, since the cluster's setting may have changed since we heard of it.
-    life: Duration,
-    /// For how long after the call it may be sent.
-    send_time: Duration,
-}
-
-fn parse<W: AsRef<[u8]>>(commands: &[&[W]]) -> Result<Vec<Op>, Error> {
-    let bytes = commands.iter().copied().flatten().map(|word| word.as_ref().len()).sum();
-    let ops = limits::check("the request's size in bytes", bytes, limits::REQUEST_BYTES);
-    let ops = ops.and_then(|()| commands.iter().map(|command| op_of(command)).collect());
-    ops.map_err(|error| match error {
-        Reply::Error(why) => Error::Invalid(why),
-        other => unreachable!("{other:?} is no error"),
+/// Refuses what a node would, and what would change a connection that other calls share.
+fn check(table: &Table, token: Option<&[u8]>, commands: &[Vec<Bytes>]) -> Result<(), String> {
+    let limit = |what, bytes: usize, limit| match bytes > limit {
+        true => Err(format!("ERR {what} size in bytes is over the limit of {limit}")),
+        false => Ok(()),
+    };
+    limit("the token's", token.map_or(0, <[u8]>::len), TOKEN_BYTES)?;
+    limit("the request's", commands.iter().flatten().map(Bytes::len).sum(), REQUEST_BYTES)?;
+    commands.iter().try_for_each(|words| {
+        let name = words.first().ok_or("ERR a command needs a name")?;
+        let is_harmless =
+            ["ping", "echo"].iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()));
+        if table.is_gateways(name) && !is_harmless {
+            let name = String::from_utf8_lossy(name);
+            return Err(format!(
+                "ERR '{name}' is no command on data; send it through a Redis library"
+            ));
+        }
+        table.refusal_of(words).map_or(Ok(()), Err)
     })
-}
-
-/// A script's source does not tell, since it may put a command's name together.
-fn may_publish<W: AsRef<[u8]>>(command: &[W]) -> bool {
-    op_of(command).is_ok_and(|op| op.publishes() || op.is_script())
-}
-
-fn op_of<W: AsRef<[u8]>>(command: &[W]) -> Result<Op, Reply> {
-    Op::parse(command.iter().map(|word| Bytes::copy_from_slice(word.as_ref())).collect())
-}
-
-fn write<W: AsRef<[u8]>>(once: Option<&Once>, commands: &[&[W]], is_block: bool) -> Bytes {
-    let life_ms = once.map(|once| once.life.as_millis().to_string()).unwrap_or_default();
-    let mut last: Vec<&[u8]> =
-        once.map_or(Vec::new(), |once| vec![b"ONCE", &once.token, b"PX", life_ms.as_bytes()]);
-    let mut bytes = Vec::new();
-    if is_block {
-        encode(&mut bytes, &["MULTI"]);
-        commands.iter().for_each(|words| encode(&mut bytes, words));
-        last.push(b"EXEC");
-    } else {
-        last.extend(commands[0].iter().map(W::as_ref));
-    }
-    bytes.reserve(last.iter().map(|word| word.len() + 16).sum());
-    encode(&mut bytes, &last);
-    bytes.into()
 }
 
 /// The reply to a command that is already on its way. Dropping this does not call the command back.
 #[must_use = "the command runs anyway, but its reply is lost"]
-pub struct Answer {
-    told: oneshot::Receiver<Result<Reply, Error>>,
-    /// The caller's one command went as a block.
-    is_wrapped: bool,
-}
+pub struct Answer(oneshot::Receiver<Result<Reply, Error>>);
 
 impl Future for Answer {
     type Output = Result<Reply, Error>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
         let stopped = Error::Unknown("the runtime that the client ran on has shut down");
-        Pin::new(&mut self.told).poll(cx).map(|told| match told.unwrap_or(Err(stopped))? {
-            Reply::Array(mut replies) if self.is_wrapped => match replies.remove(0) {
-                Reply::Error(why) => Err(Error::Failed(why)),
-                reply => Ok(reply),
-            },
-            reply => Ok(reply),
-        })
+        Pin::new(&mut self.0).poll(cx).map(|told| told.unwrap_or(Err(stopped)))
     }
 }

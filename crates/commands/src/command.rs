@@ -72,7 +72,17 @@ impl Command {
     }
 
     pub fn single(op: &Op, once: Option<&Once>, moment: Moment) -> Result<Command, Reply> {
-        Command::of_ops(kind::SINGLE, std::slice::from_ref(op), &[], once, moment)
+        Command::of_ops(kind::SINGLE, std::slice::from_ref(op), &[], once, (moment, None))
+    }
+
+    /// [`Command::single`] and [`Command::under`] in one, which writes the program only once.
+    pub fn single_under(
+        release: Release,
+        op: &Op,
+        once: Option<&Once>,
+        moment: Moment,
+    ) -> Result<Command, Reply> {
+        Command::of_ops(kind::SINGLE, std::slice::from_ref(op), &[], once, (moment, Some(release)))
     }
 
     /// MULTI to EXEC. It answers an array, or [`Reply::NilArray`] if a watched key has changed.
@@ -82,7 +92,7 @@ impl Command {
         once: Option<&Once>,
         moment: Moment,
     ) -> Result<Command, Reply> {
-        Command::of_ops(kind::BLOCK, ops, watches, once, moment)
+        Command::of_ops(kind::BLOCK, ops, watches, once, (moment, None))
     }
 
     /// WATCH of one key. It answers a bulk string, the [`Watch::mark`].
@@ -233,7 +243,8 @@ impl Command {
             && let mut body = Reader(body)
             && body.number().is_some_and(|made_ms| made_ms.abs_diff(date_ms) > SAME_MS)
         {
-            let mut program = vec![kind];
+            let mut program = Vec::with_capacity(self.program.len());
+            program.push(kind);
             program.put_number(date_ms);
             program.extend_from_slice(body.0);
             self.program = program.into();
@@ -275,6 +286,14 @@ impl Command {
         command
     }
 
+    /// The same with any number more.
+    pub fn with_keys(mut self, keys: Vec<Key>) -> Command {
+        self.keys.extend(keys);
+        self.keys.sort();
+        self.keys.dedup();
+        self
+    }
+
     pub fn placement(&self, shards: u16) -> Placement {
         let mut homes = self.keys.iter().map(|key| key.shard(shards));
         match homes.next() {
@@ -293,15 +312,17 @@ impl Command {
         ops: &[Op],
         watches: &[Watch],
         once: Option<&Once>,
-        moment: Moment,
+        (moment, release): (Moment, Option<Release>),
     ) -> Result<Command, Reply> {
         limits::check(
             "the number of arguments",
             program::words(ops, watches),
             limits::REQUEST_WORDS,
         )?;
-        let mut keys: Vec<Key> =
-            ops.iter().flat_map(Op::keys).map(|name| Key::user(name)).collect();
+        let mut keys = Vec::with_capacity(ops.len() + usize::from(once.is_some()));
+        for op in ops {
+            op.keys().for_each(|name| keys.push(Key::user(name)));
+        }
         let mut token = None;
         if let Some(once) = once {
             // Watched keys have no say in where the token lives: a repeat may watch others, or
@@ -309,8 +330,10 @@ impl Command {
             let tag = keys.iter().map(Key::tag).min().unwrap_or_default();
             token = Some(token_key(tag, &once.token)?);
         }
-        let program = program::encode(kind, ops, watches, once, moment);
-        limits::check("the request's size in bytes", program.len(), limits::REQUEST_BYTES)?;
+        let program = program::encode(kind, ops, watches, once, (moment, release));
+        let release_bytes = if release > Some(Release::V0_5) { header::RELEASE_BYTES } else { 0 };
+        let bytes = program.len() - release_bytes;
+        limits::check("the request's size in bytes", bytes, limits::REQUEST_BYTES)?;
 
         let read_only = token.is_none() && (keys.is_empty() || !ops.iter().any(Op::writes));
         keys.extend(watches.iter().map(|watch| Key::user(&watch.key)));

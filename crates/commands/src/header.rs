@@ -41,6 +41,8 @@ pub mod option {
     pub const HAS_WAITED: u8 = 32;
     /// Only a block has this, and only a lone command has waited, so they share a bit.
     pub const IS_DIVISIBLE: u8 = 32;
+    /// It has no place among the flags of earlier releases.
+    pub const AWAITS_ENTRIES: u8 = 64;
 }
 
 /// The flags by which releases up to 0.5.0 are told apart. The first two are set only beside
@@ -102,30 +104,38 @@ fn release_by(flags: u8) -> Release {
 }
 
 /// Has `change` rewrite a user's program, given its header and the position of its options.
-fn rewrite(program: &mut Bytes, change: impl FnOnce(&mut Vec<u8>, Header, usize)) {
-    let mut reader = Reader(program);
-    let header = Header::read(&mut reader).expect("it is a user's program");
-    let options_at = program.len() - reader.0.len() - 1;
+fn rewrite(program: &mut Bytes, change: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = Vec::from(std::mem::take(program));
-    change(&mut bytes, header, options_at);
-    // `Bytes` would make a second allocation to remember a `Vec`'s spare room.
+    change(&mut bytes);
     *program = bytes.into_boxed_slice().into();
 }
 
+/// A user's program's header, and the offset of its options.
+fn find_options(program: &[u8]) -> (Header, usize) {
+    let mut reader = Reader(program);
+    let header = Header::read(&mut reader).expect("it is a user's program");
+    (header, program.len() - reader.0.len() - 1)
+}
+
 pub fn set_option(program: &mut Bytes, option: u8) {
-    rewrite(program, |bytes, _, options_at| bytes[options_at] |= option);
+    let (_, options_at) = find_options(program);
+    rewrite(program, |bytes| bytes[options_at] |= option);
 }
 
 pub fn set_release(program: &mut Bytes, release: Release) {
-    rewrite(program, |bytes, header, options_at| {
-        assert!(release >= header.release.max(Release::V0_5), "no older results are asked for");
-        if release == Release::V0_5 {
-            bytes[options_at] |= IS_OF_0_5;
-        } else if header.release <= Release::V0_5 {
-            bytes.reserve_exact(RELEASE_BYTES);
-            bytes.splice(options_at..=options_at, [VERSIONED, release as u8, header.options]);
-        }
-    });
+    rewrite(program, |bytes| put_release(bytes, release));
+}
+
+/// The same for a program that is being written, and has its header.
+pub fn put_release(program: &mut Vec<u8>, release: Release) {
+    let (header, options_at) = find_options(program);
+    assert!(release >= header.release.max(Release::V0_5), "no older results are asked for");
+    if release == Release::V0_5 {
+        program[options_at] |= IS_OF_0_5;
+    } else if header.release <= Release::V0_5 {
+        program.reserve_exact(RELEASE_BYTES);
+        program.splice(options_at..=options_at, [VERSIONED, release as u8, header.options]);
+    }
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ pub const REQUEST_BYTES: usize = 4 << 20;
 pub const REQUEST_KEYS: usize = 10_240;
 /// In one step of a transaction: a request's keys, and as many hidden ones again.
 pub(crate) const STEP_KEYS: usize = 2 * REQUEST_KEYS;
-/// The keys of a request whose scripts build some. It runs once more for each that they build.
+/// The keys of a request of release 0.5.0 whose scripts build some. It runs once more for each.
 pub const KEYS_WITH_BUILT: usize = 256;
 /// Its arguments, with each command counting as four.
 pub const REQUEST_WORDS: usize = 1 << 18;
@@ -98,3 +98,10 @@ pub fn check(what: &str, size: usize, limit: usize) -> Result<(), Reply> {
 /// A pop that waits is sent whole to the leader of each of its keys.
 pub const BLOCKING_KEYS: usize = 128;
 pub const BLOCKING_BYTES: usize = 16 << 10;
+
+/// The name of a stream's group, or of a consumer.
+pub const GROUP_NAME_BYTES: usize = 1 << 10;
+/// The entries that one command gives to a consumer, looks at to claim, or drops with a consumer.
+pub const ENTRIES_DELIVERED: usize = 5_000;
+/// The streams that one read may wait for.
+pub const BLOCKING_STREAMS: usize = 1_024;

@@ -82,6 +82,8 @@ pub struct Meter {
     knows_jobs: Cell<bool>,
     /// That of the request.
     pub release: Cell<crate::Release>,
+    /// The request is one command, so a page of a scan may take all its steps.
+    pub allows_long_pages: Cell<bool>,
     written_bytes: Cell<usize>,
     written_fields: Cell<usize>,
     /// Once set, the whole request fails with this and changes nothing. Neither `pcall` nor the

@@ -53,6 +53,7 @@ impl Op {
         if !spec.accepts(argv.len() - 1) {
             return Err(spec.wrong_arity());
         }
+        crate::ops::streams::check_subcommand(spec.verb, &argv[1..])?;
         Ok(match spec.key_indexes(&argv[1..]) {
             Ok(_) => Form::Call { spec, argv }.into(),
             Err(error) => Op::constant(&argv, error),

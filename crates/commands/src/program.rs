@@ -93,6 +93,8 @@ pub struct Program<'a> {
     pub has_waited: bool,
     /// It follows the call, if that is a blocking pop which waits in its keys' lines.
     pub(crate) turn: Option<Turn>,
+    /// It is a [try](crate::stream_reads) of a read that waits for a stream's entries.
+    pub awaits_entries: bool,
     /// See [`crate::Command::allow_division`].
     pub is_divisible: bool,
     /// For a block with a token: a hash of its commands as the application sent them.
@@ -119,7 +121,7 @@ pub fn encode(
     ops: &[Op],
     watches: &[Watch],
     once: Option<&Once>,
-    moment: Moment,
+    (moment, release): (Moment, Option<Release>),
 ) -> Vec<u8> {
     let mut out = Vec::with_capacity(40 + ops.iter().map(Op::size).sum::<usize>());
     // Most requests draw no random numbers, and a zero takes one byte.
@@ -128,6 +130,7 @@ pub fn encode(
     let options = if once.is_some() { option::HAS_TOKEN } else { 0 }
         | if ops.iter().any(Op::is_script) { option::HAS_SCRIPT } else { 0 };
     Header::write(&mut out, kind, moment, options, ops.iter().any(Op::may_set_resp));
+    release.inspect(|&release| header::put_release(&mut out, release));
     if let Some(once) = once {
         out.put_number(once.ttl_ms);
         out.extend_from_slice(&late::UNSTAMPED);
@@ -227,6 +230,7 @@ impl<'a> Program<'a> {
             has_loan: header.has(option::HAS_LOAN),
             has_waited: !is_block && header.has(option::HAS_WAITED),
             turn,
+            awaits_entries: header.has(option::AWAITS_ENTRIES),
             is_divisible: is_block && header.has(option::IS_DIVISIBLE),
             sent_hash,
             watches,

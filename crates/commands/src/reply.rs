@@ -1,6 +1,6 @@
 //! What a command answers, and the compact form in which that is logged and sent.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use crate::wire::{Put, Reader};
 use crate::{limits, published};
@@ -25,6 +25,8 @@ pub enum Reply {
     Double(String),
     /// An array of arrays of two, such as members with their scores.
     Pairs(Vec<(Reply, Reply)>),
+    /// A map that RESP2 gets as an array of arrays of two, such as streams with their entries.
+    Keyed(Vec<(Reply, Reply)>),
 }
 
 impl Reply {
@@ -55,7 +57,12 @@ impl Reply {
             Reply::Int(1) => &[5, 2],
             Reply::Nil => &[6],
             _ => {
-                let mut out = Vec::with_capacity(self.size());
+                // Spare room would cost `Bytes` a second allocation.
+                let mut out = Vec::with_capacity(match self {
+                    Reply::Bulk(bytes) => 1 + number_bytes(bytes.len() as u64) + bytes.len(),
+                    Reply::Int(number) => 1 + number_bytes(zigzag(*number)),
+                    _ => self.size(),
+                });
                 self.write(&mut out);
                 return out.into();
             }
@@ -71,6 +78,16 @@ impl Reply {
         })
     }
 
+    /// As [`Reply::decode`]. A lone bulk string takes the memory over, which costs no allocation.
+    pub fn from_encoded(mut encoded: Bytes) -> Reply {
+        let mut reader = Reader(&encoded);
+        if reader.byte() == Some(3) && reader.number() == Some(reader.0.len() as u64) {
+            encoded.advance(encoded.len() - reader.0.len());
+            return Reply::Bulk(encoded);
+        }
+        Reply::decode(&encoded)
+    }
+
     /// No less than the encoded size.
     pub fn size(&self) -> usize {
         match self {
@@ -80,7 +97,7 @@ impl Reply {
             Reply::Array(items) | Reply::Set(items) => {
                 6 + items.iter().map(Reply::size).sum::<usize>()
             }
-            Reply::Map(pairs) | Reply::Pairs(pairs) => {
+            Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => {
                 6 + pairs.iter().map(|(key, value)| key.size() + value.size()).sum::<usize>()
             }
         }
@@ -94,7 +111,7 @@ impl Reply {
             Reply::Error(text) | Reply::Double(text) => text.len(),
             Reply::Int(_) | Reply::Nil | Reply::NilArray => 0,
             Reply::Array(items) | Reply::Set(items) => items.iter().map(whole).sum(),
-            Reply::Map(pairs) | Reply::Pairs(pairs) => {
+            Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => {
                 pairs.iter().map(|(key, value)| whole(key) + whole(value)).sum()
             }
         }
@@ -112,7 +129,7 @@ impl Reply {
             Reply::Double(digits) => text(4, digits.as_bytes()),
             Reply::Int(number) => {
                 out.push(5);
-                out.put_number((number << 1 ^ number >> 63) as u64);
+                out.put_number(zigzag(*number));
             }
             Reply::Nil => out.push(6),
             Reply::NilArray => out.push(7),
@@ -121,8 +138,12 @@ impl Reply {
                 out.put_number(items.len() as u64);
                 items.iter().for_each(|item| item.write(out));
             }
-            Reply::Map(pairs) | Reply::Pairs(pairs) => {
-                out.push(if matches!(self, Reply::Map(_)) { 10 } else { 11 });
+            Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => {
+                out.push(match self {
+                    Reply::Map(_) => 10,
+                    Reply::Pairs(_) => 11,
+                    _ => 12,
+                });
                 out.put_number(pairs.len() as u64);
                 pairs.iter().flat_map(|(key, value)| [key, value]).for_each(|item| item.write(out));
             }
@@ -135,6 +156,7 @@ impl Reply {
             return None;
         }
         let item = |reader: &mut Reader| Reply::read(reader, whole, depth + 1);
+        let pair = |reader: &mut Reader| Some((item(reader)?, item(reader)?));
         Some(match reader.byte()? {
             0 => Reply::OK,
             1 => Reply::Status(whole.slice_ref(reader.bytes()?)),
@@ -148,11 +170,20 @@ impl Reply {
             7 => Reply::NilArray,
             8 => Reply::Array(list(reader, item)?),
             9 => Reply::Set(list(reader, item)?),
-            10 => Reply::Map(list(reader, |reader| Some((item(reader)?, item(reader)?)))?),
-            11 => Reply::Pairs(list(reader, |reader| Some((item(reader)?, item(reader)?)))?),
+            10 => Reply::Map(list(reader, pair)?),
+            11 => Reply::Pairs(list(reader, pair)?),
+            12 => Reply::Keyed(list(reader, pair)?),
             _ => return None,
         })
     }
+}
+
+fn zigzag(number: i64) -> u64 {
+    (number << 1 ^ number >> 63) as u64
+}
+
+fn number_bytes(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
 }
 
 /// A count, then that many items. Collecting them would

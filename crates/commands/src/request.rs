@@ -16,7 +16,7 @@ use crate::ops::{Answer, Scope, large, lending, undeclared, waiting};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
 use crate::unsupported::{unknown_in_script, unknown_to_its_release};
-use crate::{Reply, limits, panics, published, token, turn};
+use crate::{Reply, limits, panics, published, stream_reads, token, turn};
 
 /// Its name is looked for among a hundred others, and a script may catch the error and call it
 /// again.
@@ -69,13 +69,17 @@ pub fn run<'a>(
             scope.published.clear();
             if scope.deferral.was_too_large { large::with_sizes(error) } else { error }
         });
+    let awaits_entries = program.awaits_entries && stream_reads::still_waits(&reply);
     let reply = reply.encode();
     scope.check_spans(program);
 
     let waits = !program.is_block
         && matches!(&program.calls[0], Call::Run(spec, _) if spec.blocks())
         && turn::still_waits(&reply);
-    if !waits && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut()) {
+    if !waits
+        && !awaits_entries
+        && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut())
+    {
         token::keep_reply(slot, &fingerprint, &reply, timer);
         if program.turn.is_some() {
             waiting::leave(scope.slots, program.moment.now_ms);
@@ -100,6 +104,9 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
     if program.has_loan || program.has_waited || program.turn.is_some() {
         return lending::run(program, scope);
     }
+    if program.awaits_entries {
+        return stream_reads::try_read(program, scope);
+    }
     if scope.is_outdated {
         return Ok(Reply::NilArray);
     }
@@ -110,6 +117,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
     }
     scope.know_only(&program.watches);
     scope.is_one_command = matches!(&program.calls[..], [Call::Run(spec, _)] if !spec.is_script());
+    scope.meter.allows_long_pages.set(scope.is_one_command && program.release >= Release::V0_6);
     let mut reply_bytes = 0;
     let mut run_call = |(position, call): (usize, &Call)| {
         let published = scope.published.len();
@@ -224,12 +232,14 @@ fn eval<'a>(
             return Err(old_error.unwrap_or_else(|| unknown_in_script(words[0])));
         };
         let args = &words[1..];
-        if !called.accepts(args.len()) {
+        let is_too_new = program.release < Release::V0_6 && called.had_fixed_arity(args.len());
+        if !called.accepts(args.len()) || is_too_new {
             return Err(Reply::error("ERR Wrong number of args calling Redis command from script"));
         }
         if called.writes && !spec.writes {
             return Err(Reply::error("ERR Write commands are not allowed from read-only scripts."));
         }
+        let mut is_scouting = false;
         if !called.is_script() {
             for name in called.key_indexes(args)?.map(|index| args[index]) {
                 meter.charge(cost::copying(name.len()))?;
@@ -239,11 +249,13 @@ fn eval<'a>(
                 if declared.is_empty() || program.release < Release::V0_2 {
                     return Err(meter.halt(undeclared(name)));
                 }
-                let index = scope.index_of_built(name)?;
-                before_built(scope, index)?;
+                match scope.index_of_built(name)? {
+                    Some(index) => before_built(scope, index)?,
+                    None => is_scouting = true,
+                }
             }
         }
-        scope.run(called, args)
+        if is_scouting { scope.scout(called, args) } else { scope.run(called, args) }
     };
     let invocation = Invocation { keys, argv, seed, meter, call: &mut call };
     let answer = match program.release >= Release::V0_4 && crate::setresp::is_named_in(args[0]) {

@@ -50,7 +50,9 @@ fn with_types(reply: Reply) -> Reply {
         Reply::Double(digits) => ("double", vec![Reply::bulk(digits)]),
         Reply::Array(items) => ("array", items),
         Reply::Set(items) => ("set", items),
-        Reply::Map(pairs) => ("map", pairs.into_iter().flat_map(<[Reply; 2]>::from).collect()),
+        Reply::Map(pairs) | Reply::Keyed(pairs) => {
+            ("map", pairs.into_iter().flat_map(<[Reply; 2]>::from).collect())
+        }
         Reply::Pairs(pairs) => (
             "array",
             pairs.into_iter().map(|(one, other)| Reply::Array(vec![one, other])).collect(),

@@ -34,6 +34,10 @@ enum Keys {
     TimedListed,
     /// The first argument, and the one after the option STORE.
     Sorted,
+    /// The argument after a subcommand, if there is one.
+    Second,
+    /// The first half of the arguments after the option STREAMS.
+    Streams,
 }
 
 macro_rules! commands {
@@ -150,8 +154,8 @@ commands! {
     ZScore "zscore" 3 false First;
     ZMScore "zmscore" -3 false First;
     ZCard "zcard" 2 false First;
-    ZRank "zrank" 3 false First;
-    ZRevRank "zrevrank" 3 false First;
+    ZRank "zrank" -3 false First;
+    ZRevRank "zrevrank" -3 false First;
     ZCount "zcount" 4 false First;
     ZLexCount "zlexcount" 4 false First;
     ZRange "zrange" -4 false First;
@@ -209,6 +213,21 @@ commands! {
     SPublish "spublish" 3 true None;
     FCall "fcall" -3 true Counted;
     FCallRo "fcall_ro" -3 false Counted;
+    XAdd "xadd" -5 true First;
+    XLen "xlen" 2 false First;
+    XRange "xrange" -4 false First;
+    XRevRange "xrevrange" -4 false First;
+    XDel "xdel" -3 true First;
+    XTrim "xtrim" -4 true First;
+    XSetId "xsetid" -3 true First;
+    XRead "xread" -4 false Streams;
+    XReadGroup "xreadgroup" -7 true Streams;
+    XGroup "xgroup" -2 true Second;
+    XAck "xack" -4 true First;
+    XPending "xpending" -3 false First;
+    XClaim "xclaim" -6 true First;
+    XAutoClaim "xautoclaim" -6 true First;
+    XInfo "xinfo" -2 false Second;
 }
 
 impl Verb {
@@ -241,7 +260,10 @@ impl Spec {
         match self.keys {
             // Cluster clients route by the channel.
             _ if self.verb == Verb::SPublish => (1, 1, 1),
-            Keys::None | Keys::Counted | Keys::Listed | Keys::TimedListed => (0, 0, 0),
+            Keys::None | Keys::Counted | Keys::Listed | Keys::TimedListed | Keys::Streams => {
+                (0, 0, 0)
+            }
+            Keys::Second => (2, 2, 1),
             Keys::First | Keys::StoredListed | Keys::Sorted => (1, 1, 1),
             Keys::FirstTwo => (1, 2, 1),
             Keys::All => (1, -1, 1),
@@ -258,7 +280,8 @@ impl Spec {
             (Keys::Counted, true) => &["noscript", "movablekeys"],
             (Keys::Counted, false) => &["readonly", "noscript", "movablekeys"],
             (Keys::Listed | Keys::StoredListed | Keys::Sorted, true) => &["write", "movablekeys"],
-            (Keys::TimedListed, _) => &["write", "blocking", "movablekeys"],
+            (Keys::TimedListed | Keys::Streams, true) => &["write", "blocking", "movablekeys"],
+            (Keys::Streams, false) => &["readonly", "blocking", "movablekeys"],
             _ if self.blocks() => &["write", "blocking"],
             (Keys::Listed, false) => &["readonly", "movablekeys"],
             (_, true) => &["write"],
@@ -273,6 +296,15 @@ impl Spec {
             Keys::Counted | Keys::StoredListed | Keys::TimedListed => Some(2),
             _ => None,
         }
+    }
+
+    /// If its keys follow the word STREAMS: the position from which to look for that.
+    pub fn streams_position(&self) -> Option<i64> {
+        (self.keys == Keys::Streams).then_some(if self.writes { 4 } else { 1 })
+    }
+
+    pub(crate) fn is_for_streams(&self) -> bool {
+        self.is_among(Verb::XAdd, Verb::XInfo)
     }
 
     /// Whether it may use the request's seed.
@@ -301,7 +333,8 @@ impl Spec {
         self.is_among(Verb::BLPop, Verb::BZMPop)
     }
 
-    /// Whether it may add to the keys. A blocking move does not, and lets workers drain a queue.
+    /// Whether it may add to the keys. A blocking move or a group's read does not, and lets
+    /// workers drain a queue.
     pub(crate) fn may_grow(&self) -> bool {
         use Verb::*;
         let only_removes = matches!(
@@ -309,6 +342,7 @@ impl Spec {
             Del | Unlink | GetDel | HDel | SRem | SPop | ZRem | LPop | RPop | LRem | LTrim | LMPop
         ) || self.is_among(Expire, PExpireAt)
             || self.is_among(ZRemRangeByRank, ZMPop)
+            || matches!(self.verb, XDel | XTrim | XReadGroup | XAck | XClaim | XAutoClaim)
             || self.blocks();
         self.writes && !only_removes && !self.publishes()
     }
@@ -318,7 +352,10 @@ impl Spec {
         use Verb::*;
         let has_short_reply = matches!(self.verb, Exists | Type | Touch | Ping | Time | StrLen)
             || matches!(self.verb, HExists | HLen | HStrLen | GetBit | BitCount | BitPos)
-            || matches!(self.verb, SIsMember | SCard | SInterCard | ZScore | ZInterCard | LLen)
+            || matches!(
+                self.verb,
+                SIsMember | SCard | SInterCard | ZScore | ZInterCard | LLen | XLen
+            )
             || self.is_among(Ttl, PExpireTime)
             || self.is_among(ZCard, ZLexCount);
         !self.writes && !has_short_reply
@@ -359,6 +396,11 @@ impl Spec {
             Keys::None => from(0, 0),
             Keys::First => from(0, 1),
             Keys::FirstTwo => from(0, 2),
+            Keys::Second => from(1, usize::from(args.len() > 1)),
+            Keys::Streams => {
+                let (first, count) = crate::ops::streams::reading::key_range(args);
+                from(first, count)
+            }
             Keys::All => from(0, args.len()),
             Keys::AllButFirst => from(1, args.len() - 1),
             Keys::AllButLast => from(0, args.len() - 1),

@@ -1,16 +1,13 @@
 //! Errors for the commands of Redis that cannot be run here. Each names the command, and says why.
 
-use crate::Reply;
 use crate::header::Release;
+use crate::op::Form;
 use crate::program::Program;
+use crate::table::{Spec, Verb};
+use crate::{Op, Reply, text};
 
 /// What Onetrip lacks altogether, each with its commands.
 const FEATURES: &[(&str, &str)] = &[
-    (
-        "streams",
-        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup \
-         xrevrange xsetid xtrim",
-    ),
     ("HyperLogLogs", "pfadd pfcount pfmerge"),
     (
         "geospatial indexes",
@@ -37,8 +34,40 @@ const LACKED_BY_0_2: &[(Option<&str>, &str)] = &[(
     "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
 )];
 
-const LACKED_BY_0_5: &[(Option<&str>, &str)] =
-    &[(Some("functions; use EVAL"), "fcall fcall_ro function")];
+const LACKED_BY_0_5: &[(Option<&str>, &str)] = &[
+    (Some("functions; use EVAL"), "fcall fcall_ro function"),
+    (
+        Some("streams"),
+        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup \
+         xrevrange xsetid xtrim",
+    ),
+];
+
+impl Spec {
+    /// Whether release 0.5.0 refused it with so many arguments, though they are accepted now.
+    pub(crate) fn had_fixed_arity(&self, arguments: usize) -> bool {
+        matches!(self.verb, Verb::ZRank | Verb::ZRevRank) && arguments > 2
+    }
+}
+
+impl Op {
+    /// If release 0.5.0 could not run it: the error until an upgrade from that is finalized.
+    pub fn refusal_until_upgraded(&self) -> Option<Reply> {
+        let Form::Call { spec, argv } = &self.0 else { return None };
+        let has = |name| argv.iter().skip(3).any(|word| text::is(word, name));
+        let option = match spec.verb {
+            _ if spec.is_for_streams() => "",
+            _ if spec.had_fixed_arity(argv.len() - 1) => " WITHSCORE",
+            Verb::Set if has("IFEQ") => " IFEQ",
+            Verb::HScan if has("NOVALUES") && argv.len().is_multiple_of(2) => " NOVALUES",
+            _ => return None,
+        };
+        let name = spec.name.to_uppercase();
+        Some(Reply::error(format!(
+            "ERR {name}{option} needs the upgrade to 0.6.0 to be finalized; run `onetrip upgrade --finalize`"
+        )))
+    }
+}
 
 /// The commands that a gateway answers itself, and which a script therefore cannot call.
 const GATEWAY_COMMANDS: &str = "asking auth client cluster command dbsize discard exec feed \

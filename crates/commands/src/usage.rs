@@ -27,6 +27,7 @@ fn count(value: &Value) -> Option<usize> {
         Value::Hash(Census::Exact { fields, .. }) => Some(*fields),
         Value::Collection(summary) => Some(summary.members),
         Value::List(ids) => Some(ids.len()),
+        Value::Stream(summary) => Some(summary.length as usize),
         _ => None,
     }
 }

@@ -136,7 +136,7 @@ fn errors_for_missing_commands_start_as_in_redis_and_name_the_command() {
         common::assert_error(shard.eval(script), part);
     }
     common::assert_error(
-        shard.run("xadd k * a b"),
-        "unknown command 'xadd': Onetrip does not support streams",
+        shard.run("pfadd k a"),
+        "unknown command 'pfadd': Onetrip does not support HyperLogLogs",
     );
 }

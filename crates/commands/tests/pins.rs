@@ -44,6 +44,16 @@ const STORIES: &[(&str, Story)] = &[
         run(shard, &["LREM k 1 b", "LPOP k", "LTRIM k 1 -1", "LRANGE k 0 -1"]);
         grow_and_delete(shard, "'RPUSH', KEYS[1], i");
     }),
+    ("streams", |shard| {
+        run(shard, &["XADD k * f v", "XADD k * f w", "XADD k * f x", "XGROUP CREATE k g 0"]);
+        run(shard, &["XREADGROUP GROUP g c STREAMS k >", "XAUTOCLAIM k g d 0 0 COUNT 1"]);
+        run(shard, &["XACK k g 1700000000000-1", "XDEL k 1700000000000-1", "XTRIM k MAXLEN 1"]);
+        run(shard, &["XINFO STREAM k FULL", "XGROUP DESTROY k g"]);
+        shard.submit(
+            &Command::block(&ops(&["XADD k * f v"; 2100]), &[], None, shard.moment()).unwrap(),
+        );
+        run(shard, &["XTRIM k MAXLEN 5", "DEL k"]);
+    }),
     ("scripts", |shard| {
         shard.submit(&Command::store_script(b"return 1").unwrap());
         shard.submit(&Command::keep_script(b"return 2", shard.now_ms).unwrap());

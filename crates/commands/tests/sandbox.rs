@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Shard, assert_error, lua_hash};
-use onetrip_commands::{Command, Reply, Version};
+use onetrip_commands::{Command, Release, Reply, Version};
 
 #[test]
 fn a_runaway_script_is_stopped_and_changes_nothing() {
@@ -278,4 +278,26 @@ fn a_request_of_the_first_release_is_replayed_without_building_keys() {
     program[3] = 0;
     request.program = program.into();
     assert_error(shard.submit(&request), "undeclared key");
+}
+
+#[test]
+fn a_script_names_all_the_keys_that_it_builds_in_one_run() {
+    let mut shard = Shard::default();
+    shard.run("RPUSH {q}jobs 1 2 3");
+    shard.run("SET {q}next:2 7");
+    // One name comes from a key that is itself built, and one from what the script has written.
+    let script = "for n = 1, 3 do local job = redis.call('RPOPLPUSH', KEYS[1], '{q}done') \
+        redis.call('SET', '{q}mark:' .. redis.call('INCR', '{q}next:' .. job), 1) end \
+        for n = 1, ARGV[1] + 0 do redis.call('DEL', '{q}:' .. n) end \
+        return redis.call('EXISTS', '{q}mark:' .. redis.call('LLEN', '{q}done'))";
+    let command = |count| {
+        Command::parse(&["EVAL", script, "1", "{q}jobs", count], <_>::default())
+            .unwrap()
+            .under(Release::V0_6)
+    };
+    assert_error(shard.submit(&command("10240")), "over the limit of 10240");
+    let before = shard.seq;
+    assert_eq!(shard.submit(&command("6000")), Reply::Int(0));
+    assert_eq!(shard.seq - before, 2, "it runs once to name its keys, and once with them");
+    assert_eq!(shard.run("EXISTS {q}mark:1 {q}mark:8 {q}jobs"), Reply::Int(2));
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use onetrip_commands::{Command, Key};
+use onetrip_protocol::credits::Slack;
 use onetrip_protocol::dispatcher::{Submission, shard_of};
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::transaction::Link;
@@ -56,6 +57,21 @@ impl Intake {
     /// Whether a command should be sent to that shard now. If not, it had better wait unread.
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
         self.shards.rooms.has_room(shard, stream, need)
+    }
+
+    /// Whether a connection whose commands are answered promptly may send one all the same.
+    pub fn has_extra_room(&self, shard: ShardId, stream: StreamId) -> bool {
+        self.shards.rooms.has_extra_room(shard, stream)
+    }
+
+    /// The share of the repeats that the shard's leader has time for.
+    pub fn slack(&self, shard: ShardId) -> Slack {
+        self.shards.rooms.slack(shard)
+    }
+
+    /// Whether the shard is short of room only because its leader is new, or has been silent.
+    pub fn is_settling(&self, shard: ShardId) -> bool {
+        self.shards.rooms.is_settling(shard)
     }
 
     /// As [`Client::submit_to`](crate::Client::submit_to). It takes the command whatever the load,

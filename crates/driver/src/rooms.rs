@@ -5,11 +5,10 @@
 //! refused here: a gateway that finds no room leaves its input unread.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, AtomicUsize};
 
 use onetrip_commands::Command;
-use onetrip_protocol::client::USER_SHIFT;
-use onetrip_protocol::credits::Room;
+use onetrip_protocol::credits::{Room, Slack};
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::settings::{ClientSettings, TICK_US};
 use onetrip_protocol::transaction::SHARDS_OF_ROOM;
@@ -22,8 +21,6 @@ pub const COMMAND_OVERHEAD_BYTES: usize = 448;
 const KEY_OVERHEAD_BYTES: usize = 3;
 /// A read with another command behind it on its tag is logged too, and both take memory.
 const COPIES_OF_A_READ: usize = 2;
-const USER_GROUPS: usize = 7;
-const STREAM_GROUPS: usize = 13;
 /// So many places stand for no limit, and are never used up.
 const ENDLESS: i64 = i64::MAX / 2;
 /// A shard whose memory stays full for longer than a round trip has commands that wait for their
@@ -78,6 +75,8 @@ struct ShardsRoom {
     places: AtomicI64,
     kept: AtomicI64,
     extra: AtomicI64,
+    slack: AtomicU8,
+    is_settling: AtomicBool,
     are_reads_free: AtomicBool,
     is_down: AtomicBool,
     is_led_here: AtomicBool,
@@ -87,9 +86,6 @@ struct ShardsRoom {
     most_bytes: AtomicUsize,
     /// For how long the memory has been full.
     full_ticks: AtomicU32,
-    /// How many commands are under way, by their users and by their streams. Some share a count.
-    by_user: [AtomicU32; USER_GROUPS],
-    by_stream: [AtomicU32; STREAM_GROUPS],
 }
 
 impl ShardsRoom {
@@ -102,16 +98,13 @@ impl ShardsRoom {
         self.most_bytes.load(Relaxed) / 4 * if need == Need::Spare { 2 } else { 3 }
     }
 
-    fn counts(&self, stream: StreamId) -> [&AtomicU32; 2] {
-        let (user, number) = ((stream.0 >> USER_SHIFT) as usize, stream.0 as usize);
-        [&self.by_user[user % USER_GROUPS], &self.by_stream[number % STREAM_GROUPS]]
-    }
-
-    /// Whether the backlog is mostly another user's, or that of a few other connections.
-    fn has_little(&self, stream: StreamId) -> bool {
-        let all: u32 = self.by_user.iter().map(|it| it.load(Relaxed)).sum();
-        let [users, streams] = self.counts(stream).map(|it| it.load(Relaxed));
-        users <= all / 4 || streams <= all / (4 * STREAM_GROUPS as u32)
+    fn has_memory(&self, stream: StreamId, need: Need) -> bool {
+        // Readers' costly requests could keep other readers waiting for good. The sessions know
+        // whose they are, and refuse only that user.
+        let is_readers = !stream.user().may_write();
+        self.bytes_against(is_readers) < self.bound_bytes(need)
+            || need != Need::Spare
+                && (is_readers || self.full_ticks.load(Relaxed) >= STUCK_AFTER_TICKS)
     }
 
     fn bytes_against(&self, is_readers: bool) -> usize {
@@ -123,6 +116,7 @@ impl Rooms {
     pub fn new(shards: u16, settings: &ClientSettings) -> Rooms {
         let ample = |_| ShardsRoom {
             places: ENDLESS.into(),
+            slack: Slack::FULL.0.into(),
             most_bytes: settings.max_pending_bytes.into(),
             ..ShardsRoom::default()
         };
@@ -168,21 +162,30 @@ impl Rooms {
         let room = &self.by_shard[usize::from(shard)];
         let has_place = match need {
             Need::Read if room.are_reads_free.load(Relaxed) => true,
-            Need::Read | Need::Write => {
-                let places = room.places.load(Relaxed);
-                places > 0 || places + room.extra.load(Relaxed) > 0 && room.has_little(stream)
-            }
+            Need::Read | Need::Write => room.places.load(Relaxed) > 0,
             Need::Spare => {
                 room.places.load(Relaxed) > room.kept.load(Relaxed) && !self.are_many_spanning()
             }
         };
-        // Readers' costly requests could keep other readers waiting for good. The sessions know
-        // whose they are, and refuse only that user.
-        let is_readers = !stream.user().may_write();
-        let has_memory = room.bytes_against(is_readers) < room.bound_bytes(need)
-            || need != Need::Spare
-                && (is_readers || room.full_ticks.load(Relaxed) >= STUCK_AFTER_TICKS);
-        has_place && has_memory || room.is_down.load(Relaxed)
+        has_place && room.has_memory(stream, need) || room.is_down.load(Relaxed)
+    }
+
+    /// Whether a connection whose commands are answered promptly may send one all the same.
+    pub fn has_extra_room(&self, shard: ShardId, stream: StreamId) -> bool {
+        let room = &self.by_shard[usize::from(shard)];
+        let (places, bytes) = (room.places.load(Relaxed), room.bytes_against(false));
+        // Costly commands may have filled the memory before the places ran out.
+        let has_reserve = places <= 0 && bytes < room.most_bytes.load(Relaxed) / 8 * 7;
+        places + room.extra.load(Relaxed) > 0
+            && (has_reserve || room.has_memory(stream, Need::Write))
+    }
+
+    pub fn slack(&self, shard: ShardId) -> Slack {
+        Slack(self.by_shard[usize::from(shard)].slack.load(Relaxed))
+    }
+
+    pub fn is_settling(&self, shard: ShardId) -> bool {
+        self.by_shard[usize::from(shard)].is_settling.load(Relaxed)
     }
 
     /// Takes the room for a command, whether there is any or not. One that has no `shard` of its
@@ -196,7 +199,6 @@ impl Rooms {
         }
         let copies = if command.read_only { COPIES_OF_A_READ } else { 1 };
         let bytes = (copies * charged_bytes(command).max(self.least_bytes)).min(u32::MAX as usize);
-        room.counts(stream).iter().for_each(|it| _ = it.fetch_add(1, Relaxed));
         room.bytes[usize::from(is_readers)].fetch_add(bytes, Relaxed);
         if spans_shards {
             self.spanning_bytes.fetch_add(bytes, Relaxed);
@@ -211,14 +213,14 @@ impl Rooms {
 
     pub fn end(&self, Place { shard, spans_shards, stream, bytes }: Place) {
         let room = &self.by_shard[usize::from(shard)];
-        room.counts(stream).iter().for_each(|it| _ = it.fetch_sub(1, Relaxed));
         room.bytes[usize::from(!stream.user().may_write())].fetch_sub(bytes as usize, Relaxed);
         if spans_shards {
             self.spanning_bytes.fetch_sub(bytes as usize, Relaxed);
         }
-        if room.full_ticks.load(Relaxed) > 0
-            && room.bytes_against(true) < room.bound_bytes(Need::Write)
-        {
+        // While commands end, memory that is full is no sign that any are stuck.
+        let full_ticks = room.full_ticks.load(Relaxed);
+        let is_freed = || room.bytes_against(true) < room.bound_bytes(Need::Write);
+        if full_ticks > 0 && (full_ticks < STUCK_AFTER_TICKS || is_freed()) {
             room.full_ticks.store(0, Relaxed);
         }
     }
@@ -226,10 +228,14 @@ impl Rooms {
     /// Takes what the shard's sessions have said.
     pub fn set(&self, shard: ShardId, new: Room, has_lease: bool, is_led_here: bool) {
         let room = &self.by_shard[usize::from(shard)];
-        let (places, spare, extra) = match new {
-            Room::Scarce { places, spare, extra } => (places.into(), spare.into(), extra.into()),
-            Room::Ample | Room::Down => (ENDLESS, ENDLESS, 0),
+        let ([places, spare, extra], slack, is_settling) = match new {
+            Room::Scarce { places, spare, extra, slack, is_settling } => {
+                ([places, spare, extra].map(i64::from), slack, is_settling)
+            }
+            Room::Ample | Room::Down => ([ENDLESS, ENDLESS, 0], Slack::FULL, false),
         };
+        room.slack.store(slack.0, Relaxed);
+        room.is_settling.store(is_settling, Relaxed);
         room.extra.store(extra, Relaxed);
         room.kept.store(places - spare, Relaxed);
         room.places.store(places, Relaxed);
@@ -266,6 +272,10 @@ mod tests {
 
     const NEEDS: [Need; 3] = [Need::Write, Need::Read, Need::Spare];
 
+    fn scarce(places: u32, spare: u32, extra: u32) -> Room {
+        Room::Scarce { places, spare, extra, slack: Slack::FULL, is_settling: false }
+    }
+
     fn command(words: &[&str]) -> Command {
         Command::parse(words, Default::default()).unwrap()
     }
@@ -277,12 +287,12 @@ mod tests {
             rooms.begin(Some(0), stream, &command(words));
             NEEDS.map(|need| rooms.has_room(0, stream, need))
         };
-        rooms.set(0, Room::Scarce { places: 2, spare: 1, extra: 0 }, true, false);
+        rooms.set(0, scarce(2, 1, 0), true, false);
         assert_eq!(after(&["GET", "a"]), [true, true, true]);
         assert_eq!(after(&["INCR", "a"]), [true, true, false]);
         assert_eq!(after(&["INCR", "a"]), [false, true, false]);
         assert!(rooms.is_any_short() && rooms.has_room(1, stream, Need::Spare));
-        rooms.set(0, Room::Scarce { places: 1, spare: 0, extra: 0 }, false, true);
+        rooms.set(0, scarce(1, 0, 0), false, true);
         assert_eq!(after(&["GET", "a"]), [false; 3]);
         assert_eq!((rooms.scarce(), rooms.scarce_elsewhere()), (1, 0));
         rooms.set(0, Room::Ample, false, true);
@@ -291,18 +301,19 @@ mod tests {
     }
 
     #[test]
-    fn a_backlog_of_costly_commands_holds_back_only_the_user_or_the_connection_that_has_it() {
-        let stream = |user: u64, number: u64| StreamId(user << USER_SHIFT | number);
-        for (hogs, others_have_room) in [(1, [true, true]), (100, [false, true])] {
-            let rooms = Rooms::new(1, &ClientSettings::default());
-            (0..1000).for_each(|it| {
-                _ = rooms.begin(Some(0), stream(1, it % hogs), &command(&["INCR", "a"]))
-            });
-            rooms.set(0, Room::Scarce { places: 0, spare: 0, extra: 8 }, false, false);
-            let has_room = |stream| rooms.has_room(0, stream, Need::Write);
-            assert!(!has_room(stream(1, 0)));
-            assert_eq!([stream(1, 101), stream(2, 102)].map(has_room), others_have_room);
-        }
+    fn prompt_connections_have_extra_places_and_with_those_some_more_memory() {
+        let settings = ClientSettings { max_pending: 16, ..ClientSettings::default() };
+        let (rooms, stream) = (Rooms::new(1, &settings), StreamId::fresh());
+        let after = |count| {
+            (0..count).for_each(|_| _ = rooms.begin(Some(0), stream, &command(&["INCR", "a"])));
+            (rooms.has_room(0, stream, Need::Write), rooms.has_extra_room(0, stream))
+        };
+        rooms.set(0, scarce(1, 0, 2), false, false);
+        assert_eq!([0, 1, 2].map(after), [(true, true), (false, true), (false, false)]);
+        rooms.set(0, Room::Ample, false, false);
+        assert_eq!([8, 1].map(after), [(true, true), (false, false)]);
+        rooms.set(0, scarce(0, 0, 8), false, false);
+        assert_eq!([0, 2].map(after), [(false, true), (false, false)]);
     }
 
     #[test]
@@ -317,7 +328,10 @@ mod tests {
         let reads = begin(reader, 6, &["GET", "a"]);
         assert_eq!([writer, reader].map(has_room), [[true; 3], [true, true, false]]);
         reads.into_iter().for_each(|place| rooms.end(place));
-        let writes = begin(writer, 12, &["INCR", "a"]);
+        let mut writes = begin(writer, 13, &["INCR", "a"]);
+        (1..STUCK_AFTER_TICKS).for_each(|_| _ = rooms.tick());
+        rooms.end(writes.pop().unwrap());
+        rooms.tick();
         assert_eq!(has_room(writer), [false; 3]);
         (0..STUCK_AFTER_TICKS).for_each(|_| _ = rooms.tick());
         assert_eq!(has_room(writer), [true, true, false]);

@@ -166,11 +166,12 @@ impl Shards {
         let mut usable = Vec::from_iter(neighbours);
         let gateways = usable.len();
         usable.retain(|&it| (it == own || host.is_paired_with(it)) && !avoided.contains(&it));
+        let holders = map.hosts_in(region);
         self.dispatch(self.clock.time(), |dispatcher| {
             first(dispatcher);
             dispatcher.reroute(|shard, route| {
                 map.owners(shard).clone_into(&mut route.owners);
-                let holder = route.owners[usize::from(region)];
+                let holder = holders.get(usize::from(shard)).copied().unwrap_or(own);
                 let owner = assignment::owner(shard, holder, &usable).unwrap_or(own);
                 route.forward_to = (owner != own).then_some(owner);
                 route.gateways = if own == owner || own == holder { gateways } else { 1 };

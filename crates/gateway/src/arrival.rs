@@ -24,6 +24,11 @@ const MARKS_IN_A_LONG_WAIT: u32 = 20;
 /// So little input has not filled a socket, so none was held back on the sender's side.
 const SURELY_FITS_BYTES: u64 = 8 << 10;
 
+/// Input that has waited for longer may cost its connection. See [`Arrival::begin_turn`].
+pub fn long_wait(client: &Client) -> Duration {
+    Duration::from_millis(client.grace_ms() / 2).min(client.request_timeout())
+}
+
 /// The last beats of one network thread, oldest first. They stop while it does.
 pub struct Pulse(Mutex<[Uptime; BEATS_TO_SEE_ALL]>);
 

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use onetrip_commands::Reply;
+use onetrip_protocol::memory::{Held, Part};
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
 use tokio::time::error::Elapsed;
@@ -70,6 +71,8 @@ pub struct Permit {
     account: Arc<Account>,
     bytes: usize,
     is_reservation: bool,
+    /// It counts what is not charged too.
+    held: Held,
 }
 
 impl Budget {
@@ -80,7 +83,8 @@ impl Budget {
     /// An empty permit for one connection's buffers.
     pub fn connect(self: &Arc<Budget>, account: Arc<Account>) -> Permit {
         self.connections.fetch_add(1, Relaxed);
-        Permit { budget: self.clone(), account, bytes: 0, is_reservation: false }
+        let held = Held::new(Part::Connections, 0);
+        Permit { budget: self.clone(), account, bytes: 0, is_reservation: false, held }
     }
 
     /// The most that `account` may hold while the others hold what they do now.
@@ -110,8 +114,9 @@ impl Budget {
             }
             account.reservations.fetch_add(1, Relaxed);
             let (budget, count) = (self.clone(), fitting_in(8).min(most).max(1));
+            let held = Held::new(Part::Connections, 0);
             let mut permit =
-                Permit { budget, account: account.clone(), bytes: 0, is_reservation: true };
+                Permit { budget, account: account.clone(), bytes: 0, is_reservation: true, held };
             permit.set_bytes(count * each_bytes);
             (permit, count)
         };
@@ -122,6 +127,7 @@ impl Budget {
 impl Permit {
     /// Notes what the connection holds now. False if it has grown too large, and must be closed.
     pub fn hold(&mut self, bytes: usize) -> bool {
+        self.held.set(bytes);
         let connections = self.budget.connections.load(Relaxed);
         let [least, most] = UNCHARGED_BYTES;
         let uncharged_bytes = (self.budget.limit_bytes / 4 / connections).clamp(least, most);

@@ -16,7 +16,7 @@ use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, comman
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
-use crate::arrival::Arrival;
+use crate::arrival::{Arrival, long_wait};
 use crate::budget::Permit;
 use crate::door::Backlog;
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
@@ -105,10 +105,8 @@ impl Connection {
         limiters: Limiters,
     ) -> Connection {
         let session = Session::new(shared.clone(), address, &limiters);
-        let long_wait = Duration::from_millis(shared.client.grace_ms() / 2)
-            .min(shared.client.request_timeout());
         Connection {
-            arrival: Arrival::new(connected, Uptime::now(), long_wait),
+            arrival: Arrival::new(connected, Uptime::now(), long_wait(&shared.client)),
             arrived_after: None,
             limiter: if session.is_logged_in() {
                 limiters.users.clone()
@@ -231,8 +229,10 @@ impl Connection {
         if is_out_of_time {
             self.session.give_up(cx);
         }
-        self.session.set_gathering(!starved && self.wants_commands());
+        let is_gathering = !starved && self.wants_commands();
+        self.session.set_gathering(is_gathering);
         let flushed = self.write_replies(cx)?;
+        self.session.time_replies();
         if starved {
             self.session.note_break();
         }
@@ -256,7 +256,10 @@ impl Connection {
         self.account()?;
         self.check_timeout(cx)?;
         // What held the commands up may have gone with the replies just written.
-        if !starved && (allowed > 0 && self.wants_commands() || self.session.can_resume()) {
+        // So may the room to gather, which goes by the mean size of the unanswered commands. Those
+        // that are held must then be sent, and no reply may be left to wake the connection.
+        let goes_on = if self.wants_commands() { allowed > 0 } else { is_gathering };
+        if !starved && (goes_on || self.session.can_resume()) {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
@@ -354,9 +357,10 @@ impl Connection {
             let taken_bytes = (self.parsed_bytes() - parsed_bytes) as usize;
             let made_bytes = self.session.held_bytes().saturating_sub(held_bytes);
             steps += taken_bytes.max(made_bytes) / BYTES_A_STEP;
-            // A read counts too, since it costs as much as a command.
+            // A read counts too, since it costs as much as a command. Within the share a refusal
+            // counts only by its time, or repeats would leave none to the commands behind them.
             if !starved {
-                steps += 1;
+                steps += usize::from(is_beyond_share || !self.session.was_refused());
                 self.session.resume(cx);
                 self.session.now = Uptime::now_unless_suspended();
             }

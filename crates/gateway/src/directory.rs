@@ -81,8 +81,8 @@ impl Directory {
             .collect()
     }
 
-    /// Gives every slot to the node that holds this region's replica of its shard, or else to one
-    /// that serves. If none does, this node takes them all, since the client has reached it.
+    /// Gives every slot to the node that keeps this region's session with its shard, or else to
+    /// one that serves. If none does, this node takes them all, since the client has reached it.
     pub(crate) fn listings(&self, map: &ClusterMap, now: Instant) -> Vec<Listing> {
         let Some(region) = map.node(self.own).map(|own| own.region) else { return Vec::new() };
         let entries = self.entries.lock().clone();
@@ -100,9 +100,10 @@ impl Directory {
         };
         let mut listings: Vec<Listing> = nodes.into_iter().filter_map(listing).collect();
         let mut stand_ins = (0..listings.len()).cycle();
+        let hosts = map.hosts_in(region);
         for shard in 0..map.shards() {
-            let owner = map.owners(shard)[usize::from(region)];
-            let position = listings.iter().position(|listing| listing.node == owner);
+            let host = hosts.get(usize::from(shard));
+            let position = listings.iter().position(|listing| Some(&listing.node) == host);
             let Some(position) = position.or_else(|| stand_ins.next()) else { break };
             let (ranges, slots) =
                 (&mut listings[position].slots, slots_of_shard(shard, map.shards()));

@@ -43,6 +43,13 @@ impl Lease {
         now - self.made < Duration::from_micros(self.end_us.load(Ordering::SeqCst))
     }
 
+    /// For how long no majority has been heard from. It is at least [`Lease::LENGTH`] if none ever
+    /// was.
+    pub(crate) fn silence_at(&self, now: Uptime) -> Duration {
+        let end = Duration::from_micros(self.end_us.load(Ordering::SeqCst));
+        (now - self.made + Lease::LENGTH).saturating_sub(end)
+    }
+
     pub(crate) async fn wait(&self) {
         loop {
             let renewal = self.renewal.notified();

@@ -68,6 +68,7 @@ pub use gateway::Gateway;
 pub use lease::Lease;
 pub use pasted::LibrariesCopies;
 pub use refusal::PORT_IS_FULL;
+pub use resp::{Parsed, Parser, RequestLimit};
 pub use scripts::Scripts;
 pub use shared::{Admin, Limits, Memory};
 pub use starting::{Starting, serve_while_starting};

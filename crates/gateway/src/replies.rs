@@ -15,12 +15,12 @@ use onetrip_driver::{COMMAND_OVERHEAD_BYTES, Pending, charged_bytes};
 use onetrip_driver::{Completion, Error, Outcome, Path, Recipient, Sent};
 use onetrip_pacing::Wait;
 use onetrip_protocol::prefetch::{prefetch, prefetch_at, prefetch_value};
-use onetrip_services::{Handover, TopicKind};
+use onetrip_services::{Handover, Sender, TopicKind};
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use self::dropping::{Dropping, command_bytes, dropped};
+use self::dropping::{Dropping, KeptRead, dropped};
 use crate::members::Members;
 use crate::resp::Version;
 use crate::scripts::Sha;
@@ -62,6 +62,8 @@ pub enum Purpose {
     Turn,
     /// It is one of those messages.
     PublishInTurn(Box<Publication>),
+    /// It answers a BATCH. The messages behind it are this sender's.
+    From(Sender),
 }
 
 /// Ends the wait of [`Replies::expect_signal`].
@@ -137,7 +139,7 @@ struct Slot {
     bytes: usize,
     may_write: bool,
     /// Its command, if that is a read which may be sent again.
-    read: Option<Box<Command>>,
+    read: Option<KeptRead>,
     /// Its reply is dropped, or will be as it comes.
     is_unwanted: bool,
     /// When its outcome came, if it is timed.
@@ -408,7 +410,7 @@ impl Replies {
         self.first_ticket += 1;
         slot.arrived.inspect(|arrived| Wait::Order.record(arrived.elapsed()));
         self.bytes -= slot.bytes + slot.purpose.held_bytes();
-        self.bytes -= slot.read.as_deref().map_or(0, command_bytes);
+        self.bytes -= slot.read.as_ref().map_or(0, KeptRead::bytes);
         if self.slots.capacity() > SPARE_SLOTS.max(4 * self.slots.len()) {
             self.slots.shrink_to(SPARE_SLOTS.max(2 * self.slots.len()));
         }

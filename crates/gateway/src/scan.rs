@@ -10,9 +10,10 @@ use onetrip_commands::{
     tag_cell,
 };
 use onetrip_driver::Client;
+use onetrip_protocol::version::Version;
 
 use crate::budget::Account;
-use crate::cursors::Cursors;
+use crate::cursors::{Cursors, PLACE_BYTES, Place};
 use crate::replies::page;
 use crate::shared::Shared;
 
@@ -21,6 +22,9 @@ const DEFAULT_COUNT: u32 = 100;
 /// Whoever asks for a second page probably wants them all, and gets at least this many keys in
 /// each.
 const LATER_COUNT: u32 = 1_000;
+/// Its pages come from so many shards at once, and end once they have so many keys.
+const SIDE_BY_SIDE: usize = 16;
+const LATER_KEYS: usize = 30_000;
 /// At the start of a shard, this many are asked at once, in case they hold few keys.
 const SHARDS_AT_ONCE: usize = 64;
 /// Longer than the name of any type.
@@ -62,38 +66,60 @@ pub async fn scan(
         None if Cursors::shard_of(cursor) >= shards => None,
         None => shared.admin.find_cursor(cursor).await,
     };
-    let from = from.ok_or_else(|| {
+    let place = from.and_then(|from| Place::decode(Cursors::shard_of(cursor), from));
+    let mut place = place.ok_or_else(|| {
         Reply::error(
             "ERR invalid cursor: it is too old, or its node has restarted; start again from 0",
         )
     })?;
-    let tag = OneTag::of(&step, shards);
-    let (first, from) = match &tag {
-        Some(tag) => (tag.shard, from.max(tag.first_cell.clone())),
-        None => (Cursors::shard_of(cursor), from),
-    };
-    if cursor != 0 {
-        step.limit = step.limit.max(LATER_COUNT);
+    let (tag, mut end) = (OneTag::of(&step, shards), shards);
+    if let Some(tag) = &tag {
+        let from = place.open.iter().find(|(shard, _)| *shard == tag.shard).map(|it| it.1.clone());
+        let from = from.unwrap_or_default().max(tag.first_cell.clone());
+        (place.open, place.fresh, end) = (vec![(tag.shard, from)], tag.shard + 1, tag.shard + 1);
     }
-    let at_once = if from.is_empty() && step.limit <= LATER_COUNT { SHARDS_AT_ONCE } else { 1 };
+    // A node of 0.5.0 would misread a place in several shards.
+    let goes_side_by_side = cursor != 0 && client.version().has(Version::V0_6);
+    let (most_open, most_keys) = match goes_side_by_side {
+        true => (SIDE_BY_SIDE, LATER_KEYS),
+        false => (1, if cursor == 0 { step.limit } else { step.limit.max(LATER_COUNT) } as usize),
+    };
+    let is_small = step.limit <= LATER_COUNT;
+    let at_once = if place.open.is_empty() && is_small { SHARDS_AT_ONCE } else { most_open };
+    if cursor != 0 {
+        step.limit = if at_once > most_open { LATER_COUNT } else { u32::MAX };
+    }
+    let fresh = (place.fresh..end).map(|shard| (shard, Bytes::new()));
+    let steps = Vec::from_iter(place.open.iter().cloned().chain(fresh).take(at_once));
     // One page makes a step. The others only save round trips, so nobody is to wait for their room.
-    let wanted = (step.page_bytes(), at_once.min(shards.saturating_sub(first).into()));
+    let wanted = (step.page_bytes(), steps.len());
     let (_room, pages) = shared.budget.reserve(&account, wanted, longest_wait(&shared)).await?;
-    step.from = from;
-    let ask = |shard| (shard, client.submit_to_shard(shard, step.command()));
-    let (mut keys, mut cursor) = (Vec::new(), 0);
-    for (shard, asked) in (first..shards).take(pages).map(ask).collect::<Vec<_>>() {
+    let ask = |(shard, from)| {
+        (shard, client.submit_to_shard(shard, Scan { from, ..step.clone() }.command()))
+    };
+    let (mut keys, mut bytes) = (Vec::new(), 0);
+    for (shard, asked) in Vec::from_iter(steps.into_iter().take(pages).map(ask)) {
+        let open_bytes: usize = place.open.iter().map(|(_, from)| from.len()).sum();
+        if shard == place.fresh && (place.open.len() >= most_open || open_bytes > PLACE_BYTES) {
+            break;
+        }
         let page = page(asked).await?;
-        keys.extend(page.keys.iter().cloned().map(Reply::Bulk));
-        cursor = match &page.next {
-            _ if tag.as_ref().is_some_and(|tag| tag.ends_with(&page)) => 0,
-            Some(next) => shared.admin.cursors().remember(account.may_write, shard, next.clone()),
-            None => u64::from((shard + 1) % shards),
-        };
-        if page.next.is_some() || keys.len() >= step.limit as usize {
+        let has_ended = tag.as_ref().is_some_and(|tag| tag.ends_with(&page));
+        place.open.retain(|(open, _)| *open != shard);
+        place.open.extend(page.next.filter(|_| !has_ended).map(|next| (shard, next)));
+        place.fresh = place.fresh.max(shard + 1);
+        keys.extend(page.keys.into_iter().map(Reply::Bulk).inspect(|key| bytes += key.size()));
+        if keys.len() >= most_keys || bytes > limits::REPLY_BYTES / 2 {
             break;
         }
     }
+    place.open.sort_unstable();
+    let cursor = match place.open.first() {
+        Some(&(shard, _)) => {
+            shared.admin.cursors().remember(account.may_write, shard, place.encode())
+        }
+        None => u64::from(place.fresh % end),
+    };
     Ok(Reply::Array(vec![Reply::bulk(cursor.to_string()), Reply::Array(keys)]))
 }
 

@@ -307,6 +307,36 @@ fn list_requests() -> Vec<(&'static str, Vec<Words>)> {
     ]
 }
 
+fn stream_requests() -> Vec<(&'static str, Vec<Words>)> {
+    let one = |line| vec![words(line)];
+    let add = |_| {
+        [
+            eval("for i = 1, 1000 do redis.call('XADD', KEYS[1], '1-*', 'job', i) end", "{a}log"),
+            vec![WAIT],
+        ]
+    };
+    let endless = |call: &str| eval(&format!("for i = 1, 1e9 do redis.call({call}) end"), "{a}log");
+    vec![
+        ("stream: additions of 200,000", (0..200).flat_map(add).flatten().collect()),
+        ("stream: XRANGE of 60,000", one("XRANGE {a}log - + COUNT 60000")),
+        ("stream: XREVRANGE of all", one("XREVRANGE {a}log + -")),
+        ("stream: XGROUP CREATE", one("XGROUP CREATE {a}log g 0")),
+        ("stream: XREADGROUP of 5,000", one("XREADGROUP GROUP g c STREAMS {a}log >")),
+        ("stream: the same again", one("XREADGROUP GROUP g c STREAMS {a}log 0")),
+        ("stream: XAUTOCLAIM of 5,000", one("XAUTOCLAIM {a}log g d 0 0 COUNT 5000")),
+        ("stream: XGROUP DELCONSUMER with 5,000", one("XGROUP DELCONSUMER {a}log g d")),
+        (
+            "stream: XDEL of 4,000",
+            vec![with("XDEL {a}log", 0..4_000, |n| format!("1-{}", 7 + 40 * n))],
+        ),
+        ("stream: script of endless XADDs", endless("'XADD', KEYS[1], '*', i, i")),
+        ("stream: RENAME of 196,000", one("RENAME {a}log {a}old")),
+        ("stream: XTRIM to 15,000", one("XTRIM {a}old MAXLEN 15000")),
+        ("stream: COPY of 15,000 across shards", one("COPY {a}old {b}log")),
+        ("stream: DEL", one("DEL {a}old {b}log")),
+    ]
+}
+
 /// Gives the last reply.
 fn send_all(client: &mut Client, commands: &[Words]) -> Value {
     let mut last = Value::Nil;
@@ -360,6 +390,7 @@ fn main() {
         .into_iter()
         .chain(collection_requests())
         .chain(list_requests())
+        .chain(stream_requests())
         .filter(|(name, _)| only.is_empty() || only.iter().any(|part| name.contains(part)))
     {
         // It waits its turn behind whatever the last one left running.
@@ -374,7 +405,7 @@ fn main() {
                     let (began, time_before) = (Instant::now(), shards_time(pid));
                     assert!(!other.call(&["GET", "{a}other"]).unwrap().is_error(""));
                     slowest = slowest.max(began.elapsed());
-                    most_time = most_time.max(shards_time(pid) - time_before);
+                    most_time = most_time.max(shards_time(pid).saturating_sub(time_before));
                 }
                 [slowest, most_time].map(|time| time.as_millis())
             });

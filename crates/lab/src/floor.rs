@@ -152,6 +152,7 @@ mod tests {
     fn one_region_no_delay_and_a_detour_are_no_failures() {
         let of = |rtt_ms: Vec<Vec<f64>>| Topology {
             regions: (0..rtt_ms.len()).map(|region| region.to_string()).collect(),
+            gateways_only: Vec::new(),
             rtt_ms,
         };
         assert!(passes(&of(vec![vec![5.0]]), Imposed, Some(0), &[0]));

@@ -21,5 +21,5 @@ pub mod topology;
 pub mod wan;
 
 pub use cluster::{Cluster, Node, NodeState};
-pub use local::{Fault, Lab, Slowness, UpOptions};
+pub use local::{Fault, Lab, Proxy, Slowness, UpOptions};
 pub use topology::Topology;

@@ -84,6 +84,10 @@ impl Status {
         self.local_reads.as_ref().is_some_and(|mode| mode != "off")
     }
 
+    pub fn has_node(&self, name: &str) -> bool {
+        self.nodes.iter().any(|node| node.name == name)
+    }
+
     pub fn is_up(&self, name: &str) -> bool {
         self.nodes.iter().any(|node| node.up && node.name == name)
     }

@@ -4,15 +4,17 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use onetrip_protocol::ids::MAX_REGIONS;
 use serde::{Deserialize, Serialize};
 
 /// The files of `topologies/`, so that the binary works away from the repository.
-const BUILT_IN: [(&str, &str); 6] = [
+const BUILT_IN: [(&str, &str); 7] = [
     ("five-regions", include_str!("../../../topologies/five-regions.toml")),
     ("all-100ms", include_str!("../../../topologies/all-100ms.toml")),
     ("three-regions", include_str!("../../../topologies/three-regions.toml")),
     ("single-node", include_str!("../../../topologies/single-node.toml")),
     ("eurasia", include_str!("../../../topologies/eurasia.toml")),
+    ("two-gateways", include_str!("../../../topologies/two-gateways.toml")),
     ("pacific", include_str!("../../../topologies/pacific.toml")),
 ];
 
@@ -20,6 +22,9 @@ const BUILT_IN: [(&str, &str); 6] = [
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Topology {
     pub regions: Vec<String>,
+    /// Those of `regions` that hold no data, and do not vote.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways_only: Vec<String>,
     pub rtt_ms: Vec<Vec<f64>>,
 }
 
@@ -49,7 +54,30 @@ impl Topology {
     fn parse(text: &str) -> Result<Topology> {
         let topology: Topology = toml::from_str(text)?;
         topology.validate()?;
-        Ok(topology)
+        Ok(topology.with_voters_first())
+    }
+
+    /// That is how a cluster numbers its regions, and the delay proxies go by those numbers.
+    fn with_voters_first(self) -> Topology {
+        let mut order = Vec::from_iter(0..self.regions.len());
+        order.sort_by_key(|&region| !self.votes(region));
+        let row = |&from: &usize| order.iter().map(|&to| self.rtt_ms[from][to]).collect();
+        let rtt_ms = order.iter().map(row).collect();
+        let regions = order.iter().map(|&region| self.regions[region].clone()).collect();
+        Topology { regions, rtt_ms, ..self }
+    }
+
+    pub fn votes(&self, region: usize) -> bool {
+        !self.gateways_only.contains(&self.regions[region])
+    }
+
+    /// The regions that hold the data.
+    pub fn voters(&self) -> impl Iterator<Item = usize> {
+        (0..self.regions.len()).filter(|&region| self.votes(region))
+    }
+
+    pub fn voters_names(&self) -> Vec<String> {
+        self.voters().map(|region| self.regions[region].clone()).collect()
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
@@ -63,6 +91,14 @@ impl Topology {
             );
             ensure!(!self.regions[..index].contains(name), "region {name} is listed twice");
         }
+        for name in &self.gateways_only {
+            self.region(name).context("in `gateways_only`")?;
+        }
+        ensure!(self.voters().next().is_some(), "`gateways_only` leaves no region for the data");
+        ensure!(
+            self.gateways_only.is_empty() || count <= MAX_REGIONS,
+            "a cluster has at most {MAX_REGIONS} regions, counting those with only gateways"
+        );
         ensure!(
             self.rtt_ms.len() == count && self.rtt_ms.iter().all(|row| row.len() == count),
             "`rtt_ms` must have {count} rows of {count} numbers, one for each region"
@@ -90,7 +126,7 @@ impl Topology {
     }
 
     pub fn majority(&self) -> usize {
-        self.regions.len() / 2 + 1
+        self.voters().count() / 2 + 1
     }
 
     /// The round trip to the nearest majority: no durable write is acknowledged sooner.
@@ -104,11 +140,11 @@ impl Topology {
         let rtt = &self.rtt_ms;
         let nth = |count: usize, delay: &dyn Fn(usize) -> f64| {
             let mut delays: Vec<f64> =
-                (0..rtt.len()).filter(|r| !down.contains(r)).map(delay).collect();
+                self.voters().filter(|r| !down.contains(r)).map(delay).collect();
             delays.sort_by(f64::total_cmp);
             delays.get(count - 1).copied().unwrap_or(f64::INFINITY)
         };
-        let faults = self.regions.len() / 2;
+        let faults = self.majority() - 1;
         let to_leader = rtt[client][leader];
         let floor = nth(self.majority(), &|r| rtt[client][r]);
         Costs {
@@ -120,9 +156,9 @@ impl Topology {
         }
     }
 
-    /// The live region whose leadership gives the lowest mean of `cost` over the live regions.
+    /// The live voter whose leadership gives the lowest mean of `cost` over the live voters.
     pub fn best_leader(&self, down: &[usize], cost: impl Fn(&Costs) -> f64) -> usize {
-        let live = || (0..self.regions.len()).filter(|region| !down.contains(region));
+        let live = || self.voters().filter(|region| !down.contains(region));
         let total = |leader: usize| {
             live().map(|client| cost(&self.costs(client, leader, down))).sum::<f64>()
         };
@@ -155,6 +191,19 @@ mod tests {
         assert_eq!(row(|c| c.superquorum), [115.0, 140.0, 200.0, 220.0, 200.0]);
         assert_eq!(row(|c| c.direct), [90.0, 150.0, 150.0, 160.0, 180.0]);
         assert_eq!(row(|c| c.named), row(|c| c.floor));
+    }
+
+    #[test]
+    fn regions_with_only_gateways_come_last_and_make_no_majority() {
+        let topology = Topology::load("two-gateways").unwrap();
+        assert_eq!([3, 5, 6].map(|region| topology.floor_ms(region)), [150.0, 200.0, 190.0]);
+        let text = "regions = ['far', 'a']\nrtt_ms = [[1, 9], [9, 0]]\ngateways_only = ";
+        let topology = Topology::parse(&format!("{text}['far']")).unwrap();
+        assert_eq!(topology.regions, ["a", "far"]);
+        assert_eq!(topology.rtt_ms, [[0.0, 9.0], [9.0, 1.0]]);
+        for wrong in ["['near']", "['far', 'a']"] {
+            assert!(Topology::parse(&format!("{text}{wrong}")).is_err());
+        }
     }
 
     #[test]

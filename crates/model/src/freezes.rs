@@ -76,7 +76,7 @@ struct State {
     leaders_clock: u8,
     has_frozen: bool,
     requests: Vec<Request>,
-    /// A request has run after one that was sent a whole timeout later.
+    /// A request has run after one that was sent beyond its deadline.
     has_overwritten: bool,
 }
 
@@ -197,8 +197,11 @@ impl Model for Freezes {
             }
             Step::Run(at) => {
                 let given_up = state.requests[at].sent + TIMEOUT;
-                let is_later = |it: &Request| {
-                    matches!(it.stage, Stage::RanAt(_) | Stage::ReadAt(_)) && it.sent >= given_up
+                // Only an early read may use up the margin.
+                let is_later = |it: &Request| match it.stage {
+                    Stage::RanAt(_) => it.sent >= given_up - MARGIN,
+                    Stage::ReadAt(_) => it.sent >= given_up,
+                    _ => false,
                 };
                 state.has_overwritten |= state.requests.iter().any(is_later);
                 let later = state.requests.iter_mut().filter(|it| it.sent >= given_up);

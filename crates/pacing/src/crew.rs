@@ -16,15 +16,18 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::affinity::{Affinity, run_on_any_core};
 use crate::thread_times::thread_cpu_time;
-use crate::{Effort, Pacer};
+use crate::{Effort, Pacer, has_one_core};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const LOOK_EVERY: Duration = Duration::from_millis(4);
-/// A thread is stuck once one job has taken it so many rounds. Those are longer on a crowded
-/// machine, where it may only have lost its core, and another thread would be no better off.
-const STUCK_AFTER_ROUNDS: u32 = 6;
-/// The same on a quiet node, whose sockets it does not hold up.
+/// A thread is stuck once one job has taken it this long. Until then it has probably only lost its
+/// core, and one more thread would make that worse.
 const STUCK_AFTER: Duration = Duration::from_millis(50);
+/// So many rounds are enough if no other thread is left to read the sockets.
+const STUCK_AFTER_ROUNDS: u32 = 6;
+/// On one core a busy thread's jobs take tens of milliseconds, and a spare would only slow them.
+/// It must still come well before the followers miss this node's pulses.
+const STUCK_ON_ONE_CORE_AFTER: Duration = Duration::from_millis(100);
 const SPARE_FOR: Duration = Duration::from_secs(10);
 /// Scripts recurse on the thread's own stack.
 const STACK_BYTES: usize = 8 << 20;
@@ -56,12 +59,24 @@ struct Holder {
     seen: (u64, Instant),
 }
 
+impl Holder {
+    /// For how long it has been seen in its present job, if it has one.
+    fn job_time(&mut self, now: Instant) -> Duration {
+        let steps = self.steps.load(Relaxed);
+        if steps != self.seen.0 {
+            self.seen = (steps, now);
+        }
+        if steps % 2 == 1 { now - self.seen.1 } else { Duration::ZERO }
+    }
+}
+
 /// A thread's place in its crew, for one round.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Seat {
     /// From zero.
     pub number: usize,
-    of: usize,
+    /// How many seats there are.
+    pub of: usize,
     seating: u64,
 }
 
@@ -149,14 +164,16 @@ impl Crew {
 
     fn replace_the_stuck(self: &Arc<Crew>) {
         let (round, now) = (self.pacer.round(), Instant::now());
-        let patience = if round.is_zero() { STUCK_AFTER } else { STUCK_AFTER_ROUNDS * round };
-        self.vacate(|holder| {
-            let steps = holder.steps.load(Relaxed);
-            if steps != holder.seen.0 {
-                holder.seen = (steps, now);
-            }
-            steps % 2 == 1 && now >= holder.seen.1 + patience
-        });
+        let (few_rounds, mut state) = (STUCK_AFTER_ROUNDS * round, self.state.lock());
+        let shortest = state.seats.iter_mut().flatten().map(|it| it.job_time(now)).min();
+        drop(state);
+        let patience = match round.is_zero() {
+            true => STUCK_AFTER,
+            false if has_one_core() => STUCK_ON_ONE_CORE_AFTER,
+            false if shortest >= Some(few_rounds) => few_rounds,
+            false => few_rounds.max(STUCK_AFTER),
+        };
+        self.vacate(|holder| holder.job_time(now) >= patience);
     }
 
     fn vacate(self: &Arc<Crew>, mut is_leaving: impl FnMut(&mut Holder) -> bool) {

@@ -8,7 +8,7 @@
 //! The threads wake by the clock, and share the sockets between them. None begins to work until all
 //! have read, so it makes no difference which of them read a request. The last to end its work has
 //! the log synced, and writes the links. So what is read in a round is answered in the same round.
-//! No thread waits for another for more than half a round.
+//! No thread waits for the others to read for more than half a round.
 //!
 //! A node with little to do has no rounds. Listeners then wait for its sockets, and a worker's
 //! thread is woken as soon as it has input.
@@ -19,12 +19,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::tempo::{Effort, Load, Tempo, idle_cores};
+use crate::tempo::{Effort, Load, Tempo, cores};
 
 /// A node is short of cores while its threads wait for one in this share of their time.
 const STARVED_SHARE: f32 = 0.4;
 /// An overloaded node's commands queue for longer than this anyway, and larger batches cost less.
 const OVERLOADED_INTERVAL: Duration = Duration::from_millis(10);
+/// A thread without sockets begins a round only when that is so many rounds late. Until then the
+/// sockets' thread is probably still writing. It would miss the round, and what it read next would
+/// lie there until the one after.
+const LATE_AFTER_ROUNDS: u32 = 3;
 /// To sleep and be woken costs about this much processor time in a virtual machine.
 const SPIN_FOR: Duration = Duration::from_micros(25);
 /// It takes about this long to have another thread do something, and to hear that it has.
@@ -74,15 +78,9 @@ struct State {
     held: Vec<Thread>,
 }
 
-impl State {
-    fn is_in_time(&self, round: Round) -> bool {
-        self.round == round && self.beat.is_some_and(|beat| beat.elapsed() < self.tempo.round)
-    }
-}
-
 impl Pacer {
-    /// A round lasts a part of `batch_interval`. It is longer if the node is short of cores, has
-    /// many busy links, or is overloaded.
+    /// A round lasts a part of `batch_interval`. It is longer if the machine is busy, or if the
+    /// node has many busy links or is overloaded.
     pub fn new(batch_interval: Duration) -> Pacer {
         Pacer { batch_interval, ..Pacer::default() }
     }
@@ -139,7 +137,8 @@ impl Pacer {
         let mut state = self.state.lock();
         let crew = std::mem::take(&mut state.effort);
         let link_writes = self.link_writes.swap(0, Relaxed);
-        let load = Load { elapsed, crew, listening, link_writes, idle_cores: idle_cores() };
+        let (all_cores, idle_cores) = cores();
+        let load = Load { elapsed, crew, listening, link_writes, all_cores, idle_cores };
         state.tempo.review(self.batch_interval.max(least), load, most_threads);
         self.is_short_of_cores.store(state.tempo.waiting >= STARVED_SHARE, Relaxed);
         let threads = 1 + state.tempo.extra_threads;
@@ -174,7 +173,8 @@ impl Pacer {
             }
             let due = state.beat.map_or(now, |beat| beat + length);
             let is_open = state.round > last && state.working > 0;
-            if now >= due && has_sockets || now >= due + length / 2 {
+            let late = due + LATE_AFTER_ROUNDS * length;
+            if now >= due && has_sockets || now >= late {
                 state.round = state.round.next();
                 state.beat = Some(if now < due + length / 2 { due } else { now });
                 (state.reading, state.working) = (0, 0);
@@ -182,7 +182,7 @@ impl Pacer {
                 MutexGuard::unlocked(&mut state, || thread::sleep(due - now));
                 continue;
             } else if !is_open || !has_sockets && state.read < state.round {
-                self.has_been_read.wait_until(&mut state, due + length / 2);
+                self.has_been_read.wait_until(&mut state, late);
                 continue;
             }
             state.reading += 1;
@@ -226,16 +226,14 @@ impl Pacer {
     pub fn end_work(&self, round: Round) -> Option<Duration> {
         let mut state = self.state.lock();
         state.working -= usize::from(state.round == round);
-        let time_for_log = match state.is_in_time(round) {
-            true => (state.tempo.round / 4).max(HANDOVER),
-            false => Duration::ZERO,
-        };
+        let time_for_log = (state.tempo.round / 4).max(HANDOVER);
         (state.round > round || state.working == 0).then_some(time_for_log)
     }
 
     /// Whether the next round is not yet due.
     pub fn is_in_time(&self, round: Round) -> bool {
-        self.state.lock().is_in_time(round)
+        let state = self.state.lock();
+        state.round == round && state.beat.is_some_and(|beat| beat.elapsed() < state.tempo.round)
     }
 
     /// Unparks a thread outside the rounds that has input, once the rest has been read.
@@ -313,8 +311,20 @@ mod tests {
         let second = pacer.begin_round(first, false).unwrap();
         pacer.end_reading(second);
         pacer.end_reading(stuck);
-        assert_eq!(pacer.end_work(stuck), Some(Duration::ZERO));
+        assert_eq!(pacer.end_work(stuck), Some(Duration::from_micros(250)));
         assert!(second > first && pacer.end_work(second).is_some());
+    }
+
+    #[test]
+    fn a_round_that_is_a_little_late_is_left_to_a_thread_with_sockets() {
+        let (pacer, length) = (busy_pacer(NEVER), Duration::from_millis(20));
+        let first = join(&pacer);
+        pacer.end_reading(first);
+        pacer.end_work(first);
+        let beat = pacer.state.lock().beat.unwrap();
+        pacer.state.lock().tempo.round = length;
+        assert_eq!(pacer.begin_round(first, false), Some(first.next()));
+        assert!(beat.elapsed() >= 4 * length);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Decides whether a node works in rounds, how long they are, and how many threads share them.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Rounds begin once the listeners use this share of a core,
@@ -14,6 +14,11 @@ const USUAL_PART: f32 = 1.0 / 3.0;
 /// which it reaches when the node uses so many cores. Below that it falls with their square, since
 /// a few clients that each wait for their last reply gain nothing by gathering.
 const USUAL_FROM_CORES: f32 = 1.0;
+/// Rounds of a whole interval save a sixth of the processor time, and cost a write 3 ms. A node
+/// that uses three cores goes over to them as the busy share of its machine crosses this range.
+const SAVING_WHILE_BUSY: [f32; 2] = [0.5, 0.6];
+/// The rounds move that share too, and it is sampled seldom. So it is followed this slowly.
+const BUSY_MOVES_BY: f32 = 1.0 / 16.0;
 /// A node that uses less than this share of a core has few requests in a round.
 const LIGHT_SHARE: f32 = 0.6;
 /// Threads that wait for a core in more than this share of their time are short of cores, and only
@@ -37,32 +42,34 @@ const FULL_SHARE: f32 = 0.85;
 const ROOMY_SHARE: f32 = 0.7;
 /// for this long.
 const NEEDLESS_FOR: Duration = Duration::from_secs(1);
-/// A thread that runs for this share of its time cannot show how much more is wanted of it.
+/// Threads that run for this share of their time cannot show how much more is wanted of them, and
+/// get one more at each review.
 const SATURATED_SHARE: f32 = 0.95;
 /// Load is processor time, since more threads only waste a machine that is full. But at least this
 /// part of the time by the clock counts, so that a thread which is starved gets help.
-const LEAST_COUNTED: f32 = 0.75;
+const LEAST_COUNTED: f32 = 0.5;
 /// Each review moves the load by this part of the way to what was just measured.
 const LOAD_MOVES_BY: f32 = 0.25;
 
-/// The bits of an `f32`.
-static IDLE_CORES: AtomicU32 = AtomicU32::new(f32::INFINITY.to_bits());
-static HAS_ONE_CORE: AtomicBool = AtomicBool::new(false);
+/// The bits of two `f32`s. Until they are set, cores are plenty.
+static ALL_CORES: AtomicU32 = AtomicU32::new(f32::MAX.to_bits());
+static IDLE_CORES: AtomicU32 = AtomicU32::new(f32::MAX.to_bits());
 
 /// Says how many cores the process has, and how many more it could lately have used. A node adds no
 /// threads that would only take turns on the same cores, since each has its own cost of waking.
 pub fn set_cores(all: f32, idle: f32) {
-    HAS_ONE_CORE.store(all <= 1.0, Relaxed);
+    ALL_CORES.store(all.to_bits(), Relaxed);
     IDLE_CORES.store(idle.to_bits(), Relaxed);
 }
 
 /// Whether all of the process's threads take turns on one core.
 pub fn has_one_core() -> bool {
-    HAS_ONE_CORE.load(Relaxed)
+    cores().0 <= 1.0
 }
 
-pub(crate) fn idle_cores() -> f32 {
-    f32::from_bits(IDLE_CORES.load(Relaxed))
+/// All of them, and the idle ones.
+pub(crate) fn cores() -> (f32, f32) {
+    (f32::from_bits(ALL_CORES.load(Relaxed)), f32::from_bits(IDLE_CORES.load(Relaxed)))
 }
 
 /// What some threads have done in some time.
@@ -97,6 +104,7 @@ pub(crate) struct Load {
     pub listening: Duration,
     /// Those that were too short to fill a packet.
     pub link_writes: u32,
+    pub all_cores: f32,
     pub idle_cores: f32,
 }
 
@@ -110,6 +118,8 @@ pub(crate) struct Tempo {
     pub waiting: f32,
     /// The cores that the crew has lately used.
     cores: f32,
+    /// The share of the machine that has lately been busy.
+    busy: f32,
     /// The shortest round that the links allow.
     for_links: Duration,
     quiet_for: Duration,
@@ -124,8 +134,10 @@ impl Tempo {
         self.cores += (cores - self.cores) * LOAD_MOVES_BY;
         self.waiting += (share(load.crew.waited) / threads - self.waiting) * LOAD_MOVES_BY;
         if ran >= SATURATED_SHARE * threads {
-            self.cores = 2.0 * FULL_SHARE * threads;
+            self.cores = self.cores.max(FULL_SHARE * (threads + 0.5));
         }
+        let busy = 1.0 - load.idle_cores / load.all_cores.max(1.0);
+        self.busy += (busy - self.busy) * BUSY_MOVES_BY;
         let allowed = LINK_WRITES_PER_S / (1.0 + self.round.div_duration_f32(HALF_THE_WRITES_AT));
         let excess = load.link_writes as f32 / load.elapsed.as_secs_f32() / allowed;
         self.for_links = (self.for_links + self.round.mul_f32(excess.min(2.0))) / 2;
@@ -142,6 +154,8 @@ impl Tempo {
         }
         self.round = if has_rounds { self.round_of(batch_interval) } else { Duration::ZERO };
 
+        // On one core a second thread would only take turns with the first, in the middle of jobs.
+        let most_threads = if has_one_core() { 1 } else { most_threads };
         let with_cores = (ran + load.idle_cores + 0.5).round().max(2.0) as usize;
         self.review_threads(load.elapsed, most_threads.min(with_cores));
     }
@@ -153,10 +167,13 @@ impl Tempo {
     /// Gathering lowers both the load and the waiting, so they and the round settle by themselves.
     fn round_of(&self, batch_interval: Duration) -> Duration {
         let usual = USUAL_PART * (self.cores / USUAL_FROM_CORES).powi(2).clamp(ROUNDS_UNTIL, 1.0);
+        let [from, until] = SAVING_WHILE_BUSY;
+        let weight = ((self.busy - from) / (until - from)).clamp(0.0, 1.0);
+        let saving = weight * ((USUAL_PART * self.cores).clamp(USUAL_PART, 1.0) - USUAL_PART);
         let crowding = CROWDING_WEIGHT * (self.waiting - CROWDED_FROM).max(0.0);
         let longest =
             batch_interval.mul_f32(MOST_INTERVALS).min(MOST_STRETCHED).max(batch_interval);
-        batch_interval.mul_f32(usual + crowding).max(self.for_links).min(longest)
+        batch_interval.mul_f32(usual + saving + crowding).max(self.for_links).min(longest)
     }
 
     fn review_threads(&mut self, elapsed: Duration, most: usize) {
@@ -181,7 +198,8 @@ mod tests {
     fn busy(cores: f32) -> Load {
         let ran = REVIEW.mul_f32(cores);
         let crew = Effort { ran, held: ran, useful: ran, waited: Duration::ZERO };
-        Load { elapsed: REVIEW, crew, listening: Duration::ZERO, link_writes: 0, idle_cores: 8.0 }
+        let (listening, all_cores, idle_cores) = (Duration::ZERO, 12.0, 8.0);
+        Load { elapsed: REVIEW, crew, listening, link_writes: 0, all_cores, idle_cores }
     }
 
     /// The round in tenths of a millisecond, and the number of threads, after so many reviews.
@@ -209,6 +227,15 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_uses_several_cores_has_longer_rounds_while_its_machine_is_busy() {
+        let tempo = &mut Tempo::default();
+        after(tempo, 1, Load { listening: REVIEW, ..busy(0.5) });
+        let rounds = [(4.0, 8.0), (4.0, 5.4), (4.0, 3.0), (2.0, 3.0), (0.8, 3.0), (4.0, 8.0)]
+            .map(|(cores, idle_cores)| after(tempo, 200, Load { idle_cores, ..busy(cores) }).0);
+        assert_eq!(rounds, [10, 20, 30, 20, 6, 10]);
+    }
+
+    #[test]
     fn a_node_with_many_busy_links_has_longer_rounds() {
         let tempo = &mut Tempo::default();
         after(tempo, 1, Load { listening: REVIEW, ..busy(0.5) });
@@ -227,13 +254,13 @@ mod tests {
         let tempo = &mut Tempo::default();
         let phases = [(40, 0.5), (1, 1.0), (1, 2.0), (40, 2.5), (15, 0.5), (30, 0.5)];
         let threads = phases.map(|(reviews, cores)| after(tempo, reviews, busy(cores)).1);
-        assert_eq!(threads, [1, 2, 4, 4, 4, 1]);
+        assert_eq!(threads, [1, 2, 3, 3, 3, 1]);
     }
 
     #[test]
     fn full_threads_get_no_help_while_there_are_no_cores_for_more() {
         let tempo = &mut Tempo::default();
         assert_eq!(after(tempo, 40, Load { idle_cores: 0.0, ..busy(1.95) }).1, 2);
-        assert_eq!(after(tempo, 1, busy(1.95)).1, 4);
+        assert_eq!(after(tempo, 1, busy(1.95)).1, 3);
     }
 }

@@ -9,11 +9,12 @@ use onetrip_pins::{
 };
 
 /// Sources whose types are written only as JSON or TOML, or only by tests.
-const NOT_PINNED: [&str; 13] = [
+const NOT_PINNED: [&str; 14] = [
     "lab/",
     "model/",
     "sim/",
     "client/",
+    "dial/src/secret.rs",
     "gateway/src/users.rs",
     "protocol/src/raise.rs",
     "protocol/src/settings.rs",

@@ -26,10 +26,12 @@ use std::ops::RangeInclusive;
 use bytes::{Buf, BufMut, Bytes};
 use onetrip_commands::Effects;
 use onetrip_commands::token::TokenId;
+use onetrip_commands::transaction::AttemptName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::causes::{Cause, Marks};
 use crate::codec::{self, put_varint, take_varint};
 use crate::deadline::RequestSet;
 use crate::fence::Fence;
@@ -135,6 +137,15 @@ pub enum Op {
     Fence(Box<Fence>),
     /// See [`crate::state::State::stalled`].
     Stalled(Vec<Bytes>),
+    /// Another request's effects begin. See [`crate::causes`]. It needs version 0.6.
+    Cause {
+        /// How many effects the entry has had since its previous cause.
+        after_effects: usize,
+        /// The date, less that cause's.
+        later_ms: u64,
+        /// As in a [`Cause`].
+        attempt: Option<AttemptName>,
+    },
 }
 
 /// An entry at which every replica's host is shown the cells exactly as they are. The host's caller
@@ -180,6 +191,7 @@ pub struct Builder {
     sessions: Vec<RequestId>,
     ops: Vec<u8>,
     kept: Kept,
+    marks: Marks,
     effects: Vec<u8>,
 }
 
@@ -254,8 +266,14 @@ impl Builder {
         self.kept.until.iter_mut().for_each(|until| *until += encoded.len());
     }
 
+    /// Says what has made the effects that follow.
+    pub fn push_cause(&mut self, cause: Cause) {
+        codec::encode_into(&self.marks.next(cause), &mut self.ops);
+    }
+
     /// Adds writes to cells. Replicas apply them in this order.
     pub fn push_effects(&mut self, effects: &Effects) {
+        self.marks.count(effects.len());
         for (cell, value) in effects {
             put_part(&mut self.effects, cell);
             match value {
@@ -288,7 +306,7 @@ impl Builder {
         let mut data = Vec::with_capacity(self.bytes() + 8);
         put_length(&mut data, self.clients.len() * 8);
         self.sessions.clear();
-        self.kept = Kept::default();
+        (self.kept, self.marks) = Default::default();
         self.clients.drain(..).for_each(|client| data.put_u64_le(client));
         put_part(&mut data, &self.ops);
         data.extend_from_slice(&self.effects);

@@ -5,7 +5,7 @@
 //! trip from its client to the nearest majority. That time is the client's *floor*. The fast path
 //! also waits for the leader, so it meets the floor only if the leader lies within it.
 
-use crate::ids::{MAX_REGIONS, Region, Regions};
+use crate::ids::{MAX_REGIONS, Region, Regions, majority};
 
 /// Stands in for a round trip not yet measured: further than any real one.
 const UNKNOWN_US: u64 = 1_000_000;
@@ -76,6 +76,14 @@ impl Geography {
     /// How long `from` waits to hear from all of `regions`.
     pub fn reach_us(&self, from: Region, regions: Regions) -> u64 {
         regions.iter().map(|region| self.distance_us(from, region)).max().unwrap_or(0)
+    }
+
+    /// The least time in which any of so many `regions` hears from a majority of them, if `gone`
+    /// does not answer. `None` until all have been measured.
+    pub fn quickest_round_without_us(&self, gone: Region, regions: usize) -> Option<u64> {
+        let all = Some(Regions::all(regions)).filter(|&all| self.knows_all(all))?;
+        let others = all.without(Regions::NONE.with(gone));
+        others.iter().map(|it| self.reach_us(it, self.nearest(it, others, majority(regions)))).min()
     }
 
     /// The regions of `up` that lie within the floor of each of `clients`, so that a leader there

@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::calendar::Freeze;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Region};
 
 /// A node is [`Condition::Stalled`] once a write, a sync or a worker's round has taken this long.
 /// That is far beyond any healthy one, and leaves time to move its work within a few seconds.
 pub const STALLED_AFTER_US: u64 = 1_000_000;
 /// A node's queues are this long only if they are growing.
-const SWAMPED_FROM_US: u64 = 150_000;
+pub(crate) const SWAMPED_FROM_US: u64 = 150_000;
 /// A write may wait so much longer for a slow node that holds a lease.
 const HOLDERS_LAG_US: u64 = 30_000;
 
@@ -76,8 +76,11 @@ pub struct NodeHealth {
     /// not spread for its sake.
     pub wants_leaders_together: bool,
     /// It has long queues, whether or not that is its machine's fault, or leads nearly all its
-    /// shards.
+    /// shards, or has lately overflowed.
     pub is_strained: bool,
+    /// It leads more than it can serve, and the cluster has room. Only the node itself knows.
+    #[serde(skip)]
+    pub is_overflowing: bool,
     /// While it is slow: how much later it answers than its distance explains.
     pub slow_by_us: u64,
     /// It is slow, but only because its disk takes long to sync.
@@ -93,6 +96,9 @@ pub struct NodeHealth {
     /// from its heartbeats.
     #[serde(skip)]
     pub lossy_links: Vec<(NodeId, LossWait)>,
+    /// Its region, if that has only gateways. Each node takes this from the cluster map.
+    #[serde(skip)]
+    pub gateway_in: Option<Region>,
 }
 
 impl NodeHealth {
@@ -102,13 +108,20 @@ impl NodeHealth {
         load: Load::Light,
         wants_leaders_together: false,
         is_strained: false,
+        is_overflowing: false,
         slow_by_us: 0,
         is_slow_only_to_sync: false,
         unreachable: Vec::new(),
         freeze: None,
         is_cordoned: false,
         lossy_links: Vec::new(),
+        gateway_in: None,
     };
+
+    /// Whether it is both full and strained.
+    pub fn is_overworked(&self) -> bool {
+        self.load == Load::Full && self.is_strained
+    }
 
     /// Whether it is so short of cores or network that it cannot keep up.
     pub fn is_swamped(&self) -> bool {
@@ -134,6 +147,11 @@ impl Health {
         self.0.get(&node).unwrap_or(NodeHealth::WELL)
     }
 
+    /// How many nodes have said anything.
+    pub fn nodes(&self) -> usize {
+        self.0.len()
+    }
+
     /// The node's condition.
     pub fn condition(&self, node: NodeId) -> Condition {
         self.of(node).condition
@@ -147,6 +165,16 @@ impl Health {
     /// See [`NodeHealth::is_cordoned`].
     pub fn cordon(&mut self, node: NodeId) {
         self.0.entry(node).or_default().is_cordoned = true;
+    }
+
+    /// See [`NodeHealth::gateway_in`].
+    pub fn note_gateway(&mut self, node: NodeId, region: Region) {
+        self.0.entry(node).or_default().gateway_in = Some(region);
+    }
+
+    /// The nodes of the regions that have only gateways.
+    pub fn gateways(&self) -> impl Iterator<Item = (NodeId, Region)> {
+        self.0.iter().filter_map(|(&node, health)| Some((node, health.gateway_in?)))
     }
 
     /// See [`NodeHealth::lossy_links`].

@@ -1,9 +1,9 @@
 //! The identifiers that the protocol uses, and the sizes of its quorums.
 //!
 //! A cluster has up to [`MAX_REGIONS`] regions, each with one or more nodes. Its keys are divided
-//! among shards, and each shard has one voting replica in every region. A client writes to a shard
-//! in a *session*, within which its writes are numbered. That pair names a write for good, which is
-//! how a repeat is recognised.
+//! among shards, and each shard has one voting replica in every region but those that have only
+//! gateways. A client writes to a shard in a *session*, within which its writes are numbered. That
+//! pair names a write for good, which is how a repeat is recognised.
 
 use std::fmt;
 

@@ -21,7 +21,7 @@ pub(crate) fn less_drift_us(passed_us: u64) -> u64 {
 
 /// What is known of another process's monotonic clock: a time that it has surely reached. A reading
 /// that was long on its way is still safe, and only brings deadlines forward.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RemoteClock {
     best: Option<Reading>,
     ask_at_us: u64,
@@ -39,7 +39,7 @@ struct Reading {
 }
 
 /// The date's recent gain on our own monotonic clock.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Leap {
     gained_ms: u64,
     noticed_us: u64,

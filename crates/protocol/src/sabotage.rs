@@ -48,6 +48,8 @@ breaks! {
     RepeatIsFast,
     /// The leader runs a write after its deadline.
     OverdueWriteRuns,
+    /// A replica that has lost an election, and is handed the term, runs what was sent for it then.
+    TransfereeRunsAdvanceCopy,
     /// A new leader replays a write whose deadline the log's cutoff has reached.
     ReplayIgnoresCutoff,
     /// A write takes the fast path though the cutoff has reached its deadline.
@@ -134,6 +136,8 @@ breaks! {
     ReplayDropsBehindStalled,
     /// A pipelined read gets no logged read, so its retry may see a later write.
     PipelinedReadNotLogged,
+    /// Joined reads that have met a limit are sent again, though a write has followed them.
+    JoinedReadsPartBehindWrite,
     /// A logged read hides its own conflict from the requests of its session that pass it.
     PassedLoggedReadHidesConflict,
     /// A new leader asks no witnesses.
@@ -149,6 +153,8 @@ breaks! {
     ReplayAnyRecord,
     /// A new leader takes a silent witness to hold nothing.
     SilenceIsAbsence,
+    /// A new leader fetches only the records that could meet the quorum of a voting region.
+    OnlyVotersAreHomes,
     /// A new leader replays a request without those it follows.
     ReplayIgnoresFollows,
     /// A new leader replays each session backwards.

@@ -103,6 +103,9 @@ pub struct ReplicaSettings {
     pub local_reads: LocalReads,
     /// Where leaders should be. Empty means wherever clients are served best.
     pub leader_regions: Regions,
+    /// Whether the sizes of messages must not tell how much of a guess is right. It costs bytes, so
+    /// it is for encrypted links. See `journal/packed-json.md`.
+    pub hides_contents: bool,
     /// The unit of Raft's timeouts: about how long a follower does without its leader.
     pub election_timeout_us: u64,
     /// How long an entry stays open for more writes while none in it needs the ordered path.
@@ -223,6 +226,7 @@ impl ReplicaSettings {
             write_path: WritePath::Best,
             local_reads: LocalReads::Off,
             leader_regions: Regions::NONE,
+            hides_contents: false,
             election_timeout_us: 500_000,
             batch_delay_us: 10_000,
             entry_gap_us: entry_gap_us(1),

@@ -20,7 +20,7 @@ use crate::by_seq::BySeq;
 use crate::deadline::{Replayable, TermTime};
 use crate::entry::Op;
 use crate::fence::Fence;
-use crate::ids::{Index, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
+use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term, majority};
 use crate::inline_bytes::InlineBytes;
 use crate::lineage::Lineage;
 use crate::message::WriteResult;
@@ -52,7 +52,8 @@ pub struct State {
     pub voters: Vec<ReplicaId>,
     /// Set while one of `voters` is being replaced.
     pub incoming: Option<IncomingVoter>,
-    /// By home region: the majority that must record the writes of tags at home there.
+    /// By home region: the majority that must record the writes of tags at home there. It may end
+    /// before a region that has only gateways, so read it by [`State::witnesses_of`].
     pub witnesses: Vec<Regions>,
     /// How long the shard has had leaders, as far as they have logged it. Each counts on from here
     /// by its monotonic clock, so the age can fall behind the true time but never gains on it.
@@ -134,6 +135,11 @@ pub fn reply_cost(reply: &[u8]) -> usize {
     32 + reply.len()
 }
 
+/// Those of every home, until a leader names others.
+fn first_witnesses(voters: usize) -> Regions {
+    Regions::all(majority(voters))
+}
+
 /// Whether a request has run, according to one log.
 #[derive(Debug, PartialEq)]
 pub enum DedupStatus {
@@ -157,7 +163,7 @@ impl State {
             term: 1,
             members: Members { voters: voters.clone(), ..Members::default() },
             voters,
-            witnesses: vec![Regions::all(majority(regions)); regions],
+            witnesses: vec![first_witnesses(regions); regions],
             ..State::default()
         }
     }
@@ -218,7 +224,11 @@ impl State {
             Op::NameVoters { voters, incoming } => {
                 (self.voters, self.incoming) = (voters, incoming)
             }
-            Op::NameWitnesses { home, witnesses } => self.witnesses[usize::from(home)] = witnesses,
+            Op::NameWitnesses { home, witnesses } => {
+                let homes = self.witnesses.len().max(usize::from(home) + 1);
+                self.witnesses.resize(homes, first_witnesses(self.voters.len()));
+                self.witnesses[usize::from(home)] = witnesses
+            }
             Op::CloseSession(id) => {
                 let session = self.sessions.entry(id).or_default();
                 (session.closed, session.last_used) = (true, index);
@@ -245,6 +255,7 @@ impl State {
             Op::Age(age_ms) => self.age_ms = age_ms,
             Op::Digest(_)
             | Op::Nonce(_)
+            | Op::Cause { .. }
             | Op::GateChanged
             | Op::BackupMarker(_)
             | Op::BackupConfirmation(_)
@@ -274,6 +285,13 @@ impl State {
             }
         }
         self.stored_runs += session.stored.runs();
+    }
+
+    /// The named witnesses of `home`. Every possible region has some, so a log need not know which
+    /// regions are open.
+    pub fn witnesses_of(&self, home: Region) -> Regions {
+        let named = self.witnesses.get(usize::from(home));
+        named.copied().unwrap_or_else(|| first_witnesses(self.voters.len()))
     }
 
     /// Whether clients take this replica's answers for its region's, with no successor in sight.

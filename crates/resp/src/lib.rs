@@ -109,7 +109,7 @@ pub fn parse<'a, B: From<&'a [u8]>>(input: &'a [u8]) -> io::Result<Option<(Frame
             )
         }
         b'_' => Frame::Nil,
-        b'*' | b'>' | b'%' => {
+        b'*' | b'~' | b'>' | b'%' => {
             let mut items = Vec::new();
             for _ in 0..parse_int(line)?.saturating_mul(if *kind == b'%' { 2 } else { 1 }) {
                 let Some((item, length)) = parse(&input[used..])? else { return Ok(None) };
@@ -121,6 +121,44 @@ pub fn parse<'a, B: From<&'a [u8]>>(input: &'a [u8]) -> io::Result<Option<(Frame
         _ => return Err(malformed("an unknown type")),
     };
     Ok(Some((frame, used)))
+}
+
+/// Finds where a reply ends, in RESP2 or RESP3. It keeps its place while that arrives in pieces.
+#[derive(Default)]
+pub struct Splitter {
+    /// Where the next item begins, which may be beyond what has arrived.
+    at: usize,
+    /// How many more the reply has, beyond that one.
+    items_behind: usize,
+    has_last_item: bool,
+}
+
+impl Splitter {
+    /// The length of the first reply in `input`, which the caller must then take off it.
+    pub fn next(&mut self, input: &[u8]) -> io::Result<Option<usize>> {
+        while !self.has_last_item {
+            let rest = input.get(self.at..).unwrap_or_default();
+            let Some(newline) = rest.iter().position(|&byte| byte == b'\n') else {
+                return Ok(None);
+            };
+            let [kind, line @ .., b'\r'] = &rest[..newline] else {
+                return Err(malformed("a line without CRLF"));
+            };
+            let count =
+                || Ok::<_, io::Error>(u32::try_from(parse_int(line)?).ok().map(|it| it as usize));
+            match kind {
+                b'+' | b'-' | b':' | b',' | b'_' => {}
+                b'$' => self.at += count()?.map_or(0, |length| length + 2),
+                b'*' | b'~' | b'>' => self.items_behind += count()?.unwrap_or(0),
+                b'%' => self.items_behind += 2 * count()?.unwrap_or(0),
+                _ => return Err(malformed("an unknown type")),
+            }
+            self.at += newline + 1;
+            self.has_last_item = self.items_behind == 0;
+            self.items_behind = self.items_behind.saturating_sub(1);
+        }
+        Ok((self.at <= input.len()).then(|| std::mem::take(self).at))
+    }
 }
 
 /// Appends one command to `out`.
@@ -160,5 +198,17 @@ mod tests {
             Frame::Error(&b"UNKNOWN x"[..]),
         ];
         assert_eq!(parse(wire).unwrap(), Some((Frame::Array(items), wire.len())));
+    }
+
+    #[test]
+    fn a_replys_end_is_found_however_it_arrives() {
+        let wire = b"%2\r\n+a\r\n~2\r\n,1.5\r\n_\r\n*0\r\n*2\r\n$-1\r\n$3\r\n\r\n+\r\n+OK\r\n";
+        let (mut splitter, end) = (Splitter::default(), wire.len() - 5);
+        for length in 0..end {
+            assert_eq!(splitter.next(&wire[..length]).unwrap(), None);
+        }
+        assert_eq!(splitter.next(wire).unwrap(), Some(end));
+        assert_eq!(splitter.next(&wire[end..]).unwrap(), Some(5));
+        assert!(splitter.next(b"HTTP/1.1 400\r\n").is_err());
     }
 }

@@ -19,6 +19,7 @@
 
 mod admin;
 mod backup;
+mod balance;
 pub mod cli;
 mod config;
 mod feed;

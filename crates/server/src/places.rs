@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::IpAddr;
 
-use onetrip_protocol::ids::{NodeId, Region, majority};
+use onetrip_protocol::ids::{NodeId, Region, Regions, majority};
 use onetrip_protocol::node::{ClusterMap, Member, MemberState};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,19 @@ impl Places {
 
     pub fn of<'a>(&'a self, map: &'a ClusterMap, node: &Member) -> &'a str {
         self.0.get(&node.id).unwrap_or(&map.regions[usize::from(node.region)])
+    }
+
+    /// A node whose place has its region's name follows that region through a renaming.
+    pub fn set(&mut self, map: &ClusterMap, node: &Member, place: &str) {
+        _ = match map.region_named(place) == Some(node.region) {
+            true => self.0.remove(&node.id),
+            false => self.0.insert(node.id, place.into()),
+        };
+    }
+
+    /// The voting regions that have a node in `place`, even one that is leaving.
+    pub fn seats_in(&self, map: &ClusterMap, place: &str) -> Regions {
+        map.seats_of(map.present().filter(|node| self.of(map, node) == place).map(|node| node.id))
     }
 
     /// Puts a new node where `other` is.
@@ -85,7 +98,7 @@ impl Survival {
             *host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
         };
         let is_lab = hosts.len() == 1 && hosts.iter().all(is_loopback);
-        let needed = majority(map.regions.len());
+        let needed = majority(map.copies());
         let of_shard = |nodes: Vec<NodeId>| {
             let nodes = || nodes.iter().filter_map(|&id| map.node(id));
             let machines = nodes().map(|it| if is_lab { &it.name } else { host(&it.address) });

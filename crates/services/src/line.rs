@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -44,6 +44,7 @@ pub struct Line {
     confirmed_us: AtomicU64,
     /// When an answer last ended a silence of [`LATELY`].
     steady_since_us: AtomicU64,
+    has_received: AtomicBool,
     state: Mutex<State>,
     has_unsent: Notify,
     has_room: Notify,
@@ -72,7 +73,7 @@ impl Line {
     fn with(peer: NodeId, is_for_messages: bool) -> Arc<Line> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Uptime::now());
-        let (confirmed_us, steady_since_us) = Default::default();
+        let (confirmed_us, steady_since_us, has_received) = Default::default();
         let (state, has_unsent, has_room, closing) = Default::default();
         Arc::new(Line {
             id,
@@ -81,6 +82,7 @@ impl Line {
             made,
             confirmed_us,
             steady_since_us,
+            has_received,
             state,
             has_unsent,
             has_room,
@@ -131,6 +133,11 @@ impl Line {
         self.state.lock().is_closed
     }
 
+    /// Whether all that was sent will be answered, unless the line closes by its silence.
+    pub fn is_established(&self) -> bool {
+        self.has_received.load(Relaxed) && !self.is_closed()
+    }
+
     pub fn is_congested(&self) -> bool {
         self.state.lock().unsent.len() > CONGESTED_BYTES
     }
@@ -145,11 +152,16 @@ impl Line {
         self.instant(self.steady_since_us.load(Relaxed))
     }
 
+    /// Its answer moves [`Line::heard_until`] to the present, rounded down to a microsecond.
+    pub fn ping(&self) {
+        self.send(&Message::Ping(self.now_us()));
+    }
+
     fn note_pong(&self, time_us: u64) {
         if self.heard_until().elapsed() >= LATELY {
             self.steady_since_us.store(self.now_us(), Relaxed);
         }
-        self.confirmed_us.store(time_us, Relaxed);
+        self.confirmed_us.fetch_max(time_us, Relaxed);
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -184,7 +196,7 @@ impl Line {
         };
         let ping = async {
             while !self.is_closed() {
-                self.send(&Message::Ping(self.now_us()));
+                self.ping();
                 _ = timeout(PING_EVERY, self.closing.notified()).await;
             }
         };
@@ -223,11 +235,12 @@ impl Line {
         mut chunk: &[u8],
         receiver: &Receiver,
     ) -> Result<(), Error> {
+        self.has_received.store(true, Relaxed);
         let (mut pause, mut turn_began) = (None, None);
         while !chunk.is_empty() {
             let (message, rest) = codec::decode_prefix(chunk)?;
             chunk = rest;
-            if matches!(message, Message::Publish(_))
+            if matches!(message, Message::Publish(_) | Message::PublishFrom(..))
                 && turn_began.get_or_insert_with(Instant::now).elapsed() > PUBLISHING_TURN
             {
                 tokio::task::yield_now().await;

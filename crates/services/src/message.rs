@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onetrip_commands::Command;
 use onetrip_commands::blocking::Source;
 use onetrip_commands::published::Publication;
 use onetrip_commands::turn::WaiterId;
+use onetrip_commands::{Command, Key};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,13 @@ pub enum Message {
 
     /// As a connection's whole first chunk: the receiver is to [relay](crate::relay) the rest.
     Through(NodeId),
+
+    /// Asks for a `Following`, and then for a `Changed` whenever the receiver's log changes this
+    /// stream, until it is withdrawn.
+    Follow(u64, Key),
+
+    /// A `Publish` whose publisher may use other nodes too.
+    PublishFrom(Envelope, Sender),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +88,12 @@ pub enum Answer {
     Clear,
     /// The sender now leads the shard of this standby. That stays, but gets no further answer.
     Leads,
+    Following,
+    /// So many entries were added. With a loss, the stream or one of its groups has gone.
+    Changed {
+        entries: u32,
+        has_loss: bool,
+    },
 }
 
 impl Answer {
@@ -125,6 +138,15 @@ pub struct Envelope {
     /// Nodes of the receiver's region. It passes the envelope on to those that it is not.
     pub to: Vec<NodeId>,
     pub publication: Publication,
+}
+
+/// A publisher that may move from node to node.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sender {
+    /// It is drawn at random.
+    pub id: u64,
+    /// It rises whenever the publisher's messages may take another way.
+    pub epoch: u64,
 }
 
 /// Puts a caller in line for the elements of one key.

@@ -89,8 +89,8 @@ impl Node {
         line
     }
 
-    /// The node that holds this region's replica of the shard.
-    pub fn owner(&self, shard: ShardId) -> NodeId {
-        self.client.map().owners(shard)[usize::from(self.identity.region)]
+    /// The node that holds this region's replica of the shard, unless the region has only gateways.
+    pub fn owner(&self, shard: ShardId) -> Option<NodeId> {
+        self.client.map().owners(shard).get(usize::from(self.identity.region)).copied()
     }
 }

@@ -16,7 +16,8 @@ use crate::message::Message;
 use crate::node::{Host, Node};
 use crate::queues::{Queues, Ushers, run_relayed};
 use crate::stale::Checkpoints;
-use crate::{PubSub, StaleReads, Waiters, relay};
+use crate::streams::Lookout;
+use crate::{PubSub, Readers, StaleReads, Waiters, relay};
 
 /// A line that could not be connected stays open for this long, which spaces out the tries.
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
@@ -29,10 +30,13 @@ pub struct Services {
     pub pubsub: Arc<PubSub>,
     /// Blocking pops.
     pub waiters: Arc<Waiters>,
+    /// Reads that wait for a stream's entries.
+    pub readers: Readers,
     /// Reads in this region.
     pub stale_reads: Arc<StaleReads>,
     ushers: Arc<Ushers>,
     queues: Arc<Queues>,
+    lookout: Lookout,
     checkpoints: Arc<Checkpoints>,
     endpoint: Endpoint,
     node: Arc<Node>,
@@ -47,10 +51,13 @@ impl Services {
         let (is_removed, dialed) = Default::default();
         let node = Arc::new(Node { identity, client, host, is_removed, dialed, dialer });
         let checkpoints = Arc::new(Checkpoints::new(node.clone()));
+        let waiters = Arc::new(Waiters::new(node.clone()));
         let services = Arc::new(Services {
             client: node.client.clone(),
             pubsub: Arc::new(PubSub::new(node.clone())),
-            waiters: Arc::new(Waiters::new(node.clone())),
+            readers: Readers::new(node.clone(), waiters.clone()),
+            waiters,
+            lookout: Lookout::new(node.client.map().shards()),
             stale_reads: Arc::new(StaleReads::new(node.clone(), checkpoints.clone())),
             ushers: Arc::new(Ushers::new(node.clone())),
             queues: Arc::new(Queues::new(node.clone())),
@@ -105,6 +112,7 @@ impl Services {
         entries: impl Iterator<Item = &'a [u8]> + Clone,
     ) {
         self.ushers.note_entries(shard, entries.clone());
+        self.lookout.note_entries(shard, entries.clone());
         self.queues.note_entries(shard, entries);
     }
 
@@ -150,6 +158,7 @@ impl Services {
         self.pubsub.handle_closed(&line);
         self.ushers.handle_closed(&line);
         self.queues.handle_closed(&line);
+        self.lookout.handle_closed(&line);
     }
 
     fn handle(&self, line: &Arc<Line>, message: Message) -> Option<BoxFuture<()>> {
@@ -157,7 +166,10 @@ impl Services {
             Message::Interest(topic, count) => self.pubsub.handle_interest(line, topic, count),
             Message::Sync(number) => self.pubsub.handle_sync(line, number),
             Message::Synced(number) => self.pubsub.handle_synced(line, number),
-            Message::Publish(envelope) => return self.pubsub.handle_envelope(envelope),
+            Message::Publish(envelope) => return self.pubsub.handle_envelope(line, envelope, None),
+            Message::PublishFrom(envelope, sender) => {
+                return self.pubsub.handle_envelope(line, envelope, Some(sender));
+            }
             Message::Wait(..) | Message::Through(_) => {}
             Message::Join(number, wait) => self.queues.handle_wait(line, number, wait),
             Message::Accept(number) => self.queues.handle_accept(line, number),
@@ -170,7 +182,9 @@ impl Services {
             Message::Withdraw(number) => {
                 self.ushers.handle_withdraw(line, number);
                 self.queues.handle_withdraw(line, number);
+                self.lookout.handle_withdraw(line, number);
             }
+            Message::Follow(number, key) => self.lookout.handle_follow(line, number, key),
             Message::Refresh(asked_us) => self.checkpoints.handle_refresh(line, asked_us),
             Message::Fresh { asked_us, shard, index } => {
                 self.stale_reads.handle_fresh(shard, line.instant(asked_us), index)

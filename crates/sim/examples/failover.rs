@@ -35,6 +35,8 @@ enum Loss {
     KilledBesideHungDisk,
     /// Its machine loses power, so no link closes.
     Silenced,
+    /// The same, when its pulses have been too uneven to go by.
+    SilencedAfterJitter,
 }
 
 struct Run<'a> {
@@ -97,8 +99,10 @@ impl Run<'_> {
         }
         self.world.env.network.append_delay_us = 0;
         Lasting::Dead(leader).begin(&mut self.world);
-        if loss != Loss::Silenced {
-            self.world.hang_up(leader);
+        match loss {
+            Loss::Silenced => self.world.miss_pulses(leader, None),
+            Loss::SilencedAfterJitter => {}
+            _ => self.world.hang_up(leader),
         }
         if loss == Loss::KilledBesideHungDisk {
             Lasting::HungLog(hung).begin(&mut self.world);
@@ -154,9 +158,15 @@ fn main() {
     let mut executor = Executor::default();
     println!("{:32}{:>20}{:>20}", "ms, mean and p99", "until it serves", "slowest write");
     for (is_reference, distances) in [(true, "reference"), (false, "random")] {
-        for loss in
-            [Leaves, LeavesWithBacklog, Killed, KilledWithBacklog, KilledBesideHungDisk, Silenced]
-        {
+        for loss in [
+            Leaves,
+            LeavesWithBacklog,
+            Killed,
+            KilledWithBacklog,
+            KilledBesideHungDisk,
+            Silenced,
+            SilencedAfterJitter,
+        ] {
             let runs = (0..seeds).map(|seed| measure(seed, loss, is_reference, &mut executor));
             let runs: Vec<_> = runs.collect();
             print!("{distances:10}{:22}", format!("{loss:?}"));

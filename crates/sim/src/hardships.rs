@@ -39,6 +39,8 @@ pub struct Hardships {
     pub built_keys: bool,
     /// Some pipelines must keep their order across tags.
     pub chains: bool,
+    /// Players read several of their keys in one pipeline.
+    pub logins: bool,
     /// Tokens last only a little longer than their repeats go on, and some sends are held back
     /// beyond that. The schedule draws it by itself.
     pub outlasted_tokens: bool,
@@ -65,6 +67,7 @@ impl Hardships {
             functions: false,
             built_keys: false,
             chains: false,
+            logins: false,
             outlasted_tokens: false,
             local_reads: false,
         }

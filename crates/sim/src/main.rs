@@ -48,6 +48,12 @@ struct Arguments {
     /// Adds chains, in which commands keep their order though they share no tag.
     #[arg(long, global = true, conflicts_with_all = ["assorted", "flushes_of_all", "finalized"])]
     chains: bool,
+    /// Adds regions that have only gateways, and puts about half of the clients there.
+    #[arg(long, global = true, conflicts_with_all = ["assorted", "pops", "finalized"])]
+    gateway_regions: bool,
+    /// Adds pipelines of reads of one player, which are joined.
+    #[arg(long, global = true, conflicts_with_all = ["assorted", "flushes_of_all"])]
+    logins: bool,
     /// Lets every schedule's crashes leave old copies of disks behind, not only some schedules'.
     #[arg(long, global = true)]
     forgetful: bool,
@@ -60,6 +66,9 @@ struct Arguments {
     /// Adds lists to those commands, and queues that must neither lose nor double a job.
     #[arg(long, global = true, requires = "assorted")]
     lists: bool,
+    /// Adds streams to those commands, and ledgers whose ids must be those that clients were told.
+    #[arg(long, global = true, requires = "assorted", conflicts_with = "finalized")]
+    streams: bool,
     /// Has jobs do those commands that they can, however small.
     #[arg(long, global = true, requires = "assorted")]
     jobs: bool,
@@ -135,6 +144,7 @@ fn main() -> ExitCode {
         built_keys,
         scarce_credit,
         chains,
+        logins,
         forgetful,
         meddling,
         assorted,
@@ -151,6 +161,7 @@ fn main() -> ExitCode {
         built_keys,
         scarce_credit,
         chains,
+        logins,
         forgetful,
         meddling,
         assorted,
@@ -158,6 +169,8 @@ fn main() -> ExitCode {
         jobs,
         functions: arguments.functions,
         pops: arguments.pops,
+        gateway_regions: arguments.gateway_regions,
+        streams: arguments.streams,
         finalized: arguments.finalized,
         local_reads,
         ..Options::default()

@@ -116,6 +116,26 @@ fn a_node_that_restarts_behind_a_cut_link_after_a_stall_is_served() {
     assert_eq!(unanswered, None);
 }
 
+/// No region reaches all others, so the lead must visit one that reaches the restarted node.
+#[test]
+fn a_node_that_restarts_among_cut_links_is_let_back_in() {
+    for node in 0..5 {
+        let (setup, mut executor, mut load) =
+            (Setup::calm(5), Executor::default(), Load::default());
+        let mut world = World::new(&setup, Dice::new(0), &mut executor, false);
+        load.run(&mut world, 5_000_000);
+        [(0, 2), (1, 3), (3, 4)]
+            .iter()
+            .for_each(|&(a, b)| Lasting::CutLink(a, b).begin(&mut world));
+        load.run(&mut world, RECOVERY_US);
+        world.crash(node);
+        world.start(node);
+        load.run(&mut world, 3 * RECOVERY_US);
+        assert!(!world.machines[usize::from(node)].status(0).unwrap().is_doubted, "n{node}");
+        assert_eq!(load.run(&mut world, WATCHED_US).len(), 1, "the lead comes to rest");
+    }
+}
+
 #[test]
 fn every_region_writes_with_any_one_link_down() {
     for setup in setups() {
@@ -339,9 +359,8 @@ fn one_script_on_a_starved_thread_unseats_no_leader() {
     assert!(keeps_the_lead_with_rounds_of(&[800_000; 10]), "H261: there was an election");
 }
 
-/// Known issue H3565. The leader's last large writes reach one follower, which alone can follow it.
+/// The leader's last large writes reach one follower, which alone can follow it.
 #[test]
-#[should_panic(expected = "H3565")]
 fn writes_resume_in_time_when_a_busy_leader_is_left_with_one_follower() {
     for (seed, cut) in (0..32).flat_map(|seed| [(seed, 3), (seed, 4)]) {
         let (setup, mut executor, mut load) =
@@ -358,6 +377,6 @@ fn writes_resume_in_time_when_a_busy_leader_is_left_with_one_follower() {
         let first = load.writes.len();
         load.run(&mut world, RECOVERY_US);
         let is_served = load.writes[first..].iter().any(|(.., done_us)| done_us.is_some());
-        assert!(is_served, "H3565: no write was answered with seed {seed} beside {faults:?}");
+        assert!(is_served, "no write was answered with seed {seed} beside {faults:?}");
     }
 }

@@ -533,6 +533,77 @@ fn a_node_is_given_only_as_many_of_a_slow_ones_shards_as_it_has_room_for() {
 }
 
 #[test]
+fn a_sound_leader_that_cannot_keep_up_gives_a_few_shards_to_the_nearest_room_and_takes_them_back() {
+    at_peak(|world| {
+        // The leaders are full but cope. The victim could lead two of its four shards.
+        world.env.load = 0.9;
+        assert_eq!(run(world, 10), 0);
+        world.machines[usize::from(VICTIM)].capacity = 0.6;
+        assert_eq!(run(world, 4), 0, "a backlog may yet drain");
+        assert_eq!(run(world, 10), 2);
+        assert_eq!(led_by_region(world), [10, 12, 2, 0, 0]);
+        assert_eq!(run(world, 100), 0, "it has no room for them");
+        (world.machines[usize::from(VICTIM)].capacity, world.env.load) = (1.0, PEAK);
+        assert_eq!(run(world, 25), 2);
+        assert_eq!(led_by_region(world), [12, 12, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn a_leader_that_its_slow_partners_shards_overwhelm_passes_some_on_and_comes_to_rest() {
+    at_peak(|world| {
+        // It has room for them when they come.
+        world.machines[3].capacity = 0.8;
+        for node in [0, 1, 2] {
+            world.slow_down(node, Slowness { cores_us: 50_000, ..Slowness::default() });
+        }
+        run(world, 10);
+        assert_eq!(led_by_region(world)[2..], [0; 3]);
+        let led = led_in(world, US_WEST)[0];
+        world.machines[3].capacity = 0.5;
+        let moves = run(world, 20);
+        let kept = led_in(world, US_WEST)[0];
+        assert!((3..=5).contains(&kept) && kept < led, "{kept} of {led}");
+        assert_eq!((moves, led_by_region(world)[2]), (led - kept, led - kept));
+        assert_eq!(run(world, 130), 0);
+    });
+}
+
+#[test]
+fn a_starved_leader_goes_as_far_as_it_must_to_find_room() {
+    at_peak(|world| {
+        (3..9).for_each(|node| world.machines[node].capacity = 0.47);
+        run(world, 5);
+        world.machines[usize::from(VICTIM)].capacity = 0.25;
+        world.slow_down(VICTIM, Slowness { cores_us: 200_000, ..Slowness::default() });
+        assert_eq!(run(world, 10), 4);
+        assert_eq!(
+            (led_in(world, US_EAST), &led_by_region(world)[1..3]),
+            (vec![0, 4, 4], &[12, 0][..])
+        );
+        assert_eq!(run(world, 100), 0);
+    });
+}
+
+#[test]
+fn a_surge_beyond_every_leaders_capacity_moves_nothing_though_followers_have_room() {
+    at_peak(|world| {
+        (6..15).for_each(|node| world.machines[node].capacity = 2.0);
+        world.env.load = 1.5;
+        let queues = |world: &mut World, nodes, cores_us| {
+            (1..nodes)
+                .for_each(|it| world.slow_down(it, Slowness { cores_us, ..Slowness::default() }));
+        };
+        queues(world, 6, 100_000);
+        assert_eq!(run(world, 60), 0);
+        // One works off its backlog later than the others.
+        (world.machines[usize::from(VICTIM)].capacity, world.env.load) = (0.4, PEAK);
+        queues(world, 6, 0);
+        assert_eq!(run(world, 10), 0);
+    });
+}
+
+#[test]
 fn leaders_spread_without_an_election_though_the_log_never_stops_lagging() {
     // The log moves one small message at a time, so a successor needs several round trips for its
     // backlog.
@@ -713,5 +784,48 @@ fn a_new_leader_starts_warm_after_a_handoff_a_death_and_a_return() {
         run(world, 60);
         assert_eq!(led_in(world, US_EAST), [4; 3]);
         assert_eq!(cold_cells_after_writes(world), 0, "after the return");
+    });
+}
+
+/// All five regions may lead, so each node leads one or two of its eight shards.
+fn with_leaders_everywhere(story: impl FnOnce(&mut World)) {
+    let mut setup = Setup::calm(5);
+    setup.replica.leader_regions = Regions::all(5);
+    with_setup(setup, |world| {
+        world.env.load = 0.9;
+        run(world, 10);
+        story(world);
+    });
+}
+
+fn most_led(world: &World) -> usize {
+    (0..5).flat_map(|region| led_in(world, region)).max().unwrap()
+}
+
+#[test]
+fn slow_nodes_shards_are_dealt_over_all_the_regions_that_may_lead() {
+    with_leaders_everywhere(|world| {
+        let before = led_by_region(world);
+        for node in [0, 1, 2] {
+            world.slow_down(node, Slowness { sync_us: 40_000, ..Slowness::default() });
+        }
+        assert_eq!(run(world, 10), before[0]);
+        let gained = [1, 2, 3, 4].map(|region| led_by_region(world)[region] - before[region]);
+        assert!(gained.iter().all(|&shards| shards <= 2), "{gained:?}");
+    });
+}
+
+#[test]
+fn a_stand_in_keeps_its_shards_while_other_nodes_turn_slow() {
+    with_leaders_everywhere(|world| {
+        let slowness = Slowness { sync_us: 100_000, ..Slowness::default() };
+        world.slow_down(VICTIM, slowness);
+        run(world, 10);
+        for node in [3, 6] {
+            let led = leaders(world).iter().filter(|&&leader| leader == Some(node)).count();
+            world.slow_down(node, slowness);
+            assert_eq!(run(world, 10), led);
+        }
+        assert!(most_led(world) <= 4, "{:?}", leaders(world));
     });
 }

@@ -4,7 +4,7 @@ use onetrip_commands::{Command, Executor};
 use onetrip_sim::check::Promise;
 use onetrip_sim::coverage::{Coverage, Stat};
 use onetrip_sim::dice::Dice;
-use onetrip_sim::schedule::{self, Options};
+use onetrip_sim::schedule::{self, Finalized, Options};
 use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{Notice, World};
 
@@ -41,6 +41,15 @@ fn schedules_keep_every_promise_and_reach_every_rare_path() {
 fn restless_leaders_keep_every_promise() {
     let coverage = run_all(0..500, Options { restless: true, ..Options::default() });
     assert!(coverage.total(Stat::TermsReturned) > 500 && coverage.total(Stat::AbortsExpired) > 0);
+}
+
+/// See `journal/bugs/H2600-half-of-the-links-are-down.md`.
+#[test]
+fn schedules_that_cut_half_of_the_links_keep_serving() {
+    let logins = Options { logins: true, ..Options::default() };
+    run_all(56_110_596..56_110_597, Options { gateway_regions: true, chains: true, ..logins });
+    let finalized = Some(Finalized::HalfWay);
+    run_all(56_170_278..56_170_279, Options { restless: true, finalized, ..logins });
 }
 
 /// The second run is on another thread, whose hash maps are seeded otherwise, and with a used

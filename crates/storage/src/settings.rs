@@ -26,6 +26,8 @@ pub struct DiskSettings {
     /// What no replica needs any more has left every file within this time, if
     /// [`Disk::erase`](crate::Disk::erase) is called as it should be.
     pub erase_within: Duration,
+    /// About how many replicas the node holds.
+    pub replicas: usize,
     /// Threads that apply apply batches, and threads that compact.
     pub store_threads: usize,
     /// The most that flushes and compactions write together.
@@ -59,6 +61,7 @@ impl DiskSettings {
             purge_every: Duration::from_millis(500),
             flush_after: Duration::from_secs(60),
             erase_within: Duration::from_secs(7 * 86_400),
+            replicas: 1,
             store_threads: 1,
             store_bytes_per_s: 600 * MIB,
             filling_bytes_per_s: 600 * MIB,

@@ -26,6 +26,15 @@ impl BeneathTls {
     pub fn tcp(&self) -> &TcpStream {
         self.0.get_ref()
     }
+
+    /// Waits until a read may bring something.
+    pub fn poll_read_ready(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        if self.0.buffer().is_empty() {
+            self.tcp().poll_read_ready(cx)
+        } else {
+            Poll::Ready(Ok(()))
+        }
+    }
 }
 
 impl AsyncRead for BeneathTls {

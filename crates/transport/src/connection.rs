@@ -13,6 +13,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use onetrip_protocol::memory::{Held, Part};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::{Receipt, Timestamp};
 use tokio::io::{AsyncReadExt, AsyncWrite};
@@ -25,13 +26,16 @@ use crate::quic::{Carrier, Signal};
 use crate::receipts;
 use crate::turns::Flow;
 use crate::warming::Warming;
-use crate::{Error, Frame, Stream};
+use crate::{Error, Frame, Socket, Stream};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// On any lane. UDP may stop while TCP still passes, so giving up early can end the wait.
 const QUIC_TIMEOUT_INTERVALS: u32 = 4;
 const MIN_READ_BYTES: usize = 2 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
+/// About what a connection's task takes, and TLS with its buffers.
+const TASK_BYTES: usize = 8 << 10;
+const TLS_BYTES: usize = 56 << 10;
 /// A connection is congested once the kernel has held unsent bytes at this many looks in a row.
 /// That takes 50 ms or more, which is about what a write loses by taking the ordered path.
 const CONGESTED_AFTER_LOOKS: u32 = 5;
@@ -46,6 +50,9 @@ pub(crate) async fn run(
 ) -> Result<(), Error> {
     let warming =
         stream.expects_bursts.then(|| Warming::begin(stream.socket.tcp(), lane)).flatten();
+    let fixed_bytes =
+        TASK_BYTES + if matches!(stream.socket, Socket::Tls(_)) { TLS_BYTES } else { 0 };
+    let mut held = Held::new(Part::Links, fixed_bytes);
     let mut connection = Connection {
         compressor: stream.compressor.take(),
         decompressor: Decompressor::default(),
@@ -57,7 +64,10 @@ pub(crate) async fn run(
         stamped: None,
         looked_at: std::time::Instant::now(),
         looks_with_unsent: 0,
+        may_have_unsent: true,
         read_bytes: MIN_READ_BYTES,
+        largest_read: 0,
+        largest_write: 0,
         owes_answer: false,
         unanswered_intervals: None,
         // Bulk lanes can be held up for seconds by a busy disk or network, and are costly to
@@ -75,6 +85,7 @@ pub(crate) async fn run(
         }
         connection.warm(cx)?;
         connection.keep_alive(cx, timer.as_mut())?;
+        held.set(fixed_bytes + connection.read_bytes.max(connection.stream.input.capacity()));
         // A full socket may leave this task asleep for long, and it must not keep its turn then.
         if !connection.output.bytes.is_empty() && connection.looks_with_unsent == 0 {
             connection.note_look(writer, true);
@@ -130,8 +141,13 @@ struct Connection {
     /// some.
     looked_at: std::time::Instant,
     looks_with_unsent: u32,
+    /// False from when it has had none until the next write.
+    may_have_unsent: bool,
     /// How much the next read asks for. Follows the traffic, so that quiet connections stay small.
     read_bytes: usize,
+    /// The sizes of those in this keepalive interval.
+    largest_read: usize,
+    largest_write: usize,
     owes_answer: bool,
     /// Keepalive intervals since we sent messages and heard nothing. We count intervals and not
     /// time, so that a pause of our own process is not held against the other side.
@@ -167,7 +183,19 @@ impl Connection {
             has_read = true;
             self.unanswered_intervals = None;
             self.read_bytes = (read * 8).clamp(self.read_bytes, MAX_READ_BYTES);
+            self.largest_read = self.largest_read.max(read);
         }
+    }
+
+    /// Call once in each keepalive interval. A node of a large cluster has a thousand connections,
+    /// and most of them have a burst only now and then.
+    fn fit_buffers(&mut self) {
+        let [for_reads, for_writes] = [&mut self.largest_read, &mut self.largest_write]
+            .map(|bytes| (8 * std::mem::take(bytes)).max(MIN_READ_BYTES));
+        if 4 * for_reads <= self.read_bytes && self.input().is_empty() {
+            (self.read_bytes, *self.input()) = (for_reads, BytesMut::new());
+        }
+        self.output.keep_at_most(4 * for_writes);
     }
 
     /// Where the next frame arrives.
@@ -232,7 +260,11 @@ impl Connection {
         }
         let has_unsent = match self.carrier.as_mut().and_then(|it| it.sender()) {
             Some(channel) => channel.is_backlogged(),
-            None => self.stream.socket.unsent_bytes() > 0,
+            None => {
+                self.may_have_unsent =
+                    self.may_have_unsent && self.stream.socket.unsent_bytes() > 0;
+                self.may_have_unsent
+            }
         };
         self.note_look(writer, has_unsent);
         Ok(())
@@ -332,6 +364,7 @@ impl Connection {
         if self.output.bytes.is_empty() {
             return Ok(true);
         }
+        self.may_have_unsent = true;
         let mut socket = Pin::new(&mut self.stream.socket);
         while let rest @ [_, ..] = &self.output.bytes[self.written..] {
             let written = match self.carrier.as_mut().and_then(|it| it.sender()) {
@@ -352,7 +385,7 @@ impl Connection {
             return Ok(false);
         }
         self.output.clear();
-        self.written = 0;
+        self.largest_write = self.largest_write.max(std::mem::take(&mut self.written));
         self.carrier.iter_mut().for_each(|it| it.note_written());
         Ok(true)
     }
@@ -361,7 +394,8 @@ impl Connection {
         self.carrier.as_mut().map_or(Ok(()), |it| it.watch_for_silence(cx))?;
         loop {
             if !self.is_timer_set {
-                if !self.owes_answer && self.unanswered_intervals.is_none() {
+                let is_small = self.read_bytes < 4 * MIN_READ_BYTES;
+                if !self.owes_answer && self.unanswered_intervals.is_none() && is_small {
                     return Ok(());
                 }
                 timer.as_mut().reset(next_keepalive());
@@ -371,6 +405,7 @@ impl Connection {
                 return Ok(());
             }
             self.is_timer_set = false;
+            self.fit_buffers();
             if let Some(intervals) = &mut self.unanswered_intervals {
                 *intervals += 1;
                 let is_on_quic = self.carrier.as_ref().is_some_and(|it| it.depends_on_quic());

@@ -193,10 +193,15 @@ mod tests {
             }));
         }
         let total = || started.iter().map(|count| count.load(Relaxed)).sum::<usize>();
+        // When our own turns began. A pass's allowance goes by the length of the one before.
+        let mut turns = vec![Instant::now()];
         for _ in 0..500 {
             let before = total();
             yield_now().await;
-            assert!(total() - before <= 2 * MOST_COMMANDS_A_PASS);
+            turns.push(Instant::now());
+            let longest = turns[turns.len().saturating_sub(5)].elapsed();
+            let allowance = commands_in(longest / 2).clamp(COMMANDS_A_PASS, MOST_COMMANDS_A_PASS);
+            assert!(total() - before <= 2 * allowance);
         }
         assert!(started.iter().all(|count| count.load(Relaxed) > 0));
     }

@@ -89,6 +89,11 @@ impl Batch {
         self.0.clear();
     }
 
+    /// The memory that it has.
+    pub fn capacity(&self) -> usize {
+        self.0.capacity()
+    }
+
     /// Whether it holds no message.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -27,7 +27,6 @@ mod beneath_tls;
 mod budget;
 mod compression;
 mod connection;
-mod connector;
 mod dial;
 mod endpoint;
 mod error;
@@ -40,7 +39,6 @@ mod joining;
 mod link;
 mod listen;
 mod log_limiter;
-mod names;
 mod packing;
 mod pair;
 mod path;
@@ -62,7 +60,6 @@ mod warming;
 
 pub use budget::{OpenFiles, SocketLimits};
 pub use compression::Compression;
-pub use connector::Connector;
 pub use dial::{Dialer, LinkEvents, QueueBounds};
 pub use endpoint::{BoxFuture, Endpoint, Handler, Peer, stripe};
 pub use error::{Error, Refusal};
@@ -73,6 +70,7 @@ pub use io_pool::{IoPool, IoThread};
 pub use joining::listen_before_joining;
 pub use link::Link;
 pub use log_limiter::LogLimiter;
+pub use onetrip_dial::{Connector, read_text, tune, widen_first_window};
 pub use path::Losses;
 pub use quic::UseQuic;
 pub use reactor::Output;
@@ -81,11 +79,8 @@ pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User,
 };
-pub use socket::{
-    Socket, accept_next, host_warnings, prepare_listener, time_since_connected, tune,
-    widen_first_window,
-};
+pub use socket::{Socket, accept_next, host_warnings, prepare_listener, time_since_connected};
 pub use stream::Stream;
-pub use text::{inherit_pipes, pass_on_pipes, read_text, read_text_file};
+pub use text::{inherit_pipes, pass_on_pipes, read_text_file};
 pub use traffic::TrafficReport;
 pub use unauthenticated::{Unauthenticated, UnauthenticatedPermit};

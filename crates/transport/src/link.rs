@@ -17,6 +17,7 @@ use std::time::Instant;
 use onetrip_pacing::Wait;
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::memory::{Held, Part};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -58,12 +59,14 @@ pub(crate) struct Frames {
     starts: Vec<usize>,
     /// When the first was begun.
     begun: Option<Instant>,
+    held: Option<Held>,
 }
 
 impl Frames {
     pub fn begin_frame(&mut self) {
         self.begun.get_or_insert_with(Instant::now);
         self.starts.push(self.bytes.len());
+        self.note_memory();
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
     }
 
@@ -93,6 +96,18 @@ impl Frames {
             self.bytes = Vec::new();
         }
         self.bytes.clear();
+        self.note_memory();
+    }
+
+    /// Gives back a buffer that is empty and larger than this.
+    pub fn keep_at_most(&mut self, bytes: usize) {
+        if self.bytes.is_empty() && self.bytes.capacity() > bytes {
+            *self = Frames::default();
+        }
+    }
+
+    fn note_memory(&mut self) {
+        self.held.get_or_insert_with(|| Held::new(Part::Links, 0)).set(self.bytes.capacity());
     }
 }
 

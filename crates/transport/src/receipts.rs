@@ -81,7 +81,9 @@ pub(crate) fn frame_of_timestamp(stamp: Timestamp) -> Vec<u8> {
 }
 
 pub(crate) fn marked_frame(first_byte: u8, content: &impl Serialize) -> Vec<u8> {
-    let mut frame = [&[0; HEADER_BYTES][..], &[first_byte]].concat();
+    let mut frame = Vec::with_capacity(64);
+    frame.extend([0; HEADER_BYTES]);
+    frame.push(first_byte);
     codec::encode_into(content, &mut frame);
     frame::write_header(&mut frame);
     frame

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Command;
 
 use nix::sys::memfd::{MemFdCreateFlag, memfd_create};
+use onetrip_dial::read_text;
 use onetrip_protocol::codec;
 use parking_lot::Mutex;
 
@@ -53,14 +54,4 @@ pub fn inherit_pipes() -> io::Result<()> {
     unsafe { File::from_raw_fd(fd) }.read_to_end(&mut bytes)?;
     *PIPES.lock() = codec::decode(&bytes).map_err(io::Error::other)?;
     Ok(())
-}
-
-/// The same for any source. It is UTF-8, unless the mark says UTF-16, as PowerShell's does.
-pub fn read_text(mut source: impl Read) -> io::Result<String> {
-    let mut bytes = Vec::new();
-    source.read_to_end(&mut bytes)?;
-    match encoding_rs::UTF_8.decode(&bytes) {
-        (text, _, false) => Ok(text.into_owned()),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text; save it as UTF-8")),
-    }
 }

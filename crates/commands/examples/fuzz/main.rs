@@ -119,7 +119,8 @@ impl Fuzzer {
         if brief.is_none() && replayed.is_some() {
             count("long, but within a replay's margin");
         }
-        if brief.is_some() && replayed.is_none()
+        // One that went by the date takes the ordered path, and a replay drops it.
+        if brief.is_some() && replayed.is_none() && !self.used.went_by_date()
             || brief.iter().chain(&replayed).any(|run| !are_same(&first, run))
         {
             fail("FAILED: a replay differs", format_args!("{command:?}"));

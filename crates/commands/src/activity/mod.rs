@@ -43,6 +43,8 @@ struct Tallies {
     key_seconds: Tally<Key>,
     key_bytes: Tally<Key>,
     shards: Vec<Load>,
+    /// By shard: the part of its seconds that went to costly runs.
+    costly_seconds: Vec<f64>,
     command_runs: Tally<&'static str>,
     command_seconds: Tally<&'static str>,
     slow: VecDeque<SlowRun>,
@@ -84,7 +86,7 @@ struct Sample<'a> {
     took: Duration,
     /// How many runs it stands for.
     weight: f64,
-    is_slow: bool,
+    is_costly: bool,
     /// Some of the user's keys, each with a guess at its size.
     keys: Vec<(&'a Key, usize)>,
 }
@@ -99,6 +101,7 @@ impl Activity {
             key_seconds: Tally::default(),
             key_bytes: Tally::default(),
             shards: vec![Load::default(); shard_count.into()],
+            costly_seconds: vec![0.0; shard_count.into()],
             command_runs: Tally::default(),
             command_seconds: Tally::default(),
             slow: VecDeque::new(),
@@ -113,7 +116,8 @@ impl Activity {
 
     fn note(&self, sample: Sample) {
         let program = Program::decode(&sample.command.program);
-        let slow = sample.is_slow.then(|| SlowRun::of(&sample, program.as_ref()));
+        let is_slow = sample.is_costly && sample.took >= SLOW_FROM;
+        let slow = is_slow.then(|| SlowRun::of(&sample, program.as_ref()));
         let (runs, seconds) = (sample.weight, sample.weight * sample.took.as_secs_f64());
         let mut tallies = self.lock();
         for &(key, bytes) in &sample.keys {
@@ -124,6 +128,7 @@ impl Activity {
         }
         let shard = usize::from(sample.keys[0].0.shard(tallies.shard_count));
         tallies.shards[shard].add(Load { runs, seconds });
+        tallies.costly_seconds[shard] += if sample.is_costly { seconds } else { 0.0 };
         if let Some(program) = program {
             let name = match program.calls[..] {
                 [Call::Run(spec, _)] if !program.is_block => spec.name,
@@ -142,9 +147,19 @@ impl Activity {
         self.lock().slow.clear();
     }
 
+    /// By shard, with the time of the costly runs alone. That of cheap ones mostly shows how long
+    /// their thread has waited for a core.
+    pub fn shard_loads(&self) -> Vec<Load> {
+        let tallies = self.lock();
+        let span = tallies.span_s();
+        let load =
+            |(all, costly): (&Load, _)| Load { runs: all.runs / span, seconds: costly / span };
+        tallies.shards.iter().zip(&tallies.costly_seconds).map(load).collect()
+    }
+
     pub fn report(&self) -> Report {
         let tallies = self.lock();
-        let span = (tallies.seconds + tallies.aged_at.elapsed().as_secs_f64()).max(1.0);
+        let span = tallies.span_s();
         let load = |runs: f64, seconds: f64| Load { runs: runs / span, seconds: seconds / span };
         let name = |key: &Key| Bytes::copy_from_slice(key.user_name().unwrap_or_default());
         let mut busiest =
@@ -170,6 +185,10 @@ impl Activity {
 }
 
 impl Tallies {
+    fn span_s(&self) -> f64 {
+        (self.seconds + self.aged_at.elapsed().as_secs_f64()).max(1.0)
+    }
+
     fn age(&mut self) {
         let elapsed = self.aged_at.elapsed();
         if elapsed < Duration::from_secs(1) {
@@ -184,6 +203,7 @@ impl Tallies {
             .into_iter()
             .for_each(|it| it.scale(share));
         self.key_bytes.scale(left(SIZES_HALF_LIFE_S));
+        self.costly_seconds.iter_mut().for_each(|seconds| *seconds *= share);
         for shard in &mut self.shards {
             *shard = Load { runs: shard.runs * share, seconds: shard.seconds * share };
         }

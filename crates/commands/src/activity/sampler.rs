@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::{Activity, SLOW_FROM, Sample};
+use super::{Activity, Sample};
 use crate::keyspace::{Header, layout};
 use crate::{Cells, Command, Outcome, usage};
 
@@ -69,8 +69,7 @@ impl Sampler {
         // Keys are loaded from the last on, so the command has read these even if it was halted.
         let keys = Vec::from_iter(users_keys.rev().take(MOST_KEYS).map(guess));
         if !keys.is_empty() {
-            let is_slow = is_costly && took >= SLOW_FROM;
-            self.activity.note(Sample { command, took, weight, is_slow, keys });
+            self.activity.note(Sample { command, took, weight, is_costly, keys });
         }
     }
 }

@@ -14,15 +14,18 @@
 mod note;
 mod pending;
 mod stored;
+mod stream;
 
 use bytes::Bytes;
 pub use note::is_note;
 pub(crate) use note::{Kind, Note};
 pub use pending::Pending;
 pub use stored::StoredKeys;
+pub use stream::StreamChange;
 
 use crate::Key;
 use crate::keyspace::collection::{Record, member_of};
+pub use crate::keyspace::stream::{Id as EntryId, words_of};
 use crate::keyspace::{Header, Value, layout, list};
 
 /// One change of one key. Times are in milliseconds since 1970.
@@ -75,7 +78,8 @@ pub enum Change<'a> {
         first: i64,
         last: i64,
     },
-    /// A field, member or element is added to the key's *staged* value, which no command sees.
+    Stream(StreamChange<'a>),
+    /// A part is added to the key's *staged* value, which no command sees.
     Staged(&'a Change<'a>),
     /// The staged value is emptied.
     Unstage,
@@ -164,20 +168,33 @@ fn read_noted(note: Note, effects: &[Effect], visit: Visit) {
             .filter_map(|(field, value)| kind.change(field, value))
             .for_each(|change| visit(Change::Staged(&change))),
         Note::Unstaged => visit(Change::Unstage),
-        Note::Switched => visit(Change::Switch { expires_ms: header.expire_at_ms }),
+        Note::Switched => {
+            let counters = header.value.stream().map(StreamChange::counters);
+            counters.iter().for_each(|counters| visit(Change::Staged(counters)));
+            visit(Change::Switch { expires_ms: header.expire_at_ms });
+        }
         Note::Expiry => visit(expiry(&header)),
-        Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed } => {
+        Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed, has_new_counters } => {
             if is_replaced {
                 visit(Change::Delete);
             }
-            // Removals come last, or a copy in Redis would lose the key, and its time to live, for
-            // a moment.
-            fields.sort_by_key(|(_, value)| value.is_none());
             fields.retain(|(_, value)| value.is_some() || !is_replaced);
-            fields
-                .into_iter()
-                .filter_map(|(field, value)| kind.change(field, value))
-                .for_each(&mut visit);
+            if kind == Kind::Stream {
+                stream::read(
+                    &fields,
+                    header.value.stream(),
+                    [is_trimmed, has_new_counters],
+                    &mut visit,
+                );
+            } else {
+                // Removals come last, or a copy in Redis would lose the key, and its time to live,
+                // for a moment.
+                fields.sort_by_key(|(_, value)| value.is_none());
+                fields
+                    .into_iter()
+                    .filter_map(|(field, value)| kind.change(field, value))
+                    .for_each(&mut visit);
+            }
             if let (true, Value::List(ids)) = (is_trimmed, &header.value) {
                 let bounds = ids.bounds();
                 visit(Change::KeepElements { first: bounds.start, last: bounds.end - 1 });
@@ -207,6 +224,7 @@ impl Kind {
             (Kind::Sorted, None) => Change::RemoveScored { member: member_of(field)? },
             (Kind::List, Some(value)) => Change::SetElement { id: list::id_of(field)?, value },
             (Kind::List, None) => Change::RemoveElement { id: list::id_of(field)? },
+            (Kind::Stream, value) => Change::Stream(StreamChange::of(field, value)?),
         })
     }
 }
@@ -219,10 +237,9 @@ enum Part<'a> {
 fn part_of_users_key(cell: &[u8]) -> Option<(Key, Part<'_>)> {
     let (key, header_bytes) =
         layout::owner_of(cell).filter(|(key, _)| key.user_name().is_some())?;
-    let part = match cell.get(header_bytes) {
-        None => Part::Header,
-        // That byte is the length of the generation, itself included.
-        Some(&length) => Part::Field(cell.get(header_bytes + usize::from(length)..)?),
+    let part = match &cell[header_bytes..] {
+        [] => Part::Header,
+        rest => Part::Field(layout::field_in(rest)?),
     };
     Some((key, part))
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::Cell;
 use crate::keyspace::layout::NOTES;
 use crate::keyspace::string::STRING_FIELD;
-use crate::keyspace::{Fields, Header, Value, collection, list};
+use crate::keyspace::{Fields, Header, Value, collection, list, stream};
 
 /// What the effects of one slot, which follow, have done to its key.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,8 +28,10 @@ pub enum Note {
         /// The key existed, and nothing of its old value is left.
         is_replaced: bool,
         has_new_expiry: bool,
-        /// A list has lost elements beyond its ends, whose cells are not among the effects.
+        /// A list or a stream has lost some at its ends, whose cells are not among the effects.
         is_trimmed: bool,
+        /// A stream's new entries do not explain its counters.
+        has_new_counters: bool,
     },
     /// Stands alone, before the cells of a backup.
     Restore,
@@ -48,20 +50,36 @@ pub enum Kind {
     Set,
     Sorted,
     List,
+    Stream,
 }
 
 impl Kind {
-    const ALL: [Kind; 4] = [Kind::Hash, Kind::Set, Kind::Sorted, Kind::List];
+    const ALL: [Kind; 5] = [Kind::Hash, Kind::Set, Kind::Sorted, Kind::List, Kind::Stream];
+    /// Release 0.5.0 tells the types before streams by the remainder of this. A stream is staged in
+    /// a generation with all these low bits set, which no key of that release has come near.
+    const EARLIER: u64 = Kind::Stream as u64;
+    const STREAM_BITS: u64 = (1 << 23) - 1;
 
     /// The first generation from `least` on in which a value of this type may be staged. A backup
     /// has no notes, so there the generation itself must tell the type.
     pub fn staged_from(self, least: u64) -> Option<u64> {
-        Some(least.checked_next_multiple_of(Kind::ALL.len() as u64)? + self as u64)
+        if self == Kind::Stream {
+            return Some(least | Kind::STREAM_BITS);
+        }
+        let generation = least.checked_next_multiple_of(Kind::EARLIER)? + self as u64;
+        if Kind::of_staged(generation) == self {
+            Some(generation)
+        } else {
+            generation.checked_add(Kind::EARLIER)
+        }
     }
 
     /// The type of what is staged in that generation.
     pub fn of_staged(generation: u64) -> Kind {
-        Kind::ALL[(generation % Kind::ALL.len() as u64) as usize]
+        match generation & Kind::STREAM_BITS {
+            Kind::STREAM_BITS => Kind::Stream,
+            _ => Kind::ALL[(generation % Kind::EARLIER) as usize],
+        }
     }
 
     pub fn of(value: &Value) -> Option<Kind> {
@@ -69,6 +87,7 @@ impl Kind {
             Value::Hash(_) => Some(Kind::Hash),
             Value::Collection(summary) => Some(summary.kind.into()),
             Value::List(_) => Some(Kind::List),
+            Value::Stream(_) => Some(Kind::Stream),
             Value::Absent | Value::String(_) | Value::LongString { .. } => None,
         }
     }
@@ -114,9 +133,20 @@ impl Note {
                 && (Kind::of(&before.value) != Some(kind) || before.generation != after.generation);
             let has_new_expiry = after.expire_at_ms != old_expiry.filter(|_| !is_replaced);
             let are_edits_plain = edits.values().all(|value| kind == Kind::Hash && value.is_some());
-            let is_trimmed = list::trimmed(before, after, edits).is_some();
-            let note = Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed };
-            return (is_replaced || has_new_expiry || is_trimmed || !are_edits_plain)
+            let stream = stream::continued(before, after);
+            let is_trimmed = list::trimmed(before, after, edits).is_some()
+                || stream
+                    .is_some_and(|[old, new]| old.litter != new.litter && old.floor != new.floor);
+            let has_new_counters = after.value.stream().is_some_and(|new| {
+                super::stream::has_new_counters(stream.map(|[old, _]| old), new, edits)
+            });
+            let note =
+                Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed, has_new_counters };
+            return (is_replaced
+                || has_new_expiry
+                || is_trimmed
+                || has_new_counters
+                || !are_edits_plain)
                 .then_some(note);
         }
         match &after.value {
@@ -131,10 +161,11 @@ impl Note {
 
     pub fn effect(self) -> (Cell, Option<Bytes>) {
         let cell = match self {
-            Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed } => {
+            Note::Fields { kind, is_replaced, has_new_expiry, is_trimmed, has_new_counters } => {
                 let flags = u8::from(is_replaced)
                     | u8::from(has_new_expiry) << 1
-                    | u8::from(is_trimmed) << 2;
+                    | u8::from(is_trimmed) << 2
+                    | u8::from(has_new_counters) << 4;
                 vec![NOTES, kind as u8, flags]
             }
             Note::Staged(kind) => vec![NOTES, kind as u8, STAGED],
@@ -157,6 +188,7 @@ impl Note {
                 is_replaced: flags & 1 != 0,
                 has_new_expiry: flags & 2 != 0,
                 is_trimmed: flags & 4 != 0,
+                has_new_counters: flags & 16 != 0,
             }),
             _ => None,
         }

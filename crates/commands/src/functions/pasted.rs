@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::{BEFORE, Callables, Libraries, THEN_CALL, not_found, script};
 use crate::command::script_key;
 use crate::program::{self, Call, Program, kind, malformed};
-use crate::{Command, Key, Moment, Op, Reply, shebang};
+use crate::{Command, Key, Op, Reply, shebang};
 
 const KEY_NAME: &[u8] = b"functions";
 
@@ -141,7 +141,7 @@ pub(crate) fn text_of(program: &Program, callables: &Callables) -> Option<Vec<u8
     let function = callables.called_by(Some(spec).filter(|it| it.calls_function())?, args).ok()?;
     let args = Vec::from_iter(args.iter().map(|arg| Bytes::copy_from_slice(arg)));
     let op = eval(function.script.clone(), function.writes, &args, function.name.clone()).ok()?;
-    let pasted = program::encode(kind::SINGLE, &[op], &[], None, Moment::default());
+    let pasted = program::encode(kind::SINGLE, &[op], &[], None, Default::default());
     Some(Program::decode(&pasted)?.text.to_vec())
 }
 

@@ -91,6 +91,8 @@ struct Output {
     kind: Kind,
     serials: Serials,
     items: Items,
+    /// A stream is copied cell by cell, and keeps its summary.
+    stream: Option<Value>,
 }
 
 struct Staging {
@@ -176,7 +178,12 @@ fn plan(command: &Command, cells: &dyn Cells) -> Result<Phase, Reply> {
         _ => Serials::Counted,
     };
     let (source, kind, items) = Source::open(recipe, &slots, &meter)?;
-    let output = Output { target: slots[target].key.clone(), kind, serials, items };
+    let stream = if let Source::Stream(_, summary, _) = source {
+        Some(Value::Stream(summary.into()))
+    } else {
+        None
+    };
+    let output = Output { target: slots[target].key.clone(), kind, serials, items, stream };
     Ok(Phase::Reading(Box::new((source, output))))
 }
 
@@ -189,6 +196,7 @@ impl Output {
     fn begin_staging(mut self, cells: &dyn Cells, step: &mut Step) -> Result<Phase, Reply> {
         let builder = |kind| Some(Builder::new(kind, self.items.len(), self.serials));
         let builder = match self.kind {
+            Kind::Stream => None,
             _ if self.items.len() == 0 => return Ok(Phase::Done(Ok((0, Value::Absent)))),
             Kind::Set => builder(collection::Kind::Set),
             Kind::Sorted => builder(collection::Kind::Sorted),
@@ -204,7 +212,7 @@ impl Output {
         let generation = self.kind.staged_from(least).expect("no key is replaced so often");
         step.effects = vec![
             Note::Unstaged.effect(),
-            garbage::file(&self.target, &old, None, cells),
+            garbage::file(&self.target, &old, None, false, cells),
             (layout::header_cell(&self.target), Header { staged: generation, ..old }.encode()),
             Note::End.effect(),
         ];
@@ -237,6 +245,7 @@ impl Staging {
         if at == items.len() {
             return match &mut self.builder {
                 Some(builder) => builder.grow(|at| items.name(at), write).map(Value::Collection),
+                None if *kind == Kind::Stream => self.output.stream.clone(),
                 None if *kind == Kind::List => Some(Value::List(Ids::from_zero(at))),
                 None => {
                     let census = Census::Exact { fields: at, name_bytes: self.output.name_bytes() };

@@ -9,6 +9,8 @@ use super::merging::{Merge, Walk};
 use crate::changes::Kind;
 use crate::keyspace::collection::{self, Collection, Entry, Order, Record, order_of};
 use crate::keyspace::list::List;
+use crate::keyspace::stream::Summary;
+use crate::keyspace::stream::cells::{DIRECTORY, Garbage};
 use crate::keyspace::{Slot, Value, wrong_type};
 use crate::meter::Meter;
 use crate::ops::large::{Aggregate, Operation, Recipe};
@@ -86,6 +88,7 @@ impl Items {
 pub enum Source {
     Hash(Walk),
     List(Key),
+    Stream(Walk, Summary, Garbage),
     Members(Merge, Filter),
 }
 
@@ -143,6 +146,20 @@ impl Source {
                     let items = Items::with_capacity(ids.len().max(limits::HASH_FIELDS));
                     Ok((Source::List(slots[index].key.clone()), Kind::List, items))
                 }
+                Value::Stream(summary) => {
+                    check_members(summary.length as usize)?;
+                    let source = Source::Stream(
+                        Walk::of_fields(&slots[index]),
+                        **summary,
+                        Garbage::of(summary, b""),
+                    );
+                    // Its index and its groups have cells too.
+                    Ok((
+                        source,
+                        Kind::Stream,
+                        Items::with_capacity(2 * summary.length as usize + limits::HASH_FIELDS),
+                    ))
+                }
                 Value::Hash(_) => {
                     let items = Items::with_capacity(limits::HASH_FIELDS);
                     Ok((Source::Hash(Walk::of_fields(&slots[index])), Kind::Hash, items))
@@ -184,6 +201,18 @@ impl Source {
             Source::Hash(walk) => {
                 walk.go_on(budget, cells, &mut |field, value| {
                     pushed = items.push(field, value);
+                    pushed.is_ok()
+                });
+                walk.is_over()
+            }
+            Source::Stream(walk, summary, garbage) => {
+                walk.go_on(budget, cells, &mut |field, value| {
+                    if field == DIRECTORY {
+                        *garbage = Garbage::of(summary, value);
+                    }
+                    if !garbage.contains(field) {
+                        pushed = items.push(field, value);
+                    }
                     pushed.is_ok()
                 });
                 walk.is_over()

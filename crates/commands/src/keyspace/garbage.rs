@@ -4,7 +4,8 @@
 //! hash or set only moves the generation on, so that the fields are no longer the key's. They are
 //! *garbage*, and the leader's sweep deletes them a few at a time. No command reads garbage, so
 //! that conflicts with nothing. The cells that a trim leaves beyond the ends of a
-//! [list](super::list) are garbage too, though they are of the present generation. So are the
+//! [list](super::list) are garbage too, though they are of the present generation, and so is
+//! what a [stream](super::stream) has left of entries and groups. So are the
 //! cells of later generations, which a [job](crate::job) has staged, once that job is gone.
 //!
 //! Invariant: a key that has garbage, or a generation that it has no use for, has a cell in the
@@ -15,6 +16,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::stream::cells::{self as stream_cells, DIRECTORY, Garbage};
 use super::{Header, Value, layout, list};
 use crate::changes::Note;
 use crate::{Cell, Cells, Key, Sweep};
@@ -37,9 +39,9 @@ struct Place {
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
     Hash,
-    /// A set or sorted set may have had millions of members come and go, so the walk must be one
-    /// that can pause among deleted cells. That walk reads values too, which is cheap here, but
-    /// would not be for a hash.
+    /// A set, sorted set or stream may have had millions of members come and go, so the walk must
+    /// be one that can pause among deleted cells. That walk reads values too, which is cheap here,
+    /// but would not be for a hash.
     Collection,
     /// The same goes for a list. No trim has left garbage at or after the id `until`, so the walk
     /// need not pass all that was ever popped from its tail.
@@ -76,7 +78,13 @@ impl Place {
     }
 
     /// The ranges of cells that may still hold garbage of the key with this header.
-    fn walks(&self, header_cell: &[u8], header: &Header, has_job: bool) -> Vec<Range<Cell>> {
+    fn walks(
+        &self,
+        header_cell: &[u8],
+        header: &Header,
+        has_job: bool,
+        cells: &dyn Cells,
+    ) -> Vec<Range<Cell>> {
         let cell = |field: &[u8]| layout::field_cell(header_cell, header.generation, field);
         let start = layout::field_cell(header_cell, 0, b"");
         let mut walks = match (&header.value, self.origin) {
@@ -84,6 +92,12 @@ impl Place {
                 let [head, after_tail, until] = [ids.bounds().start, ids.bounds().end, until]
                     .map(|id| cell(&list::field_of(id)));
                 vec![start..head, after_tail..until]
+            }
+            (Value::Stream(summary), _) if summary.litter > 0 => {
+                let Garbage(own) =
+                    Garbage::of(summary, &cells.get(&cell(DIRECTORY)).unwrap_or_default());
+                let own = own.into_iter().map(|range| cell(&range.start)..cell(&range.end));
+                std::iter::once(start..cell(b"")).chain(own).collect()
             }
             _ => vec![start..cell(b"")],
         };
@@ -100,7 +114,8 @@ impl Place {
 }
 
 /// The effect that files a key for the sweep, when `old` ceases to be its header. All of the old
-/// value is garbage, unless it is a list of which only those ids were `trimmed`.
+/// value is garbage, unless it is a list of which only those ids were `trimmed`, or a stream
+/// that `is_continued`.
 ///
 /// A key that is filed already goes back no further than this garbage, or one that is replaced
 /// again and again would send the sweep back to the start each time. The cell is written even if it
@@ -109,6 +124,7 @@ pub fn file(
     key: &Key,
     old: &Header,
     trimmed: Option<Range<i64>>,
+    is_continued: bool,
     cells: &dyn Cells,
 ) -> (Cell, Option<Bytes>) {
     let index_cell = layout::garbage_cell(key);
@@ -121,6 +137,11 @@ pub fn file(
             Place { origin, reached: cell(&list::field_of(gone.start)) }
         }
         Value::Collection(_) => Place { origin: Origin::Collection, reached: cell(b"") },
+        Value::Stream(summary) => {
+            let first =
+                if is_continued { stream_cells::at_position(summary.floor) } else { Vec::new() };
+            Place { origin: Origin::Collection, reached: cell(&first) }
+        }
         _ => Place { origin: Origin::Hash, reached: cell(b"") },
     };
     let place = match cells.get(&index_cell).map(|value| Place::decode(&value)) {
@@ -131,6 +152,7 @@ pub fn file(
                     Origin::List { until: until.max(later) }
                 }
                 (_, Origin::List { .. }) => new.origin,
+                _ if old.value.stream().is_some() => new.origin,
                 _ => filed.origin,
             };
             // A list may have taken the sweep into the old value's own generation.
@@ -161,7 +183,7 @@ pub fn collect(job_keys: &[Key], now_ms: u64, cells: &dyn Cells, sweep: &mut Swe
         let place = Place::decode(&reached);
         let at = |cell: &[u8]| Place { reached: cell.to_vec(), ..place }.encode();
         let has_job = job_keys.binary_search(&key).is_ok();
-        let walks = place.walks(&header_cell, &header, has_job);
+        let walks = place.walks(&header_cell, &header, has_job, cells);
         let mut stopped_at = None;
         let mut visit = |cell: &[u8], value: Option<&[u8]>| {
             if cells_left == 0 || bytes > STEP_BYTES && cells_left < STEP_CELLS {

@@ -196,7 +196,7 @@ impl Slot<'_> {
         Ok(())
     }
 
-    /// Sets or deletes a cell of a list or a collection.
+    /// Sets or deletes a cell of a list, a collection or a stream.
     pub(super) fn put_cell(
         &mut self,
         field: Bytes,
@@ -276,6 +276,10 @@ impl Slot<'_> {
             && self.header.generation == self.stored.generation
         {
             return self.delete_stored_list(&ids.clone(), meter);
+        }
+        if self.stored.value.stream().is_some() {
+            self.header.generation = self.stored.generation.saturating_add(1);
+            return meter.charge_write(self.cell.len());
         }
         if !self.has_stored_fields() {
             return Ok(());

@@ -7,6 +7,7 @@ use super::collection::{Kind, Summary};
 use super::line::Line;
 use super::list::Ids;
 use super::loan::Loan;
+use super::stream;
 use super::timer::Timer;
 use crate::transaction::AttemptId;
 use crate::wire::{Put, Reader};
@@ -76,8 +77,8 @@ pub enum Value {
     #[default]
     Absent,
     String(Bytes),
-    /// Invariant: a key has field cells of its generation if and only if its value [has
-    /// cells](Value::has_cells).
+    /// Invariant: a key has field cells of its generation only if its value [has
+    /// cells](Value::has_cells), and then it has some unless it is a stream.
     Hash(Census),
     /// A [string](super::string) whose bytes are in a cell of their own.
     LongString {
@@ -87,6 +88,8 @@ pub enum Value {
     Collection(Summary),
     /// A [list](super::list), which is never empty.
     List(Ids),
+    /// A [stream](super::stream), which may be empty.
+    Stream(Box<stream::Summary>),
 }
 
 /// What a header knows of its hash's size.
@@ -116,6 +119,7 @@ const LONG_STRING: u8 = u8::MAX;
 const SET: u8 = u8::MAX - 1;
 const SORTED_SET: u8 = u8::MAX - 2;
 const LIST: u8 = u8::MAX - 3;
+const STREAM: u8 = u8::MAX - 4;
 /// In place of the flags: a generation comes first, and then the flags. As flags it would mean a
 /// timed hash.
 const GENERATION: u8 = u8::MAX;
@@ -195,6 +199,11 @@ impl Header {
                 out[0] |= 2;
                 out.push(LIST);
                 ids.encode(&mut out);
+            }
+            Value::Stream(summary) => {
+                out[0] |= 2;
+                out.push(STREAM);
+                summary.encode(&mut out);
             }
             Value::Hash(Census::Sampled { additions }) => {
                 out[0] |= 2;
@@ -312,6 +321,7 @@ impl Header {
                     last_number: reader.number()?,
                 }),
                 LIST => Value::List(Ids::decode(&mut reader)?),
+                STREAM => Value::Stream(Box::new(stream::Summary::decode(&mut reader)?)),
                 additions => Value::Hash(Census::Sampled { additions }),
             },
             _ => Value::Hash(Census::Exact {
@@ -352,6 +362,7 @@ impl Value {
             Value::Collection(Summary { kind: Kind::Set, .. }) => "set",
             Value::Collection(Summary { kind: Kind::Sorted, .. }) => "zset",
             Value::List(_) => "list",
+            Value::Stream(_) => "stream",
         }
     }
 
@@ -372,8 +383,13 @@ impl Value {
         matches!(self, Value::Collection(_))
     }
 
-    pub fn is_list(&self) -> bool {
-        matches!(self, Value::List(_))
+    pub fn stream(&self) -> Option<&stream::Summary> {
+        if let Value::Stream(summary) = self { Some(summary) } else { None }
+    }
+
+    /// Whether its cells are found by names that its header or other cells lead to.
+    pub fn is_indexed(&self) -> bool {
+        matches!(self, Value::Collection(_) | Value::List(_) | Value::Stream(_))
     }
 
     pub fn is_long_string(&self) -> bool {
@@ -382,7 +398,7 @@ impl Value {
 
     /// Whether it is kept in field cells, whose names depend on the header's generation.
     pub fn has_cells(&self) -> bool {
-        self.is_hash() || self.is_long_string() || self.is_collection() || self.is_list()
+        self.is_hash() || self.is_long_string() || self.is_indexed()
     }
 
     /// Those that are in the header itself.

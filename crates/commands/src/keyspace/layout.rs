@@ -131,6 +131,12 @@ pub fn split_cell(cell: &[u8]) -> Option<(&[u8], &[u8])> {
     parse(cell).map(|(_, rest)| cell.split_at(cell.len() - rest.len()))
 }
 
+/// The field in what [`split_cell`] leaves. `None` for a header.
+pub fn field_in(rest: &[u8]) -> Option<&[u8]> {
+    // That byte is the length of the generation, itself included.
+    rest.get(usize::from(*rest.first()?)..)
+}
+
 /// The parts of the cell's key, and what follows them.
 fn parse(cell: &[u8]) -> Option<([&[u8]; 3], &[u8])> {
     let mut reader = Reader(cell.strip_prefix(&[TAGS])?);

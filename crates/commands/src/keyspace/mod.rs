@@ -6,7 +6,8 @@
 //!                             line of waiters, and a string's value
 //! 0x10 tag key gen field      one field of a hash; `gen` is 0x01 unless a large hash was
 //!                             deleted there;
-//!                             [sets, sorted sets](collection) and [lists](list) use fields too
+//!                             [sets, sorted sets](collection), [lists](list) and
+//!                             [streams](stream) use fields too
 //! 0x20 time key               the expiry index
 //! 0x21 bucket                 the ledger of unfinished transactions
 //! 0x23 age key                the timers of what must be kept for a while
@@ -31,6 +32,7 @@ pub mod line;
 pub mod list;
 pub mod loan;
 mod slot;
+pub mod stream;
 pub mod string;
 pub mod timer;
 

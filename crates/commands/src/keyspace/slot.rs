@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::hash::Fields;
 use super::loan::Knowledge;
 use super::string::STRING_FIELD;
-use super::{Header, Value, garbage, layout, list};
+use super::{Header, Value, garbage, layout, list, stream};
 use crate::cells::InlineCell;
 use crate::changes::Note;
 use crate::meter::{Meter, cost};
@@ -209,12 +209,20 @@ impl<'a> Slot<'a> {
         if self.header == self.stored && !needs_header {
             return;
         }
+        let stream = stream::continued(&self.stored, &self.header);
         let has_lost_cells = self.stored.value.has_cells() && !self.header.value.has_cells();
         if self.header.generation != self.stored.generation
             || self.header.generation > 0 && has_lost_cells
             || trimmed.is_some()
+            || stream.is_some_and(|[old, new]| old.litter != new.litter)
         {
-            effects.push(garbage::file(self.key, &self.stored, trimmed, self.cells));
+            effects.push(garbage::file(
+                self.key,
+                &self.stored,
+                trimmed,
+                stream.is_some(),
+                self.cells,
+            ));
         }
         // The index needs a cell at or before the key's time, so a later time needs no new one.
         let (before, after) = (self.stored.expire_at_ms, self.header.expire_at_ms);

@@ -55,6 +55,14 @@ pub fn write_reply(out: &mut Vec<u8>, reply: &Reply) {
             write_head(out, ARRAY, items.len());
             items.iter().for_each(|item| write_reply(out, item));
         }
+        Reply::Keyed(pairs) => {
+            write_head(out, ARRAY, pairs.len());
+            for (key, value) in pairs {
+                write_head(out, ARRAY, 2);
+                write_reply(out, key);
+                write_reply(out, value);
+            }
+        }
         Reply::Map(pairs) | Reply::Pairs(pairs) => {
             write_head(out, ARRAY, 2 * pairs.len());
             pairs

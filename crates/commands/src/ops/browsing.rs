@@ -9,7 +9,7 @@ use siphasher::sip::SipHasher13;
 use super::{Answer, Call, picking, scanning};
 use crate::keyspace::layout::Reading;
 use crate::meter::cost;
-use crate::{Reply, limits};
+use crate::{Release, Reply, limits};
 
 /// Redis answers a scan of a hash up to this size with all of it, and some programs count on that.
 const SCANNED_AT_ONCE: usize = 128;
@@ -19,8 +19,8 @@ const PAGES: usize = 32;
 /// But a page reads no more fields than this, which keeps one of the largest hash within a
 /// request's steps.
 const PAGE_FIELDS: usize = 1_000;
-/// And no further value once it has this many bytes.
-const PAGE_BYTES: usize = limits::REPLY_BYTES / 2;
+/// That of a command by itself goes on while it has this many steps left for the next field.
+const STEPS_FOR_A_FIELD: usize = 100_000;
 
 /// A field's place in a scan. It is never zero, and fits a JavaScript number.
 ///
@@ -36,11 +36,13 @@ pub fn hscan(call: Call) -> Answer {
     if size == 0 {
         return Ok(scanning::page(0, Vec::new()));
     }
-    let options = scanning::Options::parse(&call.args[1..])?;
+    let options =
+        scanning::Options::parse(&call.args[1..], call.meter.release.get() >= Release::V0_6)?;
     let wanted = if size <= SCANNED_AT_ONCE {
         size
     } else {
-        options.count.max(size / PAGES).min(PAGE_FIELDS)
+        let most = if call.meter.allows_long_pages.get() { usize::MAX } else { PAGE_FIELDS };
+        options.count.max(size / PAGES).min(most)
     };
 
     // The page's fields, and the first of the next page.
@@ -61,19 +63,24 @@ pub fn hscan(call: Call) -> Answer {
     let (mut found, mut bytes, mut next, mut last_place) = (Vec::new(), 0, 0, 0);
     for (seen, (place, field)) in nearest.into_sorted_vec().into_iter().enumerate() {
         // A cursor cannot point between two fields that share a place.
-        if place != last_place && (seen == wanted || bytes > PAGE_BYTES) {
+        let is_full = bytes > scanning::PAGE_BYTES
+            || seen >= PAGE_FIELDS && scanning::is_short_of_steps(call.meter, STEPS_FOR_A_FIELD);
+        if place != last_place && (seen == wanted || is_full) {
             next = place;
             break;
         }
         (last_place, next) = (place, if seen == wanted { place + 1 } else { 0 });
         if options.matches(&field, call.meter)? {
-            let value = call.slot.field(&field, call.meter)?.unwrap_or_default();
-            bytes += field.len() + value.len();
-            found.push([field, value]);
+            let value = match options.omits_values {
+                true => None,
+                false => Some(call.slot.field(&field, call.meter)?.unwrap_or_default()),
+            };
+            bytes += field.len() + value.as_ref().map_or(0, Bytes::len);
+            found.push([Some(field), value]);
         }
     }
     found.sort_unstable();
-    Ok(scanning::page(next, found.into_iter().flatten().map(Reply::Bulk).collect()))
+    Ok(scanning::page(next, found.into_iter().flatten().flatten().map(Reply::Bulk).collect()))
 }
 
 pub fn hrandfield(call: Call) -> Answer {

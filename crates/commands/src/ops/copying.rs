@@ -7,7 +7,8 @@ use super::{Answer, Scope, collections, count};
 use crate::keyspace::collection::{Collection, Kind};
 use crate::keyspace::layout::Reading;
 use crate::keyspace::list::List;
-use crate::keyspace::{Census, Slot, Value};
+use crate::keyspace::stream::{Stream, Summary};
+use crate::keyspace::{Census, Fields, Slot, Value};
 use crate::meter::{Meter, cost};
 use crate::table::{Spec, Verb};
 use crate::{Reply, limits, text};
@@ -18,6 +19,7 @@ enum Contents {
     Hash(Vec<(Bytes, Bytes)>),
     Collection(Kind, Vec<(Bytes, f64)>),
     List(Vec<Bytes>),
+    Stream(Summary, Fields),
 }
 
 impl Contents {
@@ -55,6 +57,11 @@ impl Contents {
                 slot.note_call(Verb::LRange, &[b"0", b"-1"], 0);
                 Ok(Contents::List(List::open(slot, meter)?.read(0..length)?))
             }
+            Value::Stream(ref summary) => {
+                let summary = **summary;
+                slot.note_call(Verb::Copy, &[], 0);
+                Ok(Contents::Stream(summary, Stream::open(slot, meter)?.read_all()?))
+            }
             Value::Collection(summary) => {
                 meter.check(
                     "the number of fields written",
@@ -81,6 +88,7 @@ impl Contents {
                 collections::store(slot, kind, members.into_iter(), meter).map(drop)
             }
             Contents::List(elements) => List::open(slot, meter)?.push(false, &elements),
+            Contents::Stream(summary, fields) => Stream::open(slot, meter)?.fill(summary, fields),
             Contents::Hash(fields) => {
                 meter.charge_ahead(fields.len() * cost::CELL_READ)?;
                 fields.into_iter().try_for_each(|(field, value)| {

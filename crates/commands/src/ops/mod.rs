@@ -16,12 +16,15 @@ mod picking;
 mod popping;
 mod ranges;
 pub mod scanning;
+mod scouting;
 mod sorting;
+pub mod streams;
 mod strings;
 pub mod waiting;
 
 pub use self::collections::algebra::destinations;
 pub use self::popping::{Pop, timeout_ms};
+pub use self::scouting::Scout;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::collections::{algebra, sets, sorted};
@@ -33,7 +36,7 @@ use crate::meter::{Meter, cost};
 use crate::program::Program;
 use crate::published::{Publication, Published};
 use crate::table::{Spec, Verb};
-use crate::{Key, Moment, Reply, limits, scratch, text};
+use crate::{Key, Moment, Release, Reply, limits, scratch, text};
 
 /// An error that is not a halt (see [`Meter`]) has changed nothing.
 pub type Answer = Result<Reply, Reply>;
@@ -57,8 +60,10 @@ pub struct Scope<'s, 'a> {
     pub told_ms: Option<u64>,
     /// TTL or PTTL has gone by the date, or under a fixed time by when a key got its deadline.
     pub has_caught_up: bool,
-    /// A key that a script has built, and for lack of which the request was halted.
+    /// The first key that a script has built, and that the request does not name.
     pub unnamed: Option<Key>,
+    /// Without one, the request is halted at that key.
+    pub scout: Option<Scout<'a>>,
     /// The slots of the keys that its scripts have built so far.
     built: BTreeSet<usize>,
     pub deferral: Deferral<'s>,
@@ -114,6 +119,7 @@ impl<'s, 'a> Scope<'s, 'a> {
             has_caught_up,
             steady_time_ms: None,
             unnamed: None,
+            scout: None,
             built: BTreeSet::new(),
             deferral: Deferral::default(),
             awaited: Vec::new(),
@@ -187,7 +193,8 @@ impl<'s, 'a> Scope<'s, 'a> {
 
     /// The same for a key that a script has built. All the request's keys must have its tag, so
     /// that whether this works never depends on which tags share a shard.
-    pub fn index_of_built(&mut self, name: &[u8]) -> Result<usize, Reply> {
+    /// `None` if only the scout has it.
+    pub fn index_of_built(&mut self, name: &[u8]) -> Result<Option<usize>, Reply> {
         let key = Key::user(name);
         // This is not charged for. Random numbers are seeded by the steps so far, so a charge for
         // each key would have the next run draw other ones, and perhaps build another key.
@@ -199,12 +206,32 @@ impl<'s, 'a> Scope<'s, 'a> {
         }
         if let Some(index) = self.find(name) {
             self.built.insert(index);
-            return Ok(index);
+            return Ok(Some(index));
         }
         let what = "the number of keys of a request whose script builds some";
-        self.meter.check(what, self.slots.len() + 1, limits::KEYS_WITH_BUILT)?;
-        self.unnamed = Some(key);
-        Err(self.meter.halt(undeclared(name)))
+        let Some(scout) = &mut self.scout else {
+            self.meter.check(what, self.slots.len() + 1, self.most_keys())?;
+            self.unnamed = Some(key);
+            return Err(self.meter.halt(undeclared(name)));
+        };
+        if !scout.keys.contains_key(&key) {
+            self.meter.check(
+                what,
+                self.slots.len() + scout.keys.len() + 1,
+                limits::REQUEST_KEYS,
+            )?;
+            self.unnamed.get_or_insert_with(|| key.clone());
+            scout.keys.insert(key, None);
+        }
+        Ok(None)
+    }
+
+    fn most_keys(&self) -> usize {
+        if self.meter.release.get() >= Release::V0_6 {
+            limits::REQUEST_KEYS
+        } else {
+            limits::KEYS_WITH_BUILT
+        }
     }
 
     /// The users' keys that the request does not declare, and has not built in this run.
@@ -293,6 +320,10 @@ impl<'s, 'a> Scope<'s, 'a> {
             LMove | RPopLPush | LMPop | ZMPop | BLPop | BRPop | BLMove | BRPopLPush | BLMPop
             | BZPopMin | BZPopMax | BZMPop => {
                 return popping::run(self, spec, args);
+            }
+            XAdd | XLen | XRange | XRevRange | XDel | XTrim | XSetId | XRead | XReadGroup
+            | XGroup | XAck | XPending | XClaim | XAutoClaim | XInfo => {
+                return streams::run(self, spec, args);
             }
             Sort | SortRo => return sorting::sort(self, spec, args),
             ZRangeStore => return self.store(args[0], |it| collections::ranges::store(it, args)),

@@ -3,12 +3,14 @@
 use super::{Answer, Call, Clock, Scope, count, sum};
 use crate::meter::cost;
 use crate::table::{Spec, Verb};
-use crate::{Reply, scratch, text};
+use crate::{Release, Reply, scratch, text};
 
 /// The options of SET and GETEX.
 #[derive(Default)]
 struct Options<'a> {
     must_exist: Option<bool>,
+    /// What IFEQ says that the value must be.
+    must_equal: Option<&'a [u8]>,
     get: bool,
     /// KEEPTTL for SET, PERSIST for GETEX.
     contrary: bool,
@@ -16,9 +18,11 @@ struct Options<'a> {
 }
 
 impl<'a> Options<'a> {
-    fn parse(words: &[&'a [u8]], for_set: bool) -> Result<Options<'a>, Reply> {
+    fn parse(words: &[&'a [u8]], call: &Call) -> Result<Options<'a>, Reply> {
         let clocks =
             [("EX", Clock::EX), ("PX", Clock::PX), ("EXAT", Clock::EXAT), ("PXAT", Clock::PXAT)];
+        let for_set = call.spec.verb == Verb::Set;
+        let may_compare = for_set && call.meter.release.get() >= Release::V0_6;
         let mut options = Options::default();
         let mut words = words.iter();
         while let Some(word) = words.next() {
@@ -29,8 +33,19 @@ impl<'a> Options<'a> {
                 && let Some(time) = words.next()
             {
                 options.expiry = Some((clock, time));
-            } else if for_set && (is("NX") || is("XX")) && options.must_exist != Some(is("NX")) {
+            } else if for_set
+                && (is("NX") || is("XX"))
+                && options.must_exist != Some(is("NX"))
+                && options.must_equal.is_none()
+            {
                 options.must_exist = Some(is("XX"));
+            } else if may_compare
+                && is("IFEQ")
+                && options.must_exist.is_none()
+                && options.must_equal.is_none()
+                && let Some(value) = words.next()
+            {
+                options.must_equal = Some(value);
             } else if for_set && is("GET") {
                 options.get = true;
             } else if is(if for_set { "KEEPTTL" } else { "PERSIST" }) && options.expiry.is_none() {
@@ -54,7 +69,11 @@ impl<'a> Options<'a> {
 fn store(mut call: Call, value: &[u8], options: Options) -> Answer {
     let deadline = options.deadline(&mut call)?;
     let previous = if options.get { Some(call.slot.string(call.meter)?.into()) } else { None };
-    if options.must_exist.is_some_and(|must_exist| must_exist != call.slot.exists()) {
+    let differs = match options.must_equal {
+        Some(expected) => call.slot.string(call.meter)?.as_deref() != Some(expected),
+        None => false,
+    };
+    if differs || options.must_exist.is_some_and(|must_exist| must_exist != call.slot.exists()) {
         return Ok(previous.unwrap_or(Reply::Nil));
     }
     call.slot.set_string(scratch::copy(value), call.meter)?;
@@ -68,7 +87,8 @@ fn store(mut call: Call, value: &[u8], options: Options) -> Answer {
 
 pub fn set(call: Call) -> Answer {
     let args = call.args;
-    store(call, args[0], Options::parse(&args[1..], true)?)
+    let options = Options::parse(&args[1..], &call)?;
+    store(call, args[0], options)
 }
 
 pub fn setnx(call: Call) -> Answer {
@@ -99,7 +119,7 @@ pub fn getdel(call: Call) -> Answer {
 }
 
 pub fn getex(mut call: Call) -> Answer {
-    let options = Options::parse(call.args, false)?;
+    let options = Options::parse(call.args, &call)?;
     let Some(value) = call.slot.string(call.meter)? else { return Ok(Reply::Nil) };
     if let Some(deadline) = options.deadline(&mut call)? {
         call.expire_at(deadline)?;

@@ -193,6 +193,7 @@ impl Survey {
             settled_cells: self.cells.0,
             set_apart: self.unsettled,
             flushed_slots,
+            erased_tags: BTreeSet::new(),
         })
     }
 }
@@ -213,6 +214,7 @@ pub struct Plan {
     set_apart: BTreeSet<Key>,
     /// Those of the shards that had yet to hear that a flush was decided.
     flushed_slots: BTreeSet<u16>,
+    erased_tags: BTreeSet<Vec<u8>>,
 }
 
 impl Plan {
@@ -230,8 +232,22 @@ impl Plan {
         }
     }
 
+    /// Leaves out the users' keys that have one of these tags. Their transactions have been settled
+    /// by now, so the other side of a trade stays as it would have been.
+    pub fn erase(&mut self, tags: BTreeSet<Vec<u8>>) {
+        self.erased_tags = tags;
+        let mut settled = std::mem::take(&mut self.settled_cells);
+        settled.retain(|cell, _| !key_of(cell).is_some_and(|key| self.is_erased(&key)));
+        self.settled_cells = settled;
+    }
+
+    fn is_erased(&self, key: &Key) -> bool {
+        key.user_name().is_some() && self.erased_tags.contains(key.tag())
+    }
+
     fn leaves_out(&self, key: &Key) -> bool {
         key.is_system()
+            || self.is_erased(key)
             || self.set_apart.contains(key)
             || key.user_name().is_some() && self.flushed_slots.contains(&slot_of_tag(key.tag()))
     }

@@ -105,7 +105,7 @@ impl Carried {
         }
         let unasked_bytes = UNASKED_BYTES.saturating_sub(read_bytes).min(SMALL_HASH_BYTES);
         let missed_bytes = wanted.missed.room_bytes(slot.key).saturating_sub(read_bytes);
-        if header.value.is_collection() || header.value.is_list() {
+        if header.value.is_indexed() {
             let named = wanted.fields.iter().chain(wanted.missed.names(slot.key));
             let room = Room { unasked_bytes, missed_bytes };
             let (fields, whole) = rehearser.read(slot, named, room, meter)?;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{AttemptId, ShardLock, Step};
+use super::{AttemptId, AttemptName, ShardLock, Step};
 use crate::program::kind;
 use crate::wire::Reader;
 use crate::{Command, Key, functions, limits};
@@ -22,6 +22,7 @@ mod tag {
     pub const STAGE: u8 = 11;
     pub const VERIFY: u8 = 12;
     pub const GIVE_WAY: u8 = 13;
+    pub const TOO_LARGE: u8 = 14;
 }
 
 /// The beginning of a lock or of a decision.
@@ -115,19 +116,28 @@ impl Step {
 
     /// Whether the command is a step that can have no effects.
     pub(crate) fn only_reads(command: &Command) -> bool {
-        use tag::{GIVE_WAY, READ, SCAN_LEDGER, UNASSISTED};
-        matches!(body(command), Some([SCAN_LEDGER | READ..=UNASSISTED | GIVE_WAY, ..]))
+        use tag::{GIVE_WAY, READ, SCAN_LEDGER, TOO_LARGE, UNASSISTED};
+        matches!(body(command), Some([SCAN_LEDGER | READ..=UNASSISTED | GIVE_WAY | TOO_LARGE, ..]))
     }
 
     /// Whether the command is a lock, a decision or a release of an attempt that
     /// [only reads](AttemptId::for_reading).
     pub fn is_for_reading(command: &Command) -> bool {
+        Step::attempt(command).is_some_and(|id| id.only_reads())
+    }
+
+    /// The attempt whose lock, decision or release the command is.
+    pub fn attempt_name(command: &Command) -> Option<AttemptName> {
+        Step::attempt(command).filter(AttemptId::is_well_formed)?.name().try_into().ok()
+    }
+
+    fn attempt(command: &Command) -> Option<AttemptId> {
         use tag::{DECIDE, DECIDE_EARLY, LOCK, RELEASE, STAGE};
         let Some([LOCK | DECIDE | DECIDE_EARLY | STAGE | RELEASE, rest @ ..]) = body(command)
         else {
-            return false;
+            return None;
         };
-        postcard::from_bytes::<AttemptId>(rest).is_ok_and(|id| id.only_reads())
+        postcard::from_bytes(rest).ok()
     }
 
     /// `None` unless the command is a lock or a decision.
@@ -207,6 +217,7 @@ mod tests {
             (Step::Read { requests: vec![], wanted, busiest: 0 }, tag::READ),
             (Step::Unassisted, tag::UNASSISTED),
             (Step::GiveWay, tag::GIVE_WAY),
+            (Step::TooLarge, tag::TOO_LARGE),
         ];
         for (step, tag) in steps {
             let command = step.on(vec![], 5);

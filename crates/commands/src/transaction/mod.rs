@@ -89,6 +89,9 @@ const FOR_PIPELINES: (usize, u8) = (6 + 8 + 1, 0x80);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId(pub(crate) Key);
 
+/// What tells an attempt from all others.
+pub type AttemptName = [u8; ATTEMPT_NAME_BYTES];
+
 /// Orders attempts from the oldest to the youngest.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Age(Box<[u8]>);
@@ -257,6 +260,8 @@ pub enum Step {
     Verify(Receipt),
     /// Answers [`StepReply::GaveWay`].
     GiveWay,
+    /// Answers [`StepReply::TooLarge`]. It needs version 0.6.
+    TooLarge,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -460,6 +465,7 @@ pub(crate) fn execute<'a>(
             Ok(StepReply::Unfinished(ledger::list(first, cells)))
         }
         Step::GiveWay => Ok(StepReply::GaveWay),
+        Step::TooLarge => Ok(StepReply::TooLarge),
         Step::DecideEarly { .. } | Step::Read { .. } | Step::Unassisted => {
             Ok(StepReply::Unassisted)
         }

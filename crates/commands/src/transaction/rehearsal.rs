@@ -21,9 +21,11 @@ use super::wanted::Wanted;
 use crate::date::Date;
 use crate::keyspace::collection::Collection;
 use crate::keyspace::list::List;
+use crate::keyspace::stream::Stream;
 use crate::keyspace::{Fields, Slot, Value, layout};
 use crate::lua::Interpreter;
 use crate::meter::{Meter, cost};
+use crate::ops::streams::reading::Read;
 use crate::ops::{Pop, Scope, destinations};
 use crate::program::{Args, Call, Program};
 use crate::table::{COMMANDS, Verb};
@@ -49,7 +51,8 @@ pub struct Rehearsal {
     pub(super) key: Key,
     /// A hash of the request, by which a better guess replaces a worse one.
     pub(super) request: u64,
-    /// For each call: its seed, its verb, and its arguments after the key.
+    /// For each call: its seed, its verb, and its arguments after the key. A call on a stream has
+    /// its time in place of a seed, and all its arguments. A COPY reads all of a stream.
     calls: Bytes,
 }
 
@@ -108,14 +111,28 @@ impl Rehearsal {
     /// What can be told from the request's text.
     pub fn guess(program: &Program, request: &[u8]) -> Vec<Rehearsal> {
         let mut by_key: BTreeMap<&[u8], Calls> = BTreeMap::new();
-        let mut note = |key, verb, args: &[&[u8]]| {
-            by_key.entry(key).or_default().note(verb, args, program.moment.seed);
+        let mut note = |key, verb: Verb, args: &[&[u8]]| {
+            let Moment { now_ms, seed } = program.moment;
+            by_key.entry(key).or_default().note(
+                verb,
+                args,
+                if verb.spec().is_for_streams() { now_ms } else { seed },
+            );
         };
         let mut listed = BTreeSet::new();
         for call in &program.calls {
             let Call::Run(spec, args) = call else { continue };
             if spec.is_for_one_collection() {
                 note(args[0], spec.verb, &args[1..]);
+            } else if spec.reads_streams() {
+                for args in Read::parse(spec.verb, args).iter().flat_map(Read::for_each_key) {
+                    note(args[args.len() - 2], spec.verb, &args);
+                }
+            } else if spec.is_for_streams() {
+                spec.key_indexes(args)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|at| note(args[at], spec.verb, args));
             } else if spec.verb == Verb::SMove {
                 note(args[0], Verb::SRem, &args[2..]);
                 note(args[1], Verb::SAdd, &args[2..]);
@@ -157,12 +174,22 @@ impl Rehearsal {
     ) -> Option<()> {
         let (name, mut reader) = (slot.key.user_name()?, Reader(&self.calls));
         while !reader.0.is_empty() && meter.running().is_ok() {
-            let moment = Moment { now_ms: 0, seed: reader.number()? };
-            let spec = COMMANDS
-                .get(usize::from(reader.byte()?))
-                .filter(|spec| spec.is_for_one_collection())?;
+            let (seed, spec) = (reader.number()?, COMMANDS.get(usize::from(reader.byte()?))?);
+            if spec.verb == Verb::Copy {
+                reader.number().filter(|&count| count == 0)?;
+                _ = Stream::open(slot, meter).and_then(Stream::read_all);
+                continue;
+            }
+            let (moment, key) = match spec.is_for_streams() {
+                true => (Moment { now_ms: seed, seed: 0 }, None),
+                false => (
+                    Moment { now_ms: 0, seed },
+                    Some(spec.is_for_one_collection().then_some(name)?),
+                ),
+            };
             let count = reader.number().filter(|&count| count <= limits::REQUEST_WORDS as u64)?;
-            let args: Args = [Some(name)]
+            let args: Args = key
+                .map(Some)
                 .into_iter()
                 .chain((0..count).map(|_| reader.bytes()))
                 .collect::<Option<_>>()?;
@@ -285,7 +312,9 @@ impl<'r> Rehearser<'r> {
         // A guess must leave the step's meter enough for what is known to be needed.
         let spare_steps = (limits::STEPS / 2).saturating_sub(meter.steps() + meter.store_steps());
         let affordable = spare_steps / STEPS_PER_MEMBER;
-        if slot.header.value.members() <= affordable.min(whole_bytes / LEAST_MEMBER_BYTES) {
+        // A stream never travels whole, since its header does not tell the size of its groups.
+        let size = slot.header.value.stream().map_or(slot.header.value.members(), |_| usize::MAX);
+        if size <= affordable.min(whole_bytes / LEAST_MEMBER_BYTES) {
             let (recorder, own) = (recorder(whole_bytes), Meter::default());
             let taken_steps = limits::STEPS - spare_steps;
             own.charge_store(taken_steps)?;

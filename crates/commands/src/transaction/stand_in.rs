@@ -39,8 +39,7 @@ impl<'a> StandIn<'a> {
             missed_fields: RefCell::default(),
             missed_whole: Cell::new(false),
             foresight: Foresight::default(),
-            calls: ((header.value.is_collection() || header.value.is_list()) && !carried.whole)
-                .then(Calls::default),
+            calls: (header.value.is_indexed() && !carried.whole).then(Calls::default),
         })
     }
 

@@ -67,7 +67,10 @@ impl Wanted {
             if matches!(spec.verb, Verb::HGetAll | Verb::HKeys | Verb::HVals) {
                 wanted.whole.insert(Key::user(args[0]));
             }
-            if spec.is_for_one_collection() || matches!(spec.verb, Verb::Set | Verb::SetEx) {
+            if spec.is_for_one_collection()
+                || spec.is_for_streams()
+                || matches!(spec.verb, Verb::Set | Verb::SetEx)
+            {
                 continue;
             }
             let after_keys = spec

@@ -3,6 +3,7 @@
 
 mod across;
 pub mod redis;
+pub mod streams;
 
 use std::collections::BTreeMap;
 
@@ -24,6 +25,8 @@ pub struct Shard {
     pub written: usize,
     /// What the feed would give out, as text.
     pub changes: Vec<String>,
+    /// What a consumer of the feed would make of the streams.
+    pub streams: streams::Copies,
     /// Otherwise a lock that is too large fails the test, though a gateway would try with less.
     pub may_narrow: bool,
     /// Commands are sent as under version 0.4, and jobs take steps of this size.
@@ -91,6 +94,7 @@ fn describe(key: &[u8], change: changes::Change) -> String {
         SetElement { id, value } => format!("lset {id} {}", text(value)),
         RemoveElement { id } => format!("lrem {id}"),
         KeepElements { first, last } => format!("ltrim {first} {last}"),
+        Stream(change) => format!("{change:?}"),
         Staged(&change) => format!("staged{}", describe(b"", change)),
         Unstage => "unstage".into(),
         Switch { expires_ms: None } => "switch".into(),
@@ -107,7 +111,10 @@ impl Shard {
     pub fn apply(&mut self, effects: Effects) {
         self.written = effects.iter().filter(|(cell, _)| !changes::is_note(cell)).count();
         let logged = effects.iter().map(|(cell, value)| (&cell[..], value.as_deref()));
-        _ = changes::read(logged, &mut |key, change| self.changes.push(describe(key, change)));
+        _ = changes::read(logged, &mut |key, change| {
+            self.changes.push(describe(key, change));
+            self.streams.apply(key, change);
+        });
         for (cell, value) in effects {
             match value {
                 Some(value) => self.cells.insert(cell, value),
@@ -150,7 +157,10 @@ impl Shard {
                     self.apply(self.executor.expire(&key, &self.cells).unwrap())
                 }
                 Outcome::Locked(key) => panic!("{key:?} is locked"),
-                Outcome::Unnamed(key) => return self.submit(&command.with_key(key)),
+                Outcome::Unnamed(key) => {
+                    let scouted = self.executor.take_detour().scouted;
+                    return self.submit(&command.with_key(key).with_keys(scouted));
+                }
                 Outcome::Lapsed => panic!("a carried value has expired"),
             }
         }

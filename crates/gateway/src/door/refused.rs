@@ -8,10 +8,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use foldhash::quality::SeedableRandomState;
+use onetrip_protocol::memory::{Held, Part};
 
 pub struct RefusedTokens {
     /// Made at the first refusal. Each has a part of a token's hash, or zero.
-    places: OnceLock<Box<[AtomicU16]>>,
+    places: OnceLock<(Box<[AtomicU16]>, Held)>,
     count: usize,
     hasher: SeedableRandomState,
 }
@@ -23,13 +24,16 @@ impl RefusedTokens {
     }
 
     pub fn note(&self, token: &[u8]) {
-        let places = self.places.get_or_init(|| (0..self.count).map(|_| 0.into()).collect());
+        let (places, _) = self.places.get_or_init(|| {
+            let held = Held::new(Part::Connections, self.count * size_of::<AtomicU16>());
+            ((0..self.count).map(|_| 0.into()).collect(), held)
+        });
         let (index, mark) = self.locate(token);
         places[index].store(mark, Relaxed);
     }
 
     pub fn has(&self, token: &[u8]) -> bool {
-        self.places.get().is_some_and(|places| {
+        self.places.get().is_some_and(|(places, _)| {
             let (index, mark) = self.locate(token);
             places[index].load(Relaxed) == mark
         })

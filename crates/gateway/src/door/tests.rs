@@ -4,32 +4,52 @@ use foldhash::quality::SeedableRandomState;
 use onetrip_resp::split_retry_after;
 use tokio::sync::oneshot::error::TryRecvError;
 
+use super::debt::PASSES_A_REFUSAL;
+use super::queue::*;
 use super::*;
 
 /// Shard 0 has so much room. Shard 1 always has some to spare.
 #[derive(Clone, Copy, PartialEq)]
 enum Room {
     None,
+    Extra,
     Some,
     Spare,
 }
 
-impl Rooms for Cell<Room> {
+impl Rooms for (Room, Slack, IsSettling) {
     fn has_room(&self, shard: ShardId, _: StreamId, need: Need) -> bool {
-        shard == 1 || self.get() == Room::Spare || self.get() == Room::Some && need != Need::Spare
+        shard == 1 || self.0 == Room::Spare || self.0 == Room::Some && need != Need::Spare
+    }
+
+    fn has_extra_room(&self, _: ShardId, _: StreamId) -> bool {
+        self.0 != Room::None
+    }
+
+    fn slack(&self, shard: ShardId) -> Slack {
+        if shard == 1 { Slack::FULL } else { self.1 }
+    }
+
+    fn is_settling(&self, shard: ShardId) -> bool {
+        shard == 0 && self.2
     }
 }
+
+type IsSettling = bool;
 
 struct Stage {
     queue: Queue,
     room: Cell<Room>,
+    slack: Slack,
+    is_settling: bool,
     time: Time,
 }
 
 impl Stage {
     fn new() -> Stage {
-        let time = Time { now: Uptime::now(), timeout: Duration::from_secs(10), passed: 0 };
-        Stage { queue: Queue::new(2, time.now), room: Cell::new(Room::None), time }
+        let time = Time { now: Uptime::now(), long_wait: Duration::from_secs(10) };
+        let (queue, room) = (Queue::new(2, time.now), Cell::new(Room::None));
+        Stage { queue, room, slack: Slack::FULL, is_settling: false, time }
     }
 
     fn in_debt() -> Stage {
@@ -50,6 +70,8 @@ impl Stage {
             rank: None,
             has_turn: false,
             is_beyond_share: false,
+            is_prompt: false,
+            follows_refusal: false,
         }
     }
 
@@ -58,7 +80,7 @@ impl Stage {
     }
 
     fn ask(&mut self, ask: Ask) -> Verdict {
-        self.queue.ask(ask, self.time, &self.room)
+        self.queue.ask(ask, self.time, &(self.room.get(), self.slack, self.is_settling))
     }
 
     fn passes(&mut self, ask: Ask) -> bool {
@@ -72,7 +94,7 @@ impl Stage {
 
     fn wait_ms(&mut self, ms: u64) {
         self.time.now = self.time.now + Duration::from_millis(ms);
-        self.queue.call(self.time, &self.room);
+        self.queue.call(self.time, &(self.room.get(), self.slack, self.is_settling));
     }
 }
 
@@ -148,15 +170,36 @@ fn only_a_long_wait_begins_a_debt_and_calm_ends_it() {
 }
 
 #[test]
-fn a_short_wait_begins_a_debt_only_if_a_crowd_has_it_for_long() {
-    for (connections, seconds, is_debt) in [(CROWD, 8, false), (CROWD, 10, true), (4, 60, false)] {
-        let mut stage = Stage::new();
-        for _ in 0..2 * seconds {
+fn a_short_wait_begins_a_debt_only_if_a_crowd_has_it_for_long_and_longer_under_a_new_leader() {
+    for (connections, seconds, is_settling, is_debt) in [
+        (CROWD, 1, false, false),
+        (CROWD, 2, false, true),
+        (CROWD, 8, true, false),
+        (CROWD, 10, true, true),
+        (4, 60, false, false),
+    ] {
+        let mut stage = Stage { is_settling, ..Stage::new() };
+        for _ in 0..4 * seconds {
             let _calls = Vec::from_iter((0..connections).map(|_| stage.ask(stage.write())));
-            stage.wait_ms(500);
+            stage.wait_ms(250);
+            stage.room.set(Room::Some);
+            while !stage.queue.is_empty() {
+                stage.wait_ms(0);
+            }
+            stage.room.set(Room::None);
         }
         assert_eq!(stage.queue.debt.lasts(stage.time.now), is_debt);
     }
+}
+
+#[test]
+fn a_command_is_refused_well_before_its_wait_could_cost_its_connection() {
+    let mut stage = Stage::new();
+    stage.time.long_wait = Duration::from_secs(2);
+    let ask = stage.write();
+    let mut call = stage.queue_up(ask);
+    stage.wait_ms(1_000);
+    assert!(is_called(&mut call) && matches!(stage.ask(ask), Verdict::Refuse(_)));
 }
 
 #[test]
@@ -171,18 +214,73 @@ fn a_thread_that_is_behind_refuses_only_what_is_stale() {
 #[test]
 fn in_a_debt_repeats_get_the_spare_room_and_a_share_of_the_rest() {
     let mut stage = Stage::in_debt();
-    let late = stage.write();
     stage.room.set(Room::Some);
     let mut served = 0;
     for _ in 0..100 * FAVOUR_COST {
         assert!(stage.passes(stage.write()));
         served += usize::from(stage.passes(stage.repeat()));
     }
-    assert_eq!((served, stage.queue.waiters.len()), (100, 0));
+    assert_eq!((served, stage.queue.is_empty()), (100, true));
     stage.room.set(Room::Spare);
     stage.wait_ms(300);
     assert!(stage.passes(stage.repeat()));
-    assert!(stage.passes(late) && !stage.passes(stage.repeat()), "it is not spare after all");
+}
+
+#[test]
+fn repeats_get_the_share_that_their_own_shards_leader_has_time_for() {
+    let mut stage = Stage { slack: Slack(Slack::FULL.0 / 5), ..Stage::in_debt() };
+    stage.room.set(Room::Spare);
+    stage.wait_ms(600);
+    let served = [0, 1]
+        .map(|shard| (0..100).filter(|_| stage.passes(Ask { shard, ..stage.repeat() })).count());
+    assert_eq!(served, [20, 100]);
+}
+
+#[test]
+fn in_a_surge_repeats_have_turns_for_the_refusals_but_no_more_than_new_commands_do() {
+    for (refusals, turns) in [(0, 0), (REFUSALS_A_TURN / 2, 50), (10 * REFUSALS_A_TURN, 100)] {
+        let mut stage = Stage::in_debt();
+        let old = stage.write();
+        stage.wait_ms(200);
+        let mut waiting = 0;
+        for _ in 0..100 {
+            stage.room.set(Room::Some);
+            assert!(stage.passes(Ask { has_turn: true, ..stage.write() }));
+            stage.room.set(Room::None);
+            (0..refusals).for_each(|_| assert!(matches!(stage.ask(old), Verdict::Refuse(_))));
+            waiting +=
+                (0..5).filter(|_| matches!(stage.ask(stage.repeat()), Verdict::Wait(..))).count();
+        }
+        assert_eq!(waiting, turns);
+    }
+}
+
+#[test]
+fn a_slow_shard_holds_up_only_a_few_connections_and_no_other_shards_repeats() {
+    let mut stage = Stage::in_debt();
+    let old = stage.write();
+    stage.wait_ms(150);
+    assert!((0..100).all(|_| stage.passes(Ask { shard: 1, ..stage.write() })));
+    let waiting = (0..100).filter(|_| matches!(stage.ask(old), Verdict::Wait(..))).count();
+    assert_eq!(waiting, WAITERS_IN_SURGE as usize);
+    stage.queue_up(Ask { user: UserId::fresh(true), ..stage.write() });
+    let refused = (0..100).filter(|_| matches!(stage.ask(old), Verdict::Refuse(_))).count();
+    assert_eq!(refused, waiting, "no more are refused at once than have passed");
+    stage.wait_ms(190);
+    assert!(stage.passes(Ask { shard: 1, ..old }));
+    assert!(stage.passes(Ask { shard: 1, ..stage.repeat() }));
+}
+
+#[test]
+fn a_prompt_connection_passes_a_crowd_whose_commands_are_costly() {
+    let mut stage = Stage::new();
+    stage.room.set(Room::Extra);
+    let mut crowd = Vec::from_iter((0..300).map(|_| stage.queue_up(stage.write())));
+    let prompt = Ask { is_prompt: true, ..stage.write() };
+    let mut call = stage.queue_up(prompt);
+    stage.wait_ms(1);
+    assert!(is_called(&mut call) && stage.passes(Ask { has_turn: true, ..prompt }));
+    assert!(!crowd.iter_mut().any(is_called));
 }
 
 #[test]
@@ -203,16 +301,48 @@ fn a_load_waits_through_a_debt_until_its_last_chance_and_begins_none() {
 }
 
 #[test]
-fn refused_commands_are_told_to_return_about_as_fast_as_others_pass() {
+fn refused_commands_are_told_to_stay_away_longer_the_more_they_are_but_never_for_long() {
     let mut stage = Stage::in_debt();
-    stage.time.passed += 500;
     stage.wait_ms(500);
-    let told_ms = Vec::from_iter((0..10_000).map(|_| {
+    let told_ms = Vec::from_iter((0..200_000).map(|_| {
         let Verdict::Refuse(Error::TryAgain(why)) = stage.ask(stage.repeat()) else { panic!() };
         split_retry_after(why).1.expect("it says when").as_millis()
     }));
     assert!(told_ms.is_sorted());
-    assert_eq!([0, 700, 1_500, 9_999].map(|at| told_ms[at]), [125, 500, 1_000, 4_000]);
+    let some = [0, 6_000, 25_000, 45_000, 199_999].map(|at| told_ms[at]);
+    assert_eq!(some, [125, 500, 2_000, 4_000, 4_000]);
+}
+
+#[test]
+fn the_odd_refusal_among_many_commands_that_pass_keeps_no_surge_going() {
+    for (passes, is_surging) in [(PASSES_A_REFUSAL, true), (PASSES_A_REFUSAL + 1, false)] {
+        let mut stage = Stage::in_debt();
+        let old = Ask {
+            patience: Patience::Since(stage.time.now - Duration::from_secs(1)),
+            ..stage.write()
+        };
+        for _ in 0..100 {
+            assert!((0..passes).all(|_| stage.passes(Ask { shard: 1, ..stage.write() })));
+            assert!(matches!(stage.ask(old), Verdict::Refuse(_)));
+            stage.wait_ms(10);
+        }
+        assert_eq!(stage.queue.debt.is_surging(stage.time.now), is_surging);
+    }
+}
+
+#[test]
+fn repeats_behind_a_refusal_gather_and_are_then_refused_together() {
+    let mut stage = Stage::in_debt();
+    stage.wait_ms(500);
+    let repeat = Ask { follows_refusal: true, ..stage.repeat() };
+    let mut call = stage.queue_up(repeat);
+    assert!(stage.passes(Ask { shard: 1, follows_refusal: true, ..stage.write() }));
+    stage.wait_ms(GATHER_FOR.as_millis() as u64 - 1);
+    assert!(!is_called(&mut call));
+    stage.wait_ms(1);
+    assert!(is_called(&mut call) && stage.queue.is_empty());
+    let next = Ask { follows_refusal: true, has_turn: true, ..stage.repeat() };
+    assert!([repeat, next].iter().all(|&ask| matches!(stage.ask(ask), Verdict::Refuse(_))));
 }
 
 #[test]

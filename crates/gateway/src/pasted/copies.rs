@@ -21,7 +21,7 @@ use crate::libraries::{self, Edit};
 use crate::replies::reply_of;
 use crate::shared::Shared;
 
-const COPY_LIFE: Duration = Duration::from_secs(2);
+pub const COPY_LIFE: Duration = Duration::from_secs(2);
 /// A call may lose this much of its timeout, and no more than a third. With the default timeout, a
 /// change is then answered in time though it has to outlast a silent node's calls.
 const LONGEST_CUT: Duration = Duration::from_millis(3_300);
@@ -137,9 +137,9 @@ impl LibrariesCopies {
     }
 }
 
-/// Returns once no node starts a call by a copy from before this time.
-pub async fn outlast_earlier_copies(changed_at: Uptime) {
-    outlast((COPY_LIFE + margin(COPY_LIFE)).saturating_sub(changed_at.elapsed())).await;
+/// Returns once no node starts a call with code from before this time, which it uses for `life`.
+pub async fn outlast_old_code(changed_at: Uptime, life: Duration) {
+    outlast((life + margin(life)).saturating_sub(changed_at.elapsed())).await;
 }
 
 /// For clocks that run at different rates.
@@ -151,7 +151,7 @@ fn margin(time: Duration) -> Duration {
 pub async fn outlast_earlier_calls(shared: &Shared) {
     let began = time_awake();
     let until_none_is_in_use = async {
-        outlast_earlier_copies(Uptime::now()).await;
+        outlast_old_code(Uptime::now(), COPY_LIFE).await;
         let mut unused_before = shared.libraries.unused_before.lock().await;
         // This covers all the others who have come so far, and so they need not ask.
         let cutoff = began.max(time_awake().saturating_sub(COPY_LIFE));

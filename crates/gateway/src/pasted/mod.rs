@@ -9,6 +9,6 @@ mod copies;
 mod moving;
 
 pub use self::copies::{
-    LibrariesCopies, LibrariesCopy, change, outlast_earlier_calls, outlast_earlier_copies,
+    COPY_LIFE, LibrariesCopies, LibrariesCopy, change, outlast_earlier_calls, outlast_old_code,
 };
 pub use self::moving::{fetch_copy, finish_move, has_nothing_to_move, move_once_finalized};

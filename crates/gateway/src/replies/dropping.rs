@@ -14,10 +14,12 @@ use std::sync::Arc;
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Error, Recipient};
 use onetrip_protocol::client::TOO_MANY_LONG_READS;
+use onetrip_protocol::codec;
 
 use super::{Purpose, Replies, Slot, State};
 
-/// A read keeps its command only behind so many others, which spares most connections the copy.
+/// A read keeps its command only behind so many others, which spares most connections the copy, or
+/// once its connection's replies are long.
 const LEAST_DEPTH: usize = 4;
 /// It is not worth reading again for a shorter reply.
 const LONG_REPLY_BYTES: usize = 1 << 10;
@@ -34,8 +36,28 @@ pub(super) struct Dropping {
     halvings: u32,
 }
 
-pub(super) fn command_bytes(command: &Command) -> usize {
-    size_of::<Command>() + command.program.len() + size_of_val(&command.keys[..])
+/// A read that may have to be sent again. Few are, and a clone would take three allocations.
+pub(super) struct KeptRead {
+    encoded: Vec<u8>,
+}
+
+impl KeptRead {
+    /// What a usual read's encoding has beside its program.
+    const OTHER_BYTES: usize = 8;
+
+    fn of(command: &Command) -> KeptRead {
+        let mut encoded = Vec::with_capacity(command.program.len() + KeptRead::OTHER_BYTES);
+        codec::encode_into(command, &mut encoded);
+        KeptRead { encoded }
+    }
+
+    fn command(&self) -> Command {
+        codec::decode(&self.encoded).expect("it was encoded here")
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.encoded.capacity()
+    }
 }
 
 /// Nothing is known of the reply of a read that has failed, but that the others' had `usual_bytes`.
@@ -58,13 +80,13 @@ impl Slot {
     }
 
     fn has_token(&self) -> bool {
-        self.read.as_ref().is_some_and(|read| !read.read_only)
+        self.read.is_some() && self.may_write
     }
 
     /// Whether the reads ahead of it may see a later state, if it is dropped with them.
     fn lets_reads_be_repeated(&self, placeholder: &Reply) -> bool {
         match (&self.state, &self.purpose) {
-            (State::Made(reply), Purpose::Answer) => reply != placeholder,
+            (State::Made(reply), Purpose::Answer | Purpose::From(_)) => reply != placeholder,
             _ => self.read.is_some() && !self.has_token(),
         }
     }
@@ -83,9 +105,8 @@ impl Replies {
     /// Says that the command of this ticket changes nothing, so that it may be sent again.
     pub fn note_read(&mut self, ticket: u64, command: &Command) {
         let index = (ticket - self.first_ticket) as usize;
-        if index >= LEAST_DEPTH {
-            self.bytes += command_bytes(command);
-            self.slots[index].read = Some(Box::new(command.clone()));
+        if index >= LEAST_DEPTH || self.usual_bytes > LONG_REPLY_BYTES {
+            self.bytes += self.slots[index].read.insert(KeptRead::of(command)).bytes();
         }
     }
 
@@ -148,7 +169,7 @@ impl Replies {
             ahead_bytes += slot.likely_bytes();
             match (&slot.state, &slot.read) {
                 (&State::Dropped { expected_bytes }, Some(read)) => {
-                    due.push((Command::clone(read), self.inbox.clone() as _, ticket));
+                    due.push((read.command(), self.inbox.clone() as _, ticket));
                     (slot.state, slot.is_unwanted) = (State::UnderWay { expected_bytes }, false);
                     self.expected_bytes += expected_bytes;
                     self.dropping.count -= 1;

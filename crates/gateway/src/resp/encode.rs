@@ -8,8 +8,8 @@ pub enum Version {
     Resp2,
     Resp3,
     /// RESP2, but whatever has run in a shard answers with its encoded [`Reply`] in a bulk string.
-    /// The Rust client asks for this, to get each reply's exact type, and to tell a node's errors
-    /// from a script's.
+    /// The Rust client of 0.5.0 asks for this, to get each reply's exact type, and to tell a node's
+    /// errors from a script's.
     Compact,
 }
 
@@ -20,7 +20,7 @@ impl Version {
 
     /// What to send for a shard's encoded reply.
     pub fn reply_of_shard(self, encoded: Bytes) -> Reply {
-        if self == Version::Compact { Reply::Bulk(encoded) } else { Reply::decode(&encoded) }
+        if self == Version::Compact { Reply::Bulk(encoded) } else { Reply::from_encoded(encoded) }
     }
 }
 
@@ -51,7 +51,7 @@ pub fn encode(reply: &Reply, version: Version, out: &mut Vec<u8>) {
             );
             items.iter().for_each(|item| encode(item, version, out));
         }
-        Reply::Pairs(pairs) if resp3 => {
+        Reply::Pairs(pairs) | Reply::Keyed(pairs) if resp3 == matches!(reply, Reply::Pairs(_)) => {
             number(b'*', pairs.len(), out);
             for (first, second) in pairs {
                 number(b'*', 2, out);
@@ -59,7 +59,7 @@ pub fn encode(reply: &Reply, version: Version, out: &mut Vec<u8>) {
                 encode(second, version, out);
             }
         }
-        Reply::Map(pairs) | Reply::Pairs(pairs) => {
+        Reply::Map(pairs) | Reply::Pairs(pairs) | Reply::Keyed(pairs) => {
             let (kind, count) = if resp3 { (b'%', pairs.len()) } else { (b'*', pairs.len() * 2) };
             number(kind, count, out);
             pairs

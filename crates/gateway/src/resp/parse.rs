@@ -37,7 +37,9 @@ pub fn reuse_words(mut words: Vec<Bytes>) {
 /// How large a request may be.
 #[derive(Clone, Copy)]
 pub struct RequestLimit {
+    /// Those of its words, and a few more for each.
     pub bytes: usize,
+    /// Its name counts too.
     pub words: usize,
 }
 
@@ -46,6 +48,7 @@ impl RequestLimit {
     pub const BEFORE_LOGIN: RequestLimit = RequestLimit { bytes: 4 << 10, words: 16 };
 }
 
+/// What some input has turned out to be.
 #[derive(Debug, PartialEq)]
 pub enum Parsed {
     /// Never empty.
@@ -58,6 +61,7 @@ pub enum Parsed {
     Nothing,
 }
 
+/// Reads the requests of one connection.
 #[derive(Default)]
 pub struct Parser {
     words: Vec<Bytes>,

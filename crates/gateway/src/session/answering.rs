@@ -150,6 +150,10 @@ impl Session {
                 Purpose::Publish(publication, sent) => {
                     Some(self.publish_in_time(*publication, sent))
                 }
+                Purpose::From(sender) => {
+                    self.publisher.sender = Some(sender);
+                    Some(reply)
+                }
                 Purpose::Turn => {
                     self.message_turns.get_or_insert_default().note_turn(reply);
                     None

@@ -5,8 +5,9 @@
 //! cannot join the group of its tags waits for all earlier replies, and after a failure nothing
 //! more begins. The packages in `clients/` then need to know nothing of commands or keys.
 //!
-//! From its first key with no tag on, a batch is [ordered](crate::order). It forms the same groups,
-//! but their members are sent [one by one](crate::guards), each only if all before it have run.
+//! From its first key with no tag on, or if it says ORDERED, a batch is [ordered](crate::order). It
+//! forms the same groups, but their members are sent [one by one](crate::guards), each only if all
+//! before it have run.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -15,6 +16,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use onetrip_commands::{Key, Once, Op, Reply, is_option, limits, parse_integer};
 use onetrip_driver::{Error, Sent, Uptime};
+use onetrip_protocol::version::Version;
+use onetrip_services::Sender;
 
 use super::block::{Watches, lost_watch};
 use super::groups::{Group, Groups};
@@ -27,8 +30,8 @@ use super::waiting::Entry;
 use crate::replies::{Purpose, invites_repeat};
 use crate::settling::Place;
 
-const USAGE: &str =
-    "BATCH token count [AGAIN ms answered [WAITED ms]] [LOSTWATCH] [SENT ms] [KEEP|KEPT]";
+const USAGE: &str = "BATCH token count [AGAIN ms answered [WAITED ms]] [LOSTWATCH] [ORDERED] \
+                     [FROM id epoch] [SENT ms] [KEEP|KEPT]";
 /// Leaves room in a group's token for its place.
 const TOKEN_BYTES: usize = limits::TOKEN_BYTES / 2;
 /// Stands for a reply that the client has from an earlier send.
@@ -56,6 +59,7 @@ pub(super) struct Batch {
     /// When this send was made. See [`super::sent`].
     sent_ms: Option<u64>,
     keeping: Option<Keeping>,
+    sender: Option<Sender>,
     /// The client has the replies up to this place.
     pub answered: usize,
     /// This [round](Watches::round) of watches began on an earlier connection, or has ended with an
@@ -113,6 +117,10 @@ impl Batch {
             }
         }
         batch.lost_watch = take("LOSTWATCH", 0).map(|_| watches.round);
+        batch.groups.is_ordered = take("ORDERED", 0).is_some();
+        if let Some([id, epoch]) = take("FROM", 2) {
+            batch.sender = Some(Sender { id: number(id)? as u64, epoch: number(epoch)? as u64 });
+        }
         if let Some([sent_ms]) = take("SENT", 1) {
             batch.sent_ms = Some(number(sent_ms)? as u64);
         }
@@ -162,6 +170,7 @@ impl Session {
         let (mut batch, age_ms) = Batch::parse(args, &self.watches).ok_or_else(|| {
             Reply::error(format!("ERR use {USAGE}, with a token of at most {TOKEN_BYTES} bytes"))
         })?;
+        batch.groups.is_ordered &= self.shared.client.version().has(Version::V0_6);
         self.note_repeats(true);
         batch.sent_ms.into_iter().for_each(|sent_ms| self.note_sent(sent_ms));
         let acceptance = batch.sent_ms.map_or(Reply::OK, |_| self.read_clock());
@@ -183,12 +192,15 @@ impl Session {
         }
         // This send comes to that WATCH again, which does not guard the blocks ahead of it.
         self.watches.awaited_from.take_if(|token| *token == batch.token);
+        let purpose = batch.sender.map_or(Purpose::Answer, Purpose::From);
         self.batch = Some(Box::new(batch));
-        self.answer(if is_late {
+        let reply = if is_late {
             Reply::error("ERR it is too late to repeat this batch, since its tokens may have gone")
         } else {
             acceptance
-        })
+        };
+        self.replies.push_for(purpose, reply, self.version);
+        Ok(())
     }
 
     /// The answer to a command that is left to the repeat. Each of a batch that was refused for

@@ -1,13 +1,15 @@
-//! BLPOP and its kin, outside a block. As in Redis, the connection starts nothing else meanwhile.
+//! BLPOP and its kin, and reads that wait for streams, outside a block. As in Redis, the connection
+//! starts nothing else meanwhile.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use onetrip_commands::blocking::BlockingPop;
+use onetrip_commands::stream_reads::BlockingRead;
 use onetrip_commands::{Once, Op, Reply};
 use onetrip_driver::Error;
-use onetrip_services::{Handover, PopEvent, PopRequest, PopToken};
+use onetrip_services::{Handover, PopEvent, PopRequest, PopToken, ReadRequest};
 use tokio::sync::{mpsc, oneshot};
 
 use super::admission::{OUT_OF_TOUCH, wait_for_lease};
@@ -24,6 +26,8 @@ pub(super) struct Popping {
     ending: Option<oneshot::Sender<&'static str>>,
     /// The token of its batch, and the flag that says that the client has given that batch up.
     batch: Option<(Bytes, Arc<AtomicBool>)>,
+    /// For a read of streams in a batch: its token there, and [`ReadRequest::ids`].
+    ids: Option<(Once, Arc<OnceLock<Reply>>)>,
 }
 
 impl Popping {
@@ -37,7 +41,7 @@ impl Popping {
 }
 
 fn has_element(reply: &Reply) -> bool {
-    matches!(reply, Reply::Array(_) | Reply::Bulk(_))
+    matches!(reply, Reply::Array(_) | Reply::Bulk(_) | Reply::Keyed(_))
 }
 
 impl Session {
@@ -67,10 +71,47 @@ impl Session {
         })
     }
 
+    pub(super) fn read_or_wait(&mut self, op: Op, once: Option<Once>) -> Handled {
+        self.send_round();
+        let (mut token, mut repeats_share) = (once.clone(), once);
+        let mut popping = Box::<Popping>::default();
+        if let Some(batch) = &self.batch {
+            let Some(place) = batch.unanswered_place() else { return self.answer(SKIPPED) };
+            token = token.or_else(|| self.token_for(std::slice::from_ref(&op), place));
+            let own = self.once_at(&batch.token, place);
+            repeats_share = token.clone().or(self.may_write().then(|| own.clone()));
+            let earlier = self
+                .popping
+                .as_mut()
+                .and_then(|it| it.ids.take())
+                .filter(|it| it.0.token == own.token);
+            popping.ids = earlier.or(Some((own, Arc::default())));
+        }
+        let (writes, arrived_after) = (op.writes() || token.is_some(), self.arrived_after);
+        self.check_token(token.is_some() || !writes)?;
+        self.writes_outside_stream = true;
+        let batch_age = self.batch.as_ref().map(|batch| batch.age.unwrap_or_default());
+        let read = BlockingRead::new(op)?;
+        self.after_earlier(async {}, move |session, ()| {
+            session.arrived_after = arrived_after;
+            let (sent, client) = (session.time_of_sending(!writes)?, session.client_of_user());
+            let ids = popping.ids.as_ref().map(|it| it.1.clone()).unwrap_or_default();
+            let request = ReadRequest { read, token, repeats_share, ids, client, sent, batch_age };
+            let events = session.shared.services.readers.read(request)?;
+            session.popping.insert(popping).is_under_way = true;
+            session.follow_pop(events)
+        })
+    }
+
     /// `GIVEUP token pop...`, for a pop that was the only command of the batch with that token.
     pub(super) fn give_up_pop(&mut self, mut args: Vec<Bytes>) -> Handled {
         let once = self.once_at(&args.remove(0), 1);
-        let op = Some(Op::parse(args)?).filter(Op::blocks).ok_or_else(|| {
+        let op = Op::parse(args)?;
+        // What a group has delivered stays pending, so there is nothing to put back.
+        if op.reads_streams() {
+            return self.answer(Reply::OK);
+        }
+        let op = Some(op).filter(Op::blocks).ok_or_else(|| {
             Reply::error("ERR GIVEUP takes a batch's token, and then that batch's blocking pop")
         })?;
         let (pop, sent) = (BlockingPop::new(op)?, self.arrival_of_write()?);

@@ -7,7 +7,7 @@
 //!
 //! A client that sends tokens usually repeats, and may be many players behind one connection. Their
 //! backlog grows by degrees, and the door may refuse it. One that is there at once is a loader's,
-//! and waits.
+//! and waits. But during a debt players' commands and their repeats come in bursts too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,9 +73,9 @@ impl Session {
         self.bulk.uses_tokens
     }
 
-    /// Whether its commands wait for as long as they can, whatever the node's debt.
+    /// Whether its commands wait for as long as they can.
     pub(super) fn is_patient(&self) -> bool {
-        !self.repeats() || self.bulk.has_burst
+        !self.repeats() || self.bulk.has_burst && !self.doorway.door.is_in_debt()
     }
 
     /// Call as a turn begins, with all that the connection has received.

@@ -84,11 +84,9 @@ fn row(name: &[u8]) -> Option<Reply> {
             (verb.about().name, verb.about().arity, flags, keys)
         }
     };
-    // Clients fall back on the positions where there is no specification, so only counted keys need
-    // one.
-    let counted_at = Spec::named(name.as_bytes()).and_then(Spec::key_count_position);
-    let specifications =
-        counted_at.map_or(Vec::new(), |position| key_specifications(first, position));
+    // Clients fall back on the positions where there is no specification, so only keys that move
+    // need one.
+    let specifications = Spec::named(name.as_bytes()).map_or(Vec::new(), key_specifications);
     let flags = flags.iter().map(|&flag| Reply::Status(flag.into())).collect();
     let mut row = vec![Reply::bulk(name), Reply::Int(arity.into()), Reply::Set(flags)];
     row.extend([first, last, step].map(Reply::Int));
@@ -98,28 +96,35 @@ fn row(name: &[u8]) -> Option<Reply> {
     Some(Reply::Array(row))
 }
 
-/// Says that the word at `counted_at` counts the keys that follow it. Unless `first` is zero, a key
-/// is there too.
-fn key_specifications(first: i64, counted_at: i64) -> Vec<Reply> {
+/// Says where the keys are that follow their count, or the word STREAMS.
+fn key_specifications(spec: &Spec) -> Vec<Reply> {
     let map = |fields: Vec<(&str, Reply)>| {
         Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
     };
     let step = |kind, spec| map(vec![("type", Reply::bulk(kind)), ("spec", map(spec))]);
-    let specification = |index, kind, how: [(&'static str, i64); 3]| {
+    let specification = |begin, kind, how: [(&'static str, i64); 3]| {
+        let flags: &[&str] =
+            if spec.writes { &["RW", "access", "update"] } else { &["RO", "access"] };
         map(vec![
-            (
-                "flags",
-                Reply::Set(
-                    ["RW", "access", "update"].map(|flag| Reply::Status(flag.into())).into(),
-                ),
-            ),
-            ("begin_search", step("index", vec![("index", Reply::Int(index))])),
+            ("flags", Reply::Set(flags.iter().map(|&flag| Reply::Status(flag.into())).collect())),
+            ("begin_search", begin),
             ("find_keys", step(kind, how.map(|(name, number)| (name, Reply::Int(number))).into())),
         ])
     };
+    if let Some(from) = spec.streams_position() {
+        let keyword = vec![("keyword", Reply::bulk("STREAMS")), ("startfrom", Reply::Int(from))];
+        let half = [("lastkey", -1), ("keystep", 1), ("limit", 2)];
+        return vec![specification(step("keyword", keyword), "range", half)];
+    }
+    let Some(counted_at) = spec.key_count_position() else { return Vec::new() };
+    let (at, first) =
+        (|index| step("index", vec![("index", Reply::Int(index))]), spec.key_positions().0);
     let single = (first > 0)
-        .then(|| specification(first, "range", [("lastkey", 0), ("keystep", 1), ("limit", 0)]));
-    let counted =
-        specification(counted_at, "keynum", [("keynumidx", 0), ("firstkey", 1), ("keystep", 1)]);
+        .then(|| specification(at(first), "range", [("lastkey", 0), ("keystep", 1), ("limit", 0)]));
+    let counted = specification(
+        at(counted_at),
+        "keynum",
+        [("keynumidx", 0), ("firstkey", 1), ("keystep", 1)],
+    );
     single.into_iter().chain([counted]).collect()
 }

@@ -1,20 +1,21 @@
 //! FUNCTION and FCALL.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use onetrip_commands::functions::pasted::Stage;
 use onetrip_commands::functions::{self, Function, Libraries, Library, check_key_count};
 use onetrip_commands::{Once, Op, Reply, glob, is_option, limits};
-use onetrip_driver::Sent;
+use onetrip_driver::{Sent, Uptime};
 use onetrip_protocol::version::Version;
 use onetrip_services::StaleReads;
 use onetrip_transport::Access;
 
-use super::pasted_calls::unwrap_refusal;
 use super::state::{Handled, Session};
 use super::verbs::{unknown_subcommand, wrong_arity};
 use crate::libraries::{self, Edit};
-use crate::pasted;
-use crate::replies::{invites_repeat, reply_of};
+use crate::pasted::{self, outlast_old_code};
+use crate::replies::{Purpose, invites_repeat, reply_of};
 use crate::settling::in_doubt;
 
 /// An FCALL or an FCALL_RO.
@@ -96,15 +97,50 @@ impl Session {
         let change = async move {
             let edit = prepare.await?;
             pasted::finish_move(&shared).await.map_err(libraries::unchanged)?;
-            let outcome = libraries::change(&shared, &client, sent, &edit).await;
-            // No call may run the old code after the answer, even if another sender has made this
-            // change. The margin is for the drift between clocks.
-            if !outcome.as_ref().is_err_and(invites_repeat) {
-                tokio::time::sleep(StaleReads::OLDEST_CODE.mul_f32(1.01)).await;
+            match libraries::change(&shared, &client, sent, &edit).await {
+                Err(error) if invites_repeat(&error) => Err(error),
+                outcome => Ok(outcome.map(|()| success)),
             }
-            outcome.map(|()| success)
         };
-        self.in_turn(change, |session, reply| session.answer(unwrap_refusal(reply)))
+        let life = StaleReads::OLDEST_CODE;
+        self.answer_change(change, life, async move { outlast_old_code(Uptime::now(), life).await })
+    }
+
+    /// Calls may begin with the old code for `life` after a change, and all have ended after
+    /// `wait`. Only the answer waits for that, so that the commands behind it keep their deadlines.
+    /// It waits even if the change is refused or changes nothing, since it may be a repeat.
+    pub(super) fn answer_change(
+        &mut self,
+        change: impl Future<Output = Result<Result<Reply, Reply>, Reply>> + Send + 'static,
+        life: Duration,
+        wait: impl Future<Output = ()> + Send + 'static,
+    ) -> Handled {
+        // A refusal is wrapped, since a bare error would be answered at once.
+        let change = async { Ok(change.await?.unwrap_or_else(|it| Reply::Array(vec![it]))) };
+        self.in_turn(change, move |session, reply| {
+            let reply = match reply {
+                Reply::Array(mut refusal) => refusal.remove(0),
+                success => success,
+            };
+            let purpose = Purpose::Withheld(Some(Box::new(reply)));
+            let signal = session.replies.expect_signal(purpose, session.version);
+            session.changes_libraries_until = session.replies.next_ticket();
+            session.changed_libraries = Some((Uptime::now(), life));
+            let place = session.batch.is_some().then(|| session.place(Sent::own_work()));
+            tokio::spawn(async move {
+                if let Some(place) = place {
+                    return place.share_wait(wait, || signal.give()).await;
+                }
+                wait.await;
+                signal.give();
+            });
+            Ok(())
+        })?;
+        // Right behind another change, all earlier commands have taken effect already.
+        if self.changes_libraries_until == self.replies.next_ticket() {
+            self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = false);
+        }
+        Ok(())
     }
 
     pub(super) fn function(&mut self, args: Vec<Bytes>) -> Handled {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use onetrip_commands::Reply;
 use onetrip_commands::activity::{Load, Report};
+use onetrip_driver::Uptime;
 
 use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
@@ -89,7 +90,8 @@ pub fn info(shared: &Shared, order: Order, wanted: &[Bytes], reports: &[Report])
         line("addresses_in_other_regions", &directory.elsewhere(&map).join(",")),
         line("once_ttl_s", &shared.client.once_ttl().as_secs()),
         line("request_timeout_ms", &shared.client.request_timeout().as_millis()),
-        line("regions", &map.regions.join(",")),
+        line("majority_heard_ms_ago", &shared.lease.silence_at(Uptime::now()).as_millis()),
+        line("regions", &Vec::from_iter(map.open_regions().map(|it| it.1)).join(",")),
         line("shards", &map.shards()),
         line("fast_writes", &client.fast_writes.count()),
         line("ordered_writes", &client.ordered_writes.count()),
@@ -122,7 +124,7 @@ pub fn info(shared: &Shared, order: Order, wanted: &[Bytes], reports: &[Report])
             "Clients",
             vec![
                 line("connected_clients", &gateway.connections),
-                line("blocked_clients", &shared.services.waiters.count()),
+                line("blocked_clients", &shared.services.readers.blocked()),
                 line("maxclients", &shared.limits.max_connections),
             ],
         ),

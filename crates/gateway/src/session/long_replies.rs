@@ -31,8 +31,13 @@ impl Session {
     fn drop_replies_beyond(&mut self, room_bytes: usize) {
         // A command that waits for earlier replies waits for these too.
         let is_starting = self.suspended.as_ref().is_some_and(|it| !it.behind_earlier);
-        let may_write = is_starting || self.has_unsent();
+        // One at the door has sent nothing yet, so it can be made to wait for them.
+        let can_wait = self.is_at_door() && self.batch.is_none();
+        let may_write = is_starting && !can_wait || self.has_unsent();
         self.replies.drop_beyond(room_bytes, &SKIPPED, may_write);
+        if can_wait && self.replies.has_dropped() {
+            self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = true);
+        }
     }
 
     /// Whether the next reply can stay where it is until the client has taken the earlier ones.

@@ -24,6 +24,7 @@ mod handshake;
 mod info;
 mod inspecting;
 mod kept;
+mod last_chance;
 mod long_replies;
 mod missing_code;
 mod ordering;
@@ -52,6 +53,7 @@ use onetrip_commands::{
     COMMANDS, Command, Once, Op, Reply, is_option, parse_integer, words_memory_bytes,
 };
 use onetrip_driver::{Sent, Uptime};
+use onetrip_protocol::version::Version;
 use onetrip_services::TopicKind;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::time::timeout;
@@ -163,10 +165,10 @@ impl Session {
         }
         let verb = Verb::named(&words[0]);
         // Replaced code must not see what follows its change. Changes in a row wait together.
-        if let Some(changed_at) =
-            self.changed_libraries_at.take_if(|_| verb != Some(Verb::Function))
+        if let Some((changed_at, life)) =
+            self.changed_libraries.take_if(|_| verb != Some(Verb::Function))
         {
-            let wait = pasted::outlast_earlier_copies(changed_at);
+            let wait = pasted::outlast_old_code(changed_at, life);
             return self.after(wait, |session, ()| session.admit(words));
         }
         self.check_subscriber_may_run(verb, &words[0])?;
@@ -286,6 +288,7 @@ impl Session {
             Verb::Ping => handshake::ping(args),
             Verb::Sent => self.sent(&args)?,
             Verb::Echo => Reply::bulk(&args[0]),
+            Verb::Wait => self.copies(&args)?,
             Verb::Select => handshake::select(&args[0]),
             Verb::Client => self.client(&args)?,
             Verb::Command => describe::command(&args)?,
@@ -317,6 +320,18 @@ impl Session {
             Some(words) => self.queue(Op::constant(&words, reply)),
             None => self.answer(reply),
         }
+    }
+
+    /// WAIT. Its reply follows those of the earlier writes, each of which is on the disks of a
+    /// majority of regions by then. Nothing tells a gateway of further copies, so it never waits.
+    fn copies(&self, args: &[Bytes]) -> Result<Reply, Reply> {
+        let problem = match (parse_integer(&args[0]), parse_integer(&args[1])) {
+            (None, _) => "value is not an integer or out of range",
+            (_, None) => "timeout is not an integer or out of range",
+            (_, Some(..0)) => "timeout is negative",
+            _ => return Ok(Reply::Int(self.shared.client.map().owners(0).len() as i64 / 2)),
+        };
+        Err(Reply::error(format!("ERR {problem}")))
     }
 
     fn once(&mut self, mut args: Vec<Bytes>) -> Handled {
@@ -437,6 +452,9 @@ impl Session {
         self.block.iter_mut().for_each(|block| block.note_keys(&op));
         if op.writes() {
             self.require(Access::ReadWrite, "write")?;
+        }
+        if !self.shared.client.version().has(Version::V0_6) {
+            op.refusal_until_upgraded().map_or(Ok(()), Err)?;
         }
         // A MULTI is never cut short: it would be refused with EXECABORT, which does not invite a
         // repeat. Nor is a batch's message refused, which its repeat might not publish.

@@ -3,13 +3,13 @@
 use onetrip_commands::functions::Libraries;
 use onetrip_commands::functions::pasted::{Stage, failing_call};
 use onetrip_commands::{Once, Op, Reply};
-use onetrip_driver::{Completion, Sent, Uptime};
+use onetrip_driver::{Completion, Sent};
 
 use super::block::Missing;
 use super::functions::Call;
 use super::state::{Handled, Session};
 use crate::libraries::Edit;
-use crate::pasted::{self, LibrariesCopy, outlast_earlier_calls};
+use crate::pasted::{self, COPY_LIFE, LibrariesCopy, outlast_earlier_calls};
 use crate::replies::Purpose;
 
 impl Session {
@@ -123,8 +123,6 @@ impl Session {
         )
     }
 
-    /// Only the answer to a change waits for other nodes' calls, so that the commands behind it
-    /// keep their deadlines. It waits even if nothing has changed, since it may be a repeat.
     pub(super) fn change_pasted_libraries(
         &mut self,
         sent: Sent,
@@ -134,38 +132,16 @@ impl Session {
         let (shared, client) = (self.shared.clone(), self.client_of_user());
         let change = async move {
             match pasted::change(&shared, &client, sent, &prepare.await?).await? {
-                Ok(()) => Ok(success),
                 // Programs meet "already exists" at every start, and it need not wait. A node whose
                 // copy lacks a function fetches another.
                 Err(Reply::Error(text)) if text.starts_with("ERR Library '") => {
                     Err(Reply::Error(text))
                 }
-                // It is wrapped, since a bare error would be answered at once.
-                Err(refusal) => Ok(Reply::Array(vec![refusal])),
+                outcome => Ok(outcome.map(|()| success)),
             }
         };
-        self.in_turn(change, |session, reply| {
-            let purpose = Purpose::Withheld(Some(Box::new(unwrap_refusal(reply))));
-            let signal = session.replies.expect_signal(purpose, session.version);
-            session.changes_libraries_until = session.replies.next_ticket();
-            session.changed_libraries_at = Some(Uptime::now());
-            let shared = session.shared.clone();
-            let place = session.batch.is_some().then(|| session.place(Sent::own_work()));
-            tokio::spawn(async move {
-                let wait = outlast_earlier_calls(&shared);
-                if let Some(place) = place {
-                    return place.share_wait(wait, || signal.give()).await;
-                }
-                wait.await;
-                signal.give();
-            });
-            Ok(())
-        })?;
-        // Right behind another change, all earlier commands have taken effect already.
-        if self.changes_libraries_until == self.replies.next_ticket() {
-            self.suspended.iter_mut().for_each(|suspended| suspended.behind_earlier = false);
-        }
-        Ok(())
+        let shared = self.shared.clone();
+        self.answer_change(change, COPY_LIFE, async move { outlast_earlier_calls(&shared).await })
     }
 
     /// `None` once the shards have them.
@@ -182,13 +158,5 @@ impl Session {
                 pasted.stage < Stage::Copied && !pasted::has_nothing_to_move(&pasted, &client);
             Ok(serves.then(|| pasted.libraries.clone()))
         }
-    }
-}
-
-/// The answer to a change, given the reply that some send of its batch has settled.
-pub(super) fn unwrap_refusal(reply: Reply) -> Reply {
-    match reply {
-        Reply::Array(mut refusal) => refusal.remove(0),
-        success => success,
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use onetrip_commands::published::{Publication, Published};
 use onetrip_commands::{Reply, limits};
-use onetrip_services::{Delivery, Mailbox, PUBLISHING_TURN, PubSub, Topic, TopicKind};
+use onetrip_services::{Delivery, Mailbox, PUBLISHING_TURN, PubSub, Sender, Topic, TopicKind};
 use onetrip_transport::BoxFuture;
 
 use super::state::{Handled, Session};
@@ -41,6 +41,8 @@ pub(super) struct Publisher {
     pub spent: Duration,
     /// The messages of the reply in hand that this turn has had no time for.
     left: Vec<Published>,
+    /// As of the latest reply.
+    pub sender: Option<Sender>,
 }
 
 /// A connection's subscriptions. They end with it.
@@ -298,7 +300,7 @@ impl Session {
 
     pub(super) fn publish(&mut self, publication: Publication) -> Reply {
         let began = Instant::now();
-        let receivers = self.shared.services.pubsub.publish(publication);
+        let receivers = self.shared.services.pubsub.publish(publication, self.publisher.sender);
         self.publisher.spent += began.elapsed();
         Reply::Int(receivers as i64)
     }

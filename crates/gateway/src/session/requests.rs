@@ -42,7 +42,7 @@ fn is_plain_read(op: &Op) -> bool {
 impl Session {
     pub(super) fn single_of(&self, op: &Op, once: Option<&Once>) -> Result<Request, Reply> {
         let release = self.shared.client.version().release();
-        let single = |op: &Op| Command::single(op, once, moment()).map(|it| it.under(release));
+        let single = |op: &Op| Command::single_under(release, op, once, moment());
         let command = match single(op) {
             Err(error) if op.is_pasted_call() => {
                 single(&op.by_hash())?.refused_with(&error).ok_or(error)?

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Reply, parse_integer, transaction};
+use onetrip_commands::{Command, Reply, is_option, parse_integer, transaction};
 use onetrip_driver::{Completion, Path, Recipient, Sent, Uptime};
 use parking_lot::Mutex;
 
@@ -98,8 +98,10 @@ impl StaleMode {
 
 impl Session {
     /// Without an age it asks a node to serve keys that are not its own, which every node does.
+    /// BEHIND says that the client has written through other connections, as through a proxy.
     pub(super) fn read_only(&mut self, args: &[Bytes]) -> Result<Reply, Reply> {
-        let age_ms = match args {
+        let is_behind = matches!(args, [_, option] if is_option(option, "behind"));
+        let age_ms = match &args[..args.len() - usize::from(is_behind)] {
             [] => return Ok(Reply::OK),
             [age_ms] => parse_integer(age_ms).filter(|ms| (0..=MAX_AGE_MS).contains(ms)),
             _ => return Err(wrong_arity("readonly")),
@@ -116,7 +118,7 @@ impl Session {
         self.shared.services.stale_reads.expect(max_age);
         let is_new = self.stale_mode.is_none();
         self.stale_mode.get_or_insert_default().max_age = max_age;
-        if is_new && self.stream.is_some() {
+        if is_behind || is_new && self.stream.is_some() {
             self.keep_stale_reads_behind();
         }
         Ok(Reply::OK)

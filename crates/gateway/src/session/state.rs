@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::{Command, Once, Op, Reply, limits};
@@ -90,8 +91,8 @@ pub struct Session {
     pub(super) watched_exec: Option<u64>,
     /// Its last change of the libraries is answered before this ticket.
     pub(super) changes_libraries_until: u64,
-    /// When that change took effect, until a command has waited for it.
-    pub(super) changed_libraries_at: Option<Uptime>,
+    /// When that change took effect and how long old code lasts, until a command has waited.
+    pub(super) changed_libraries: Option<(Uptime, Duration)>,
     /// Its last try to fetch a script or the libraries has failed.
     pub(super) has_look_up_failed: bool,
     pub(super) look_ups: LookUps,
@@ -156,7 +157,7 @@ impl Session {
             watch_loop: None,
             watched_exec: None,
             changes_libraries_until: 0,
-            changed_libraries_at: None,
+            changed_libraries: None,
             has_look_up_failed: false,
             look_ups: LookUps::default(),
             caching: None,
@@ -260,6 +261,9 @@ impl Session {
             self.check_token(once.is_some() || self.batch.is_some())?;
             self.writes_outside_stream = true;
             return self.pop_or_wait(op, once);
+        }
+        if op.waits_for_entries() {
+            return self.read_or_wait(op, once);
         }
         if let Some(publication) = op.publication().filter(|_| once.is_none()) {
             self.note_words(&op.into_words());

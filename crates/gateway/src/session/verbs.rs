@@ -124,6 +124,7 @@ verbs! {
     ReadOnlyMode "readonly", -1, Some(ReadOnly), Queued, Anew;
     ReadWriteMode "readwrite", 1, Some(ReadOnly), Queued, Anew;
     Asking "asking", 1, Some(ReadOnly), Queued, Anew;
+    Wait "wait", 3, Some(ReadOnly), Queued, Anew;
     Sent "sent", -1, None, Queued, Anew;
     Hello "hello", -1, None, Refused, Anew;
     Auth "auth", -2, None, Refused, Anew;

@@ -4,23 +4,28 @@
 //! batch can be refused only at its first command on data, and is then refused whole.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use onetrip_commands::{Once, Op, Reply};
 use onetrip_driver::{Error, Need, Uptime};
 use tokio::sync::oneshot;
 
+use super::last_chance::LastChance;
 use super::state::{Handled, Session};
 use crate::door::{Ask, Door, Patience, Rank, Verdict};
 
 /// A connection that is called may send so many commands before it queues again.
 const TURN_COMMANDS: usize = 16;
-/// A write that has waited for all but this part of its timeout would only run out of time.
-const LAST_PART: u32 = 4;
+/// Longer than any round trip, and shorter than the backlog that a shard's sessions hold.
+const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 
 pub(super) struct Doorway {
     pub door: Arc<Door>,
     /// Set while its command waits, or asks again.
+    is_waiting: bool,
     rank: Option<Rank>,
+    /// Its last command on data was refused.
+    was_refused: bool,
     turn_left: usize,
     /// The command that is being handled has waited in its socket at least since then.
     waiting_since: Option<Uptime>,
@@ -28,6 +33,11 @@ pub(super) struct Doorway {
     /// A batch has had to wait after its beginning, and none has begun since. The next may find
     /// room only for its own beginning, so it is beyond the connection's share.
     has_overdrawn: bool,
+    /// The ticket of a command that is being timed, and when it passed.
+    timed: Option<(u64, Uptime)>,
+    /// The last of those was answered in [`PROMPT_WITHIN`].
+    was_prompt: bool,
+    last_chance: LastChance,
 }
 
 impl Doorway {
@@ -35,7 +45,12 @@ impl Doorway {
         Doorway {
             door,
             has_overdrawn: false,
+            timed: None,
+            was_prompt: false,
+            last_chance: LastChance::default(),
+            is_waiting: false,
             rank: None,
+            was_refused: false,
             turn_left: 0,
             waiting_since: None,
             is_beyond_share: false,
@@ -60,11 +75,31 @@ impl Session {
     /// Says what is known of the next command's wait. See [`Ask::is_beyond_share`].
     pub fn set_wait(&mut self, since: Option<Uptime>, is_beyond_share: bool) {
         (self.doorway.waiting_since, self.doorway.is_beyond_share) = (since, is_beyond_share);
-        self.doorway.rank = None;
+        (self.doorway.is_waiting, self.doorway.rank) = (false, None);
     }
 
     pub fn is_at_door(&self) -> bool {
-        self.doorway.rank.is_some() && self.suspended.is_some()
+        self.doorway.is_waiting && self.suspended.as_ref().is_some_and(|it| !it.behind_earlier)
+    }
+
+    /// Whether its last command on data was refused for load.
+    pub fn was_refused(&self) -> bool {
+        self.doorway.was_refused
+    }
+
+    /// Call when replies have been written.
+    pub fn time_replies(&mut self) {
+        let first = self.replies.first_ticket();
+        if let Some((_, at)) = self.doorway.timed.take_if(|(ticket, _)| *ticket < first) {
+            self.doorway.was_prompt = self.now < at + PROMPT_WITHIN;
+        }
+    }
+
+    /// See [`Ask::is_prompt`].
+    fn is_prompt(&self) -> bool {
+        let Doorway { timed, was_prompt, .. } = self.doorway;
+        self.replies.is_empty()
+            || was_prompt && timed.is_none_or(|(_, at)| self.now < at + PROMPT_WITHIN)
     }
 
     /// Whether a command that has waited since then would be refused, unless it had room.
@@ -83,26 +118,27 @@ impl Session {
             return Err(refusal.clone().into());
         }
         let is_open = self.doorway.door.is_open() && !self.doorway.is_beyond_share;
-        let verdict = match (!is_open).then(|| self.ask_of(ops, token, rank)).flatten() {
-            Some(ask) => self.doorway.door.ask(ask, self.now),
-            None => {
-                self.doorway.door.note_passed();
-                Verdict::Pass
-            }
-        };
+        let ask = (!is_open).then(|| self.ask_of(ops, token, rank)).flatten();
+        let verdict = ask.map_or(Verdict::Pass, |ask| self.doorway.door.ask(ask, self.now));
+        self.doorway.is_waiting = matches!(verdict, Verdict::Wait(..));
         match verdict {
             Verdict::Pass => {
+                self.doorway.was_refused = false;
+                self.doorway.timed.get_or_insert((self.replies.next_ticket(), self.now));
                 self.doorway.turn_left = self.doorway.turn_left.saturating_sub(1);
                 self.doorway.has_overdrawn &= self.has_batch_begun();
                 self.batch.iter_mut().for_each(|batch| batch.entry = Entry::Passed);
                 Ok(None)
             }
             Verdict::Wait(rank, call) => {
-                self.doorway.rank = Some(rank);
+                self.doorway.rank = rank;
                 self.doorway.has_overdrawn |= self.has_batch_begun();
                 Ok(Some(call))
             }
             Verdict::Refuse(refusal) => {
+                let is_load = self.is_bulk_load() && self.is_patient();
+                self.doorway.last_chance.note_refusal(self.now, is_load);
+                self.doorway.was_refused = true;
                 match &mut self.batch {
                     Some(batch) => batch.entry = Entry::Refused(refusal.clone()),
                     None => token.iter().for_each(|token| self.shared.refused_tokens.note(token)),
@@ -158,7 +194,19 @@ impl Session {
         let user = self.user();
         let is_beyond_share =
             self.doorway.is_beyond_share || self.doorway.has_overdrawn && !has_begun;
-        Some(Ask { shard, stream, need, patience, user, rank, has_turn, is_beyond_share })
+        let is_prompt = self.is_prompt();
+        Some(Ask {
+            shard,
+            stream,
+            need,
+            patience,
+            user,
+            rank,
+            has_turn,
+            is_beyond_share,
+            is_prompt,
+            follows_refusal: self.doorway.was_refused,
+        })
     }
 
     fn has_batch_begun(&self) -> bool {
@@ -174,6 +222,6 @@ impl Session {
 
     fn last_chance(&self) -> Uptime {
         let timeout = self.shared.client.request_timeout();
-        self.arrived_after.map_or(self.now, |after| after + (timeout - timeout / LAST_PART))
+        self.doorway.last_chance.at(self.now, self.arrived_after, timeout)
     }
 }

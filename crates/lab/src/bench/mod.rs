@@ -71,6 +71,7 @@ pub fn run<T>(
     share: &Share,
     meanwhile: impl FnOnce(Window) -> Result<T>,
 ) -> Result<(Outcome, T)> {
+    let load = &Load { once: load.once && load.routing != Routing::Proxy, ..load.clone() };
     let plan = &mut Plan::new(cluster.clone(), load.clone(), share)?;
     let commands = &bulk::load_scripts(plan)?;
     bulk::create_players(plan, commands, load.preloaded.is_some())?;
@@ -86,6 +87,11 @@ pub fn run<T>(
         .collect();
     let status = gateways.iter().find_map(|gateway| Status::fetch(gateway).ok());
     plan.has_local_reads = status.as_ref().is_some_and(Status::has_local_reads);
+    let proxies = &plan.start_proxies()?;
+    if !proxies.is_empty() {
+        // A proxy sends a script to its key's node only if it has seen the source.
+        bulk::load_scripts(plan)?;
+    }
     let plan = &*plan;
     let once_ttl_s = status.and_then(|status| status.once_ttl_s);
     let once_ttl = Duration::from_secs(once_ttl_s.unwrap_or(DEFAULT_ONCE_TTL_S));
@@ -116,7 +122,7 @@ pub fn run<T>(
                 scope.spawn(move || driver::drive(plan, populations, commands, window, once_ttl))
             })
             .collect();
-        let monitor = scope.spawn(|| monitor::watch(cluster, gateways, window));
+        let monitor = scope.spawn(|| monitor::watch(cluster, gateways, proxies, window));
         scope.spawn(|| {
             while Instant::now() < window.end && !crate::process::interrupted() {
                 // While a region is down its last map stays, and requests find another gateway.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::recorder::Window;
 use crate::cluster::Cluster;
+use crate::local::Proxy;
 use crate::proxy::LinkStats;
 use crate::status::{NodeStatus, Status};
 use crate::{local, process, progress};
@@ -26,6 +27,9 @@ pub struct Observed {
     /// The share of this machine's CPU time that was not idle.
     pub machine_busy: f64,
     pub generator_cores: f64,
+    /// What the proxies of `--routing proxy` have used.
+    #[serde(default)]
+    pub onetrip_proxies_cpu_s: f64,
     /// What the machine of each generator sent.
     pub packets: Vec<Packets>,
 }
@@ -68,12 +72,19 @@ pub fn fast_share(samples: &[Sample], region: Option<&str>) -> Option<f64> {
 }
 
 /// Watches until the window ends, asking the first of `gateways` that answers, and shows progress.
-pub(super) fn watch(cluster: &Cluster, mut gateways: Vec<String>, window: Window) -> Observed {
+pub(super) fn watch(
+    cluster: &Cluster,
+    mut gateways: Vec<String>,
+    proxies: &[Proxy],
+    window: Window,
+) -> Observed {
     let seconds = (window.end - window.start).as_secs();
     let links = || cluster.lab.as_ref().and_then(|dir| local::link_stats(dir).ok());
     let bar = progress::bar("seconds of load", seconds);
     window.sleep_until(0.0);
     let (links_before, counters_before) = (links(), MachineCounters::read());
+    let proxies_cpu_s = || proxies.iter().map(Proxy::cpu_seconds).sum::<f64>();
+    let proxies_before_s = proxies_cpu_s();
     let mut observed = Observed::default();
     let mut second = 0;
     while second <= seconds && !process::interrupted() {
@@ -87,6 +98,7 @@ pub(super) fn watch(cluster: &Cluster, mut gateways: Vec<String>, window: Window
                 - (counters.idle - counters_before.idle)
                     / (counters.all - counters_before.all).max(1.0);
             observed.generator_cores = (counters.own_s - counters_before.own_s) / window.now_s();
+            observed.onetrip_proxies_cpu_s = proxies_cpu_s() - proxies_before_s;
             observed.packets.push(Packets {
                 network: (counters.network_packets - counters_before.network_packets)
                     / window.now_s(),

@@ -25,7 +25,7 @@ pub struct Load {
     pub warmup: u32,
     #[arg(long, value_enum, default_value_t = Mix::Reference)]
     pub mix: Mix,
-    /// What sessions, gear and items hold. Their lengths are the same either way
+    /// What sessions, gear and items hold
     #[arg(long, value_enum, default_value_t)]
     #[serde(default)]
     pub values: Values,
@@ -125,6 +125,8 @@ pub enum Routing {
     Cluster,
     /// Always the same one for a player, and the same connection while it has requests in flight
     Player,
+    /// Through an `onetrip proxy` that is started for each region. Writes then go without ONCE
+    Proxy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -144,6 +146,8 @@ pub enum Values {
     Random,
     /// JSON that zstd compresses about 3 to 1, in batches of values
     Json,
+    /// Random bytes, 16 times as many: 12,000 in a session or gear
+    Large,
 }
 
 impl Load {

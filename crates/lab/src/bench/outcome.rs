@@ -55,6 +55,7 @@ impl Outcome {
         let (ours, theirs) = (&mut self.observed, other.observed);
         ours.machine_busy = ours.machine_busy.max(theirs.machine_busy);
         ours.generator_cores += theirs.generator_cores;
+        ours.onetrip_proxies_cpu_s += theirs.onetrip_proxies_cpu_s;
         ours.packets.extend(theirs.packets);
         if theirs.samples.len() > ours.samples.len() {
             ours.samples = theirs.samples;

@@ -16,6 +16,7 @@ use super::readiness::Readiness;
 use super::slots::SlotMap;
 use super::workload::region_shares;
 use crate::cluster::Cluster;
+use crate::local::Proxy;
 
 /// Requests a second that one thread is given. It can do about twice as many.
 const REQUESTS_PER_THREAD: f64 = 35_000.0;
@@ -272,6 +273,18 @@ impl Plan {
         regions
             .map(|region| self.slot_maps[region].refresh(&self.gateways[region]))
             .fold(Ok(()), Result::and)
+    }
+
+    /// Under `--routing proxy`, starts one for each region, which takes its gateways' place.
+    pub fn start_proxies(&mut self) -> Result<Vec<Proxy>> {
+        let regions = self.cluster.topology.regions.iter().zip(&mut self.gateways);
+        let start = |(region, gateways): (&String, &mut Vec<SocketAddr>)| {
+            let proxy =
+                Proxy::for_region(&self.cluster, region, tempfile::NamedTempFile::new()?.path())?;
+            *gateways = vec![proxy.address.parse()?];
+            Ok(proxy)
+        };
+        regions.filter(|_| self.load.routing == Routing::Proxy).map(start).collect()
     }
 
     /// The standby, and then the gateways of the other regions, nearest first.

@@ -7,6 +7,8 @@ use super::options::Values;
 pub(super) const STARTING_GOLD: i64 = 1_000_000_000;
 pub(super) const RECORD_BYTES: usize = 750;
 pub(super) const ITEM_BYTES: usize = 200;
+/// How many times as long the values of `Values::Large` are.
+const LARGE_TIMES: usize = 16;
 /// A wallet, a session and an inventory. A player's other keys are *saves*, which no run changes.
 pub(super) const PLAYED_KEYS: u32 = 3;
 
@@ -59,18 +61,18 @@ impl PlayerId {
     /// What `preload` puts under that key.
     pub fn save(&self, number: u32, form: Values) -> Vec<u8> {
         let stamp = Stamp { run: self.space, version: number };
-        self.value::<RECORD_BYTES>(stamp, Salt::Save, form).into()
+        self.value::<RECORD_BYTES>(stamp, Salt::Save, form)
     }
 
     /// The stamp, then content that follows from it, so that it can be checked without a copy.
-    pub fn value<const N: usize>(&self, stamp: Stamp, salt: Salt, form: Values) -> [u8; N] {
+    pub fn value<const N: usize>(&self, stamp: Stamp, salt: Salt, form: Values) -> Vec<u8> {
         let stamp = u64::from(stamp.run) << 32 | u64::from(stamp.version);
         let who = u64::from(self.index) << 32
             | u64::from(self.region) << 8
             | u64::from(self.visitor) << 4
             | salt as u64;
         let seed = scramble(scramble(who) ^ stamp);
-        let mut value = [0; N];
+        let mut value = vec![0; if form == Values::Large { LARGE_TIMES * N } else { N }];
         if form == Values::Json {
             json_value::fill(&mut value, stamp, seed);
             return value;
@@ -83,12 +85,13 @@ impl PlayerId {
         value
     }
 
-    /// The stamp of `bytes`, if they are exactly a value of this player. Either form will do, since
-    /// a preloaded player may have values from runs of both.
+    /// The stamp of `bytes`, if they are exactly a value of this player. Any form will do, since
+    /// a preloaded player may have values from runs of each.
     pub fn stamp_of<const N: usize>(&self, bytes: &[u8], salt: Salt) -> Option<Stamp> {
+        let random = if bytes.len() > N { Values::Large } else { Values::Random };
         let (word, form) = match json_value::stamp(bytes) {
             Some(word) => (word, Values::Json),
-            None => (u64::from_le_bytes(*bytes.first_chunk()?), Values::Random),
+            None => (u64::from_le_bytes(*bytes.first_chunk()?), random),
         };
         let stamp = Stamp { run: (word >> 32) as u32, version: word as u32 };
         (self.value::<N>(stamp, salt, form) == bytes).then_some(stamp)
@@ -129,9 +132,9 @@ mod tests {
         assert_eq!(ID.stamp_of::<N>(&value, Salt::Gear), Some(stamp));
         assert_eq!(ID.stamp_of::<N>(&value, Salt::Session), None);
         assert_eq!(PlayerId { index: 4, ..ID }.stamp_of::<N>(&value, Salt::Gear), None);
-        assert_eq!(ID.stamp_of::<N>(&value[..N - 1], Salt::Gear), None);
-        for at in 0..N {
-            let mut damaged = value;
+        assert_eq!(ID.stamp_of::<N>(&value[..value.len() - 1], Salt::Gear), None);
+        for at in 0..value.len() {
+            let mut damaged = value.clone();
             damaged[at] ^= 1;
             assert_eq!(ID.stamp_of::<N>(&damaged, Salt::Gear), None);
         }
@@ -140,10 +143,11 @@ mod tests {
     }
 
     #[test]
-    fn a_value_of_either_form_passes_only_whole_and_under_its_own_key() {
+    fn a_value_of_any_form_passes_only_whole_and_under_its_own_key() {
         for (version, form) in (0..20).flat_map(|n| [(n, Values::Random), (n, Values::Json)]) {
             is_checked_exactly::<RECORD_BYTES>(Stamp { run: 0xdead_beef, version }, form);
             is_checked_exactly::<ITEM_BYTES>(Stamp { run: 7, version }, form);
         }
+        is_checked_exactly::<ITEM_BYTES>(Stamp { run: 7, version: 1 }, Values::Large);
     }
 }

@@ -175,6 +175,9 @@ impl Report {
                 "a write    {:.0} us of server CPU, {:.0} disk bytes, {:.0} WAN bytes",
                 cost.cpu_us, cost.disk_bytes, cost.wan_bytes
             )?;
+            if cost.proxy_cpu_us > 0.0 {
+                writeln!(f, "           {:.0} us of CPU in onetrip proxy", cost.proxy_cpu_us)?;
+            }
         }
         self.packets(f)?;
         self.tokens(f)?;
@@ -241,7 +244,12 @@ impl Report {
         ];
         let mut line =
             figures.map(|(name, value, digits)| format!("{name}={value:.digits$}")).join(" ");
-        for (name, series) in [("trade", Series::Trades), ("pair_read", Series::PairReads)] {
+        let others = [
+            ("trade", Series::Trades),
+            ("pair_read", Series::PairReads),
+            ("hot_key", Series::HotWrites),
+        ];
+        for (name, series) in others {
             let p99s =
                 self.regions.iter().filter_map(|region| Some(region.series.get(&series)?.p99_ms));
             line.extend(p99s.reduce(f64::max).map(|p99| format!(" {name}_p99_ms={p99:.1}")));

@@ -176,6 +176,9 @@ impl HomeReads {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PerWrite {
     pub cpu_us: f64,
+    /// That of `onetrip proxy`, on top.
+    #[serde(default)]
+    pub proxy_cpu_us: f64,
     pub disk_bytes: f64,
     pub wan_bytes: f64,
 }
@@ -350,6 +353,7 @@ impl PerWrite {
         let writes = total(|node| (node.writes.fast + node.writes.ordered) as f64);
         (writes > 0.0).then(|| PerWrite {
             cpu_us: total(|node| node.cpu_seconds * 1e6) / writes,
+            proxy_cpu_us: outcome.observed.onetrip_proxies_cpu_s * 1e6 / writes,
             disk_bytes: total(|node| node.disk_bytes_written as f64) / writes,
             wan_bytes: total(|node| node.wan_bytes_sent as f64) / writes,
         })

@@ -22,12 +22,16 @@ const TEAMS: usize = 12;
 const LAST_ROUND: Duration = Duration::from_secs(10);
 
 /// Plays rounds until `work` ends, and fails if a reply broke a promise. No wait is judged.
-/// Also returns a description of what was.
-pub fn check_beside<T>(lab: &Lab, work: impl FnOnce() -> Result<T>) -> Result<(T, String)> {
+/// Also returns a description of what was. The clients are in `regions`.
+pub fn check_beside<T>(
+    lab: &Lab,
+    regions: &[String],
+    work: impl FnOnce() -> Result<T>,
+) -> Result<(T, String)> {
     let timeout = health::request_timeout(lab)?;
     thread::scope(|scope| {
         let (working, ended) = mpsc::channel();
-        let rounds = scope.spawn(move || play_rounds(lab, timeout, &ended));
+        let rounds = scope.spawn(move || play_rounds(lab, regions, timeout, &ended));
         let result = work();
         drop(working);
         let coverage = rounds.join().expect("a client panicked");
@@ -35,13 +39,19 @@ pub fn check_beside<T>(lab: &Lab, work: impl FnOnce() -> Result<T>) -> Result<(T
     })
 }
 
-fn play_rounds(lab: &Lab, timeout: Duration, ended: &Receiver<()>) -> Result<Coverage> {
+fn play_rounds(
+    lab: &Lab,
+    regions: &[String],
+    timeout: Duration,
+    ended: &Receiver<()>,
+) -> Result<Coverage> {
     let (clock, mut rng) = (Clock::start(), StdRng::seed_from_u64(rand::random()));
     let mut all_clients = Clients::new(TEAMS, 0, StdRng::from_rng(&mut rng));
     let (mut coverage, mut breaches, mut goes_on) = (Coverage::default(), 0, true);
     let mut has_ended = false;
     while goes_on {
-        let cluster = lab.cluster()?;
+        let mut cluster = lab.cluster()?;
+        cluster.nodes.retain(|node| regions.contains(&node.region));
         let orders_untagged =
             cluster.nodes.iter().filter(|it| it.pid.is_some()).all(orders_untagged);
         ensure!(
@@ -49,7 +59,7 @@ fn play_rounds(lab: &Lab, timeout: Duration, ended: &Receiver<()>) -> Result<Cov
             "the finalized cluster does not order untagged keys"
         );
         let mut world =
-            World::new(clock, timeout.as_micros() as u64, cluster.topology.regions, cluster.nodes);
+            World::new(clock, timeout.as_micros() as u64, regions.to_vec(), cluster.nodes);
         world.orders_untagged = orders_untagged;
         let (groups, (features, mut violations)) = thread::scope(|scope| {
             let features = scope.spawn(|| features::play(&world, StdRng::from_rng(&mut rng)));

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::prelude::*;
 
 use super::clients::World;
-use super::history::{History, Time};
+use super::history::{History, Request, Time};
 use super::op::Op;
 use crate::cluster::Node;
 use crate::feed::{Consumer, Copy, read_store};
@@ -114,8 +114,28 @@ impl FeedChecker<'_> {
                 // Transactions across shards that commit together show only what the last of them
                 // left.
                 let must_be_there = request.answer().is_some() && !group.keys.spread;
-                for key in request.op.slots().into_iter().map(|slot| group.keys.name(slot)) {
-                    let is_there = copy.has_held(&key, value);
+                let mut transaction = None;
+                for slot in request.op.slots() {
+                    // So do the commands of one batch.
+                    let overwrites = |later: &Request| {
+                        later.pipeline.0 == request.pipeline.0
+                            && later.pipeline.1 > request.pipeline.1
+                            && !later.op.is_read()
+                            && !later.is_refused()
+                            && later.op.slots().contains(&slot)
+                    };
+                    let is_merged =
+                        request.attempts[0].is_proxied && group.requests.iter().any(overwrites);
+                    let (key, must_be_there) = (group.keys.name(slot), must_be_there && !is_merged);
+                    let change = copy.first_set(&key, value);
+                    let is_there = change.is_some();
+                    if let Some(change) = change {
+                        let id = change.transaction.as_ref().filter(|_| change.time.is_some());
+                        ensure!(
+                            id.is_some() && *transaction.get_or_insert(id) == id,
+                            "it has {key} in no transaction, or in another than the rest: {request}"
+                        );
+                    }
                     ensure!(is_there || !must_be_there, "it skipped a change of {key}: {request}");
                     ensure!(
                         !is_there || !request.is_refused(),

@@ -64,6 +64,8 @@ pub struct Attempt {
     pub span: Span,
     /// By this time, `request_timeout_ms` had passed since the last byte was written.
     pub deadline: Time,
+    /// It went through a proxy, which may have turned to another region.
+    pub is_proxied: bool,
     pub outcome: Outcome,
 }
 

@@ -5,6 +5,7 @@
 //! once more, the cluster must settle, and the [`judge`] holds the history against the promises. A
 //! round that passes is forgotten, so a long run needs no more memory than a short one. Meanwhile
 //! the [`feed_checker`] reads the change feed, and other clients use the gateway's [`features`].
+//! Some teams go through proxies, and have no tokens or repeats of their own.
 //! Last, a second cluster with short-lived tokens is given [`hang_ups`], [`held_sends`] and
 //! [`held_changes`].
 
@@ -37,7 +38,7 @@ use self::health::{Status, Verdict};
 use self::history::{Clock, History, SECOND, Span, Time};
 use self::judge::{Coverage, Promise, Violation};
 use self::nemesis::{Crash, Episode, Nemesis, Schedule};
-use crate::local::{Lab, UpOptions};
+use crate::local::{Lab, Proxy, UpOptions};
 use crate::process::{self, wait_for};
 
 const ROUND: Time = 40 * SECOND;
@@ -66,7 +67,7 @@ pub struct Args {
     /// [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// A topology of three, five or seven regions [default: five-regions]
+    /// A topology of three, five or seven voting regions [default: five-regions]
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
     /// [default: 1]
@@ -110,6 +111,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let coverage = Check::start(&options, &args, seed)?.run(args.seconds * SECOND)?;
     let fast_path = !args.set.iter().any(|it| it.starts_with("write_path") && !it.contains("best"));
+    ensure!(coverage.through_proxies > 0, "no write was answered through a proxy");
     if let Some(violation) = coverage.shortfall(fast_path) {
         bail!("{violation}\nThe logs are in {}", dir.display());
     }
@@ -132,6 +134,8 @@ fn check_second_cluster(options: UpOptions) -> Result<bool> {
 
 struct Check {
     lab: Lab,
+    /// One for each region. They run through all rounds, and are never restarted.
+    proxies: Vec<(String, Proxy)>,
     clock: Clock,
     all_clients: Clients,
     schedule: Schedule,
@@ -144,8 +148,8 @@ impl Check {
     fn start(options: &UpOptions, args: &Args, seed: u64) -> Result<Check> {
         let lab = Lab::start(options)?;
         ensure!(
-            lab.cluster()?.topology.regions.len() >= 3,
-            "the check needs three regions or more"
+            lab.cluster()?.topology.voters().count() >= 3,
+            "the check needs three voting regions or more"
         );
         let mut rng = StdRng::seed_from_u64(seed);
         let all_clients =
@@ -155,8 +159,15 @@ impl Check {
         let schedule = Schedule::new(episodes.into(), rng);
         let has_local_reads =
             crate::status::Status::fetch(&lab.cluster()?.nodes[0].resp)?.has_local_reads();
+        let cluster = lab.cluster()?;
+        let start_proxy = |region: &String| {
+            let log = lab.dir().join(format!("proxy-{region}.log"));
+            Ok((region.clone(), Proxy::for_region(&cluster, region, &log)?))
+        };
+        let proxies = cluster.topology.regions.iter().map(start_proxy).collect::<Result<_>>()?;
         Ok(Check {
             lab,
+            proxies,
             has_local_reads,
             clock: Clock::start(),
             all_clients,
@@ -207,10 +218,12 @@ impl Check {
 
     /// Returns the history, and what went wrong apart from it.
     fn play_round(&mut self, until: Time) -> Result<(History, Vec<Violation>)> {
-        let Check { lab, clock, all_clients, schedule, rng, has_local_reads } = self;
+        let Check { lab, proxies, clock, all_clients, schedule, rng, has_local_reads } = self;
         let timeout = health::request_timeout(lab)?.as_micros() as u64;
-        let world =
+        let mut world =
             World::new(*clock, timeout, lab.cluster()?.topology.regions, schedule.members(lab)?);
+        world.proxies =
+            proxies.iter().map(|(region, it)| (region.clone(), it.address.clone())).collect();
         let mut history = History::default();
         history.timeline.began = clock.now();
         history.timeline.has_local_reads = *has_local_reads;

@@ -185,22 +185,60 @@ pub(super) fn returns(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// The leader's own region has no players, since they would wait on connections that never close.
 pub(super) fn silence(harness: &mut Harness) -> Result<()> {
-    let (pinned, leader) = harness.pinned_leaders();
-    let test_cluster = harness.start_cluster(&[&pinned])?;
-    let mut regions = harness.topology().regions;
-    let silent = regions.remove(leader);
-    let load = Load { seconds: (CALM + AFTER) as u32, ..harness.load(STANDARD_RATE, 1) };
     let label = format!("the leaders fall silent at second {CALM}");
-    let share = Share { regions, ..Share::default() };
-    let (outcome, ()) = harness.bench_while(&label, &test_cluster, &load, &share, |window| {
-        window.sleep_until(CALM as f64);
-        test_cluster.lab.fault(Fault::cut([silent], false))
-    })?;
+    let outcome =
+        beside_leaders(harness, &label, (STANDARD_RATE, CALM), |test_cluster, region| {
+            test_cluster.lab.fault(Fault::cut([region], false))
+        })?;
     let slowest = |region| outcome.drove(region).then(|| slowest_ms(&outcome, region, CALM - 1))?;
     harness.by_region(SLOWEST, slowest).at_most(|_| 1500.0);
     Ok(())
+}
+
+pub(super) fn pause(harness: &mut Harness) -> Result<()> {
+    const RATE: u32 = 1_000;
+    // By then the lateness of the start and of the players' creation is forgiven.
+    const AT: usize = 30;
+    for pause_ms in [150, 3_000] {
+        let label = format!("the leaders stop for {pause_ms} ms at second {AT}");
+        let outcome = beside_leaders(harness, &label, (RATE, AT), |test_cluster, _| {
+            let leaders = leading_nodes(&test_cluster.status()?);
+            test_cluster.lab.fault(Fault::pause(&leaders))?;
+            std::thread::sleep(Duration::from_millis(pause_ms));
+            test_cluster.lab.fault(Fault::resume(&leaders))
+        })?;
+        let elections = rise(&outcome.observed.samples, |node| node.elections as f64);
+        let elections = harness.figure(format!("{label}: elections"), elections);
+        if pause_ms == 150 {
+            elections.at_most(|_| 0.0);
+        }
+        let slowest =
+            |region| outcome.drove(region).then(|| slowest_ms(&outcome, region, AT - 1))?;
+        harness.by_region(format!("  {SLOWEST}"), slowest).at_most(|_| 600.0);
+    }
+    Ok(())
+}
+
+/// Runs a load at that rate, and at that second strikes the leaders, whose region `fault` is given.
+/// It has no players, since they would wait on connections that never close.
+fn beside_leaders(
+    harness: &mut Harness,
+    label: &str,
+    (rate, at): (u32, usize),
+    fault: impl FnOnce(&TestCluster, String) -> Result<()>,
+) -> Result<Outcome> {
+    let (pinned, leader) = harness.pinned_leaders();
+    let test_cluster = harness.start_cluster(&[&pinned])?;
+    let mut regions = harness.topology().regions;
+    let struck = regions.remove(leader);
+    let load = Load { seconds: (at + AFTER) as u32, ..harness.load(rate, 1) };
+    let share = Share { regions, ..Share::default() };
+    let (outcome, ()) = harness.bench_while(label, &test_cluster, &load, &share, |window| {
+        window.sleep_until(at as f64);
+        fault(&test_cluster, struck)
+    })?;
+    Ok(outcome)
 }
 
 pub(super) fn handoff(harness: &mut Harness) -> Result<()> {

@@ -4,8 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use super::etcd;
-use super::harness::{Harness, STANDARD_RATE, percent_within, percentile};
+use super::harness::{Harness, STANDARD_RATE, percent_within};
 use crate::bench::{Load, Mix, Series, Share, rise};
 use crate::resp::Client;
 use crate::topology::Costs;
@@ -13,7 +12,7 @@ use crate::topology::Costs;
 type Model = fn(Costs) -> f64;
 
 /// Each `write_path`, and its row of the latency model.
-const PATHS: [(&str, Model); 4] = [
+pub(super) const PATHS: [(&str, Model); 4] = [
     ("raft", |costs| costs.raft),
     ("textbook", |costs| costs.superquorum),
     ("direct", |costs| costs.direct),
@@ -129,29 +128,5 @@ pub(super) fn floor(harness: &mut Harness) -> Result<()> {
         &Load { pipeline: 4, seconds: load.seconds.min(15), ..load },
     )?;
     at_floor(harness, &pipelined, Series::Pipelined);
-    Ok(())
-}
-
-/// `plot` finds these figures by their labels.
-pub(super) fn compare(harness: &mut Harness) -> Result<()> {
-    let (topology, (pinned, _)) = (harness.topology(), harness.pinned_leaders());
-    let load = plain(harness.load(500, 30));
-    let mut systems = vec![("etcd", etcd::measure(harness, &load)?)];
-    for (path, _) in PATHS {
-        let test_cluster = harness.start_cluster(&[&pinned, &format!("write_path={path}")])?;
-        let outcome = harness.bench(path, &test_cluster, &load)?;
-        systems.push((
-            path,
-            outcome.regions().map(|region| outcome.series(region, Series::PlayerWrites)).collect(),
-        ));
-    }
-    harness.by_region("the floor, ms", |region| Some(topology.floor_ms(region)));
-    for (system, times) in systems {
-        for percent in [50.0, 99.0] {
-            harness.by_region(format!("{system} p{percent}, ms"), |region| {
-                Some(percentile(&times[region], percent))
-            });
-        }
-    }
     Ok(())
 }

@@ -4,7 +4,7 @@
 //! A missed target is reported, not an error: speed depends on the machine. A wrong answer is an
 //! error, and so is a median that beats the floor.
 
-mod etcd;
+mod comparison;
 mod failover;
 mod feed;
 mod findings;
@@ -13,7 +13,9 @@ mod harness;
 mod latency;
 mod leaderboard;
 mod links;
+mod moving;
 mod network;
+mod others;
 mod overload;
 mod owners;
 mod plot;
@@ -79,6 +81,8 @@ enum Name {
     LeaderReturns,
     /// The leader's region is cut off, so that only its silence tells
     LeaderSilence,
+    /// At light load, the leader's machine stops for 150 ms, and in another run for 3 s
+    LeaderPause,
     /// The leader is stopped with SIGTERM
     LeaderHandoff,
     /// A shard's owner is paused for 3 s under pipelines, with three nodes a region
@@ -93,6 +97,8 @@ enum Name {
     AddNode,
     /// A dead node is replaced
     ReplaceNode,
+    /// A cluster grows from one place to five, moves a region, and replaces a lost one
+    MoveRegions,
     /// The release in --server is upgraded node by node, taken back, upgraded again and finalized
     Upgrade,
     /// Surges and failures near the best rate, which is found first unless --rate gives it
@@ -111,8 +117,10 @@ enum Name {
     Feed,
     /// The same on one cluster, with consumers that come and go, for a machine whose speed varies
     FeedTurns,
-    /// Plain writes on each write_path and on etcd, for `plot`
+    /// Plain writes at light load on each write_path, etcd and Valkey, for `plot`
     Compare,
+    /// The most plain writes a second that Onetrip, etcd and Valkey carry, searched from --rate
+    BestRates,
 }
 
 #[derive(clap::Args)]
@@ -149,9 +157,16 @@ pub struct Args {
     /// The `onetrip` that the nodes begin with [default: the one beside this program]
     #[arg(long, value_name = "PROGRAM", value_parser = process::program_at)]
     server: Option<PathBuf>,
-    /// For compare: the etcd to run
+    /// For compare and best-rates: only these
+    #[arg(long, value_name = "NAME[,NAME]", value_delimiter = ',')]
+    #[arg(default_value = "onetrip,etcd,valkey")]
+    system: Vec<comparison::System>,
+    /// The etcd to compare with
     #[arg(long, value_name = "PROGRAM", default_value = "etcd")]
     etcd: PathBuf,
+    /// The Valkey to compare with
+    #[arg(long, value_name = "PROGRAM", default_value = "valkey-server")]
+    valkey: PathBuf,
     /// Where clusters keep their data while they run. A RAM disk takes the machine's disk out of
     /// the result
     #[arg(long, value_name = "DIR", default_value = ".lab")]
@@ -197,6 +212,7 @@ impl Args {
                 Name::LeaderDeath => failover::death,
                 Name::LeaderReturns => failover::returns,
                 Name::LeaderSilence => failover::silence,
+                Name::LeaderPause => failover::pause,
                 Name::LeaderHandoff => failover::handoff,
                 Name::OwnerPaused => owners::paused,
                 Name::OwnerKilled => owners::killed,
@@ -204,6 +220,7 @@ impl Args {
                 Name::RegionsDown => failover::regions_down,
                 Name::AddNode => growth::add_node,
                 Name::ReplaceNode => growth::replace_node,
+                Name::MoveRegions => moving::move_regions,
                 Name::Upgrade => upgrade::upgrade,
                 Name::Overload => overload::overload,
                 Name::Scaling => scaling::scaling,
@@ -213,7 +230,8 @@ impl Args {
                 Name::AbandonedLocks => transactions::abandoned_locks,
                 Name::Feed => feed::feed,
                 Name::FeedTurns => feed::turns,
-                Name::Compare => latency::compare,
+                Name::Compare => comparison::compare,
+                Name::BestRates => comparison::best_rates,
             };
             let name = name.to_possible_value().expect("no name is hidden");
             println!("\n== {}: {}", name.get_name(), name.get_help().unwrap_or_default());

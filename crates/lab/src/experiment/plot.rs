@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use super::findings::Findings;
 
 /// The name in the results, the legend's text, and the colour, in the order of the bars.
-const SYSTEMS: [(&str, &str, &str); 5] = [
+const SYSTEMS: [(&str, &str, &str); 6] = [
+    ("valkey", "Valkey", "#5f6368"),
     ("etcd", "etcd", "#9aa0a6"),
     ("raft", "raft", "#d9a441"),
     ("textbook", "textbook CURP", "#c9705c"),

@@ -55,7 +55,7 @@ pub(super) fn upgrade(harness: &mut Harness) -> Result<()> {
     let mut story = Story { cluster, old, new, first, second, others, steps, replayed };
     let (outcome, ((), judged)) =
         harness.bench_while("upgrading", cluster, &load, &Share::default(), |window| {
-            check_beside(&cluster.lab, || story.tell(window))
+            check_beside(&cluster.lab, &regions, || story.tell(window))
                 .inspect_err(|error| eprintln!("{error:#}; the load runs on"))
         })?;
 

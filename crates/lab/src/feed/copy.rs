@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 
+use super::stream::Stream;
+
 type Bytes = Vec<u8>;
 
 /// Values up to this long are remembered after they are overwritten.
@@ -30,6 +32,20 @@ pub struct Change {
     first: Option<i64>,
     last: Option<i64>,
     expires_ms: Option<u64>,
+    pub(super) entry: Option<String>,
+    pub(super) fields: Option<Vec<String>>,
+    pub(super) min_id: Option<String>,
+    pub(super) last_id: Option<String>,
+    max_deleted_id: Option<String>,
+    pub(super) entries_added: Option<u64>,
+    pub(super) group: Option<String>,
+    entries_read: Option<u64>,
+    pub(super) consumer: Option<String>,
+    pub(super) seen_ms: Option<u64>,
+    pub(super) delivered_ms: Option<u64>,
+    pub(super) deliveries: Option<u64>,
+    pub time: Option<u64>,
+    pub transaction: Option<String>,
 }
 
 /// What a key holds.
@@ -46,6 +62,7 @@ pub enum Value {
     /// members and scores.
     Items(&'static str, BTreeMap<Bytes, Bytes>),
     List(Elements),
+    Stream(Stream),
 }
 
 /// A list's elements, by their ids. Only the feed shows ids, so two lists are equal whatever
@@ -66,8 +83,8 @@ pub struct Copy {
     staged: Option<Box<Copy>>,
     /// The position of each key's last change.
     positions: BTreeMap<Bytes, String>,
-    /// Every short string that each key has held.
-    held_once: BTreeSet<(Bytes, Bytes)>,
+    /// Every short string that each key has held, with the change that first gave it that.
+    held_once: BTreeMap<(Bytes, Bytes), Change>,
     /// Whether changes that it has had are passed over, as they must be after a consumer was
     /// killed.
     pub allows_repeats: bool,
@@ -100,9 +117,10 @@ impl Copy {
         match &*change.change {
             "set" => {
                 let value = value()?;
-                self.held_once.extend(
-                    (value.len() <= SHORT_VALUE_BYTES).then(|| (key.clone(), value.clone())),
-                );
+                if value.len() <= SHORT_VALUE_BYTES {
+                    let held = self.held_once.entry((key.clone(), value.clone()));
+                    held.or_insert_with(|| change.clone());
+                }
                 self.keys.insert(
                     key,
                     Held { value: Value::String(value), expires_ms: change.expires_ms },
@@ -128,6 +146,13 @@ impl Copy {
             "srem" => self.remove(key, "set", &member()?)?,
             "zrem" => self.remove(key, "zset", &member()?)?,
             "lset" | "lrem" | "ltrim" => self.change_list(key, change)?,
+            other if other.starts_with('x') => {
+                let empty = Held { value: Value::Stream(Stream::default()), expires_ms: None };
+                let Value::Stream(stream) = &mut self.keys.entry(key).or_insert(empty).value else {
+                    bail!("the key holds another type")
+                };
+                stream.apply(change)?;
+            }
             "unstage" => _ = self.staged.get_or_insert_default().keys.remove(&key),
             "switch" => {
                 let staged = self.staged.get_or_insert_default().keys.remove(&key);
@@ -178,10 +203,10 @@ impl Copy {
         Ok(())
     }
 
-    /// Whether the key was ever set to this short string.
-    pub fn has_held(&self, key: &str, value: &str) -> bool {
+    /// The change that first set the key to this short string, if any did.
+    pub fn first_set(&self, key: &str, value: &str) -> Option<&Change> {
         assert!(value.len() <= SHORT_VALUE_BYTES);
-        self.held_once.contains(&(key.into(), value.into()))
+        self.held_once.get(&(key.into(), value.into()))
     }
 
     /// Each key's last position. A key whose position has moved on has changed.

@@ -5,6 +5,7 @@
 
 mod copy;
 mod store;
+mod stream;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read};

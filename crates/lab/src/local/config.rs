@@ -51,7 +51,7 @@ pub(super) fn render(
         ("resp_listen".into(), address(node, Port::Resp)),
         ("peer_listen".into(), address(node, Port::Peer)),
         ("http_listen".into(), address(node, Port::Http)),
-        ("regions".into(), layout.topology.regions.clone().into()),
+        ("regions".into(), layout.topology.voters_names().into()),
         (
             "nodes".into(),
             (0..layout.bootstrap_nodes).map(bootstrap_node).collect::<Vec<_>>().into(),

@@ -95,9 +95,10 @@ impl Layout {
         }
         let mut layout: Layout = serde_json::from_slice(&std::fs::read(&file)?)
             .with_context(|| format!("{} is damaged", file.display()))?;
-        let per_region = layout.bootstrap_nodes / layout.topology.regions.len();
+        let shape = |topology: &Topology| (topology.regions.clone(), topology.voters_names());
+        let per_region = layout.bootstrap_nodes / layout.topology.voters().count();
         ensure!(
-            topology.as_ref().is_none_or(|topology| topology.regions == layout.topology.regions)
+            topology.as_ref().is_none_or(|new| shape(new) == shape(&layout.topology))
                 && options.nodes_per_region.is_none_or(|count| usize::from(count) == per_region),
             "{} holds a cluster with {per_region} node(s) in each of {}; nothing was changed. \
              Leave out --topology and --nodes-per-region to resume it, or use another --dir",
@@ -120,9 +121,10 @@ impl Layout {
     }
 
     fn new(topology: Topology, options: &UpOptions) -> Result<Layout> {
-        let bootstrap_nodes =
-            usize::from(options.nodes_per_region.unwrap_or(1)) * topology.regions.len();
-        let regions = (0..bootstrap_nodes).map(|node| node % topology.regions.len()).collect();
+        let per_region = usize::from(options.nodes_per_region.unwrap_or(1));
+        let bootstrap_nodes = per_region * topology.voters().count();
+        let mut regions = Vec::from_iter(0..topology.regions.len()).repeat(per_region);
+        regions.sort_by_key(|&region| !topology.votes(region));
         let mut layout =
             Layout { topology, base_port: 0, regions, bootstrap_nodes, shards: None, claim: None };
         layout.move_to(options.base_port.unwrap_or(DEFAULT_BASE_PORT))?;

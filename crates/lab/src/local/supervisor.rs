@@ -24,6 +24,8 @@ const GRACE: Duration = Duration::from_secs(1);
 /// This file exists until the cluster has been created, so that a lab that is interrupted before
 /// can resume.
 const BOOTSTRAP_DUE: &str = "bootstrap-due";
+/// The same until a new cluster has been given its regions with only gateways, and their nodes.
+const GATEWAYS_DUE: &str = "gateways-due";
 /// That of a control group's quota of cores, by default.
 const RATION_PERIOD: Duration = Duration::from_millis(100);
 
@@ -107,6 +109,7 @@ impl Supervisor {
     pub fn publish(&self) -> Result<()> {
         // A plan that outlived its bootstrap would be carried out again after a wipe.
         self.bootstrap_if_due();
+        self.add_gateways_if_due();
         self.update(|state| {
             state.published = true;
             Ok(())
@@ -117,6 +120,7 @@ impl Supervisor {
     /// asked for.
     pub fn watch(&self) -> Result<()> {
         self.bootstrap_if_due();
+        self.add_gateways_if_due();
         self.update(|state| {
             state.members.iter_mut().try_for_each(|member| {
                 ensure!(
@@ -144,6 +148,33 @@ impl Supervisor {
         if due.exists() && ask(&[]).and_then(confirm).is_ok_and(|reply| reply.is_ok()) {
             _ = fs::remove_file(due);
         }
+    }
+
+    /// Does what `onetrip region add` and `onetrip node add` do, both of which may be repeated.
+    fn add_gateways_if_due(&self) {
+        if !self.awaits_gateways() || self.dir.join(BOOTSTRAP_DUE).exists() {
+            return;
+        }
+        let Cluster { topology, nodes, .. } = &self.cluster();
+        let is_done = |words: &[&str]| {
+            let ask = || {
+                let mut client = Client::connect(&nodes[0].resp)?;
+                client.set_timeout(Duration::from_secs(10))?;
+                client.call(&[&["ONETRIP"], words].concat())
+            };
+            matches!(ask(), Ok(Value::Int(_)))
+        };
+        let is_gateways = |region: &&String| topology.gateways_only.contains(region);
+        let mut gateways = nodes.iter().filter(|node| is_gateways(&&node.region));
+        if topology.regions.iter().filter(is_gateways).all(|it| is_done(&["REGION", "ADD", it]))
+            && gateways.all(|it| is_done(&["NODE", "ADD", &it.name, &it.region, &it.peer]))
+        {
+            _ = fs::remove_file(self.dir.join(GATEWAYS_DUE));
+        }
+    }
+
+    pub fn awaits_gateways(&self) -> bool {
+        self.dir.join(GATEWAYS_DUE).exists()
     }
 
     /// Why a node that ended by itself did so, if any has.
@@ -344,6 +375,7 @@ fn plan_bootstrap_if_nothing_is_left(dir: &Path, members: &[Member]) -> Result<(
     };
     if members.iter().all(|member| member.node.pid.is_none() && !has_data(member)) {
         fs::write(dir.join(BOOTSTRAP_DUE), "")?;
+        fs::write(dir.join(GATEWAYS_DUE), "")?;
     }
     Ok(())
 }

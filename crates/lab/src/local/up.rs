@@ -101,9 +101,17 @@ fn wait_until_ready(supervisor: &Supervisor, is_new: bool) -> Result<()> {
             Err(error) if error.root_cause().to_string().contains("NOAUTH") => {
                 bail!("this lab has users; pass --password, which becomes that of `default`")
             }
-            Ok(status) if status.serving => {
-                if status.settled && running.iter().all(|node| status.is_up(&node.name) || !is_new)
+            Ok(status) if status.serving && !supervisor.awaits_gateways() => {
+                // No shard waits for a node that has only a gateway.
+                let is_there = |node: &&cluster::Node| match cluster
+                    .topology
+                    .gateways_only
+                    .contains(&node.region)
                 {
+                    true if status.has_node(&node.name) => Status::fetch(&node.resp).is_ok(),
+                    _ => status.is_up(&node.name) || !is_new,
+                };
+                if status.settled && running.iter().all(is_there) {
                     break;
                 }
                 if serving_since.get_or_insert_with(Instant::now).elapsed() > SETTLE_WITHIN {

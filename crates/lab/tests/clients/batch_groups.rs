@@ -6,6 +6,7 @@
 use onetrip_commands::sha1_hex;
 
 use crate::Cluster;
+use crate::cluster::patient;
 use crate::wire::Wire;
 
 const SCRIPT: &str = "return redis.call('INCR', KEYS[1])";
@@ -34,7 +35,7 @@ const BATCHES: &[&[(&str, &str)]] = &[
 
 #[test]
 fn batches_have_the_groups_and_tokens_of_0_4_0() {
-    let cluster = Cluster::start("single-node", |options| options);
+    let cluster = Cluster::start("single-node", patient);
     let mut wire = Wire::open(&cluster.node(0).resp);
     wire.call(&["SCRIPT", "LOAD", SCRIPT]);
     wire.call(&["FUNCTION", "LOAD", LIBRARY]);

@@ -33,9 +33,8 @@ fn worker_time_ms(cluster: &Cluster, node: usize) -> u64 {
     10 * ticks.reduce(|a, b| a + b).expect("the node has no worker thread")
 }
 
-/// One shard, and a timeout that is long enough to assert no speed.
 fn patient(options: UpOptions) -> UpOptions {
-    options.set("shards", 1).set("request_timeout_ms", 50_000)
+    crate::cluster::patient(options).set("shards", 1)
 }
 
 /// The RAM disk if it has ample room for a lab of 400 MB. A container's often has not.

@@ -8,6 +8,7 @@ use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::process::wait_for;
 
 use crate::Cluster;
+use crate::cluster::patient;
 use crate::wire::{Raw, Wire};
 
 fn tracking(cluster: &Cluster, options: &str) -> Wire {
@@ -155,7 +156,7 @@ fn a_connections_own_write_to_a_built_key_is_invalidated_before_its_reply() {
 
 #[test]
 fn an_invalidation_that_waits_comes_before_the_reply_to_an_own_write() {
-    let cluster = Cluster::start("three-regions", |options| options);
+    let cluster = Cluster::start("three-regions", patient);
     const KEYS: usize = 40;
     let (mut own, mut cached) = (tracking(&cluster, ""), HashSet::new());
     // Each key is read and written in turn, so a write's invalidation comes after the next read.

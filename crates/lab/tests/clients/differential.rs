@@ -9,6 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use onetrip_commands::sha1_hex;
+use onetrip_lab::UpOptions;
 use onetrip_lab::process::{spawn_tied, wait_for};
 use onetrip_lab::resp::encode;
 use rand::rngs::StdRng;
@@ -59,6 +60,15 @@ const LIST_COMMANDS: &str = "LPUSH K V M M|RPUSH K M M M|RPUSH K N|LPUSHX K M|RP
     BZMPOP 0 2 K K MAX|ZADD K 1 M 2 M|DEL K K|DEL K|TYPE K|EXPIRE K T|TTL K|RENAME K K|\
     COPY K K REPLACE|EVAL S 2 K K V|\
     EVAL return{redis.pcall('LPOP',KEYS[1],2),redis.pcall('LMPOP',1,KEYS[2],'LEFT')} 2 K K";
+/// I is an entry's id.
+const STREAM_COMMANDS: &str = "XADD K I F V|XADD K I F V F V|XADD K MAXLEN 2 I F V|XLEN K|\
+    XADD K NOMKSTREAM I F V|XRANGE K - + COUNT N|XREVRANGE K + I|XDEL K I|XTRIM K MINID I|\
+    XREAD STREAMS K K 0 I|XREAD COUNT 1 BLOCK 1 STREAMS K I|XREAD BLOCK 1 STREAMS K $|\
+    XREAD BLOCK -1 STREAMS K 0|XGROUP CREATE K g 0 MKSTREAM|XGROUP CREATE K g 0|XGROUP DESTROY K g|\
+    XREADGROUP GROUP g M COUNT 1 STREAMS K >|XREADGROUP GROUP g M BLOCK 1 STREAMS K K > >|\
+    XREADGROUP GROUP g a STREAMS K 0|XACK K g I|XPENDING K g|XCLAIM K g M 0 I I|XINFO GROUPS K|\
+    XAUTOCLAIM K g M 0 - JUSTID|DEL K|TYPE K|EXPIRE K T|TTL K|RENAME K K|COPY K K REPLACE|\
+    EVAL return{redis.pcall('XREAD','STREAMS',KEYS[1],KEYS[2],0,0)} 2 K K";
 const CONTROL_COMMANDS: &str =
     "MULTI|MULTI|MULTI|EXEC|EXEC|EXEC|EXEC|EXEC|EXEC|DISCARD|WATCH K|WATCH K K|WATCH K";
 const MISTAKES: &str = "GET|SET K|NOSUCH K V|ECHO|WATCH|SET K V V";
@@ -110,6 +120,7 @@ impl Generator {
             "M" => pick(&["a", "b", "c", "", "line\r\nbreak"]),
             "X" => pick(&["1", "2", "-3", "0.1", "1e30", "inf", "x"]),
             "B" => pick(&["-inf", "+inf", "1", "(2"]),
+            "I" => pick(&["1", "1-1", "2-0", "3", "4-0", "5-5", "6", "7"]),
             "E" => pick(&["LEFT", "RIGHT"]),
             "T" => pick(&["1500000", "2500000"]),
             "S" => format!("{} -- {edition}", pick(&SCRIPTS)),
@@ -239,15 +250,27 @@ fn compare_commands(
     pipelines: usize,
     longest: usize,
 ) {
-    let (cluster, redis) = (Cluster::start(topology, |options| options), Redis::start());
+    let cluster = Cluster::start(topology, |options| options);
     let nodes = cluster.cluster().unwrap().nodes;
+    let addresses = [&nodes[0].resp[..], &nodes[nodes.len() - 1].resp];
+    compare_at(addresses, data_commands, keys, pipelines, longest);
+}
+
+fn compare_at(
+    [first, second]: [&str; 2],
+    data_commands: &'static str,
+    keys: &[&str],
+    pipelines: usize,
+    longest: usize,
+) {
+    let redis = Redis::start();
     let twin = |address: &str| Twin {
         ours: Wire::open(address),
         theirs: Wire::open(&redis.1),
         block: None,
     };
-    let mut twins = [twin(&nodes[0].resp), twin(&nodes[nodes.len() - 1].resp)];
-    for wire in [&mut Wire::open(&nodes[0].resp), &mut Wire::open(&redis.1)] {
+    let mut twins = [twin(first), twin(second)];
+    for wire in [&mut Wire::open(first), &mut Wire::open(&redis.1)] {
         SCRIPTS
             .iter()
             .for_each(|script| _ = wire.call(&["SCRIPT", "LOAD", &format!("{script} -- 0")]));
@@ -260,7 +283,7 @@ fn compare_commands(
         let length = generator.random.random_range(1..=longest);
         twins[round % 2].run_pipeline(&mut generator, length);
     }
-    assert_eq!(all_keys(&mut Wire::open(&nodes[0].resp)), all_keys(&mut Wire::open(&redis.1)));
+    assert_eq!(all_keys(&mut Wire::open(first)), all_keys(&mut Wire::open(&redis.1)));
 }
 
 const ONE_TAG: [&str; 5] = ["{p}a", "{p}b", "{p}c", "{p}d", "x{p}"];
@@ -301,6 +324,24 @@ fn lists_across_shards_match_redis() {
 }
 
 #[test]
+fn random_pipelines_through_a_proxy_to_several_nodes_match_redis() {
+    let mixed_keys = ["a", "{b}", "{c}", "{d}", "{b}e"];
+    for (commands, keys) in
+        [(DATA_COMMANDS, mixed_keys), (LIST_COMMANDS, ONE_TAG), (STREAM_COMMANDS, mixed_keys)]
+    {
+        let cluster =
+            Cluster::start("single-node", |it| UpOptions { nodes_per_region: Some(3), ..it });
+        let proxy = cluster.proxy();
+        compare_at([&proxy.address; 2], commands, &keys, 150, 24);
+    }
+}
+
+#[test]
+fn streams_match_redis() {
+    compare_commands(STREAM_COMMANDS, "single-node", &["a", "b", "{a}c"], 120, 24);
+}
+
+#[test]
 fn blocking_pops_match_redis() {
     const COMMANDS: &str = "RPUSH K M M|LPUSH K M|ZADD K X M X M|DEL K|SET K V|blpop K K 0.001|\
         brpop K 0.001|brpop K -1|blpop K x|blmove K K E E 0.001|brpoplpush K K 0.001|\
@@ -311,15 +352,25 @@ fn blocking_pops_match_redis() {
 
 #[test]
 fn subscribers_and_publishers_match_redis() {
+    compare_subscribers(&Cluster::start("single-node", |options| options).node(0).resp, 3000);
+}
+
+#[test]
+fn subscribers_and_publishers_through_a_proxy_match_redis() {
+    let cluster = Cluster::start("single-node", |options| options);
+    compare_subscribers(&cluster.proxy().address, 1000);
+}
+
+fn compare_subscribers(address: &str, rounds: usize) {
     const SUBSCRIBERS: &str = "SUBSCRIBE K K|SSUBSCRIBE K|PSUBSCRIBE [ab]*|UNSUBSCRIBE K K|\
         UNSUBSCRIBE a b c|SUNSUBSCRIBE a b c|PUNSUBSCRIBE|PING|PING V|GET K|RESET|HELLO 3|SUBSCRIBE";
     const PUBLISHERS: &str = "PUBLISH K V|PUBLISH K V|SPUBLISH K V|PUBLISH K|MULTI|EXEC|EXEC|\
         EVAL redis.call('PUBLISH',ARGV[1],redis.call('INCR',KEYS[1])) 1 K K";
-    let (cluster, redis) = (Cluster::start("single-node", |options| options), Redis::start());
-    let mut sides = [&cluster.node(0).resp, &redis.1].map(|it| [(); 3].map(|()| Wire::open(it)));
+    let redis = Redis::start();
+    let mut sides = [address, &redis.1].map(|it| [(); 3].map(|()| Wire::open(it)));
     let (random, keys) = (StdRng::seed_from_u64(7), ["a", "b", "c"].map(String::from).into());
     let mut generator = Generator { random, keys, data_commands: "", edition: 0 };
-    for _ in 0..3000 {
+    for _ in 0..rounds {
         let [listening, publishing] = [SUBSCRIBERS, PUBLISHERS].map(|templates| {
             let template =
                 *Vec::from_iter(templates.split('|')).choose(&mut generator.random).unwrap();

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onetrip_lab::Fault;
+use onetrip_lab::check::health::PATIENCE;
+use onetrip_lab::process::wait_for;
 
 use crate::Cluster;
 use crate::wire::{Raw, Wire};
@@ -45,6 +47,7 @@ const UNSETTLED: &[&str] = &[
     "CLIENT KILL TYPE normal",
     "CLIENT ID",
     "SENT",
+    "WAIT 1 0",
     "ONETRIP STATUS",
     "CONFIG GET save",
     "SUBSCRIBE other",
@@ -81,14 +84,17 @@ impl Rival {
         for former in [&cluster.node(0).region[..], "there"] {
             wire.call(&["ONETRIP", "REGION", "RENAME", former, "here"]);
         }
-        assert_eq!(wire.call(&["FUNCTION", "LOAD", "REPLACE", LIBRARY]).text, "$shop");
-        wire.expect(&[("SET rival 1", "+OK")]);
+        assert_eq!(wire.insist(&["FUNCTION", "LOAD", "REPLACE", LIBRARY]), "$shop");
+        assert_eq!(wire.insist(&["SET", "rival", "1"]), "+OK");
         Rival { saw: Rival::look(&mut wire), wire }
     }
 
     fn look(wire: &mut Wire) -> Vec<Raw> {
-        let mut seen =
-            wire.pipeline(&["ONETRIP STATUS", "MGET rival gold behind", "FUNCTION LIST WITHCODE"]);
+        let reads = ["ONETRIP STATUS", "MGET rival gold behind", "FUNCTION LIST WITHCODE"];
+        // A read that has run out of time has seen nothing.
+        let has_seen = |seen: &Vec<Raw>| !seen.iter().any(|it| it.text.starts_with("-TRYAGAIN"));
+        let look = || Ok(Some(wire.pipeline(&reads)).filter(has_seen));
+        let mut seen = wait_for(PATIENCE, look).unwrap().expect("the reads are always refused");
         let status: serde_json::Value = serde_json::from_str(&seen[0].text[1..]).unwrap();
         seen[0].text = status["nodes"][0]["region"].to_string();
         seen

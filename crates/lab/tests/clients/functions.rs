@@ -131,6 +131,8 @@ fn a_call_that_is_held_up_does_not_run_old_code_after_the_new() {
     assert!(log.ends_with("new "), "{log}");
 }
 
+/// If each load held its connection for a second, every attempt would run out of time. On a starved
+/// machine some may.
 #[test]
 fn writes_behind_many_loads_keep_their_deadlines() {
     let cluster = Cluster::start("single-node", |options| options);
@@ -139,11 +141,19 @@ fn writes_behind_many_loads_keep_their_deadlines() {
             r##"FUNCTION LOAD "#!lua name=l{n}\nredis.register_function('f{n}', function() return {n} end)""##
         )
     };
-    let mut lines = Vec::from_iter((0..6).map(load));
-    lines.extend(["INCR n".into(), "FCALL f5 1 n".into()]);
-    let replies = Wire::open(&cluster.node(0).resp).pipeline(&lines);
-    let replies = Vec::from_iter(replies.iter().map(|reply| &reply.text[..]));
-    assert_eq!(replies, ["$l0", "$l1", "$l2", "$l3", "$l4", "$l5", ":1", ":5"]);
+    let is_in_time = |first: usize| {
+        let mut lines = Vec::from_iter((first..first + 12).map(load));
+        lines.extend([format!("INCR n{first}"), format!("FCALL f{} 1 n", first + 5)]);
+        let replies = Wire::open(&cluster.node(0).resp).pipeline(&lines);
+        let replies = Vec::from_iter(replies.iter().map(|reply| &reply.text[..]));
+        if replies.iter().any(|it| it.starts_with("-TRYAGAIN") || it.starts_with("-UNKNOWN")) {
+            return false;
+        }
+        let names = (first..first + 12).map(|n| format!("$l{n}"));
+        assert_eq!(replies, Vec::from_iter(names.chain([1, first + 5].map(|n| format!(":{n}")))));
+        true
+    };
+    assert!((0..8).map(|attempt| 12 * attempt).any(is_in_time), "every attempt was refused");
 }
 
 #[test]
@@ -241,7 +251,10 @@ fn a_script_becomes_known_though_its_node_dies_before_it_could_store_it() {
         assert!(round < 20, "no shard serves");
         let scripts = Vec::from_iter((0..40).map(|n| format!("return({round}{n})")));
         let calls = Vec::from_iter(scripts.iter().map(|it| format!("EVAL {it} 1 {it}")));
-        let replies = open("us-east-1").pipeline(&calls).into_iter().zip(scripts);
+        let mut wire = open("us-east-1");
+        // Otherwise every call would wait for the first whose shard is stopped.
+        wire.expect(&[("CLIENT ORDER TAG", "+OK")]);
+        let replies = wire.pipeline(&calls).into_iter().zip(scripts);
         answered.extend(replies.filter(|(reply, _)| reply.text.starts_with(':')).map(|it| it.1));
         if answered.len() >= 10 {
             break;

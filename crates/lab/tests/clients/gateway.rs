@@ -7,13 +7,14 @@ use onetrip_lab::Fault;
 use onetrip_lab::check::health;
 use onetrip_lab::resp::encode;
 
+use crate::cluster::patient;
 use crate::starvation::Starvation;
 use crate::wire::Wire;
 use crate::{Cluster, starvation};
 
 #[test]
 fn tokens_and_scripts_are_known_in_every_region() {
-    let cluster = Cluster::start("three-regions", |options| options);
+    let cluster = Cluster::start("three-regions", patient);
     let [mut here, mut there] = [0, 2].map(|node| Wire::open(&cluster.node(node).resp));
     let script = "return redis.call('INCR', KEYS[1])";
     let by_hash = format!("ONCE t1 EVALSHA {} 1 n", sha1_hex(script.as_bytes()));
@@ -48,7 +49,7 @@ fn tokens_and_scripts_are_known_in_every_region() {
 
 #[test]
 fn a_pipeline_is_answered_in_full_even_if_it_is_all_written_first() {
-    let cluster = Cluster::start("single-node", |options| options);
+    let cluster = Cluster::start("single-node", patient);
     let mut wire = Wire::open(&cluster.node(0).resp);
     let (count, padding) = (40_000, "x".repeat(500));
     wire.write(format!("INCR n\r\nECHO {padding}\r\n").repeat(count).as_bytes()).unwrap();
@@ -60,10 +61,28 @@ fn a_pipeline_is_answered_in_full_even_if_it_is_all_written_first() {
     assert_eq!(wire.read(), None);
 }
 
+/// The `PING`s lower the mean size of the unanswered commands, and so leave room to gather more
+/// `SET`s. Once they are answered that room is gone, and no reply is left to wake the connection.
+/// It takes a turn that ends at the right command, so their number varies.
+#[test]
+fn held_commands_are_sent_when_the_replies_ahead_of_them_take_their_room_away() {
+    let cluster = Cluster::start("single-node", |options| options);
+    for pings in [200, 300, 400, 500] {
+        let sets = (0..900).map(|number| format!("SET {pings}:{number} {}", "x".repeat(100)));
+        let lines = Vec::from_iter(std::iter::repeat_n("PING".to_owned(), pings).chain(sets));
+        let replies = Wire::open(&cluster.node(0).resp).pipeline(&lines);
+        assert!(replies[..pings].iter().all(|reply| reply.text == "+PONG"));
+        for reply in &replies[pings..] {
+            let code = reply.text.split(' ').next().unwrap();
+            assert!(["+OK", "-TRYAGAIN", "-UNKNOWN"].contains(&code), "{}", reply.text);
+        }
+    }
+}
+
 #[test]
 fn a_bad_client_is_cut_off_and_others_carry_on() {
     let cluster = Cluster::start("single-node", |options| {
-        options.set("max_connections", 8).set("memory_mb", 512)
+        patient(options).set("max_connections", 8).set("memory_mb", 512)
     });
     let open = || Wire::open(&cluster.node(0).resp);
     let mut good = open();
@@ -194,7 +213,7 @@ fn a_long_script_waits_for_the_log() {
 
 #[test]
 fn a_pipeline_of_long_reads_is_answered_in_full() {
-    let cluster = Cluster::start("single-node", |options| options.set("memory_mb", 2048));
+    let cluster = Cluster::start("single-node", |options| patient(options).set("memory_mb", 2048));
     let mut wire = Wire::open(&cluster.node(0).resp);
     assert_eq!(wire.call(&["SET", "big", &"x".repeat(limits::VALUE_BYTES)]).text, "+OK");
     wire.expect(&[("GET big", "$x"); 60]);
@@ -204,7 +223,7 @@ fn a_pipeline_of_long_reads_is_answered_in_full() {
 /// later.
 #[test]
 fn walks_over_the_keys_see_a_write_across_shards_that_was_just_answered() {
-    let cluster = Cluster::start("three-regions", |options| options);
+    let cluster = Cluster::start("three-regions", patient);
     let mut wire = Wire::open(&cluster.node(0).resp);
     for _ in 0..3 {
         wire.expect(&[("MSET a 1 b 1 c 1 d 1", "+OK"), ("DBSIZE", ":4"), ("RANDOMKEY", "$")]);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use onetrip_lab::Fault;
 
 use crate::Cluster;
+use crate::cluster::patient;
 use crate::wire::Wire;
 
 #[test]
@@ -56,7 +57,7 @@ fn keys_that_a_rival_has_taken_do_not_count_against_a_script() {
 
 #[test]
 fn as_many_members_are_listed_with_fractional_scores_as_the_limits_say() {
-    let cluster = Cluster::start("single-node", |options| options);
+    let cluster = Cluster::start("single-node", patient);
     let mut wire = Wire::open(&cluster.node(0).resp);
     for first in (0..85_000).step_by(1000) {
         let members =

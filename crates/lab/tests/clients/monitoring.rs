@@ -10,6 +10,7 @@ use onetrip_lab::process::wait_for;
 use serde_json::Value;
 
 use crate::Cluster;
+use crate::cluster::patient;
 use crate::wire::Wire;
 
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana/onetrip.json");
@@ -48,7 +49,7 @@ fn every_metric_that_the_dashboard_or_an_alert_names_exists() {
 
 #[test]
 fn info_counts_keys_memory_and_errors() {
-    let cluster = Cluster::start("single-node", |options| options.set("memory_mb", 512));
+    let cluster = Cluster::start("single-node", |options| patient(options).set("memory_mb", 512));
     let mut wire = Wire::open(&cluster.node(0).resp);
     assert_eq!(wire.call(&["INFO", "keyspace"]).text, "$# Keyspace\r\n");
     // A count that outlasted that INFO would see some of the keys below.
@@ -63,7 +64,7 @@ fn info_counts_keys_memory_and_errors() {
         ("ONCE t SET session 1 EX 9000", "+OK"),
         ("HSET bag a 1 b 2", ":2"),
         ("GET bag", "-WRONGTYPE"),
-        ("XLEN news", "-ERR unknown command 'XLEN': Onetrip does not support streams"),
+        ("PFCOUNT news", "-ERR unknown command 'PFCOUNT': Onetrip does not support HyperLogLogs"),
         ("CLIENT TRACKING ON", "-ERR CLIENT TRACKING needs RESP3"),
     ]);
     // On a slow machine the count may take longer than INFO waits.
@@ -118,7 +119,7 @@ fn the_parts_of_a_nodes_memory_add_up_to_it() {
     };
     let share = sum("onetrip_memory_part_bytes") / sum("onetrip_memory_bytes");
     assert!((0.8..1.25).contains(&share), "{page}");
-    for part in ["store", "other", "program"] {
+    for part in ["store", "requests", "program"] {
         assert!(sum(&format!("onetrip_memory_part_bytes{{part=\"{part}\"}}")) > 0.0, "{part}");
     }
 }

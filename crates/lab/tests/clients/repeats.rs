@@ -78,7 +78,8 @@ fn a_token_that_is_used_for_other_commands_gives_them_an_error() {
 
 #[test]
 fn a_read_that_is_too_large_to_keep_is_answered_only_once() {
-    let (_cluster, mut wire) = single_node();
+    let cluster = Cluster::start("single-node", crate::cluster::patient);
+    let mut wire = Wire::open(&cluster.node(0).resp);
     let sets = Vec::from_iter((0..1100).map(|key| format!("SET {key:04000} 1")));
     wire.pipeline(&sets);
     wire.expect(&[("BATCH t 2", "+OK"), ("KEYS *", "*1100"), ("INCR n", ":1")]);

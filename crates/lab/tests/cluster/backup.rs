@@ -46,14 +46,27 @@ pub fn pipeline(
     (0..sent).map(|_| client.receive().unwrap()).collect()
 }
 
-/// Sends the commands in a pipeline, and again those that a crowded machine did not run in time.
-pub fn load(cluster: &TestCluster, node: &str, commands: impl Iterator<Item = Vec<String>>) {
+/// Sends the commands in a pipeline, and again those whose reply `is_final` does not accept, or
+/// that get none. A node closes the connection once much of its input is overdue.
+pub fn send_until(
+    cluster: &TestCluster,
+    node: &str,
+    commands: impl Iterator<Item = Vec<String>>,
+    is_final: impl Fn(&[String], Value) -> bool,
+) {
     let mut left = Vec::from_iter(commands);
     eventually("every command has succeeded", || {
-        let mut replies = pipeline(cluster, node, left.iter().cloned()).into_iter();
-        left.retain(|_| matches!(replies.next(), Some(Value::Error(_))));
+        let mut client = cluster.client(node);
+        left.iter().for_each(|command| client.send(command));
+        let mut replies = std::iter::from_fn(|| client.receive().ok()).fuse();
+        left.retain(|command| !replies.next().is_some_and(|reply| is_final(command, reply)));
         left.is_empty().then_some(())
     });
+}
+
+/// Sends the commands in a pipeline, and again those that a crowded machine did not run in time.
+pub fn load(cluster: &TestCluster, node: &str, commands: impl Iterator<Item = Vec<String>>) {
+    send_until(cluster, node, commands, |_, reply| !reply.is_error(""));
 }
 
 pub fn words(command: &str) -> Vec<String> {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use onetrip_lab::Fault;
 use onetrip_lab::resp::{Client, Value};
+use onetrip_lab::{Fault, UpOptions};
 
 use crate::backup::{load, words};
 use crate::harness::{TestCluster, eventually, outcome};
@@ -93,10 +93,45 @@ fn a_connection_is_listed_with_its_commands_and_can_be_ended() {
 }
 
 #[test]
+fn long_walks_take_few_calls_and_meet_everything_once() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("shards", 20)
+    });
+    let node = &cluster.names()[0];
+    let names = Vec::from_iter((0..50_000).map(|at| format!("{{{at}}}")));
+    load(&cluster, node, names.iter().map(|name| words(&format!("SET {name} 1"))));
+    let add = |command: &str, names: &[String], item: fn(&String) -> String| {
+        let items = Vec::from_iter(names.iter().map(item)).join(" ");
+        words(&format!("{command} {items}"))
+    };
+    for part in names.chunks(500) {
+        let (fields, members) =
+            (add("HSET h", part, |it| format!("{it} 1")), add("SADD s", part, String::clone));
+        load(&cluster, node, [fields, members].into_iter());
+    }
+    for (walk, step, most_calls) in [("SCAN", 1, 25), ("HSCAN h", 2, 34), ("SSCAN s", 1, 36)] {
+        let (mut cursor, mut seen, mut calls) = ("0".to_string(), Vec::new(), 0);
+        while calls == 0 || cursor != "0" {
+            let mut reply = items(
+                cluster
+                    .insist(node, &Vec::from_iter(format!("{walk} {cursor} MATCH {{*").split(' '))),
+            );
+            let page = items(reply.remove(1));
+            seen.extend(page.iter().step_by(step).map(|name| name.bytes().unwrap().to_vec()));
+            (cursor, calls) = (reply[0].int().unwrap().to_string(), calls + 1);
+        }
+        assert_eq!(seen.len(), names.len(), "{walk}");
+        assert_eq!(BTreeSet::from_iter(seen).len(), names.len(), "{walk}");
+        assert!(calls <= most_calls, "{walk} took {calls} calls");
+    }
+}
+
+#[test]
 fn a_scan_goes_on_at_any_node_even_if_the_last_one_has_died() {
     let cluster = TestCluster::on("three-regions");
     let mut nodes = cluster.names();
-    let keys = Vec::from_iter((0..12_000).map(|at| format!("{{t{}}}{at}", at % 5)));
+    let keys = Vec::from_iter((0..35_000).map(|at| format!("{{t{}}}{at}", at % 5)));
     load(&cluster, &nodes[0], keys.iter().map(|key| words(&format!("SET {key} 1"))));
     for (pattern, kill_after) in [("{t3}*", None), ("*", Some(2))] {
         let (mut cursor, mut seen) = ("0".to_string(), BTreeSet::new());
@@ -115,6 +150,7 @@ fn a_scan_goes_on_at_any_node_even_if_the_last_one_has_died() {
         let wanted = keys.iter().filter(|key| key.starts_with(pattern.trim_end_matches('*')));
         assert!(seen == wanted.map(|key| key.clone().into_bytes()).collect(), "{pattern}");
     }
+    assert_eq!(nodes.len(), 2, "the walk ended before its node died");
     let of_no_shard = u32::MAX.to_string();
     assert!(cluster.insist(&nodes[0], &["SCAN", &of_no_shard]).is_error("ERR invalid cursor"));
 }

@@ -117,10 +117,12 @@ fn a_redis_client_reads_the_feed_in_parts_and_waits_for_changes() {
     reader.flush().unwrap();
     writer.call(&[&b"SET"[..], b"\xff", b"\r\n", b"PXAT", b"99999999999999"]).unwrap();
     let change = parts(parts(parts(reader.receive().unwrap()).remove(1)).remove(0));
-    let after_position = Value::Array(change[2..].into()).to_string();
+    let after_position = Value::Array(change[2..10].into()).to_string();
     let expected =
         r#"["key", "\xff", "change", "set", "value", "\r\n", "expires_ms", 99999999999999]"#;
     assert_eq!(after_position, expected);
+    let last = format!(r#"["time", {}, "transaction", {}]"#, change[11], change[1]);
+    assert_eq!(Value::Array(change[10..].into()).to_string(), last);
 
     (0..40).for_each(|number| _ = writer.call(&["SET", &format!("key{number}"), "1"]).unwrap());
     let end = text(&reader.call(&["FEED", "NOW"]).unwrap());

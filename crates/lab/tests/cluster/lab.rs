@@ -155,7 +155,9 @@ fn logins_in_batches_are_checked_against_what_was_preloaded() {
     assert!(outcome.count(None, |kind| kind == Series::Logins) > 0);
 
     (load.shape.keys, load.seconds) = (7, 2);
-    let (outcome, ()) = bench::run(&cluster, &load, &Share::default(), |_| Ok(())).unwrap();
+    // With the same seed, it would take the first run's writes for its own.
+    let share = Share { seed: 77, ..Share::default() };
+    let (outcome, ()) = bench::run(&cluster, &load, &share, |_| Ok(())).unwrap();
     let error = Report::new(&outcome).verdict().unwrap_err().to_string();
     assert!(error.contains("save:6 is not as it was loaded"), "{error}");
 }

@@ -5,6 +5,7 @@ mod backup;
 mod backup_folders;
 mod backup_histories;
 mod bad_input;
+mod balance;
 mod collections;
 #[path = "../common/mod.rs"]
 mod common;
@@ -17,10 +18,12 @@ mod erasure;
 mod everyday;
 mod failures;
 mod feed;
+mod feed_transactions;
 mod fence;
 mod files;
 mod flushing;
 mod full_disks;
+mod gateway_regions;
 mod gray_failures;
 mod guides;
 mod harness;
@@ -58,6 +61,7 @@ mod stale_reads;
 mod starting;
 #[path = "../common/starvation.rs"]
 mod starvation;
+mod streams;
 mod tokens;
 mod tools;
 mod transactions;

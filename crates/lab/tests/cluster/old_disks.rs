@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 use std::path::PathBuf;
 
-use onetrip_lab::check::health::Status;
+use onetrip_lab::check::health::{Status, leader_changes};
 use onetrip_lab::check::nemesis::disks::{self, Marks};
 use onetrip_lab::{Fault, UpOptions};
 
@@ -110,13 +110,17 @@ fn a_doubted_node_says_why_and_keeps_the_cluster_from_being_whole_until_it_is_tr
         (output.status.success(), String::from_utf8_lossy(&output.stdout).into_owned())
     };
     let why = "of its replicas have restarted";
+    let changes_before = leader_changes(&cluster).unwrap();
     cluster.apply(Fault::StallLog);
     cluster.apply(Fault::kill(["eu-1"]));
     start_with_http(&cluster, &["eu-1"]);
     eventually("status, /readyz and the log say what it waits for", || {
         let log = std::fs::read_to_string(cluster.node("eu-1").log).ok()?;
-        let texts = [run(&["status"]).1, get(&cluster, "eu-1", "/readyz"), log];
-        texts.iter().all(|text| text.contains(why)).then_some(())
+        let readiness = get(&cluster, "eu-1", "/readyz");
+        // A change of leader goes around the stall, and a gateway that knows a leader is ready.
+        let has_changed = leader_changes(&cluster).unwrap() > changes_before;
+        let is_told = readiness.contains(why) || has_changed && readiness.contains("200 OK");
+        (is_told && run(&["status"]).1.contains(why) && log.contains(why)).then_some(())
     });
     assert!(!run(&["status", "--wait", "1"]).0);
 

@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
+use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::resp::Client;
 use onetrip_lab::{Fault, UpOptions};
 
@@ -125,7 +126,12 @@ fn what_no_transaction_could_do_still_works_in_a_pipeline() {
 #[test]
 fn loads_on_shared_keys_are_slowed_down_and_not_refused() {
     const EACH: usize = 6000;
-    let cluster = TestCluster::on("single-node");
+    // Each load fits in its socket, so all its deadlines run from the start. With the usual timeout
+    // the node would have to be quick. The door refuses after the same wait under either.
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("request_timeout_ms", PATIENCE.as_millis())
+    });
     let load = |loader: usize| {
         let key = |at: usize| {
             if at.is_multiple_of(3) {
@@ -135,7 +141,9 @@ fn loads_on_shared_keys_are_slowed_down_and_not_refused() {
             }
         };
         let lines = Vec::from_iter((0..EACH).map(|at| format!("INCR {}", key(at))));
-        let replies = pipeline(&mut cluster.client(&cluster.names()[0]), &lines);
+        let mut client = cluster.client(&cluster.names()[0]);
+        client.set_timeout(2 * PATIENCE).unwrap();
+        let replies = pipeline(&mut client, &lines);
         assert_eq!(replies.iter().find(|reply| reply.parse::<u32>().is_err()), None);
     };
     thread::scope(|scope| (0..4).for_each(|loader| _ = scope.spawn(move || load(loader))));

@@ -104,3 +104,38 @@ fn status_warns_of_a_cluster_with_one_copy() {
         "{said}"
     );
 }
+
+#[test]
+fn regions_move_to_other_places_but_no_majority_to_one() {
+    let mut cluster = Deployment::init_of(&["a-1", "a-2", "a-3"], 0);
+    cluster.bootstrap();
+    succeeds(cluster.tool_as("admin", "a-1", "user add game --access read-only", b"password"));
+    ["b-1", "b-2", "b-3", "c-1"].iter().for_each(|name| cluster.start_new(name));
+    let with = |name: &str| format!("--with {name}={}", cluster.address(name, 9001));
+    let (to_b, b_3, c_1) = (format!("{} {}", with("b-1"), with("b-2")), with("b-3"), with("c-1"));
+    let tool = |cluster: &Deployment, args: String| cluster.tool("a-1", &format!("region {args}"));
+
+    fails(tool(&cluster, format!("move a-b --to b {b_3} {b_3}")), "b-3 is named twice");
+    fails(tool(&cluster, "move a-b --to b --with b-1".into()), "NAME=HOST:PORT");
+    fails(tool(&cluster, format!("move a-d --to b {b_3}")), "no region named a-d");
+    succeeds(tool(&cluster, format!("move a-b --to b {to_b} --no-wait")));
+    // The first move counts from when it begins.
+    fails(tool(&cluster, format!("move a-c --to b {b_3}")), "2 of the 3 copies in b");
+    let said = succeeds(tool(&cluster, format!("move a-b --to b {to_b}")));
+    assert!(said.contains("a-2 is no longer in the cluster"), "{said}");
+    cluster.kill("a-2");
+    let version = status(&cluster)["map_version"].clone();
+    succeeds(tool(&cluster, format!("move a-b --to b {to_b}")));
+    assert_eq!(status(&cluster)["map_version"], version);
+
+    // This one is lost for good.
+    cluster.kill("a-3");
+    succeeds(tool(&cluster, format!("move a-c --to c {c_1}")));
+    assert_eq!(seats(&cluster), "a-1 a-a a, b-1 a-b b, b-2 a-b b, c-1 a-c c");
+    await_survival(|| status(&cluster), 1, 1);
+
+    succeeds(tool(&cluster, format!("move a-c --to b {b_3} --insist")));
+    await_survival(|| status(&cluster), 1, 0);
+    assert!(succeeds(cluster.tool("b-3", "user list")).contains("game"));
+    succeeds(cluster.tool("a-1", "verify"));
+}

@@ -105,6 +105,35 @@ fn assert_only_the_backup_is_left(cluster: &TestCluster, roll_back: impl FnOnce(
 }
 
 #[test]
+fn a_restore_leaves_erased_players_out() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("single-node".into()),
+        ..options.set("request_timeout_ms", 2000)
+    });
+    let kept = ["SET {ana2}:gold 1", "HSET {bo}:profile friend ana", "SET guest:8 1"];
+    let erased =
+        ["SET {ana}:gold 1 EX 999", "HSET x{ana} email a", "ZADD {ana}z 1 a", "SET guest:7 1"];
+    for line in kept.into_iter().chain(erased) {
+        assert!(!call(&cluster, line).is_error(""), "{line}");
+    }
+    run(&cluster, "backup --to backup").unwrap();
+    let list = |text: &str| std::fs::write(cluster.dir().join("erased"), text).unwrap();
+    list("{bo}\n{ana}:gold\n");
+    let refusal = run(&cluster, "restore --from backup --replace --leave-out erased").unwrap_err();
+    assert!(refusal.contains("line 2"), "{refusal}");
+    list("\u{feff}{ana}\r\n\r\nguest:7\r\n");
+    run(&cluster, "restore --from backup --replace --leave-out erased").unwrap();
+    run(&cluster, "restore --from backup --match *:gold --leave-out erased").unwrap();
+    let key_of = |line: &str| line.split(' ').nth(1).unwrap().to_owned();
+    let count = |lines: &[&str]| Vec::from_iter(lines.iter().map(|it| key_of(it))).join(" ");
+    assert_eq!(call(&cluster, &format!("EXISTS {}", count(&kept))).int(), Some(3));
+    assert_eq!(call(&cluster, &format!("EXISTS {}", count(&erased))).int(), Some(0));
+    assert_eq!(call(&cluster, "DBSIZE").int(), Some(3));
+    assert_eq!(call(&cluster, "ONCE t HSET x{ana} name b").int(), Some(1));
+    assert_eq!(call(&cluster, "HLEN x{ana}").int(), Some(1));
+}
+
+#[test]
 fn a_restore_after_flushall_leaves_only_what_the_backup_holds() {
     let cluster = three_regions(|options| options);
     assert_only_the_backup_is_left(&cluster, || {

@@ -18,7 +18,7 @@ pub fn salvage(cluster: &TestCluster, to: &str, nodes: &[&str]) -> Result<String
     outcome(command.args(["salvage", "--to", to]).args(nodes).current_dir(cluster.dir()))
 }
 
-fn restore_what_is_left(cluster: &TestCluster) -> TestCluster {
+pub fn restore_what_is_left(cluster: &TestCluster) -> TestCluster {
     let (restored, file) = (TestCluster::on("single-node"), cluster.dir().join("left"));
     let node = &restored.names()[0];
     outcome(&mut restored.tool(&[node], &["restore", "--from", file.to_str().unwrap()])).unwrap();

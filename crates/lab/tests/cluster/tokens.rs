@@ -5,6 +5,7 @@ use std::path::Path;
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::{Fault, UpOptions};
 
+use crate::backup::{send_until, words};
 use crate::harness::{TestCluster, eventually, is_unsettled};
 
 /// Enough for several packs in each shard.
@@ -12,20 +13,10 @@ const TOKENS: usize = 4_000;
 
 /// Each token adds one to a key of its own, so any answer but 1 is from a second run.
 fn assert_each_applies_once(cluster: &TestCluster, node: &str) {
-    let mut unanswered: Vec<_> = (0..TOKENS).map(|number| number.to_string()).collect();
-    eventually("every token is answered", || {
-        let mut client = cluster.client(node);
-        unanswered.iter().for_each(|name| client.send(&["ONCE", name, "INCR", name]));
-        client.flush().unwrap();
-        unanswered.retain(|name| {
-            let reply = client.receive().unwrap();
-            assert!(
-                is_unsettled(&reply) || reply.int() == Some(1),
-                "token {name} was answered {reply}"
-            );
-            is_unsettled(&reply)
-        });
-        unanswered.is_empty().then_some(())
+    let commands = (0..TOKENS).map(|name| words(&format!("ONCE {name} INCR {name}")));
+    send_until(cluster, node, commands, |command, reply| {
+        assert!(is_unsettled(&reply) || reply.int() == Some(1), "{command:?} was answered {reply}");
+        !is_unsettled(&reply)
     });
     assert!(
         cluster.insist(node, &["ONCE", "7", "DECR", "7"]).to_string().contains("different command")

@@ -5,6 +5,7 @@ use onetrip_lab::bench::Load;
 use onetrip_lab::bench::market::{self, Options, Workload};
 use onetrip_lab::resp::Client;
 
+use crate::backup::{load, words};
 use crate::harness::TestCluster;
 
 /// Sends the lines as one pipeline.
@@ -74,16 +75,16 @@ fn ten_thousand_keys_in_all_shards_are_counted_and_deleted_whatever_their_size()
     let cluster = TestCluster::on("three-regions");
     let client = &mut cluster.client(&cluster.names()[0]);
     let keys: Vec<_> = (0..10_000).map(|number| format!("key{number}")).collect();
-    for (number, key) in keys.iter().enumerate() {
-        let value = "v".repeat(if number % 100 == 0 { 500_000 } else { 1_000 });
-        client.send(&if number % 7 == 0 {
-            vec!["HSET", key, "f", &value]
-        } else {
-            vec!["SET", key, &value]
-        });
-        if number % 100 == 99 {
-            (0..100).for_each(|_| assert!(!client.receive().unwrap().is_error("")));
+    let write = |number: usize| {
+        let value = "v".repeat(if number.is_multiple_of(100) { 500_000 } else { 1_000 });
+        let key = &keys[number];
+        match number % 7 {
+            0 => words(&format!("HSET {key} f {value}")),
+            _ => words(&format!("SET {key} {value}")),
         }
+    };
+    for first in (0..keys.len()).step_by(100) {
+        load(&cluster, &cluster.names()[0], (first..first + 100).map(write));
     }
     for (verb, count) in [("EXISTS", 10_000), ("DEL", 10_000), ("EXISTS", 0)] {
         assert_eq!(

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use onetrip_lab::process::wait_for;
 use onetrip_lab::resp::Value;
 use serde_json::json;
 
@@ -35,6 +36,8 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     nodes.wait_until_whole();
     assert_says(&nodes, &["upgrade"], true, "active version: 0.5");
     assert_says(&nodes, &["status"], true, "`onetrip upgrade --finalize`");
+    let add_region = ["region", "add", "far", "--gateways-only"];
+    assert_says(&nodes, &add_region, false, "only after `onetrip upgrade --finalize`");
 
     nodes.kill_last();
     assert_says(&nodes, &["upgrade", "--finalize"], false, &format!("{last} does not answer"));
@@ -114,6 +117,32 @@ fn a_pop_waits_before_the_finalizing_and_across_it() {
             producer.call(&["ONCE", "push", "RPUSH", key, "job"]);
             assert_eq!(pop.join().unwrap(), json!([key, "job"]));
         });
+    }
+}
+
+#[test]
+fn new_commands_wait_for_the_finalizing() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let mut session = nodes.session(0);
+    let exchanges = [
+        ("XADD {new}log 1 f v", json!("1-0")),
+        ("XREAD BLOCK 1 STREAMS {new}log 1", json!(null)),
+        ("SET {new}gold 1 IFEQ 0", json!(null)),
+        ("ZRANK {new}board ana WITHSCORE", json!(null)),
+        ("HSCAN {new}bag 0 NOVALUES", json!(["0", []])),
+    ];
+    for (line, _) in &exchanges {
+        let reply = session.0.call(&Vec::from_iter(line.split(' '))).unwrap();
+        assert!(reply.to_string().contains("run `onetrip upgrade --finalize`"), "{line}: {reply}");
+    }
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+    // On a slow machine, a node may hear of it after the answer.
+    let has_heard = || Ok(session.0.call(&["XLEN", "{new}log"])?.int());
+    wait_for(Duration::from_secs(60), has_heard).unwrap().unwrap();
+    for (line, reply) in exchanges {
+        assert_eq!(session.call(&Vec::from_iter(line.split(' '))), reply, "{line}");
     }
 }
 

@@ -50,6 +50,7 @@ test_folders_of!(release_0_2_0, "0.2.0");
 test_folders_of!(release_0_3_0, "0.3.0");
 test_folders_of!(release_0_4_0, "0.4.0");
 test_folders_of!(release_0_5_0, "0.5.0");
+test_folders_of!(release_0_6_0, "0.6.0");
 
 fn a_stopped_cluster_is_taken_over(release: &str) {
     let (dir, expected) = unpack(&format!("{release}/stopped"));
@@ -148,6 +149,11 @@ fn writes_that_only_witnesses_hold_are_replayed(release: &str) {
     nodes.wait_until_whole();
     assert!(nodes.recovered_writes() >= 50, "five players made ten writes each during the stall");
     assert_opens_whole(&nodes, &expected);
+}
+
+#[test]
+fn a_backup_of_format_8_is_restored() {
+    assert_restores("0.6.0/backup");
 }
 
 #[test]

@@ -36,6 +36,7 @@ BUY = """
     if tonumber(redis.call('GET', KEYS[1])) < tonumber(ARGV[2]) then return false end
     redis.call('HSET', KEYS[2], ARGV[1], cjson.encode({price = tonumber(ARGV[2])}))
     return redis.call('DECRBY', KEYS[1], ARGV[2])"""
+FILL_STREAM = "for n = 1, ARGV[1] do redis.call('XADD', KEYS[1], n .. '-1', 'gold', n) end"
 BUY_SHA = hashlib.sha1(BUY.encode()).hexdigest()
 # A replay must draw the same number as the first run.
 LOOT = "local n = math.random(1000000) redis.call('SET', KEYS[1], n) return n"
@@ -223,6 +224,14 @@ def fill(lab: Lab, prefix: str) -> None:
         ]
         queue = f"{{{prefix}:RPUSH:{size}}}"
         commands += [["RPUSH", queue, *names], ["LPOP", queue], ["LSET", queue, "1", "changed"]]
+        stream = f"{{{prefix}:XADD:{size}}}"
+        commands += [
+            ["EVAL", FILL_STREAM, "1", stream, str(size)],
+            ["XGROUP", "CREATE", stream, "payers", "0"],
+            ["XREADGROUP", "GROUP", "payers", "ana", "COUNT", str(size - 1), "STREAMS", stream, ">"],
+            ["XACK", stream, "payers", "1-1"],
+            ["XDEL", stream, "2-1"],
+        ]
         for add, remove, words in [
             ("HSET", "HDEL", fields),
             ("SADD", "SREM", names),
@@ -274,6 +283,7 @@ def describe(lab: Lab) -> Json:
             "hash": [["HGETALL", key], ["HLEN", key]],
             "set": [["SMEMBERS", key], ["SCARD", key], ["SISMEMBER", key, "member-1"]],
             "zset": [["ZRANGE", key, "0", "-1", "WITHSCORES"], ["ZRANK", key, "member-1"]],
+            "stream": [["XRANGE", key, "-", "+"], ["XLEN", key], ["XPENDING", key, "payers"]],
         }[connection.call(["TYPE", key])]
     answers = [{"sends": [read], "reply": connection.call(read)} for read in reads]
     return {"keys": keys, "reads": answers, "tokens": lab.tokens, "passwords": PASSWORDS}
@@ -376,7 +386,8 @@ def crashed(options: argparse.Namespace) -> None:
             play(lab, connection, player)
         nodes = lab.status()["nodes"]
         assert [node["name"] for node in nodes if node["leads"]] == members[:1], nodes
-        assert sum(node["witness_records"] >= 10 * len(members) for node in nodes) >= 3, nodes
+        # Each write is with at least two witnesses beside the leader.
+        assert sum(node["witness_records"] for node in nodes) >= 2 * 10 * len(members), nodes
         lab.fault("kill", *members)
         for trader in traders:
             trader.join()

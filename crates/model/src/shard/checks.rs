@@ -159,7 +159,14 @@ fn named_witnesses() -> Vec<Vec<Check>> {
         Shard { tag_of_key: [0, 1], ..shard.named() }
             .changing(&[Change::Home { tag: 1, home: Some(1) }])
     };
+    // Its home begins with the first majority, and is then given one that no other home has.
+    let to_gateways = |shard: Shard| {
+        let own = Change::Witnesses { home: 1, regions: 0b01101 };
+        Shard { witnesses: [0b00111; 2], ..shard.named() }.changing(&[to_other_home, own])
+    };
     vec![
+        to_gateways(shard(5, 1, RIVALS)).family("gateways alone", Quick, &[OnlyVotersAreHomes]),
+        to_gateways(shard(5, 2, LONE)).family("gateways alone", Quick, &[]),
         moving(shard(3, 2, RIVALS)).family(
             "move",
             Quick,

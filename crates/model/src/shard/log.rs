@@ -168,12 +168,16 @@ impl Shard {
 
     /// The rules of all the request's tags, as they stand at the end of `log`.
     pub fn quorum(&self, log: &[Entry], request: Request) -> Quorum {
+        self.quorum_of(log, members(request.keys).map(|key| self.home(log, self.tag_of_key[key])))
+    }
+
+    pub fn quorum_of(&self, log: &[Entry], homes: impl IntoIterator<Item = Option<u8>>) -> Quorum {
         let failures = self.regions as u8 / 2;
         let beyond_majority =
             if self.breaks(Break::MajorityIsEnough) { 0 } else { failures.div_ceil(2) };
         let mut quorum = Quorum { named: 0, at_least: 0 };
-        for key in members(request.keys) {
-            match self.home(log, self.tag_of_key[key]) {
+        for home in homes {
+            match home {
                 Some(home) => quorum.named |= self.witnesses_of(log, home),
                 None => quorum.at_least = failures + 1 + beyond_majority,
             }

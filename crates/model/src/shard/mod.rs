@@ -92,6 +92,8 @@ enum Break {
     ReplayWhatAnyHolds,
     ReplayWhatAllHold,
     ReplayWhatIsLogged,
+    /// Home 1 stands for a region with only gateways.
+    OnlyVotersAreHomes,
     DropOnAppend,
     DropOnNewTerm,
     ExecuteBeforeFollowed,

@@ -87,15 +87,23 @@ impl Shard {
             }
         }
         let logged = if self.breaks(Break::ReplayWhatIsLogged) { 0 } else { writes_in(log) };
-        set_of(members(state.sent & !logged).filter(|write| {
-            match self.broken {
-                Some(Break::ReplayWhatAnyHolds) => holders[*write] != 0,
-                Some(Break::ReplayWhatAllHold) => holders[*write] == answered,
-                _ => self
-                    .quorum(log, self.writes[*write])
-                    .is_met_by(voters.regions_of(holders[*write] | !answered)),
+        set_of(members(state.sent & !logged).filter(|write| match self.broken {
+            Some(Break::ReplayWhatAnyHolds) => holders[*write] != 0,
+            Some(Break::ReplayWhatAllHold) => holders[*write] == answered,
+            _ => {
+                let regions = voters.regions_of(holders[*write] | !answered);
+                self.is_worth_fetching(log, regions)
+                    && self.quorum(log, self.writes[*write]).is_met_by(regions)
             }
         }))
+    }
+
+    /// A witness lists only ids, which do not show a write's homes. So a new leader fetches those
+    /// whose possible holders meet the quorum of any home, or that of a tag with none.
+    fn is_worth_fetching(&self, log: &[Entry], regions: Replicas) -> bool {
+        let homes = if self.breaks(Break::OnlyVotersAreHomes) { 0..1 } else { 0..2 };
+        let mut homes = homes.map(Some).chain([None]);
+        homes.any(|home| self.quorum_of(log, [home]).is_met_by(regions))
     }
 
     pub(super) fn elect(&self, state: &mut State, election: Election) {

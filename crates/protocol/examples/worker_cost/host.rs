@@ -118,7 +118,9 @@ impl worker::Host<()> for Host {
     }
 
     fn start(&mut self, shard: ShardId, task: Task) {
-        let Task::Announce(view) = task else { return self.tasks.push((shard, task)) };
+        let Task::Announce(ClientBody::View(view)) = task else {
+            return self.tasks.push((shard, task));
+        };
         let message = ToClient { from: view.leader, body: ClientBody::View(view) };
         (0..REGIONS as ClientId).for_each(|it| self.send_answer(it, shard, message.clone()));
     }

@@ -159,7 +159,7 @@ impl Node {
                 input.answers.push((shard, ToClient::decode_short(bytes, from).expect("whole")));
             }
             worker.prefetch_for_answers(&input.answers);
-            input.orders.drain(..).for_each(|(shard, it)| worker.handle_order(host, shard, it));
+            worker.handle_orders(host, input.orders.drain(..));
             input.answers.drain(..).for_each(|(shard, it)| worker.handle_answer(host, shard, it));
             for (shard, number) in input.synced.drain(..) {
                 worker.step(host, shard, |replica, cx| replica.handle_synced(cx, number));

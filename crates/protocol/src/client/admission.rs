@@ -21,6 +21,9 @@ const SILENT_TICKS: u64 = 3_000_000 / TICK_US;
 const SERVES_FOR_US: u64 = 3_000_000;
 /// So many requests may wait even for a silent leader, and find out when it is back.
 const PLACES_IN_SILENCE: usize = 16;
+/// See [`Admission::is_stalled`]. With too few, a silence would never end in refusals.
+const STALLED_REQUESTS: usize = 4 * PLACES_IN_SILENCE;
+const STALLED_TICKS: u64 = SILENT_TICKS / 2;
 /// The rate of answers is a mean over about this many ticks.
 const RATE_TICKS: f32 = 8.0;
 
@@ -36,6 +39,7 @@ pub struct Admission {
     /// Since when the leader has said that it is full, and has logged nothing of ours.
     stuck_since_us: Option<u64>,
     answers_this_tick: usize,
+    answers_last_tick: usize,
     /// Answers a tick. A silence leaves it as it was, until the next answer.
     rate: f32,
     unrated_ticks: f32,
@@ -120,9 +124,8 @@ impl Admission {
 
     /// How many requests may be sent again in this tick. Timeouts often mean overload, which a
     /// flood of retries would keep up for ever, so retries grow only as fast as the leader answers.
-    pub fn take_retry_budget(&mut self) -> usize {
-        MIN_RETRIES_PER_TICK
-            + 2 * std::mem::take(&mut self.answers_this_tick).max(self.retries_answered)
+    pub fn retry_budget(&self) -> usize {
+        MIN_RETRIES_PER_TICK + 2 * self.answers_last_tick.max(self.retries_answered)
     }
 
     pub fn note_retry_sent(&mut self) {
@@ -139,7 +142,13 @@ impl Admission {
         Backlog { unanswered, rate: rate as u64, silent_us, ..Backlog::default() }
     }
 
-    /// Call it before [`Admission::take_retry_budget`].
+    /// Whether many requests have waited for long with none answered. Until a late answer showed
+    /// it, a leader that is slow to start costly requests could be sent minutes of them.
+    pub fn is_stalled(&self) -> bool {
+        self.silent_ticks >= STALLED_TICKS && self.unanswered >= STALLED_REQUESTS
+    }
+
+    /// Call it before [`Admission::retry_budget`].
     pub fn tick(&mut self) {
         self.unrated_ticks += 1.0;
         if self.answers_this_tick > 0 || self.unanswered == 0 {
@@ -147,6 +156,7 @@ impl Admission {
             let weight = (ticks / RATE_TICKS).min(0.5);
             self.rate += (self.answers_this_tick as f32 / ticks - self.rate) * weight;
         }
+        self.answers_last_tick = std::mem::take(&mut self.answers_this_tick);
         self.silent_ticks = if self.unanswered > 0 { self.silent_ticks + 1 } else { 0 };
     }
 }
@@ -172,6 +182,18 @@ mod tests {
         admission.note_room();
         assert!(!refuses_at(admission, 1400, 1));
         assert!(!refuses_at(admission, 9000, 1));
+    }
+
+    #[test]
+    fn a_silence_is_a_stall_only_if_it_is_long_and_many_wait() {
+        let is_stalled = |(waiting, us)| {
+            let mut admission = Admission::default();
+            admission.restart(waiting);
+            (0..us / TICK_US).for_each(|_| admission.tick());
+            admission.is_stalled()
+        };
+        let cases = [(100, 1_400_000), (100, 1_500_000), (PLACES_IN_SILENCE, 9_000_000)];
+        assert_eq!(cases.map(is_stalled), [false, true, false]);
     }
 
     #[test]

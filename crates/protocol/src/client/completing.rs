@@ -68,6 +68,7 @@ impl<T> ShardClient<T> {
                 }
                 self.adopt(now, view, out)
             }
+            ClientBody::Candidacy(it) => self.prepare_for(now, from.node(), it, out),
             ClientBody::Executed { id, result, position, advice } => {
                 let Some(write) = self.pending.get(Id::Write(id.seq)) else { return };
                 if write.born_ms == id.born_ms {

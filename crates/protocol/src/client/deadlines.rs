@@ -24,6 +24,7 @@ pub(super) fn margin_of_us(timeout_us: u64) -> u64 {
 }
 
 /// One write's deadline, by our clock and by the leader's.
+#[derive(Clone, Copy)]
 pub struct WriteDeadline {
     /// From when it counts on our clock.
     since_us: u64,
@@ -51,6 +52,18 @@ impl WriteDeadline {
         if self.sent != old {
             *request = Request::with_deadline(request, old, self.sent);
         }
+    }
+
+    /// The encoded `request` with its deadline by a candidate's clock. Another candidate may win
+    /// that term, so no witness may record the write with this one.
+    pub fn for_candidate(&self, now: Now, clock: &RemoteClock, request: &[u8]) -> Bytes {
+        let mut copy = *self;
+        copy.update(now, clock);
+        let deadline = match copy.sent {
+            Deadline::First(at) => Deadline::Extended(at),
+            other => other,
+        };
+        Request::with_deadline(request, self.sent, deadline)
     }
 
     fn margin_us(&self) -> u64 {

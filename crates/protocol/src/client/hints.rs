@@ -50,6 +50,10 @@ impl Hints {
         Hints { slots: vec![0; slots.max(1)] }
     }
 
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.slots[..])
+    }
+
     /// Returns the index of the tag's slot, and the tag's hash.
     fn locate(&self, tag: &[u8]) -> (usize, u64) {
         let hash = FixedState::default().hash_one(tag);

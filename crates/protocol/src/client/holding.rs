@@ -14,7 +14,8 @@
 //! A read across shards takes a round trip of its own, but leaves nothing to take back. So the own
 //! leader runs it at once. Its value is believed if the majority's answers were prompt, and did not
 //! set the clock forward. Only a freeze within the deadlines' margin can hide behind those.
-//! Otherwise the read runs again. `journal/held-requests.md` says why no write can do the same.
+//! Otherwise it is held, and runs again. `journal/held-requests.md` says why no write can do the
+//! same.
 //!
 //! A near leader's abridged entry may come before that. So the own witness is shown a held write at
 //! once, and keeps its bytes without recording it.
@@ -22,7 +23,7 @@
 use std::collections::VecDeque;
 
 use super::deadlines::margin_of_us;
-use super::pending::{Id, Kind};
+use super::pending::{Id, Kind, Pending};
 use super::{Outbox, ShardClient};
 use crate::ids::{NodeId, Now, Region, majority};
 use crate::message::Read;
@@ -64,20 +65,35 @@ impl<T> ShardClient<T> {
             return (pending.hold == Hold::Held).then_some(own);
         }
         let has_timestamps = view.voters.len() > 1;
+        let may_have_replica = usize::from(self.region) < view.voters.len();
         let is_at_risk = match view.leader.node() == own {
             true => pending.goes_by_the_time() && !broken(Break::OwnLeaderRunsAtOnce),
             false => pending.announces_span() && !broken(Break::OwnWitnessRecordsAtOnce),
         };
-        if !(has_timestamps && is_at_risk) {
+        if !(has_timestamps && may_have_replica && is_at_risk) {
             return None;
         }
-        let is_held =
-            self.are_holds_slow || !matches!(pending.kind, Kind::Read { may_run_early: true, .. });
+        let is_held = self.are_early_runs_wasted
+            || !matches!(pending.kind, Kind::Read { may_run_early: true, .. });
         pending.hold = if is_held { Hold::Held } else { Hold::Unproven { slept_us: now.slept_us } };
         self.held.push_back((self.next_ticket, id));
         self.next_ticket += 1;
         self.probe_for_new_ticket(out);
         is_held.then_some(own)
+    }
+
+    /// Holds all that a leader on the own machine would have to wait for, ahead of its election.
+    pub(super) fn hold_all(&mut self, out: &mut Outbox<T>) {
+        let is_at_risk = |it: &Pending<T>| it.hold == Hold::Unneeded && it.goes_by_the_time();
+        let at_risk = self.pending.iter().filter(|(_, it)| !it.is_unsent && is_at_risk(it));
+        let ids = Vec::from_iter(at_risk.map(|(id, _)| id));
+        let Some(&first) = ids.first() else { return };
+        for id in ids {
+            self.pending.get_mut(id).expect("just listed").hold = Hold::Held;
+            self.held.push_back((self.next_ticket, id));
+        }
+        self.next_ticket += 1;
+        self.probe_again(first, out);
     }
 
     /// A replica in `region` has answered the probe with that ticket, in whatever term.
@@ -97,12 +113,14 @@ impl<T> ShardClient<T> {
         let prompt_us = margin_of_us(self.settings.timeout_us()) * 4 / 5;
         while let Some((_, id)) = self.held.pop_front_if(|it| it.0 <= through) {
             let Some(pending) = self.pending.get_mut(id) else { continue };
-            self.are_holds_slow = now.mono_us > pending.began_us + prompt_us;
+            self.are_early_runs_wasted = now.mono_us > pending.began_us + prompt_us;
             match std::mem::replace(&mut pending.hold, Hold::Released) {
                 Hold::Unproven { slept_us }
                     if slept_us != now.slept_us && !broken(Break::ReadOutlivesFreeze)
-                        || self.are_holds_slow && !broken(Break::LateAnswerProvesRead) =>
+                        || self.are_early_runs_wasted && !broken(Break::LateAnswerProvesRead) =>
                 {
+                    // A peer whose clock is too fast may set ours forward in every round trip.
+                    self.are_early_runs_wasted = true;
                     self.read_again(now, id, out)
                 }
                 Hold::Unproven { .. } => self.try_complete(id, out),

@@ -18,6 +18,7 @@
 //! since each also follows the newest incomplete write of its [line](crate::line).
 
 mod admission;
+mod advance_copies;
 mod age;
 mod answers;
 mod completing;
@@ -54,7 +55,7 @@ use onetrip_commands::transaction::Step;
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
-use self::admission::Admission;
+pub(crate) use self::admission::Admission;
 pub use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;
@@ -86,6 +87,7 @@ use crate::forwarding::{ForwardId, ToGateway, ToOwner};
 use crate::ids::{
     ClientId, Index, MAX_REGIONS, NodeId, Now, Region, Regions, RequestId, Seq, SessionId,
 };
+use crate::memory::{Held, Part};
 use crate::message::{Origin, Read, Request, ToReplica, View};
 use crate::remote_clock::RemoteClock;
 use crate::sabotage::{Break, broken};
@@ -166,8 +168,8 @@ pub struct ShardClient<T> {
     probed: ByVoter<u64>,
     reserve: Reserve,
     held: HeldRequests,
-    /// The last request that was released had waited so long that an early run would be wasted.
-    are_holds_slow: bool,
+    /// The last request that was released had waited too long for an early run, or had its spoilt.
+    are_early_runs_wasted: bool,
     /// The highest ticket whose probe each region has answered.
     heard: [u64; MAX_REGIONS],
     hints: Hints,
@@ -182,6 +184,7 @@ pub struct ShardClient<T> {
     forwarded: HashSet<(ClientId, ForwardId)>,
     /// How many gateways share this session.
     gateways: usize,
+    memory: Held,
 }
 
 impl<T> ShardClient<T> {
@@ -216,7 +219,7 @@ impl<T> ShardClient<T> {
             awaiting_order: VecDeque::new(),
             reserve: Reserve::default(),
             held: HeldRequests::new(),
-            are_holds_slow: false,
+            are_early_runs_wasted: false,
             heard: Default::default(),
             progress: Progress::default(),
             probed: Default::default(),
@@ -228,6 +231,7 @@ impl<T> ShardClient<T> {
             leader_heard_us: 0,
             forwarded: HashSet::default(),
             gateways: 1,
+            memory: Held::new(Part::Requests, 0),
         }
     }
 
@@ -502,6 +506,7 @@ impl<T> ShardClient<T> {
 
     /// Gives back the memory that complete requests still take. Call this in each tick.
     fn tidy(&mut self) {
+        self.memory.set(self.hints.bytes() + self.pending_bytes + self.held_reply_bytes);
         let is_complete = |&mut (_, id): &mut (Index, Id)| self.pending.get(id).is_none();
         while self.awaiting_order.pop_front_if(is_complete).is_some() {}
         while self.held.pop_front_if(is_complete).is_some() {}

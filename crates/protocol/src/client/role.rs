@@ -36,6 +36,7 @@ impl Role {
             ClientBody::Matched { .. }
             | ClientBody::Committed { .. }
             | ClientBody::View(_)
+            | ClientBody::Candidacy(_)
             | ClientBody::Script { .. }
             | ClientBody::Credit(_)
             | ClientBody::WaitingForKeys

@@ -9,11 +9,11 @@ use super::encoder::unshare;
 use super::hints::Hint;
 use super::holding::Hold;
 use super::pending::{Id, Kind, Pending, Waiter};
-use super::users::is_readers;
+use super::users::class_of;
 use super::{Failure, Outbox, ShardClient};
 use crate::deadline::is_ahead;
 use crate::ids::{NodeId, Now, Regions};
-use crate::message::{Class, Execute, ToReplica, View};
+use crate::message::{Execute, ToReplica, View};
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
 
@@ -78,7 +78,7 @@ impl<T> ShardClient<T> {
         let mut send =
             |node, message| out.to_nodes.extend(choose(node, message).map(|it| (node, it)));
         let pending = self.pending.get_mut(id).expect("only pending requests are sent");
-        let class = if is_readers(pending.stream) { Class::Readers } else { Class::Plain };
+        let class = class_of(pending.stream);
         let request = &pending.request;
         let Kind::Write { hint, deadline, is_unwitnessed, is_import, .. } = &pending.kind else {
             let read = ToReplica::Read { read: request.clone(), view: view.version };
@@ -230,7 +230,7 @@ impl<T> ShardClient<T> {
         if !old.is_empty() {
             self.ask_for_view(now, out);
         }
-        let mut retries_left = self.admission.take_retry_budget();
+        let mut retries_left = self.admission.retry_budget();
         // A leader that is full but takes some of each round has room again once those are
         // committed.
         let is_draining = self.admission.found_full(now)

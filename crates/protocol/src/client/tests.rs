@@ -7,6 +7,7 @@ use crate::ids::{ReplicaId, Term};
 use crate::message::{
     ClientBody, CommitRule, Position, Quorum, ToClient, ViewVersion, WriteResult,
 };
+use crate::settings::TICK_US;
 
 const NOW: Now = Now { mono_us: 0, wall_ms: 0, slept_us: 0 };
 
@@ -175,6 +176,37 @@ fn a_write_is_not_given_up_before_its_deadline_when_the_timeout_is_lowered() {
         client.tick(Now { mono_us: NOW.mono_us + waited_us, ..NOW }, &mut out);
         assert_eq!(out.done.len(), answers);
     }
+}
+
+/// The leader runs one in each tick, so the last would have its turn after minutes.
+#[test]
+fn writes_behind_slow_ones_are_answered_at_their_deadline_and_not_in_their_turn() {
+    const WRITES: usize = 8_000;
+    let mut client = ShardClient::new(7, Role::Plain, 0, vec![0, 1, 2], ClientSettings::default());
+    let (deadline_us, mut out) = (client.settings.give_up_after_us, Outbox::default());
+    let from_leader = |body| ToClient { from: voter(0), body };
+    client.handle(NOW, from_leader(ClientBody::View(view(version(1, 1), 0).into())), &mut out);
+    for number in 0..WRITES as u64 {
+        let incr = Command::parse(&["INCR", &format!("{{{}}}", number % 40)], Moment::default());
+        client.submit(NOW, number % 40, (incr.unwrap(), deadline_us), (), &mut out);
+    }
+    for seq in 1..deadline_us / TICK_US {
+        let now = Now { mono_us: seq * TICK_US, ..NOW };
+        let commit_rule = CommitRule::Fast(Quorum { named: Regions::NONE, at_least: 3 });
+        let executed = ClientBody::Executed {
+            id: RequestId { session: client.session.id(), seq }.into(),
+            result: WriteResult::Reply(Reply::OK.encode()),
+            position: Position { view: version(1, 1), index: Some(1 + seq), commit_rule },
+            advice: Default::default(),
+        };
+        client.handle(now, from_leader(executed), &mut out);
+        client.tick(now, &mut out);
+    }
+    assert!(out.done.is_empty());
+    let unsent = client.backlog().unsent as usize;
+    assert!((1..WRITES - 1_000).contains(&unsent), "{unsent} wait for credit");
+    client.tick(Now { mono_us: deadline_us, ..NOW }, &mut out);
+    assert_eq!(out.done.len(), WRITES);
 }
 
 #[test]

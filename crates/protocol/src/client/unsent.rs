@@ -90,7 +90,8 @@ impl<T> ShardClient<T> {
     /// Whether some requests have waited in a queue that credits do not see: one for the disk or
     /// for costly work, or any queue in a node of release 0.5.0.
     pub(crate) fn lags(&self, now: Now) -> bool {
-        self.answers.are_late(now.mono_us) && !self.admission.serves_other_keys(now)
+        (self.answers.are_late(now.mono_us) || self.admission.is_stalled())
+            && !self.admission.serves_other_keys(now)
     }
 
     /// Whether it refuses whatever it is given, because the leader is silent or has no room.

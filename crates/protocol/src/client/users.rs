@@ -4,7 +4,9 @@
 //! reads that are costly to run are cheap to send. So the requests of users who may not write count
 //! against each other, but not against anybody else's.
 
-use std::collections::BTreeMap;
+use smallvec::SmallVec;
+
+use crate::message::Class;
 
 /// A stream's number has its user's above this many bits.
 pub const USER_SHIFT: u32 = 48;
@@ -17,10 +19,15 @@ pub(crate) fn is_readers(stream: u64) -> bool {
     stream >= FIRST_READERS_STREAM
 }
 
+pub(super) fn class_of(stream: u64) -> Class {
+    if is_readers(stream) { Class::Readers } else { Class::Plain }
+}
+
 /// How many of a queue's requests and bytes each user has.
 #[derive(Default)]
 pub(crate) struct UsersParts {
-    by_user: BTreeMap<u64, Part>,
+    /// Sorted. There is usually one, which then lies with its queue's other fields.
+    by_user: SmallVec<[(u64, Part); 1]>,
     readers: Part,
 }
 
@@ -43,11 +50,19 @@ impl UsersParts {
         if is_readers(stream) {
             self.readers = changed(self.readers);
         }
-        let own = self.by_user.entry(stream >> USER_SHIFT).or_default();
+        let position = self.position_of(stream).unwrap_or_else(|position| {
+            self.by_user.insert(position, (stream >> USER_SHIFT, Part::default()));
+            position
+        });
+        let (_, own) = &mut self.by_user[position];
         *own = changed(*own);
         if own.requests == 0 {
-            self.by_user.remove(&(stream >> USER_SHIFT));
+            self.by_user.remove(position);
         }
+    }
+
+    fn position_of(&self, stream: u64) -> Result<usize, usize> {
+        self.by_user.binary_search_by_key(&(stream >> USER_SHIFT), |&(user, _)| user)
     }
 
     pub fn readers_requests(&self) -> usize {
@@ -56,7 +71,7 @@ impl UsersParts {
 
     /// How many of the whole queue's requests and bytes count against a new request of `stream`.
     pub fn against(&self, stream: u64, (requests, bytes): (usize, usize)) -> (usize, usize) {
-        let own = self.by_user.get(&(stream >> USER_SHIFT)).copied().unwrap_or_default();
+        let own = self.position_of(stream).map_or(Part::default(), |it| self.by_user[it].1);
         let spared = if is_readers(stream) { Part::default() } else { self.readers };
         (
             (requests - spared.requests).min(1 + SURE_PART * own.requests),

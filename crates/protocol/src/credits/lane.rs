@@ -1,6 +1,6 @@
 //! The credit that one worker's sessions have with each leading node.
 
-use super::{Ask, Grant, Mark};
+use super::{Ask, Grant, Mark, Slack};
 use crate::ids::{NodeId, ShardId};
 
 /// What a lane may send before its first grant, and after a rest. A pipeline of that length takes
@@ -40,6 +40,7 @@ pub(crate) struct Lane {
     /// The newest grant. The lane may send while it has used less than the sum of these two.
     granted: Mark,
     window: u64,
+    pub slack: Slack,
     asked: Mark,
     is_tick_due: bool,
     is_stirred: bool,
@@ -161,7 +162,7 @@ impl Lanes {
             return;
         }
         let window = grant.window.clamp(1, most.unwrap_or(u32::MAX.into()));
-        (lane.granted, lane.window) = (grant.mark, window);
+        (lane.granted, lane.window, lane.slack) = (grant.mark, window, grant.slack);
         let took_us = now_us.saturating_sub(grant.mark.at_us).saturating_sub(grant.waited_us);
         let last_us = took_us.min(LONGEST_ROUND_TRIP_US);
         let least_us = lane.round_trips_us.map_or(last_us, |it| it.0.min(last_us));
@@ -184,6 +185,7 @@ impl Lanes {
                 && now_us >= lane.granted.at_us + STALE_AFTER_US;
             if is_rested {
                 lane.window = lane.window.max(Lane::first_window(self.most_window));
+                lane.slack = Slack::FULL;
             }
             // Its last ask, or the grant, may have been lost.
             let is_owed = fresh > 0 && lane.has_used_a_step_since(lane.granted);

@@ -11,6 +11,7 @@
 //!   the asks have had to wait.
 //! - [`Room`] tells the gateways how many more commands a shard's session can take, so that the
 //!   rest stay unread in their sockets.
+//! - [`Slack`] tells them which share of the refused commands to let in when those come back.
 //!
 //! Counts are absolute, as in QUIC's flow control, and no credit is ever given back. So none can
 //! leak. A lost request, ask or grant is made up for by the next ask, the pool forgets a lane that
@@ -21,6 +22,7 @@
 mod lane;
 mod pool;
 mod room;
+mod slack;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +32,7 @@ pub(crate) use self::lane::Lanes;
 pub(crate) use self::pool::Pool;
 pub use self::room::Room;
 pub(crate) use self::room::{Backlog, Intake};
+pub use self::slack::Slack;
 use crate::ids::ShardId;
 
 /// The queue that a pool aims at while more is offered than it can run. It keeps the worker busy
@@ -77,4 +80,6 @@ pub struct Grant {
     pub window: u64,
     /// How long the ask waited for the worker.
     pub waited_us: u64,
+    /// The share of the repeats that the worker has time for.
+    pub slack: Slack,
 }

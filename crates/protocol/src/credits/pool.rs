@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use super::slack::Steering;
 use super::{Ask, Grant, TARGET_QUEUE_US};
 use crate::ids::{ClientId, ShardId};
 
@@ -26,8 +27,9 @@ const GROWTH: f64 = 0.15;
 const HEADROOM: f64 = 2.0;
 /// A rate beyond that falls by this part in a period.
 const FADES_BY: f64 = 0.03;
-/// A queue beyond the target is to be gone in about this time.
-const DRAINS_IN_US: f64 = 300_000.0;
+/// A queue beyond the target is to be gone in about this time. Less than a few round trips would
+/// overshoot, and leave the worker idle.
+const DRAINS_IN_US: f64 = 1_000_000.0;
 /// A worker with no queue shares out so many more credits, for lanes that send in bursts.
 const MOST_SPARE: f64 = 4096.0;
 /// After a queue they come back in so many steps.
@@ -36,6 +38,9 @@ const SPARE_STEPS: f64 = 16.0;
 const EQUAL_PART: f64 = 0.125;
 /// Enough for a lane to show its demand.
 const LEAST_WINDOW: u64 = 4;
+/// It is short once the demand is so many times what is run. Sessions hold only 200 ms of work and
+/// leave the rest in the sockets, so even an endless backlog shows as little more than 1.4.
+const SHORT_BEYOND: f64 = 1.2;
 /// A lane that has not asked for this long has no share.
 const FORGOTTEN_AFTER_US: u64 = 500_000;
 
@@ -51,6 +56,7 @@ pub(crate) struct Pool {
     period: Period,
     /// The last period's queue was beyond the target.
     had_queue: bool,
+    steering: Steering,
 }
 
 struct Period {
@@ -81,6 +87,7 @@ impl Default for Pool {
             demand: 0,
             period: Period::new(0),
             had_queue: false,
+            steering: Steering::default(),
         }
     }
 }
@@ -89,6 +96,12 @@ impl Pool {
     /// An ask has waited so long among the node's own requests.
     pub fn note_own_wait(&mut self, waited_us: u64) {
         self.period.note_wait(1, waited_us);
+    }
+
+    /// Whether the lanes want far more than is run, because their requests wait for credit.
+    pub fn is_short(&self, now_us: u64) -> bool {
+        now_us < self.period.began_us + FORGOTTEN_AFTER_US
+            && self.demand as f64 > SHORT_BEYOND * self.run_rate.max(LEAST_RATE)
     }
 
     /// Answers an ask that has waited so long behind requests.
@@ -107,7 +120,8 @@ impl Pool {
         let share = EQUAL_PART / lanes + (1.0 - EQUAL_PART) * by_demand;
         let seconds = ask.round_trip_us.saturating_add(TARGET_QUEUE_US) as f64 / 1e6;
         let window = share * self.rate * seconds + self.spare * share.max(1.0 / lanes);
-        Grant { mark: ask.mark, window: (window as u64).max(LEAST_WINDOW), waited_us }
+        let (window, slack) = ((window as u64).max(LEAST_WINDOW), self.steering.slack());
+        Grant { mark: ask.mark, window, waited_us, slack }
     }
 
     fn end_period(&mut self, now_us: u64) {
@@ -115,6 +129,7 @@ impl Pool {
             std::mem::replace(&mut self.period, Period::new(now_us));
         let length_us = now_us - began_us;
         let least_wait_us = least_waits_us.into_iter().flatten().max().unwrap_or(0);
+        self.steering.note_period(length_us, least_wait_us);
         self.run_rate += (run as f64 * 1e6 / length_us as f64 - self.run_rate) / MEAN_PERIODS;
         let excess_us = least_wait_us as f64 - TARGET_QUEUE_US as f64;
         // A hiccup leaves a queue for one period, and windows that bound would prolong its effect.
@@ -136,4 +151,21 @@ impl Pool {
         self.lanes.retain(|_, &mut (_, at_us)| now_us < at_us + FORGOTTEN_AFTER_US);
         self.demand = self.lanes.values().map(|it| it.0).sum();
     }
+}
+
+#[test]
+fn a_pool_is_short_only_while_its_lanes_want_far_more_than_it_runs() {
+    let (mut pool, mut now_us) = (Pool::default(), 0);
+    let mut is_short_after = |demand| {
+        for _ in 0..100 {
+            now_us += 20_000;
+            let ask =
+                Ask { lane: 0, mark: Default::default(), fresh: 100, demand, round_trip_us: 0 };
+            pool.grant(now_us, 1, ask, 0);
+        }
+        [now_us, now_us + 2 * FORGOTTEN_AFTER_US].map(|now_us| pool.is_short(now_us))
+    };
+    assert_eq!(is_short_after(5_500), [false, false]);
+    assert_eq!(is_short_after(7_000), [true, false]);
+    assert_eq!(is_short_after(5_000), [false, false]);
 }

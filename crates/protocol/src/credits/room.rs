@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Lanes;
+use super::{Lanes, Slack};
 use crate::ids::{ClientId, NodeId};
 use crate::settings::TICK_US;
 
@@ -27,6 +27,9 @@ const LEAST_PLACES: u64 = 8;
 const LEAST_SPARE: u64 = 2;
 /// Room stays scarce for this long after the last sign of a shortage.
 const SCARCE_FOR_US: u64 = 500_000;
+/// A shortage is put down to a change of leader for this long after it, or after so long a silence.
+const SETTLES_IN_US: u64 = 4_000_000;
+const UNSETTLING_SILENCE_US: u64 = 500_000;
 /// An owner's word holds for this long. It is sent at each tick.
 const OWNERS_WORD_US: u64 = 200_000;
 /// A gateway has a share of the room for this long after it has sent a command.
@@ -44,9 +47,13 @@ pub enum Room {
         places: u32,
         /// The first so many of them would hardly wait.
         spare: u32,
-        /// So many more from senders that have little under way. The leader has credit for them,
-        /// and runs cheap requests ahead of the costly ones that it is behind with.
+        /// So many more from senders whose commands are answered promptly. The leader has credit
+        /// for them, and runs cheap requests ahead of the costly ones that it is behind with.
         extra: u32,
+        /// The share of the repeats that may have spare places.
+        slack: Slack,
+        /// The leader is new or has been silent, so the shortage is likely to pass by itself.
+        is_settling: bool,
     },
     /// The sessions refuse new commands at once, so there is no use in waiting.
     Down,
@@ -67,13 +74,14 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// That of a shard's two sessions.
+    /// That of two of a shard's sessions.
     pub fn and(self, other: Backlog) -> Backlog {
         Backlog {
             unanswered: self.unanswered + other.unanswered,
             unsent: self.unsent + other.unsent,
             rate: self.rate + other.rate,
-            ..self
+            silent_us: self.silent_us.max(other.silent_us),
+            is_lagging: self.is_lagging || other.is_lagging,
         }
     }
 
@@ -86,7 +94,7 @@ impl Backlog {
         self.unanswered > self.answered_in(HELD_US * 2 / 3) + LEAST_PLACES / 2
     }
 
-    fn room(self, excused_us: u64) -> Room {
+    fn room(self, excused_us: u64, slack: Slack, is_settling: bool) -> Room {
         let left = |time_us: u64, taken| {
             (self.answered_in(time_us + excused_us) + LEAST_PLACES).saturating_sub(taken)
         };
@@ -99,6 +107,8 @@ impl Backlog {
             places: places as u32,
             spare: spare.min(places) as u32,
             extra: (by_credit - places) as u32,
+            slack,
+            is_settling,
         }
     }
 }
@@ -115,6 +125,8 @@ pub(crate) struct Intake {
     leader: Option<NodeId>,
     /// What is left of the excuse of that node's lane.
     lanes_excuse_us: u64,
+    slack: Slack,
+    settles_at_us: u64,
     gateways: Gateways,
     /// Until then the gateway goes by what the shard's owner has said.
     owners_word_until_us: u64,
@@ -152,9 +164,11 @@ impl Intake {
     /// the whole deficit would fall on the busiest region.
     pub fn note_leader(&mut self, now_us: u64, leader: NodeId, lanes: &mut Lanes) {
         let lane = lanes.to(leader);
-        if self.leader.replace(leader).is_some_and(|it| it != leader) && self.excused_us > 0 {
-            lane.succeeded_us = Some(now_us);
+        if self.leader.replace(leader).is_some_and(|it| it != leader) {
+            self.settles_at_us = now_us + SETTLES_IN_US;
+            lane.succeeded_us = (self.excused_us > 0).then_some(now_us).or(lane.succeeded_us);
         }
+        self.slack = lane.slack;
         let left_us = |since_us| {
             let ticks = now_us.saturating_sub(since_us) / TICK_US;
             LONGEST_EXCUSED_SILENCE_US.saturating_sub(ticks * EXCUSE_FADES_BY_US)
@@ -172,9 +186,14 @@ impl Intake {
     ) {
         let was_scarce = now_us < self.scarce_until_us;
         // Scarce room keeps a leader from lagging, but the backlog then shows that it would.
-        if backlog.is_some_and(|it| it.unsent > 0 || (it.is_lagging || was_scarce) && it.is_long())
-        {
+        let is_short = backlog
+            .is_some_and(|it| it.unsent > 0 || (it.is_lagging || was_scarce) && it.is_long());
+        // Ample room would let all the repeats in.
+        if is_short || was_scarce && self.slack < Slack::FULL {
             self.scarce_until_us = now_us + SCARCE_FOR_US;
+        }
+        if backlog.is_some_and(|it| it.silent_us >= UNSETTLING_SILENCE_US) {
+            self.settles_at_us = now_us + SETTLES_IN_US;
         }
         // Any round trip leaves a shorter one in a session with few requests.
         let silent_us = backlog.map_or(0, |it| it.silent_us).saturating_sub(UNSENT_US);
@@ -185,7 +204,8 @@ impl Intake {
         self.room = match backlog {
             None => Room::Down,
             Some(backlog) if now_us < self.scarce_until_us => {
-                backlog.room(self.excused_us.max(self.lanes_excuse_us))
+                let is_settling = now_us < self.settles_at_us || self.lanes_excuse_us > 0;
+                backlog.room(self.excused_us.max(self.lanes_excuse_us), self.slack, is_settling)
             }
             Some(_) => Room::Ample,
         };
@@ -228,9 +248,10 @@ impl Gateways {
         let all_sent = self.0.iter().map(|it| it.sent).sum::<f32>().max(f32::MIN_POSITIVE);
         let equal = if self.0.is_empty() { 1.0 } else { 0.5 / self.0.len() as f32 };
         let part = |sent: f32| match room {
-            Room::Scarce { places, spare, extra } => {
+            Room::Scarce { places, spare, extra, slack, is_settling } => {
                 let of = |all: u32| (all as f32 * (sent / all_sent + equal).min(1.0)).ceil() as u32;
-                Room::Scarce { places: of(places), spare: of(spare), extra: of(extra) }
+                let [places, spare, extra] = [places, spare, extra].map(of);
+                Room::Scarce { places, spare, extra, slack, is_settling }
             }
             whole => whole,
         };

@@ -2,16 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Ask, Backlog, Grant, Intake, Lanes, Pool, Room};
+use super::{Ask, Backlog, Grant, Intake, Lanes, Pool, Room, Slack};
 use crate::settings::TICK_US;
-
-/// What a gateway keeps waiting, beyond which its sockets would stay unread.
-const HELD_MS: f64 = 500.0;
 
 struct Sender {
     lanes: Lanes,
     one_way_ms: u64,
     offered_per_ms: f64,
+    /// Of these it takes the share that its last grant names.
+    repeats_per_ms: f64,
     waiting: f64,
     run: u64,
 }
@@ -33,6 +32,8 @@ struct World {
     /// Every so many asks and grants, one is lost.
     loses_one_in: u64,
     messages: u64,
+    /// What a gateway keeps waiting, beyond which its sockets would stay unread.
+    held_ms: f64,
 }
 
 /// Of one stretch of time.
@@ -50,12 +51,24 @@ impl World {
             lanes: Lanes::default(),
             one_way_ms: 1 + number % 5 * 25,
             offered_per_ms: 0.0,
+            repeats_per_ms: 0.0,
             waiting: 0.0,
             run: 0,
         };
         let (now_ms, pool, network, inbox, messages) = Default::default();
         let senders = (0..senders).map(sender).collect();
-        World { now_ms, pool, runs_per_ms, senders, network, inbox, loses_one_in: 50, messages }
+        let (loses_one_in, held_ms) = (50, 500.0);
+        World {
+            now_ms,
+            pool,
+            runs_per_ms,
+            senders,
+            network,
+            inbox,
+            loses_one_in,
+            messages,
+            held_ms,
+        }
     }
 
     fn send(&mut self, number: usize, message: Message) {
@@ -69,8 +82,10 @@ impl World {
     fn step_sender(&mut self, number: usize) {
         let (now_us, share) =
             (self.now_ms * 1000, self.runs_per_ms as f64 / self.senders.len() as f64);
-        let Sender { lanes, waiting, offered_per_ms, .. } = &mut self.senders[number];
-        *waiting = (*waiting + *offered_per_ms).min(HELD_MS * share.max(1.0));
+        let Sender { lanes, waiting, offered_per_ms, repeats_per_ms, .. } =
+            &mut self.senders[number];
+        let repeats = *repeats_per_ms * f64::from(lanes.to(0).slack.0) / f64::from(Slack::FULL.0);
+        *waiting = (*waiting + *offered_per_ms + repeats).min(self.held_ms * share.max(1.0));
         if now_us.is_multiple_of(TICK_US) {
             lanes.tick(now_us);
         }
@@ -162,6 +177,51 @@ fn nothing_waits_for_credit_below_capacity_even_in_a_hiccup() {
 }
 
 #[test]
+fn repeats_fill_the_spare_capacity_but_not_the_queue() {
+    for (lanes, load, repeats) in [(5, 0.7, 0.5), (5, 0.7, 3.0), (5, 0.2, 2.0), (175, 0.85, 1.0)] {
+        let mut world = World::new(lanes, 100);
+        world.offer(3.0, 5_000);
+        world.senders.iter_mut().for_each(|it| it.repeats_per_ms = repeats * 100.0 / lanes as f64);
+        world.offer(load, 8_000);
+        let drain = world.pass(10_000);
+        let story = format!("{lanes} lanes at {load}, with {repeats} of repeats: {drain:?}");
+        assert!(drain.run_per_ms > 95.0 && drain.longest_queue_ms < 150, "{story}");
+        let waited_for_credit_ms = drain.most_waiting / (100.0 / lanes as f64);
+        assert!(waited_for_credit_ms < 20.0, "{story}");
+    }
+}
+
+/// What waits is then within what the sessions hold and the door's patience, so none is refused.
+#[test]
+fn a_stall_of_seconds_at_seven_tenths_is_worked_off_at_nearly_the_full_rate() {
+    for lanes in [5, 40] {
+        let mut world = World { held_ms: f64::INFINITY, ..World::new(lanes, 100) };
+        world.offer(0.7, 5_000);
+        world.runs_per_ms = 0;
+        world.pass(2_500);
+        world.runs_per_ms = 100;
+        // With no time lost, it would take 5.8 s.
+        let after = world.pass(8_000);
+        let longest_wait_ms = after.most_waiting / world.senders[0].offered_per_ms;
+        assert!(longest_wait_ms < 3_500.0, "{lanes} lanes: {after:?}");
+        assert!(world.pass(1_000).most_waiting < 1.0, "{lanes} lanes: {after:?}");
+    }
+}
+
+#[test]
+fn a_longer_route_is_not_taken_for_a_queue() {
+    let mut world = World::new(5, 100);
+    world.offer(0.7, 5_000);
+    world.senders.iter_mut().for_each(|it| it.one_way_ms += 100);
+    let onset = world.pass(2_000);
+    assert!(onset.most_waiting < 200.0 * world.senders[0].offered_per_ms, "{onset:?}");
+    assert!(world.pass(5_000).most_waiting < 1.0);
+    world.offer(3.0, 5_000);
+    let flood = world.pass(3_000);
+    assert!(flood.run_per_ms > 97.0, "{flood:?}");
+}
+
+#[test]
 fn the_pool_follows_a_worker_that_slows_down_stalls_and_recovers() {
     let mut world = World::new(5, 100);
     world.offer(3.0, 5_000);
@@ -206,4 +266,20 @@ fn all_the_shards_of_a_silent_leaders_successor_hold_more_for_some_seconds() {
     assert_eq!(places(2_000_000, 1, 0), [2200, 2200, 200]);
     assert_eq!(places(6_000_000, 1, 0)[1..], [1200, 200]);
     assert_eq!(places(10_000_000, 1, 0)[1..], [200, 200]);
+}
+
+#[test]
+fn a_shortage_is_put_down_to_a_new_or_silent_leader_for_some_seconds() {
+    let (mut lanes, mut intake) = (Lanes::default(), Intake::default());
+    let mut is_settling = |(now_s, leader, silent_us): (u64, _, _)| {
+        let backlog =
+            Backlog { unanswered: 8, unsent: 8, rate: 1000, silent_us, is_lagging: false };
+        intake.note_leader(now_s * 1_000_000, leader, &mut lanes);
+        intake.tick(now_s * 1_000_000, 0, Some(backlog), |_, _| {});
+        matches!(intake.take_news(), Some(Room::Scarce { is_settling: true, .. }))
+    };
+    let handoff = [(0, 0, 0), (1, 1, 0), (4, 1, 0), (5, 1, 0)];
+    assert_eq!(handoff.map(&mut is_settling), [false, true, true, false]);
+    let stall = [(6, 1, 300_000), (7, 1, 600_000), (10, 1, 0), (11, 1, 0)];
+    assert_eq!(stall.map(&mut is_settling), [false, true, true, false]);
 }

@@ -29,10 +29,12 @@ use smallvec::SmallVec;
 pub use self::message::{Ending, Forward, ForwardId, Forwarding, OwnersTime, ToGateway, ToOwner};
 use self::table::{Entry, Table};
 use self::watch::OwnerWatch;
-use crate::client::{Completion, Failure, Outbox, Refusal, Role, Session};
+use crate::client::{Admission, Completion, Failure, Outbox, Refusal, Role, Session};
+use crate::credits::Backlog;
 use crate::deadline::is_ahead;
 use crate::ids::{ClientId, NodeId, Now, Seq, ShardId};
 use crate::line::Line;
+use crate::memory::{Held, Part};
 use crate::message::Origin;
 use crate::prefetch::prefetch;
 use crate::remote_clock::RemoteClock;
@@ -41,6 +43,8 @@ use crate::settings::ClientSettings;
 
 /// The most requests that one check asks about.
 const CHECKED_PER_TICK: usize = 256;
+/// See [`Forwarder::backlog`].
+const LAGS_BEYOND: usize = 16;
 
 /// One gateway's forwarded requests to one shard. `T` is a token that the caller gets back with
 /// each result.
@@ -66,6 +70,9 @@ pub struct Forwarder<T> {
     logged: usize,
     /// Copies for the gateway's own session, in order.
     local: Vec<LocalCopy>,
+    memory: Held,
+    /// It only counts the entries, and how fast they end.
+    flow: Admission,
 }
 
 /// A request that the gateway's own session is to run.
@@ -95,6 +102,8 @@ impl<T> Forwarder<T> {
             resend_window: usize::MAX,
             logged: 0,
             local: Vec::new(),
+            memory: Held::new(Part::Requests, 0),
+            flow: Admission::default(),
         }
     }
 
@@ -126,6 +135,13 @@ impl<T> Forwarder<T> {
     /// How many requests are incomplete.
     pub fn pending(&self) -> usize {
         self.table.len()
+    }
+
+    /// It lags if more are overdue than would wait for a lock or two.
+    pub(crate) fn backlog(&self, now: Now) -> Backlog {
+        let is_overdue = |it: &Entry<T>| now.mono_us >= it.began_us + self.settings.retry_after_us;
+        let is_lagging = self.table.iter().nth(LAGS_BEYOND).is_some_and(|(_, it)| is_overdue(it));
+        Backlog { is_lagging, ..self.flow.backlog() }
     }
 
     /// Whether a command of that line may yet run.
@@ -193,6 +209,7 @@ impl<T> Forwarder<T> {
             checked_us: 0,
         };
         self.table.insert(number, entry);
+        self.flow.note_begun();
         self.with_owner += usize::from(!is_local);
         if is_write {
             self.log(now, number);
@@ -387,6 +404,7 @@ impl<T> Forwarder<T> {
     fn finish(&mut self, number: Seq, result: Result<Completion, Failure>, out: &mut Outbox<T>) {
         let entry = self.table.remove(number).expect("it is pending");
         self.with_owner -= usize::from(!entry.is_local);
+        self.flow.note_answer();
         self.unsent.remove(&number);
         self.logged -= usize::from(entry.session.is_some());
         if self.table.len() == 0 {
@@ -402,6 +420,8 @@ impl<T> Forwarder<T> {
     /// late requests that they failed. Call it every [`TICK_US`](crate::settings::TICK_US).
     pub fn tick(&mut self, now: Now, out: &mut Outbox<T>) {
         self.session.tick();
+        self.memory.set(self.table.bytes());
+        self.flow.tick();
         let is_silent = self.owner.tick(self.with_owner > 0);
         if !self.has_owner() {
             self.take_all_back();
@@ -450,6 +470,21 @@ mod tests {
     use onetrip_commands::Moment;
 
     use super::*;
+
+    #[test]
+    fn many_overdue_requests_show_that_the_shard_lags() {
+        for (count, lags) in [(LAGS_BEYOND, false), (100, true)] {
+            let (mut forwarder, mut out) =
+                (Forwarder::new(7, 0, Default::default()), Outbox::default());
+            for stream in 0..count as u64 {
+                let set = Command::parse(&["SET", "gold", "1"], Moment::default()).unwrap();
+                forwarder.submit(Now::default(), (stream, set, 10_000_000), (), false, &mut out);
+            }
+            let at = |mono_us| forwarder.backlog(Now { mono_us, ..Now::default() });
+            assert_eq!([at(300_000).is_lagging, at(1_000_000).is_lagging], [false, lags]);
+            assert_eq!(at(0).unanswered, count as u64);
+        }
+    }
 
     #[test]
     fn a_forwarded_write_is_not_given_up_before_its_deadline_when_the_timeout_is_lowered() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ScriptHash, View, ViewVersion};
+use super::{Candidacy, ScriptHash, View, ViewVersion};
 use crate::credits::Grant;
 use crate::ids::{Index, OwnWrite, Regions, ReplicaId, Seq, Term};
 use crate::lease::LocalAnswer;
@@ -108,6 +108,8 @@ pub enum ClientBody {
     Credit(Grant),
     /// From a follower that acts as a relay: the leader's encoded [`ToClient`].
     FromLeader(Bytes),
+    /// From a candidate that has won its pre-votes: it will probably lead in a round trip.
+    Candidacy(Candidacy),
 }
 
 /// What the leader made of a request.

@@ -40,7 +40,7 @@ pub use self::peers::{
 use crate::codec::{self, take_varint};
 use crate::credits::Ask;
 use crate::deadline::Deadline;
-use crate::ids::{Index, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
+use crate::ids::{Index, MAX_REGIONS, Region, Regions, ReplicaId, RequestId, Seq, SessionId, Term};
 use crate::lease::{ClockReading, CompleteWrite};
 use crate::state::IncomingVoter;
 
@@ -176,9 +176,9 @@ impl<C: AsRef<[Key]>> Request<C> {
     }
 
     /// Whether a client could have made it. Replicas ignore any other, which might stop them all.
-    pub fn is_well_formed(&self, regions: usize) -> bool {
+    pub fn is_well_formed(&self) -> bool {
         let keys = self.keys();
-        usize::from(self.region) < regions
+        usize::from(self.region) < MAX_REGIONS
             && self.completed_below <= self.id.seq
             && self.id.session.born_ms < u64::MAX
             && self.follows.iter().all(|&seq| seq < self.id.seq)
@@ -325,6 +325,33 @@ pub enum ToReplica<B = Bytes> {
         /// An encoded [`ToReplica`].
         message: B,
     },
+    /// Asks a candidate to run a write or a read if it wins.
+    ForCandidate {
+        /// What it must win.
+        campaign: Campaign,
+        /// An encoded [`ToReplica`].
+        message: B,
+    },
+}
+
+/// Names one replica's attempt to win one term.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Campaign {
+    /// The term.
+    pub term: Term,
+    /// Tells the replica's present run from its others, whose clocks differ.
+    pub run: u64,
+}
+
+/// What a client needs in order to send requests to a candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Candidacy {
+    /// What the candidate is trying to win.
+    pub campaign: Campaign,
+    /// As in the [`View`] that it will have if it does.
+    pub clock_ms: u64,
+    /// As in that view.
+    pub date_ms: u64,
 }
 
 /// The first eight bytes of a script's SHA-1.
@@ -365,6 +392,9 @@ impl<B> ToReplica<B> {
             ToReplica::Complete(ref write) => ToReplica::Complete(write.clone()),
             ToReplica::ForLeader { ref message } => {
                 ToReplica::ForLeader { message: convert(message) }
+            }
+            ToReplica::ForCandidate { campaign, ref message } => {
+                ToReplica::ForCandidate { campaign, message: convert(message) }
             }
             ToReplica::Script { ref source } => ToReplica::Script { source: convert(source) },
             ToReplica::AbridgedWrite { ref before, script, ref after, record, execute } => {

@@ -9,6 +9,9 @@
 //! that has just been put right must not make a majority together. So each reading says since when
 //! its clock has been steady, and counts only if all the others were taken after that.
 //!
+//! The nodes of a region that has only gateways take the date in the same way, but nobody counts
+//! their clocks, not even they.
+//!
 //! All times here leave out the machine's [sleep](super::sleep). A freeze that no peer's timestamp
 //! has shown is still shown by that peer's later date.
 
@@ -233,7 +236,7 @@ impl Dates {
         let own_ms = offset_ms(clocks.wall_ms, clocks.mono_us);
         let (mut walls, mut regions, mut nodes, mut missed) = (0, Regions::NONE, 0, 0);
         let (mut by_region, oldest) = (Vec::new(), self.oldest_readings());
-        for node in map.present() {
+        for node in map.data_nodes() {
             let heard = self.heard.get(&node.id).map(|heard| heard.wall);
             if let Some(wall) = heard.or((node.id == own).then_some(Span::exact(own_ms))) {
                 walls += 1;
@@ -260,7 +263,7 @@ impl Dates {
                 // Regions of unequal size can serve without most of the nodes. Their clocks may
                 // all be wrong, so they only keep the count from drifting, and never step it. So
                 // do the clocks of half of the nodes, which may be on the other side of a cut.
-                let by_regions = || shared_by_regions(&by_region, map.regions.len());
+                let by_regions = || shared_by_regions(&by_region, map.copies());
                 let by_half = || shared_by(nodes.div_ceil(2), &of_one_moment);
                 let agrees = |span: &Span| span.is_narrow() && span.admits(count_ms);
                 let are_few = walls < majority(nodes);
@@ -288,7 +291,7 @@ impl Dates {
             // within the bounds, so no wrong clock can move the count away from it.
             self.calendar = Calendar { date_ms, own_ms, slept_ms: 0 };
         } else if self.is_lost(clocks.mono_us)
-            && regions.len() >= majority(map.regions.len())
+            && regions.len() >= majority(map.copies())
             && let Some(span) = self.last_resort(walls, &of_one_moment, missed)
         {
             self.calendar.confirm(own_ms, span);

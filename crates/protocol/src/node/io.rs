@@ -179,6 +179,8 @@ pub struct Sample {
     /// The share of all shards that other nodes lead, and that are short of
     /// [credit](crate::credits).
     pub short_elsewhere: f32,
+    /// Some of its own leaders are.
+    pub is_short_here: bool,
     /// How long a synced write took.
     pub sync_us: u64,
     /// Some replica [is behind](crate::replica::Status::is_behind).

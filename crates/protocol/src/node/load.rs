@@ -3,13 +3,18 @@
 //! A node's [`Lag`] is how much later it answers than its distance explains. It is slow if one part
 //! of that is far more than its peers' has lately been. So the more troubled the whole cluster is,
 //! the more it takes, and an overload of all leaders makes nobody slow.
+//!
+//! Shared machines all lose time now and then. If many nodes of other regions are behind, the
+//! cluster is *noisy*: a shard would soon have to leave its next leader too, so only a node that is
+//! far worse than all those gives its shards away.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
 use super::io::Sample;
-use crate::health::Load;
+use super::overflow::Overflow;
+use crate::health::{Load, SWAMPED_FROM_US};
 
 /// Each figure is the median of this many samples, so a hiccup of half a second changes nothing.
 const WINDOW: usize = 7;
@@ -72,6 +77,23 @@ const FULL_MARGIN_US: u64 = 75_000;
 /// of 40 ms may show as half that, since it begins while the thread that times it is asleep.
 const BUSY_STOP_US: u64 = 20_000;
 const SLOW_FACTOR: u64 = 3;
+/// The cluster is noisy once so many nodes of other regions are slow or behind, if that is also one
+/// in [`NOISY_PARTS`] of them. Those of our own region do not count, since a fault that they share
+/// is a reason to lead elsewhere.
+const NOISY_FROM: usize = 3;
+const NOISY_PARTS: usize = 12;
+/// Nodes that have given their shards away look well, so the noise is remembered for this long.
+const NOISY_HOLD_US: u64 = 120_000_000;
+/// Credit keeps a leader's queues short however far behind it is. So a node is *starved*, and slow,
+/// if its leaders have lacked credit at so many more samples than not while the others' have not.
+/// A hot key would follow its shard, so its stops must also be this long, and twice its peers'.
+const STARVED_AFTER_SAMPLES: u32 = 15;
+const STARVED_STOP_US: u64 = 10_000;
+/// With fewer peers it may be the only leader, and then cannot tell that from an overload.
+const STARVED_AMONG: usize = 9;
+/// It stays slow until it has been stopped less than that for this long. Without its shards it
+/// would seem to cope.
+const STARVED_HOLD_US: u64 = 60_000_000;
 /// What is usual falls by this part at each sample, and so by half in about four seconds.
 const USUAL_FADES_BY: u64 = 32;
 /// A node that was short of cores looks well as soon as it has handed its shards over, so only
@@ -104,6 +126,19 @@ impl Lag {
             links_us: pick(|lag| lag.links_us),
         }
     }
+
+    fn parts_us(self) -> [u64; 4] {
+        [self.cores_us, self.stop_us, self.sync_us, self.links_us]
+    }
+
+    fn is_behind(self, usual: Lag) -> bool {
+        let mut parts_us = self.parts_us().into_iter().zip(usual.parts_us());
+        parts_us.any(|(own_us, usual_us)| is_far_above(own_us, usual_us, SLOW_MARGIN_US))
+    }
+}
+
+fn is_far_above(own_us: u64, usual_us: u64, margin_us: u64) -> bool {
+    own_us > usual_us.saturating_mul(SLOW_FACTOR).max(usual_us.saturating_add(margin_us))
 }
 
 /// What a slow node is short of.
@@ -115,11 +150,24 @@ pub(super) enum Want {
     Other,
 }
 
-/// The peers that are up and can work.
-pub(super) struct Peers {
-    /// Of those that are not slow.
-    pub lags: Vec<Lag>,
-    pub slow: usize,
+/// A peer that is up and can work.
+#[derive(Clone, Copy)]
+pub(super) struct PeerLag {
+    pub lag: Lag,
+    pub is_slow: bool,
+    pub is_overworked: bool,
+    pub is_in_own_region: bool,
+}
+
+fn are_many_behind(peers: &[PeerLag]) -> bool {
+    let elsewhere = peers.iter().filter(|peer| !peer.is_in_own_region);
+    let count = elsewhere.clone().count();
+    if count < NOISY_FROM * 2 {
+        return false;
+    }
+    let median = Lag::ranked(elsewhere.clone().map(|peer| peer.lag), count / 2);
+    let behind = elsewhere.filter(|peer| peer.is_slow || peer.lag.is_behind(median));
+    behind.count() >= NOISY_FROM.max(count / NOISY_PARTS)
 }
 
 #[derive(Default)]
@@ -134,6 +182,9 @@ pub(super) struct LoadTracker {
     /// For how long it has been busy, over all its recent bursts.
     busy_for_us: u64,
     full_until_us: u64,
+    /// By the last sample, it has no room to lead one more shard.
+    lacks_room: bool,
+    pub overflow: Overflow,
     /// Until when it counts as seeing many commands that span shards, and as having no room to lead
     /// them all.
     trading_until_us: u64,
@@ -145,6 +196,10 @@ pub(super) struct LoadTracker {
     pub lag: Lag,
     /// The upper quartile of the peers' lags, at its highest lately.
     usual: Lag,
+    noisy_until_us: u64,
+    /// See [`STARVED_AFTER_SAMPLES`].
+    short_for: u32,
+    starved_until_us: u64,
     /// The samples in a row at which it was behind its peers.
     behind_for: u32,
     slow_until_us: u64,
@@ -158,7 +213,7 @@ pub(super) struct LoadTracker {
 }
 
 impl LoadTracker {
-    pub fn note(&mut self, now_us: u64, sample: Sample, links_us: u64, peers: &Peers) {
+    pub fn note(&mut self, now_us: u64, sample: Sample, links_us: u64, peers: &[PeerLag]) {
         self.samples.resize(WINDOW, Default::default());
         self.samples.pop_front();
         self.samples.push_back((
@@ -180,13 +235,50 @@ impl LoadTracker {
         if let Some(want) = want.filter(|_| self.behind_for >= SAMPLES_TO_CONFIRM) {
             self.count_as_slow(now_us, want);
         }
+        self.watch_for_starving(now_us, sample, peers);
+        self.watch_for_overflow(now_us, sample, peers);
         let lag_us = self.lag.cores_us.max(self.lag.stop_us) + self.lag.sync_us + self.lag.links_us;
+        let is_swamped = now_us < self.starved_until_us && sample.leaders > 0;
+        let lag_us = lag_us.max(if is_swamped { SWAMPED_FROM_US } else { 0 });
         self.slow_by_us = match self.slow_by_us {
             _ if !self.is_slow(now_us) => 0,
             said_us if lag_us > said_us + said_us / 4 => lag_us,
             said_us if lag_us < said_us * 2 / 3 && said_us > SLOW_MARGIN_US => said_us * 7 / 8,
             said_us => said_us,
         };
+    }
+
+    fn watch_for_starving(&mut self, now_us: u64, latest: Sample, peers: &[PeerLag]) {
+        self.short_for = match latest.is_short_here && latest.short_elsewhere < OVERLOADED_FROM {
+            true => (self.short_for + 1).min(STARVED_AFTER_SAMPLES),
+            false => self.short_for.saturating_sub(1),
+        };
+        let is_suspect = self.short_for == STARVED_AFTER_SAMPLES || now_us < self.starved_until_us;
+        if !is_suspect || peers.len() < STARVED_AMONG {
+            return;
+        }
+        let median = Lag::ranked(peers.iter().map(|peer| peer.lag), peers.len() / 2);
+        if self.lag.stop_us >= STARVED_STOP_US.max(median.stop_us.saturating_mul(2)) {
+            self.starved_until_us = now_us + STARVED_HOLD_US;
+            self.count_as_slow(now_us, Want::Other);
+        }
+        self.slow_until_us = self.slow_until_us.max(self.starved_until_us);
+    }
+
+    fn watch_for_overflow(&mut self, now_us: u64, latest: Sample, peers: &[PeerLag]) {
+        let is_explained = peers.len() >= STARVED_AMONG || peers.iter().any(|peer| peer.is_slow);
+        // A single shard that fills a sound node would fill the next one too.
+        let is_crowded = self.lacks_room && latest.leaders > 1 && is_explained && !self.is_cold();
+        let would_gain = is_crowded || self.is_slow(now_us);
+        let overworked = peers.iter().filter(|peer| peer.is_overworked && !peer.is_slow).count();
+        let overworked = overworked as f32 / peers.len().max(1) as f32;
+        self.overflow.note(now_us, latest, would_gain, overworked);
+        if self.overflow.is_closed(now_us) {
+            self.load = Load::Full;
+        }
+        if self.load == Load::Full {
+            self.overflow.note_full(now_us);
+        }
     }
 
     fn note_stop(&mut self, stop_us: u64) {
@@ -226,9 +318,11 @@ impl LoadTracker {
 
     /// A node of one of two leading regions leads half of its shards. When a node of the other dies
     /// it comes to lead three quarters, and when that whole region is lost, all of them.
-    pub fn is_strained(&self) -> bool {
+    pub fn is_strained(&self, now_us: u64) -> bool {
         let leads_most = |(sample, _): &(Sample, Lag)| 4 * sample.leaders > 3 * sample.replicas;
-        self.has_long_queues() || self.samples.back().is_some_and(leads_most)
+        self.has_long_queues()
+            || self.samples.back().is_some_and(leads_most)
+            || self.overflow.is_wary(now_us)
     }
 
     fn has_long_queues(&self) -> bool {
@@ -246,10 +340,10 @@ impl LoadTracker {
         (self.crowded_until_us..self.trading_until_us).contains(&now_us)
     }
 
-    fn watch_for_more_work(&mut self, now_us: u64, latest: Sample, peers: &Peers) {
+    fn watch_for_more_work(&mut self, now_us: u64, latest: Sample, peers: &[PeerLag]) {
         // A node that was slow is given its shards back to find out whether it still is. Only
         // shards that are fleeing another slow node excuse it.
-        let is_on_trial = self.is_unforgiven(now_us) && peers.slow == 0;
+        let is_on_trial = self.is_unforgiven(now_us) && !peers.iter().any(|peer| peer.is_slow);
         if latest.leaders > self.samples[WINDOW - 2].0.leaders && !is_on_trial {
             self.has_new_shard_until_us = now_us + NEW_SHARD_US;
         }
@@ -257,12 +351,8 @@ impl LoadTracker {
         let recent = *offered.select_nth_unstable(WINDOW / 2).1 as f32;
         self.mean_offered += (latest.offered as f32 - self.mean_offered) * OFFERED_MOVES_BY;
         let is_surging = recent > SURGE_FACTOR * self.mean_offered;
-        let cold = self.samples.iter().filter(|(sample, _)| sample.cold_share >= COLD_FROM);
-        // They take cores, and so hold messages up no more than they do the rest.
-        let is_cold =
-            cold.count() > WINDOW / 2 && self.lag.links_us < self.lag.cores_us + BUSY_MARGIN_US;
         let has_more_work = is_surging
-            || is_cold
+            || self.is_cold()
             || latest.short_elsewhere >= OVERLOADED_FROM
             || now_us < self.has_new_shard_until_us;
         if self.load > Load::Light && has_more_work {
@@ -272,30 +362,44 @@ impl LoadTracker {
         }
     }
 
+    /// Whether reads of the disk explain its queues.
+    fn is_cold(&self) -> bool {
+        let cold = self.samples.iter().filter(|(sample, _)| sample.cold_share >= COLD_FROM);
+        // They take cores, and so hold messages up no more than they do the rest.
+        cold.count() > WINDOW / 2 && self.lag.links_us < self.lag.cores_us + BUSY_MARGIN_US
+    }
+
     /// Why it is behind its peers, if it is.
-    fn compare_with_peers(&mut self, now_us: u64, peers: &Peers) -> Option<Want> {
-        if peers.lags.is_empty() {
+    fn compare_with_peers(&mut self, now_us: u64, peers: &[PeerLag]) -> Option<Want> {
+        if are_many_behind(peers) {
+            self.noisy_until_us = now_us + NOISY_HOLD_US;
+        }
+        let is_noisy = now_us < self.noisy_until_us;
+        let lags = peers.iter().filter(|peer| is_noisy || !peer.is_slow).map(|peer| peer.lag);
+        let count = lags.clone().count();
+        if count == 0 {
             return None;
         }
-        let theirs = Lag::ranked(peers.lags.iter().copied(), peers.lags.len() * 3 / 4);
+        let theirs = Lag::ranked(lags.clone(), count * 3 / 4);
         let (queue_margin_us, margin_us) = match self.load {
+            _ if is_noisy => (FULL_MARGIN_US, FULL_MARGIN_US),
             Load::Light => (SLOW_MARGIN_US, SLOW_MARGIN_US),
             Load::Busy => (BUSY_MARGIN_US, BUSY_MARGIN_US),
             Load::Full => (FULL_MARGIN_US, BUSY_MARGIN_US),
         };
         let exceeds = |own_us: u64, theirs_us: u64, usual_us: &mut u64, margin_us: u64| {
             *usual_us = theirs_us.max(*usual_us - *usual_us / USUAL_FADES_BY);
-            own_us > usual_us.saturating_mul(SLOW_FACTOR).max(usual_us.saturating_add(margin_us))
+            is_far_above(own_us, *usual_us, margin_us)
         };
         let lacks_cores =
             exceeds(self.lag.cores_us, theirs.cores_us, &mut self.usual.cores_us, queue_margin_us);
         let lacks_disk =
             exceeds(self.lag.sync_us, theirs.sync_us, &mut self.usual.sync_us, margin_us);
-        let median = Lag::ranked(peers.lags.iter().copied(), peers.lags.len() / 2);
+        let median = Lag::ranked(lags, count / 2);
         let busy_stop_us = median.stop_us.saturating_mul(SLOW_FACTOR).max(BUSY_STOP_US);
         let is_stopped =
             exceeds(self.lag.stop_us, theirs.stop_us, &mut self.usual.stop_us, margin_us)
-                || self.load > Load::Light && self.lag.stop_us >= busy_stop_us;
+                || !is_noisy && self.load > Load::Light && self.lag.stop_us >= busy_stop_us;
         let lacks_network =
             exceeds(self.lag.links_us, theirs.links_us, &mut self.usual.links_us, queue_margin_us);
         let is_spreading = self.load > Load::Light && now_us < self.busy_from_us + SPREADING_US;
@@ -346,7 +450,8 @@ impl LoadTracker {
             };
             self.busy_until_us = now_us + hold_us;
         }
-        if with_one_more > FULL_BEYOND {
+        self.lacks_room = with_one_more > FULL_BEYOND;
+        if self.lacks_room {
             self.full_until_us = self.busy_until_us.min(now_us + FULL_HOLD_US);
             // A slow node that is full although it leads nothing need not take a shard back to know
             // the outcome.
@@ -366,6 +471,10 @@ impl LoadTracker {
 
 #[cfg(test)]
 mod tests {
+    use std::hash::BuildHasher;
+
+    use foldhash::quality::FixedState;
+
     use super::*;
 
     const SECOND_US: u64 = 1_000_000;
@@ -380,9 +489,76 @@ mod tests {
     ) -> bool {
         for _ in 0..seconds * SECOND_US / Sample::EVERY_US {
             *now_us += Sample::EVERY_US;
-            load_tracker.note(*now_us, sample, 0, &Peers { lags: vec![usual; 9], slow: 0 });
+            load_tracker.note(*now_us, sample, 0, &nine_peers(usual));
         }
         load_tracker.is_slow(*now_us)
+    }
+
+    fn nine_peers(lag: Lag) -> [PeerLag; 9] {
+        [PeerLag { lag, is_slow: false, is_overworked: false, is_in_own_region: false }; 9]
+    }
+
+    /// Runs a hundred busy nodes in five regions for ten minutes. `stop_ms` is given a node and a
+    /// second. Returns how many spells of being slow each node has had.
+    fn spells_of_a_hundred(stop_ms: impl Fn(usize, u64) -> u64) -> Vec<u32> {
+        let mut nodes = Vec::from_iter((0..100).map(|_| LoadTracker::default()));
+        let mut spells = vec![0; nodes.len()];
+        for now_us in (0..600 * SECOND_US).step_by(Sample::EVERY_US as usize) {
+            let said = Vec::from_iter(nodes.iter().map(|it| (it.lag, it.is_slow(now_us))));
+            for (own, node) in nodes.iter_mut().enumerate() {
+                let others = said.iter().enumerate().filter(|(peer, _)| *peer != own);
+                let peers = Vec::from_iter(others.map(|(peer, &(lag, is_slow))| PeerLag {
+                    lag,
+                    is_slow,
+                    is_overworked: false,
+                    is_in_own_region: peer % 5 == own % 5,
+                }));
+                let stop_us = 1000 * stop_ms(own, now_us / SECOND_US);
+                node.note(now_us, Sample { stop_us, ..at_peak() }, 0, &peers);
+                spells[own] += u32::from(node.is_slow(now_us) && !said[own].1);
+            }
+        }
+        spells
+    }
+
+    #[test]
+    fn among_many_noisy_machines_only_a_far_worse_one_is_slow() {
+        // At any time a fifth of them lose much time to their hosts, each for 5 s.
+        let spells = spells_of_a_hundred(|node, second| {
+            match FixedState::default().hash_one((node, second / 5)) % 10 {
+                _ if node == 0 && second >= 300 => 150,
+                0 | 1 => 26,
+                draw => draw,
+            }
+        });
+        assert_eq!((spells[0], spells[1..].iter().sum::<u32>()), (1, 0));
+    }
+
+    #[test]
+    fn a_starved_leader_sheds_its_shards_and_gets_none_back_until_its_machine_is_well() {
+        let (usual, mut node) = (Lag { stop_us: 6_000, ..Lag::default() }, Default::default());
+        let starved = Sample { stop_us: 15_000, ..at_peak() };
+        let short = Sample { is_short_here: true, ..starved };
+        // It copes, or it has a hot key, or the whole cluster is overloaded.
+        let (hot, overloaded) =
+            (Sample { stop_us: 6_000, ..short }, Sample { short_elsewhere: 0.5, ..short });
+        for sample in [hot, at_peak(), starved, overloaded] {
+            assert!(!is_slow_after(30, &mut node, sample, usual), "{sample:?}");
+        }
+        assert!(is_slow_after(4, &mut node, short, usual));
+        assert!(node.0.slow_by_us >= SWAMPED_FROM_US);
+        let relieved = Sample { leaders: 0, busy: 0.3, ..starved };
+        assert!(is_slow_after(600, &mut node, relieved, usual));
+        assert!(node.0.slow_by_us < 2 * SLOW_MARGIN_US);
+        assert!(is_slow_after(50, &mut node, Sample { stop_us: 0, ..relieved }, usual));
+        assert!(!is_slow_after(15, &mut node, Sample { stop_us: 0, ..relieved }, usual));
+    }
+
+    #[test]
+    fn a_whole_region_that_falls_behind_is_slow() {
+        let stop_ms = |node: usize, second| if node % 5 == 2 && second >= 20 { 40 } else { 2 };
+        let expected = Vec::from_iter((0..100).map(|node| u32::from(node % 5 == 2)));
+        assert_eq!(spells_of_a_hundred(stop_ms), expected);
     }
 
     fn at_peak() -> Sample {
@@ -427,7 +603,7 @@ mod tests {
         assert!(!is_slow_after(20, &mut node, at_peak(), calm));
         let after_each_stop = [(); 4].map(|()| {
             let stop = Sample { stop_us: 600_000, ..at_peak() };
-            node.0.note(node.1, stop, 0, &Peers { lags: vec![calm; 9], slow: 0 });
+            node.0.note(node.1, stop, 0, &nine_peers(calm));
             is_slow_after(1, &mut node, at_peak(), calm)
         });
         assert_eq!(after_each_stop, [false, false, true, true]);

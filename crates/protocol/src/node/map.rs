@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::assignment::{self, Spread};
-use crate::ids::{NodeId, Region, ShardId};
+use crate::ids::{MAX_REGIONS, NodeId, Region, Regions, ShardId, majority};
 
 /// Drawn at random when a cluster is created.
 pub type ClusterId = u64;
@@ -19,11 +19,12 @@ pub struct ClusterMap {
     pub cluster: ClusterId,
     /// Rises by one with each change, which is a compare-and-set in the store itself.
     pub version: u64,
-    /// Names, by [`Region`].
+    /// Names, by [`Region`]. The first [`ClusterMap::copies`] vote, and any others have only
+    /// gateways. One that has been closed keeps its position, with an empty name.
     pub regions: Vec<String>,
     /// By [`NodeId`]. Removed nodes stay, so that an id always means the same name.
     pub nodes: Vec<Member>,
-    /// By shard, then by region. Invariant: each is an active node of that region.
+    /// By shard, then by voting region. Invariant: each is an active node of that region.
     pub(super) owners: Vec<Vec<NodeId>>,
     /// The cluster's users and settings.
     pub config: ConfigText,
@@ -112,6 +113,24 @@ pub enum MapChange {
         /// Its name from now on.
         new: String,
     },
+    /// Gives all of a region's shards to these nodes, and drains its others.
+    MoveRegion {
+        /// Its name.
+        region: String,
+        /// The name and the peer address of each. There is at least one, and no name comes twice.
+        nodes: Vec<(String, String)>,
+    },
+    /// Opens a region that has only gateways, and no node yet.
+    OpenRegion {
+        /// Its name.
+        name: String,
+    },
+    /// Closes such a region, and removes its nodes, once all are drained. It cannot be asked for
+    /// twice.
+    CloseRegion {
+        /// Its name.
+        name: String,
+    },
 }
 
 /// Why a [`MapChange`] was refused.
@@ -147,6 +166,18 @@ pub enum MapError {
     /// Another region has this name.
     #[error("there is already a region named {0}; choose another name")]
     RegionNameTaken(String),
+    /// The cluster has [`MAX_REGIONS`] already.
+    #[error("a cluster has at most {MAX_REGIONS} regions, counting those with only gateways")]
+    OutOfRegions,
+    /// This region votes, so it cannot be closed.
+    #[error("{0} holds a copy of the data; only a region with gateways alone can be removed")]
+    RegionVotes(String),
+    /// The region, and a node of it that is still active.
+    #[error("{0} still has the node {1}; drain that first")]
+    RegionHasNode(String, String),
+    /// This node's region has only gateways.
+    #[error("{0} is in a region with only gateways, so it can hold no shard")]
+    HoldsNoData(String),
     /// Every [`NodeId`] has been used.
     #[error("this cluster has used up its node ids")]
     OutOfIds,
@@ -181,7 +212,50 @@ impl ClusterMap {
         self.owners.len() as u16
     }
 
-    /// The nodes that should hold the shard, by region.
+    /// How many regions vote. Each has one copy of every shard.
+    pub fn copies(&self) -> usize {
+        self.owners[0].len()
+    }
+
+    /// Whether the region votes and holds data. Any other has only gateways.
+    pub fn has_data(&self, region: Region) -> bool {
+        usize::from(region) < self.copies()
+    }
+
+    /// The names of the regions that vote.
+    pub fn voting_regions(&self) -> &[String] {
+        &self.regions[..self.copies()]
+    }
+
+    /// The regions that have not been closed, with their names.
+    pub fn open_regions(&self) -> impl Iterator<Item = (Region, &str)> + Clone {
+        (0..).zip(self.regions.iter().map(|name| &**name)).filter(|(_, name)| !name.is_empty())
+    }
+
+    /// The voting regions in which some of these nodes are.
+    pub fn seats_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> Regions {
+        let regions = nodes.into_iter().filter_map(|id| Some(self.node(id)?.region));
+        regions.filter(|&region| self.has_data(region)).collect()
+    }
+
+    /// Whether these nodes are in a majority of the voting regions.
+    pub fn is_majority(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        self.seats_of(nodes).len() >= majority(self.copies())
+    }
+
+    /// By shard: the node of `region` that should keep the region's session with it. That is the
+    /// holder of its replica, and a region with only gateways deals the shards evenly. It is empty
+    /// if the region has no active node.
+    pub fn hosts_in(&self, region: Region) -> Vec<NodeId> {
+        if self.has_data(region) {
+            return self.owners.iter().map(|owners| owners[usize::from(region)]).collect();
+        }
+        let (nodes, shards) = (self.active_in(region), self.owners.len());
+        let host = |shard| nodes.get(assignment::bootstrap_node(shard, shards, 0, nodes.len()));
+        (0..shards).filter(|_| !nodes.is_empty()).filter_map(host).copied().collect()
+    }
+
+    /// The nodes that should hold the shard, by voting region.
     pub fn owners(&self, shard: ShardId) -> &[NodeId] {
         &self.owners[usize::from(shard)]
     }
@@ -206,6 +280,11 @@ impl ClusterMap {
         self.nodes.iter().filter(|node| node.state != MemberState::Removed)
     }
 
+    /// Those of them that are in voting regions.
+    pub fn data_nodes(&self) -> impl Iterator<Item = &Member> {
+        self.present().filter(|node| self.has_data(node.region))
+    }
+
     /// The other nodes of that node's region, unless they have been removed.
     pub fn neighbours_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let region = self.node(node).map(|it| it.region);
@@ -214,7 +293,7 @@ impl ClusterMap {
 
     /// The region with this name.
     pub fn region_named(&self, name: &str) -> Option<Region> {
-        self.regions.iter().position(|region| region == name).map(|position| position as Region)
+        self.open_regions().find(|region| region.1 == name).map(|region| region.0)
     }
 
     /// The next version, or an equal map if the change has been made before.
@@ -228,7 +307,7 @@ impl ClusterMap {
             }
             MapChange::Drain { name } => {
                 let node = self.known(name)?;
-                if self.active_in(node.region) == [node.id] {
+                if self.has_data(node.region) && self.active_in(node.region) == [node.id] {
                     return Err(MapError::LastOfRegion(name.clone()));
                 }
                 next.drain(node.id);
@@ -259,9 +338,10 @@ impl ClusterMap {
                 if node.state != MemberState::Active {
                     return Err(MapError::NotActive(to.clone()));
                 }
-                let owners = next.owners.get_mut(usize::from(*shard));
-                let owners = owners.ok_or(MapError::UnknownShard(*shard, self.shards() - 1))?;
-                owners[usize::from(node.region)] = node.id;
+                if !self.has_data(node.region) {
+                    return Err(MapError::HoldsNoData(to.clone()));
+                }
+                return Ok(self.with_moves(&[(self.known_shard(*shard)?, node.id)]));
             }
             MapChange::RenameRegion { old, new } => {
                 next.regions[usize::from(self.known_region(old)?)].clone_from(new);
@@ -269,9 +349,25 @@ impl ClusterMap {
                     return Err(MapError::RegionNameTaken(new.clone()));
                 }
             }
+            MapChange::MoveRegion { region, nodes } => {
+                next.move_region(self.known_region(region)?, nodes)?
+            }
+            MapChange::OpenRegion { name } => next.open(name)?,
+            MapChange::CloseRegion { name } => {
+                let region = self.known_region(name)?;
+                if self.has_data(region) {
+                    return Err(MapError::RegionVotes(name.clone()));
+                }
+                for node in next.nodes.iter_mut().filter(|node| node.region == region) {
+                    if node.state == MemberState::Active {
+                        return Err(MapError::RegionHasNode(name.clone(), node.name.clone()));
+                    }
+                    node.state = MemberState::Removed;
+                }
+                next.regions[usize::from(region)].clear();
+            }
         }
-        next.version += u64::from(next != *self);
-        Ok(next)
+        Ok(next.following(self))
     }
 
     /// The next version, or an equal map if it has these users and settings already.
@@ -280,16 +376,76 @@ impl ClusterMap {
         ClusterMap { version, config, ..self.clone() }
     }
 
+    /// The next version, in which each of these shards belongs to that active node of a voting
+    /// region, in place of its owner there.
+    pub fn with_moves(&self, moves: &[(ShardId, NodeId)]) -> ClusterMap {
+        let mut next = self.clone();
+        for &(shard, to) in moves {
+            next.owners[usize::from(shard)][usize::from(self.nodes[usize::from(to)].region)] = to;
+        }
+        next.following(self)
+    }
+
+    /// This map as the next version of `earlier`, or as the same if nothing else differs.
+    pub fn following(mut self, earlier: &ClusterMap) -> ClusterMap {
+        self.version = earlier.version;
+        self.version += u64::from(self != *earlier);
+        self
+    }
+
     fn known(&self, name: &str) -> Result<&Member, MapError> {
         self.node_named(name).ok_or_else(|| MapError::UnknownNode(name.into()))
     }
 
-    fn known_region(&self, name: &str) -> Result<Region, MapError> {
-        let unknown = || MapError::UnknownRegion(name.into(), self.regions.join(", "));
-        self.region_named(name).ok_or_else(unknown)
+    /// Fails unless there is such a shard.
+    pub fn known_shard(&self, shard: ShardId) -> Result<ShardId, MapError> {
+        let last = self.shards() - 1;
+        if shard <= last { Ok(shard) } else { Err(MapError::UnknownShard(shard, last)) }
     }
 
-    fn active_in(&self, region: Region) -> Vec<NodeId> {
+    /// The region with this name, or else an error that lists those that there are.
+    pub fn known_region(&self, name: &str) -> Result<Region, MapError> {
+        let names = || Vec::from_iter(self.open_regions().map(|region| region.1)).join(", ");
+        self.region_named(name).ok_or_else(|| MapError::UnknownRegion(name.into(), names()))
+    }
+
+    fn move_region(&mut self, region: Region, nodes: &[(String, String)]) -> Result<(), MapError> {
+        let admit = |(name, address): &(String, String)| self.admit(name, region, address);
+        let new = nodes.iter().map(admit).collect::<Result<Vec<_>, _>>()?;
+        let old = self.active_in(region).into_iter().filter(|node| !new.contains(node));
+        old.for_each(|node| self.drain(node));
+        // Where every shard moves anyway, the first layout keeps the long links few.
+        if self.has_data(region) && new.iter().all(|&node| self.shards_of(node).next().is_none()) {
+            let (shards, column) = (self.owners.len(), usize::from(region));
+            for (shard, owners) in self.owners.iter_mut().enumerate() {
+                owners[column] = new[assignment::bootstrap_node(shard, shards, column, new.len())];
+            }
+        }
+        // A repeat must not undo the moves of single shards.
+        let hosts = self.hosts_in(region);
+        if hosts.iter().any(|node| !new.contains(node)) || new.iter().any(|it| !hosts.contains(it))
+        {
+            self.even_out(region);
+        }
+        Ok(())
+    }
+
+    /// A closed region's position is used again. Tags that are still at home there lose only time.
+    fn open(&mut self, name: &str) -> Result<(), MapError> {
+        match (self.region_named(name), self.regions.iter().position(String::is_empty)) {
+            (Some(region), _) if self.has_data(region) => {
+                return Err(MapError::RegionNameTaken(name.into()));
+            }
+            (Some(_), _) => {}
+            (None, Some(closed)) => self.regions[closed] = name.into(),
+            (None, None) if self.regions.len() < MAX_REGIONS => self.regions.push(name.into()),
+            (None, None) => return Err(MapError::OutOfRegions),
+        }
+        Ok(())
+    }
+
+    /// The region's nodes that are not leaving.
+    pub fn active_in(&self, region: Region) -> Vec<NodeId> {
         let active = self
             .nodes
             .iter()
@@ -333,6 +489,9 @@ impl ClusterMap {
     /// Moves the fewest shards that leave the region's active nodes within one of each other, and
     /// chooses those that keep all the workers of both ends in use.
     fn even_out(&mut self, region: Region) {
+        if !self.has_data(region) {
+            return;
+        }
         let mut active = self.active_in(region);
         // The shards that don't divide evenly stay with the nodes that have the most.
         active.sort_by_cached_key(|&node| std::cmp::Reverse(self.shards_of(node).count()));

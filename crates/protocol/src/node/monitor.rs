@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::disks::BootId;
 use super::io::{Sample, Vitals};
-use super::load::{FORGIVEN_AFTER_US, LoadTracker, Peers, Want};
+use super::load::{FORGIVEN_AFTER_US, LoadTracker, PeerLag, Want};
 use crate::health::{Condition, NodeHealth, STALLED_AFTER_US};
 use crate::ids::NodeId;
 
@@ -79,7 +79,7 @@ impl Monitor {
         self.links.entry(peer).and_modify(|link| link.delay_us = Some(delay_us));
     }
 
-    pub fn note_sample(&mut self, now_us: u64, sample: Sample, peers: &Peers) {
+    pub fn note_sample(&mut self, now_us: u64, sample: Sample, peers: &[PeerLag]) {
         // A slow peer delays one of our links, and a slow network of our own all of them.
         let links = self.links.values().filter(|link| self.is_recent(now_us, link.confirmed_us));
         let mut delays_us: Vec<u64> = links.filter_map(|link| link.delay_us).collect();
@@ -140,13 +140,15 @@ impl Monitor {
             condition,
             load: self.load_tracker.load,
             wants_leaders_together: self.load_tracker.wants_leaders_together(now_us),
-            is_strained: self.load_tracker.is_strained(),
+            is_strained: self.load_tracker.is_strained(now_us),
+            is_overflowing: self.load_tracker.overflow.is_overflowing,
             slow_by_us: self.load_tracker.slow_by_us,
             is_slow_only_to_sync: self.load_tracker.is_slow_only_to_sync(now_us),
             unreachable: peers,
             freeze: None,
             is_cordoned: false,
             lossy_links: Vec::new(),
+            gateway_in: None,
         }
     }
 }

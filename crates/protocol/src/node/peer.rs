@@ -7,10 +7,11 @@ use super::load::Lag;
 use super::map::ConfigText;
 use super::sleep::PeerClock;
 use crate::health::NodeHealth;
-use crate::ids::ShardId;
+use crate::ids::{Region, ShardId};
 
 #[derive(Debug)]
 pub(super) struct Peer {
+    pub region: Region,
     pub boot: Boot,
     pub opinion: Opinion,
     pub phase: Phase,
@@ -54,6 +55,7 @@ impl Peer {
     ) -> Peer {
         let restarts = |last: &Peer| last.restarts + u64::from(last.boot.id != heartbeat.boot.id);
         Peer {
+            region: heartbeat.region,
             boot: heartbeat.boot,
             opinion,
             phase: heartbeat.phase,

@@ -168,6 +168,7 @@ impl Replica {
                 Op::Handoff { .. }
                 | Op::Age(_)
                 | Op::Nonce(_)
+                | Op::Cause { .. }
                 | Op::Cutoff { .. }
                 | Op::Backlog(_)
                 | Op::Stalled(_)

@@ -142,9 +142,29 @@ impl Replica {
         }
         let is_for_this_boot = ballot.receiver == Some(self.core.standing.boot);
         if is_request(&ballot.raft) {
+            self.enter_term_of_lone_voter(from, &ballot);
+            if is_pre_vote(&ballot.raft) && self.core.raft.has_lease() {
+                self.election.note_ignored(from, &ballot, cx.now);
+            }
             self.handle_request(cx, from, ballot, is_for_this_boot);
         } else if is_for_this_boot || broken(Break::CountVotesForEarlierBoot) {
             self.handle_vote(cx, ballot.raft, ballot.is_sure);
+        }
+    }
+
+    /// A voter can win its pre-vote, and then be ignored by all since the leader is back. Raft has
+    /// its answer to the next heartbeat depose that leader. But if none reaches it, it would stay
+    /// alone in its term, and confirm no read for the clients that need it for their majority.
+    fn enter_term_of_lone_voter(&mut self, from: ReplicaId, request: &Ballot) {
+        if is_pre_vote(&request.raft)
+            && request.is_sure
+            && self.core.raft.role() == Role::Follower
+            && self.core.raft.has_lease()
+            && self.core.committed.members.voters.contains(&from)
+            && !self.bars(from)
+        {
+            // It asks about the term after its own.
+            self.core.raft.enter_term(request.raft.term.saturating_sub(1));
         }
     }
 
@@ -190,7 +210,7 @@ impl Replica {
         if self.step_raft(cx, request) {
             self.election.note_pre_vote_granted(&mut self.core, cx, from, is_sure);
         }
-        self.send_ballots(Some(sender));
+        self.send_ballots(cx, Some(sender));
     }
 
     /// Takes a vote or a pre-vote, granted or not, that was meant for this run.
@@ -239,7 +259,7 @@ impl Replica {
         }
         if !by_everybody && self.tally.must_win_again(&self.core) {
             self.core.raft.campaign_again();
-            self.send_ballots(None);
+            self.send_ballots(cx, None);
             self.tally.follows_a_win = true;
             return;
         }
@@ -256,18 +276,22 @@ impl Replica {
         }
         self.vote_piggyback.skip_probes(&mut self.core);
         self.follow_raft_role(cx);
-        self.send_ballots(None);
+        self.run_advance_copies(cx);
+        self.send_ballots(cx, None);
     }
 
     /// Sends the votes and the requests for votes that Raft has just made, once our own vote is on
     /// disk. Call it after everything that can make any. `asker` is the boot that a vote answers.
-    pub(super) fn send_ballots(&mut self, asker: Option<BootId>) {
+    pub(super) fn send_ballots(&mut self, cx: &mut Context, asker: Option<BootId>) {
         let core = &mut self.core;
         let messages = core.raft.take_ballots();
         if let Some(request) = messages.iter().rfind(|message| is_request(message)) {
             let (term, is_pre_vote) = (request.term, is_pre_vote(request));
             self.tally =
                 Tally { term, is_pre_vote, roll: self.roll_call.roll(), ..Tally::default() };
+            if !is_pre_vote {
+                self.advance_copies.invite(core, cx);
+            }
         }
         for raft in messages {
             let to = ReplicaId(raft.to);

@@ -12,7 +12,7 @@ use crate::entry::Marker;
 use crate::geography::Geography;
 use crate::health::Health;
 use crate::ids::{ClientId, Index, NodeId, Now, ReplicaId, ShardId, Term};
-use crate::message::{CommitRule, PeerMessage, Request, ToClient, View};
+use crate::message::{ClientBody, CommitRule, PeerMessage, Request, ToClient, View};
 use crate::tokens::SavedTokens;
 
 /// One shard's cells, as of the last apply batch reported stored or any later one.
@@ -114,8 +114,8 @@ pub enum Task {
     /// Apply to the store, atomically and after all earlier ones, then call `handle_stored`. When
     /// it would also survive a power loss, call `handle_durable`. There is no hurry about that.
     ApplyBatch(ApplyBatch),
-    /// Send `ClientBody::View` to every connected client.
-    Announce(Arc<View>),
+    /// Send this to every connected client.
+    Announce(ClientBody),
     /// Off this thread, call [`Warm::run`] with disk reads allowed, then `handle_warmed`.
     Warm(Warm),
     /// Keep these for the next [`Saved::hot_cells`], sorted, in place of any earlier ones. They may

@@ -11,6 +11,7 @@
 //! [`roll_call`] lets it back in. [`io`] is the contract with the host, which is the server or
 //! the simulator.
 
+mod advance_copies;
 mod applying;
 mod arriving;
 mod ballots;
@@ -46,6 +47,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use self::advance_copies::AdvanceCopies;
 use self::applying::Applier;
 pub(crate) use self::arriving::Carried;
 use self::ballots::Tally;
@@ -81,7 +83,9 @@ use crate::calendar::is_too_old_to_record;
 use crate::codec;
 use crate::deadline::TermTime;
 use crate::entry::Marker;
-use crate::ids::{ClientId, Index, LeaderEpoch, NodeId, Now, ReplicaId, ShardId, Term};
+use crate::ids::{
+    ClientId, Index, LeaderEpoch, MAX_REGIONS, NodeId, Now, ReplicaId, ShardId, Term,
+};
 use crate::lease;
 use crate::message::{
     ClientBody, ListRecords, PeerBody, Recipient, RecordPage, RequestView, ToClient, ToReplica,
@@ -104,6 +108,7 @@ pub struct Replica {
     roll_call: RollCall,
     resuming: Resuming,
     vote_piggyback: VotePiggyback,
+    advance_copies: AdvanceCopies,
     handoff: Handoff,
     held: Held,
     holder: Holder,
@@ -127,6 +132,8 @@ struct Core {
     standing: Standing,
     /// The nodes whose replicas were mute when last heard. They are up, but of no use to a leader.
     mute_peers: BTreeSet<NodeId>,
+    /// By region: until when its replica counts as waiting to be let back in, since it has called.
+    calls_until_us: [u64; MAX_REGIONS],
     /// The voters that were lost in the last election that this run has won.
     lost_voters: BTreeSet<ReplicaId>,
     ended: Ended,
@@ -261,6 +268,7 @@ impl Replica {
             raft,
             standing,
             mute_peers: BTreeSet::new(),
+            calls_until_us: [0; _],
             lost_voters: BTreeSet::new(),
             ended: Ended::default(),
             given_up: None,
@@ -280,6 +288,7 @@ impl Replica {
             roll_call: RollCall::default(),
             resuming: Resuming::open(&core, now),
             vote_piggyback: VotePiggyback::default(),
+            advance_copies: AdvanceCopies::default(),
             handoff: Handoff::open(&core),
             held: Held::default(),
             holder: Holder::default(),
@@ -340,7 +349,7 @@ impl Replica {
             }
             ToReplica::Write { request: bytes, record, execute } => {
                 let Carried::Write(request) = carried else { return };
-                if !request.is_well_formed(core.settings.regions) {
+                if !request.is_well_formed() {
                     return;
                 }
                 if record {
@@ -387,6 +396,9 @@ impl Replica {
                     let message = Bytes::copy_from_slice(message);
                     core.tell_peer(cx, leader, PeerBody::FromClient { client: from, message });
                 }
+            }
+            ToReplica::ForCandidate { campaign, message } => {
+                self.handle_advance_copy(cx, from, campaign, message)
             }
             ToReplica::AskView => {
                 if let Some(leader) = &mut self.leader {
@@ -468,7 +480,7 @@ impl Replica {
         self.core.ended.tick(cx, self.core.id.node());
         self.handoff.tick(&self.core, cx.now);
         self.election.tick(&mut self.core, cx);
-        self.send_ballots(None);
+        self.send_ballots(cx, None);
         self.follow_raft_role(cx);
         if self.leader.as_deref().and_then(Leader::handoff).is_some_and(|it| it.is_overdue(cx.now))
         {
@@ -482,6 +494,7 @@ impl Replica {
             self.core.report(cx, Milestone::Resigned);
             self.core.raft.step_down();
         }
+        self.advance_copies.tick(&self.core);
         self.tick_roll_call(cx);
         self.tick_resuming(cx);
         self.offer_orphans(cx);

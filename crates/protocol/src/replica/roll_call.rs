@@ -19,6 +19,8 @@ use crate::sabotage::{Break, broken};
 /// The election timeouts between two campaigns for restarted replicas. Nodes that come back at
 /// about the same time then share one.
 const CAMPAIGN_GAP_TIMEOUTS: u64 = 2;
+/// A replica calls once in each election timeout, so it has stopped once it is silent for so many.
+const CALL_STANDS_TIMEOUTS: u64 = 3;
 
 /// The last boot that was heard from each node's replica.
 pub type Roll = BTreeMap<NodeId, BootId>;
@@ -69,6 +71,11 @@ impl RollCall {
         self.won = Some(Won { term, roll, by_everybody, has_welcomed: false });
     }
 
+    /// Whether this run was elected in `term`.
+    pub fn has_won(&self, term: Term) -> bool {
+        self.won.as_ref().is_some_and(|won| won.term == term)
+    }
+
     /// Welcomes the roll, once that is safe.
     pub fn welcome_if_due(&mut self, core: &Core, cx: &mut Context) {
         let is_due =
@@ -92,6 +99,10 @@ impl Replica {
     ) {
         let core = &mut self.core;
         self.roll_call.note(from, boot);
+        if core.committed.members.voters.contains(&from) {
+            core.calls_until_us[usize::from(from.region())] =
+                cx.now.mono_us + CALL_STANDS_TIMEOUTS * core.settings.election_timeout_us;
+        }
         if is_mute {
             core.mute_peers.insert(from.node());
         }
@@ -144,7 +155,7 @@ impl Replica {
             core.report(cx, Milestone::CampaigningForRestarted);
             self.stop_leading(cx);
             self.core.raft.campaign_as_leader();
-            self.send_ballots(None);
+            self.send_ballots(cx, None);
         }
     }
 }

@@ -72,17 +72,27 @@ impl Silence {
         (1..=self.patience_ticks).contains(&self.ticks())
     }
 
+    /// Whether a leader has lately had one.
+    pub fn has_had_hiccup(&self) -> bool {
+        self.patience_ticks > 0
+    }
+
+    /// Takes out the appends that wait for a heartbeat.
+    pub fn take_late(&mut self) -> Vec<Message> {
+        std::mem::take(&mut self.late)
+    }
+
     /// How much of the election timeout has passed at least, whatever appends have renewed it.
     pub fn unexcused_ticks(&self) -> usize {
         self.ticks().saturating_sub(self.patience_ticks + HEARTBEAT_TICKS)
     }
 
-    /// The messages that Raft is to see now that `message` has come, in order. `has_hung_up` says
-    /// that the leader has closed the link that carries its heartbeats.
+    /// The messages that Raft is to see now that `message` has come, in order. `seems_gone` says
+    /// that the leader has closed the link that carries its heartbeats, or has missed its pulses.
     pub fn pass(
         &mut self,
         message: Message,
-        has_hung_up: bool,
+        seems_gone: bool,
     ) -> impl Iterator<Item = Message> + use<> {
         let sender = (ReplicaId(message.from), message.term);
         let is_leader = self.leader.is_some_and(|(leader, _)| leader == sender);
@@ -90,13 +100,13 @@ impl Silence {
             // A leader that has handed off may rightly have no more heartbeats to send.
             MessageType::MsgAppend
                 if is_leader
-                    && (has_hung_up || self.has_stopped())
+                    && (seems_gone || self.has_stopped())
                     && !message.entries.last().is_some_and(handoff::is_handoff) =>
             {
                 self.late.push(message);
                 (Vec::new(), None)
             }
-            MessageType::MsgAppend if is_leader => (std::mem::take(&mut self.late), Some(message)),
+            MessageType::MsgAppend if is_leader => (self.take_late(), Some(message)),
             MessageType::MsgAppend | MessageType::MsgHeartbeat => (self.end(sender), Some(message)),
             _ => (Vec::new(), Some(message)),
         };
@@ -122,7 +132,7 @@ impl Silence {
             _ => {}
         }
         self.leader = Some((sender, self.tick));
-        std::mem::take(&mut self.late)
+        self.take_late()
     }
 
     fn note_hiccup(&mut self, ticks: usize) {

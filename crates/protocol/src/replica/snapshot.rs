@@ -1,6 +1,9 @@
 //! Catching up from a copy of another replica's cells. The hosts move the cells; this decides where
 //! from, and whether they count.
 
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
 
 use super::applying::Applier;
@@ -86,11 +89,17 @@ impl Replica {
         };
         let mut sources: Vec<_> =
             core.committed.members.all().filter(|id| *id == core.id || is_fit(id)).collect();
-        // Reading and compressing a store takes more than the cores that a full node has left.
+        // Reading and compressing a store takes more than the cores that a full node has left. The
+        // nearest replicas of a node's shards are on one or two nodes, so a large cluster that is
+        // busy deals the copies over all regions.
+        let is_busy = health.nodes() >= 2 * core.settings.regions
+            && sources.iter().any(|id| health.of(id.node()).load > Load::Light);
+        let turn = |id: ReplicaId| FixedState::default().hash_one((core.shard, id.region()));
         sources.sort_by_key(|&id| {
             (
                 id.region() != to.region(),
                 health.of(id.node()).load == Load::Full,
+                is_busy.then(|| turn(id)),
                 geography.distance_us(id.region(), to.region()),
                 id != core.id,
                 id,

@@ -71,6 +71,7 @@ pub struct Chained {
 }
 
 struct Chain {
+    stream: u64,
     /// Its job that is under way as a plain command.
     passed_on: Option<JobId>,
     /// How many of its jobs one step is expected to run.
@@ -109,6 +110,7 @@ impl Chains {
 #[derive(Clone, Copy)]
 struct Room {
     jobs: usize,
+    reads: usize,
     keys: usize,
     bytes: usize,
     work: usize,
@@ -116,13 +118,14 @@ struct Room {
 
 impl Room {
     fn of(jobs: usize) -> Room {
-        Room { jobs, keys: REQUEST_KEYS, bytes: BATCH_BYTES, work: STEP_WORK }
+        Room { jobs, reads: jobs, keys: REQUEST_KEYS, bytes: BATCH_BYTES, work: STEP_WORK }
     }
 
     fn after<T>(self, job: &Job<T>) -> Option<Room> {
         let (keys, bytes) = (job.command.keys.len(), job.command.program.len());
         Some(Room {
             jobs: self.jobs.checked_sub(1)?,
+            reads: self.reads.checked_sub(job.command.read_only.into())?,
             keys: self.keys.checked_sub(keys)?,
             bytes: self.bytes.checked_sub(bytes)?,
             work: self.work.checked_sub(keys * WORK_A_KEY + bytes / 2)?,
@@ -142,6 +145,7 @@ impl<T> Coordinator<T> {
         let is_dependent = link == Link::Dependent;
         self.queue.chain(id, Chained { chain, is_dependent, is_stopped: false, times_lacked: 0 });
         let new = Chain {
+            stream: self.queue[id].stream,
             passed_on: None,
             most_jobs: STEP_REQUESTS,
             most_carried: STEP_REQUESTS,
@@ -168,14 +172,14 @@ impl<T> Coordinator<T> {
 
     pub(super) fn most_reads_of(&self, chain: JobId) -> usize {
         let chain = &self.chains.by_first_job[&chain];
-        chain.most_jobs.min(chain.most_reads)
+        chain.most_jobs.min(chain.most_reads).min(self.read_sizes.most_reads(chain.stream))
     }
 
     /// Call once a job of the chain has its result, and has left the queue.
     pub(super) fn note_end_in_chain(
         &mut self,
         chain: JobId,
-        id: JobId,
+        (id, read_only): (JobId, bool),
         result: &Result<Completion, Failure>,
     ) {
         let is_refusal =
@@ -191,6 +195,9 @@ impl<T> Coordinator<T> {
             }
         }
         let Some(state) = self.chains.by_first_job.get_mut(&chain) else { return };
+        if let Some(done) = result.as_ref().ok().filter(|_| read_only) {
+            self.read_sizes.note(state.stream, done.reply.len());
+        }
         state.passed_on.take_if(|passed_on| *passed_on == id);
         if state.passed_on.is_none() && self.queue.in_chain(chain, chain).next().is_none() {
             self.chains.by_first_job.remove(&chain);
@@ -257,6 +264,13 @@ impl<T> Coordinator<T> {
         chained.map(|it| self.chains.get(it.chain).most_reads = jobs.len() / FEWEST_JOBS).is_some()
     }
 
+    /// Has a chain whose reads were too large together find out how many fit. False if they are no
+    /// chain's.
+    pub(super) fn resize_reads(&mut self, jobs: &[JobId]) -> bool {
+        let job = &self.queue[jobs[0]];
+        job.chained.inspect(|_| self.read_sizes.start_again(job.stream)).is_some()
+    }
+
     fn chains_of(&self, jobs: &[JobId]) -> BTreeSet<JobId> {
         jobs.iter().filter_map(|&id| Some(self.queue[id].chained?.chain)).collect()
     }
@@ -273,12 +287,13 @@ impl<T> Coordinator<T> {
             return stopped.into_iter().for_each(|id| self.finish(cx, id, Err(STOPPED)));
         }
         let ahead = self.queue.ahead_in_chain(first).and_then(|id| self.queue[id].attempt);
-        let Chain { most_jobs, most_carried, .. } = *self.chains.get(chain);
+        let Chain { stream, most_jobs, most_carried, .. } = *self.chains.get(chain);
         let mut room = Room::of(most_jobs.min(most_carried));
         // All its decisions wait in one leader, which has about as much room as one shard's client.
         let under_way = self.queue.in_chain(chain, chain).take_while(|it| it.0 < first);
         let sent_bytes: usize = under_way.map(|(_, job)| job.command.program.len()).sum();
         room.bytes = room.bytes.min(self.settings.max_pending_bytes.saturating_sub(sent_bytes));
+        room.reads = self.read_sizes.most_reads(stream);
         let jobs = self.plan(cx, first, &mut room);
         if jobs.len() < 2 {
             if ahead.is_none() {
@@ -371,8 +386,8 @@ impl<T> Coordinator<T> {
             Some(None) => return,
             Some(Some(tag)) => (tag.to_vec(), true),
             None => {
-                let key = self.home_of(&jobs);
-                (key.tag().to_vec(), self.hot_keys.is_hot(key))
+                let (key, is_certain) = self.home_of(&jobs);
+                (key.tag().to_vec(), is_certain)
             }
         };
         let (first, serial) = (jobs[0], self.next_serial);
@@ -410,13 +425,17 @@ impl<T> Coordinator<T> {
         jobs.iter().flat_map(|&id| &self.queue[id].command.keys)
     }
 
-    /// The key whose shard should decide. Clients that contend for keys choose the lowest shard, as
-    /// they do for [crowds](super::crowds).
-    fn home_of<'a>(&'a self, jobs: &'a [JobId]) -> &'a Key {
+    /// The key whose shard should decide, and whether that is certain.
+    ///
+    /// Clients that contend for keys choose the lowest shard, as they do for
+    /// [crowds](super::crowds). A busy key elsewhere would not change that choice, so its shard
+    /// must not be asked to spare it: every attempt would fail until the key had calmed down.
+    fn home_of<'a>(&'a self, jobs: &'a [JobId]) -> (&'a Key, bool) {
         let keys = self.keys_of(jobs);
         let contended = keys.clone().filter(|key| self.hot_keys.is_often_contended(key));
         let lowest = contended.min_by_key(|key| key.shard(self.shards));
-        lowest.unwrap_or_else(|| self.hot_keys.hottest_of(keys))
+        let key = lowest.unwrap_or_else(|| self.hot_keys.hottest_of(keys));
+        (key, lowest.is_some() || self.hot_keys.is_hot(key))
     }
 
     /// Whether no other attempt has a key of these jobs, and nothing else is ahead of them on one.

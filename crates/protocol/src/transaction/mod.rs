@@ -36,6 +36,7 @@ mod passed_on;
 mod places;
 mod progress;
 mod queue;
+mod read_sizes;
 mod schedule;
 mod sessions;
 mod surveying;
@@ -59,6 +60,7 @@ use self::passed_on::PassedOn;
 use self::places::{KeptPlaces, Place};
 use self::progress::KeptProgress;
 use self::queue::{Job, JobId, Queue};
+use self::read_sizes::ReadSizes;
 pub use self::sessions::{Sessions, Token};
 use crate::client::{Completion, Failure, Refusal, USER_SHIFT};
 use crate::deadline::{NEVER_US, is_ahead};
@@ -146,6 +148,7 @@ pub struct Coordinator<T> {
     settings: ClientSettings,
     queue: Queue<T>,
     chains: Chains,
+    read_sizes: ReadSizes,
     places: KeptPlaces,
     progress: KeptProgress,
     /// Until then the queue counts as longer than the timeout.
@@ -198,6 +201,7 @@ impl<T> Coordinator<T> {
             settings,
             queue: Queue::default(),
             chains: Chains::default(),
+            read_sizes: ReadSizes::default(),
             places: KeptPlaces::default(),
             progress: KeptProgress::default(),
             too_long_until_us: 0,
@@ -339,6 +343,7 @@ impl<T> Coordinator<T> {
         let cx = &mut Context { now, host };
         self.hot_keys.tick(now);
         self.places.tick(now);
+        self.read_sizes.tick(now);
         self.progress.tick(now);
         self.give_up_on_old_jobs(cx);
         self.tick_attempts(cx);
@@ -404,7 +409,7 @@ impl<T> Coordinator<T> {
         }
         let usable_us = self.usable_us(id);
         let Job { command, born, open_checks, token, chained, stream, .. } = self.queue.remove(id);
-        chained.inspect(|it| self.note_end_in_chain(it.chain, id, &result));
+        chained.inspect(|it| self.note_end_in_chain(it.chain, (id, command.read_only), &result));
         if cx.now.mono_us >= born.mono_us + usable_us {
             self.too_long_until_us = cx.now.mono_us + self.settings.give_up_after_us;
         }

@@ -74,10 +74,10 @@ impl<T> Coordinator<T> {
         &mut self,
         cx: &mut Context<T>,
         id: JobId,
-        PassedOn { token, chain, .. }: PassedOn<T>,
+        PassedOn { token, chain, read_only, .. }: PassedOn<T>,
         result: Result<Completion, Failure>,
     ) {
-        chain.inspect(|&chain| self.note_end_in_chain(chain, id, &result));
+        chain.inspect(|&chain| self.note_end_in_chain(chain, (id, read_only), &result));
         cx.host.finish(token, result);
     }
 }

@@ -21,7 +21,7 @@ use crate::prefetch::prefetch_value;
 use crate::sabotage::{Break, broken};
 use crate::settings::{ClientSettings, LiveSettings};
 use crate::version::Version;
-use crate::worker::News;
+use crate::worker::{Joined, News};
 
 /// Who gets a command's outcome.
 pub enum Token<T> {
@@ -29,6 +29,8 @@ pub enum Token<T> {
     Caller(T),
     /// The client's [`Coordinator`](super::Coordinator).
     Step(Ticket),
+    /// The callers of several reads.
+    Joined(Box<Joined<T>>),
 }
 
 /// Chooses the way of each of one client's commands to one shard.
@@ -140,7 +142,9 @@ impl<T> Sessions<T> {
         out: &mut Outbox<Token<T>>,
     ) {
         match token {
-            Token::Caller(_) | Token::Step(Ticket { purpose: Purpose::Plain(_), .. }) => {
+            Token::Caller(_)
+            | Token::Joined(_)
+            | Token::Step(Ticket { purpose: Purpose::Plain(_), .. }) => {
                 if self.local.wants(&command.0) {
                     return self.local.push(now, Read { stream, command: command.0, token });
                 }
@@ -339,11 +343,15 @@ impl<T> Sessions<T> {
     }
 
     fn share_room(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
-        let Sessions { plain, steps, .. } = self;
-        let backlog =
-            Backlog { is_lagging: plain.lags(now), ..plain.backlog().and(steps.backlog()) };
-        let backlog = (!plain.is_down(now)).then_some(backlog);
+        let Sessions { plain, steps, forwarder, .. } = self;
         let may_tell = plain.settings_mut().version.has(Version::V0_6);
+        let own = Backlog { is_lagging: plain.lags(now), ..plain.backlog() };
+        let mut backlog = own.and(Backlog { silent_us: 0, ..steps.backlog() });
+        if !may_tell {
+            // No owner says how much room it has, so the gateway judges by its own requests.
+            backlog = backlog.and(forwarder.backlog(now));
+        }
+        let backlog = (!plain.is_down(now)).then_some(backlog);
         if let Some(leader) = plain.leader() {
             self.intake.note_leader(now.mono_us, leader, &mut out.lanes);
         }

@@ -19,6 +19,12 @@ impl<T> Worker<T> {
         self.requests_wait_us = (waited_us, self.time.now.mono_us);
     }
 
+    /// Whether requests for its leaders wait for credit in their own nodes. Its queues are then
+    /// short, however far behind it is.
+    pub fn is_short_of_credit(&self) -> bool {
+        self.pool.is_short(self.time.now.mono_us)
+    }
+
     /// Whether it offers orphans whose own requests may still be in this worker's queue. Fetching
     /// them would only lengthen that, and a witness offers the real ones again.
     pub(super) fn offers_queued_orphans(&self, message: &PeerMessage) -> bool {

@@ -11,6 +11,7 @@
 //! - `replicas` steps and flushes the replicas, and `reply_pause` holds their answers for a backup.
 //! - `requests` gives clients' messages to the replicas.
 //! - `sessions` carries out the [dispatcher's](crate::dispatcher) orders.
+//! - `joining` makes one request of a pipeline's reads of one tag.
 //! - `local` carries messages between the two, which therefore are never encoded.
 //! - `credits` grants credit for the replicas, and spends it for the sessions.
 //! - `relay` carries them between nodes whose link is down.
@@ -22,6 +23,7 @@
 mod clock;
 mod credits;
 mod io;
+mod joining;
 mod local;
 mod parking;
 mod relay;
@@ -34,6 +36,7 @@ mod sessions;
 use std::collections::BTreeSet;
 
 pub use self::io::{Host, News, Order, Route};
+pub use self::joining::Joined;
 use self::local::Local;
 pub use self::parking::Parked;
 use self::replicas::Hosted;

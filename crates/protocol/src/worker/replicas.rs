@@ -265,8 +265,8 @@ impl<T> Worker<T> {
         take_each(&mut out.tasks, |task| {
             match &task {
                 _ if has_ended => return,
-                Task::Announce(view) if own.is_some() => {
-                    let (from, body) = (hosted.replica.id(), ClientBody::View(view.clone()));
+                Task::Announce(body) if own.is_some() => {
+                    let (from, body) = (hosted.replica.id(), body.clone());
                     self.local.answers.push((shard, ToClient { from, body }));
                 }
                 Task::Retire => has_ended = true,

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::joining::Joins;
 use super::relay::Detour;
 use super::{Host, News, Order, Route, Worker, take_each};
 use crate::client::{Outbox, Role};
@@ -27,6 +28,7 @@ pub struct Client<T> {
     /// The last [`News::Condition`].
     reported: (Option<NodeId>, usize),
     detour: Detour,
+    pub(super) joins: Joins,
 }
 
 impl<T> Worker<T> {
@@ -35,7 +37,7 @@ impl<T> Worker<T> {
         match order {
             Order::Open(mut sessions) => {
                 self.client_out.lanes.open(shard, sessions.most_credit());
-                let (waits_for, probes, watched, is_unfinished, reported, detour) =
+                let (waits_for, probes, watched, is_unfinished, reported, detour, joins) =
                     Default::default();
                 let client = Client {
                     sessions: *sessions,
@@ -45,10 +47,16 @@ impl<T> Worker<T> {
                     is_unfinished,
                     reported,
                     detour,
+                    joins,
                 };
                 self.clients.insert(shard, client);
             }
             Order::Submit { stream, command, token } => {
+                if let Some(client) = self.clients.get_mut(shard)
+                    && !matches!(token, Token::Joined(_))
+                {
+                    client.joins.note_command(stream, &command.0);
+                }
                 self.step_sessions(host, shard, |sessions, now, out| {
                     sessions.submit(now, stream, command, token, out)
                 })
@@ -266,7 +274,12 @@ impl<T> Worker<T> {
         });
         take_each(&mut out.to_owners, |(node, it)| host.send_to_owner(node, shard, it));
         take_each(&mut out.to_gateways, |(to, it)| host.send_to_gateway(to, shard, it));
+        let mut to_part = Vec::new();
         take_each(&mut out.done, |(token, result)| match token {
+            Token::Joined(joined) => {
+                let finish = |token, result| host.finish(shard, token, result);
+                to_part.extend(client.joins.finish(now, joined, result, finish));
+            }
             Token::Caller(token) => host.finish(shard, token, result),
             Token::Step(ticket) => host.report(shard, News::Step(ticket, result)),
         });
@@ -276,6 +289,7 @@ impl<T> Worker<T> {
         if has_work && !std::mem::replace(&mut client.is_unfinished, true) {
             self.unfinished.push(shard);
         }
+        to_part.into_iter().for_each(|joined| self.send_apart(host, shard, *joined));
     }
 }
 

@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use onetrip_driver::Sent;
 use onetrip_gateway::Lease;
 use onetrip_pacing::time_awake;
-use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::node::{ClusterId, ClusterMap, Member, Node};
+use onetrip_protocol::version::Version;
 use onetrip_transport::{Access, User};
 use serde::{Deserialize, Serialize};
 
@@ -113,10 +113,17 @@ impl Change {
             Change::Apply { stated, now } => {
                 stated.users.iter().for_each(|it| users::keep_only(&mut config.users, it.clone()));
                 config.note_from_files(stated.users.iter().map(|it| it.password_hash.clone()));
-                (stated.settings_for(&server.config.regions, &map.regions), *now)
+                (stated.settings_for(&server.config.regions, map.voting_regions()), *now)
             }
         };
-        let settings = config.settings.with(&values, &map.regions)?;
+        let settings = config.settings.with(&values, map.voting_regions())?;
+        // The earlier release would drop it.
+        ensure!(
+            config.versions.active >= Version::V0_6
+                || settings.balance_after_s == config.settings.balance_after_s,
+            "`balance_after_s` can be set only after `onetrip upgrade --finalize`, and no shard \
+             moves by itself until then; nothing was changed"
+        );
         let round_trip_ms = server.node_state().longest_round_trip().as_millis() as u64;
         let least_ms = ROUND_TRIPS_IN_A_TIMEOUT * round_trip_ms;
         ensure!(
@@ -291,8 +298,7 @@ async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::Resul
         let questions = silent.iter().map(|node| (node.id, Question::HasMap(map.version)));
         let answers = ask_each(server, questions.collect()).await;
         silent.retain(|node| !matches!(answers.get(&node.id), Some(Answer::HasMap(true))));
-        let regions: Regions = silent.iter().map(|node| node.region).collect();
-        if regions.len() < majority(map.regions.len()) {
+        if !map.is_majority(silent.iter().map(|node| node.id)) {
             leases_end.get_or_insert(time_awake() + Lease::LENGTH + LEASE_MARGIN);
         } else {
             ensure!(

@@ -1,9 +1,10 @@
-//! Keeping leaders off some nodes, saying where nodes are, and renaming a region.
+//! Keeping leaders off some nodes, saying where nodes are, and unpinning shards.
 
 use std::future::ready;
 
 use anyhow::{Context, ensure};
-use onetrip_protocol::node::{ClusterMap, MapChange, MapError, Member};
+use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::node::{ClusterMap, MapError, Member};
 use onetrip_protocol::version::Version;
 
 use super::map::{Asked, update_as_asked};
@@ -52,12 +53,7 @@ pub async fn set_place(
             "nodes have places only after `onetrip upgrade --finalize`; nothing was changed"
         );
         for name in names {
-            let node = present(&map, name)?;
-            // It then follows its region through a renaming.
-            _ = match map.region_named(place) == Some(node.region) {
-                true => config.places.0.remove(&node.id),
-                false => config.places.0.insert(node.id, place.into()),
-            };
+            config.places.set(&map, present(&map, name)?, place);
         }
         Ok(map.with_config(config.encode()))
     };
@@ -66,27 +62,16 @@ pub async fn set_place(
     Ok(version)
 }
 
-fn present<'a>(map: &'a ClusterMap, name: &str) -> Result<&'a Member, MapError> {
-    map.present().find(|node| node.name == name).ok_or_else(|| MapError::UnknownNode(name.into()))
+/// Lets the cluster move the shard again, in every region. Returns the version of the map.
+pub async fn unpin(server: &Server, asked: Asked, shard: ShardId) -> anyhow::Result<u64> {
+    let change = |map: ClusterMap| {
+        let (mut config, shard) = (ClusterConfig::agreed_in(&map)?, map.known_shard(shard)?);
+        config.pinned.retain(|pin| pin.0 != shard);
+        Ok(map.with_config(config.encode()))
+    };
+    Ok(update_as_asked(server, asked, |map| ready(change(map))).await?.version)
 }
 
-/// Returns the version of the map that has the change.
-pub async fn rename_region(
-    server: &Server,
-    asked: Asked,
-    old: &str,
-    new: &str,
-) -> anyhow::Result<u64> {
-    check_name(new).context("in the region's new name")?;
-    let change = |map: ClusterMap| {
-        let mut config = ClusterConfig::agreed_in(&map)?;
-        let mut next =
-            map.changed(&MapChange::RenameRegion { old: old.into(), new: new.into() })?;
-        config.settings.rename_region(old, new);
-        next.config = config.encode();
-        Ok(next)
-    };
-    let version = update_as_asked(server, asked, |map| ready(change(map))).await?.version;
-    tracing::info!(old, new, version, "renamed a region");
-    Ok(version)
+fn present<'a>(map: &'a ClusterMap, name: &str) -> Result<&'a Member, MapError> {
+    map.present().find(|node| node.name == name).ok_or_else(|| MapError::UnknownNode(name.into()))
 }

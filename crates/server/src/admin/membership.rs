@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::{ClusterMap, MapChange, Member, MemberState};
+use onetrip_protocol::version::Version;
 
 use super::ClusterStatus;
 use super::map::{Asked, update_as_asked};
@@ -27,7 +28,11 @@ const WORTH_WAITING_MS: u64 = 120_000;
 /// have no others. Fails if that is far off.
 pub fn is_too_early(server: &Server, change: &MapChange) -> anyhow::Result<bool> {
     let deadline_ms = server.config.bootstrap_before_ms();
-    if deadline_ms == 0 || !matches!(change, MapChange::Add { .. } | MapChange::Replace { .. }) {
+    let adds_a_node = matches!(
+        change,
+        MapChange::Add { .. } | MapChange::Replace { .. } | MapChange::MoveRegion { .. }
+    );
+    if deadline_ms == 0 || !adds_a_node {
         return Ok(false);
     }
     let clock = server.shards.clock();
@@ -45,13 +50,12 @@ pub fn is_too_early(server: &Server, change: &MapChange) -> anyhow::Result<bool>
 
 /// Returns the version that has the change. If this fails halfway, asking again finishes it.
 pub async fn change_map(server: &Server, asked: Asked, change: MapChange) -> anyhow::Result<u64> {
-    ensure!(
-        !server.config.is_standalone,
-        "this node's config lists no `nodes`, so if it lost its disk it would create a second \
-         cluster. First list it there, with its name, region and peer address, and restart it"
-    );
+    confirm_may_have_peers(server)?;
     if let MapChange::Remove { name } = &change {
-        tokio::join!(confirm_unneeded(server, name), end_pops(server, name)).0?;
+        tokio::join!(confirm_unneeded(server, name), end_pops(server, |it| it.name == *name)).0?;
+    } else if let MapChange::CloseRegion { name } = &change {
+        let region = server.node_state().map.as_ref().and_then(|map| map.region_named(name));
+        end_pops(server, |node| Some(node.region) == region).await;
     }
     let change = &change;
     let make = |current: ClusterMap| async move {
@@ -69,16 +73,35 @@ pub async fn change_map(server: &Server, asked: Asked, change: MapChange) -> any
             beside.inspect(|other| config.places.put_beside(new.id, other.id));
             next.config = config.encode();
         }
-        let moved =
-            current.nodes.iter().zip(&next.nodes).find(|(old, new)| old.address != new.address);
-        if let Some((node, _)) = moved {
-            confirm_is_no_voter(server, node).await?;
-        }
+        confirm_new_addresses(server, &current, &next).await?;
         Ok(next)
     };
     let version = update_as_asked(server, asked, make).await?.version;
     tracing::info!(?change, version, "changed the cluster map");
     Ok(version)
+}
+
+pub fn confirm_may_have_peers(server: &Server) -> anyhow::Result<()> {
+    ensure!(
+        !server.config.is_standalone,
+        "this node's config lists no `nodes`, so if it lost its disk it would create a second \
+         cluster. First list it there, with its name, region and peer address, and restart it"
+    );
+    Ok(())
+}
+
+/// Fails unless each node to which `next` gives another address may have one.
+pub async fn confirm_new_addresses(
+    server: &Server,
+    current: &ClusterMap,
+    next: &ClusterMap,
+) -> anyhow::Result<()> {
+    for (old, new) in current.nodes.iter().zip(&next.nodes) {
+        if old.address != new.address {
+            confirm_is_no_voter(server, old).await?;
+        }
+    }
+    Ok(())
 }
 
 /// A node may be added to a place that has several regions.
@@ -93,7 +116,7 @@ fn with_region_chosen(change: &MapChange, map: &ClusterMap) -> MapChange {
     change
 }
 
-/// Returns the version that has the change.
+/// Also pins it there. Returns the version that has the change.
 pub async fn move_shard(
     server: &Server,
     asked: Asked,
@@ -101,7 +124,15 @@ pub async fn move_shard(
     to: &str,
 ) -> anyhow::Result<u64> {
     let make = |current: ClusterMap| async move {
-        let next = current.changed(&MapChange::MoveShard { shard, to: to.into() })?;
+        let mut next = current.changed(&MapChange::MoveShard { shard, to: to.into() })?;
+        if let Some(mut config) = ClusterConfig::decode(&current.config)
+            && config.versions.active >= Version::V0_6
+        {
+            config.pinned.extend(next.node_named(to).map(|node| (shard, node.id)));
+            config.pinned.retain(|&(shard, node)| next.owners(shard).contains(&node));
+            next.config = config.encode();
+            next = next.following(&current);
+        }
         let nodes = ClusterStatus::gather(server).await?.nodes;
         ensure!(
             nodes.iter().any(|node| node.name == to && node.up),
@@ -159,17 +190,19 @@ async fn confirm_unneeded(server: &Server, name: &str) -> anyhow::Result<()> {
 
 /// A removed node is heard no more, so it must first put back the elements whose callers have gone.
 /// That may take a third of the removal's time, since the node may be dead or cut off.
-async fn end_pops(server: &Server, name: &str) {
+async fn end_pops(server: &Server, is_meant: impl Fn(&Member) -> bool) {
     let Some(client) = server.client() else { return };
     let (map, state) = (client.map(), server.node_state());
-    let is_leaving = |node: &&Member| node.name == name && node.state == MemberState::Draining;
-    let Some(node) = map.present().find(is_leaving).filter(|it| state.up.contains(&it.id)) else {
-        return;
-    };
+    let leaving = map.present().filter(|it| it.state == MemberState::Draining && is_meant(it));
+    let mut nodes = Vec::from_iter(leaving.map(|it| it.id).filter(|id| state.up.contains(id)));
     let ended = async {
-        let ask = || ask_each(server, vec![(node.id, Question::EndPops)]);
-        while let Some(Answer::HasPops(true)) = ask().await.remove(&node.id) {
-            tokio::time::sleep(ASK_FOR_POPS_EVERY).await;
+        while !nodes.is_empty() {
+            let questions = nodes.iter().map(|&node| (node, Question::EndPops)).collect();
+            let answers = ask_each(server, questions).await;
+            nodes.retain(|node| matches!(answers.get(node), Some(Answer::HasPops(true))));
+            if !nodes.is_empty() {
+                tokio::time::sleep(ASK_FOR_POPS_EVERY).await;
+            }
         }
     };
     _ = tokio::time::timeout(LONGEST_WAIT_FOR_POPS.min(client.request_timeout() / 3), ended).await;

@@ -17,7 +17,9 @@
 //! | `NODE DRAIN name`, `NODE REMOVE name` | The same. |
 //! | `NODE CORDON name...`, `NODE UNCORDON name...` | The same. |
 //! | `NODE PLACE place name...` | The same. |
-//! | `SHARD MOVE shard name`, `REGION RENAME old new` | The same. |
+//! | `SHARD MOVE shard name`, `SHARD UNPIN shard`, `REGION RENAME old new` | The same. |
+//! | `REGION ADD name`, `REGION REMOVE name` | The same, for a region with only gateways. |
+//! | `REGION MOVE[-ANYWAY] region place (name address)...` | The same. |
 //! | `SEEN version NODE ...`, and so on | The same, but it changes no map newer than that. |
 //! | `UPGRADE FINALIZE` | Raises the active version, and then answers as `STATUS` does. |
 //! | `USER LIST`, `CONFIG GET` | The cluster's users or settings, as JSON. |
@@ -29,6 +31,7 @@ mod cluster_config;
 mod maintenance;
 mod map;
 mod membership;
+mod regions;
 mod seeding;
 mod starting;
 mod status;
@@ -43,8 +46,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 pub use cluster_config::{Change, ChangeRequest, change_for_node};
-use map::Asked;
-pub use map::MAP_HAS_CHANGED;
+pub use map::{Asked, MAP_HAS_CHANGED, update_as_asked};
 pub use membership::TOO_EARLY;
 use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
@@ -241,8 +243,26 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
             let shard = shard.parse().context("the shard must be a number")?;
             Ok(Reply::Int(membership::move_shard(server, asked, shard, to).await? as i64))
         }
+        ("SHARD", ["UNPIN", shard]) => {
+            let shard = shard.parse().context("the shard must be a number")?;
+            Ok(Reply::Int(maintenance::unpin(server, asked, shard).await? as i64))
+        }
         ("REGION", ["RENAME", old, new]) => {
-            Ok(Reply::Int(maintenance::rename_region(server, asked, old, new).await? as i64))
+            Ok(Reply::Int(regions::rename(server, asked, old, new).await? as i64))
+        }
+        ("REGION", ["ADD", name]) => {
+            Ok(Reply::Int(regions::open(server, asked, name).await? as i64))
+        }
+        ("REGION", [action @ ("MOVE" | "MOVE-ANYWAY"), rest @ ..]) => {
+            let wish = regions::Move::parse(rest, *action == "MOVE-ANYWAY")?;
+            if membership::is_too_early(server, &wish.change())? {
+                return Ok(Reply::error(format!("TRYAGAIN {TOO_EARLY}")));
+            }
+            Ok(Reply::Int(wish.begin(server, asked).await? as i64))
+        }
+        ("REGION", ["REMOVE", name]) => {
+            let change = MapChange::CloseRegion { name: name.to_string() };
+            Ok(Reply::Int(membership::change_map(server, asked, change).await? as i64))
         }
         ("NODE", [action @ ("CORDON" | "UNCORDON"), names @ ..]) => {
             let version =

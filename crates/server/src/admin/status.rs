@@ -31,7 +31,7 @@ pub struct ClusterStatus {
     pub required_version: Version,
     /// The node that was asked. All the rest is what it knows or could find out.
     pub seen_from: String,
-    /// It has heard from a majority of regions, its own included.
+    /// It has heard from a majority of the voting regions, which may include its own.
     pub has_majority: bool,
     /// No node that it heard from has a later map.
     pub has_newest_map: bool,
@@ -87,6 +87,9 @@ pub struct HistoryStep {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RegionStatus {
     pub name: String,
+    /// It holds no data, and counts towards no majority.
+    #[serde(default)]
+    pub gateways_only: bool,
     /// The round trip to the nearest majority, below which no write can be acknowledged.
     pub floor_ms: Option<f64>,
     pub round_trips_ms: Vec<Option<f64>>,
@@ -165,6 +168,9 @@ pub struct ShardStatus {
     pub serving: bool,
     /// The nodes that the map gives it to.
     pub owners: Vec<String>,
+    /// Those of them to which an operator has moved it.
+    #[serde(default)]
+    pub pinned_to: Vec<String>,
     /// If it serves: the nodes of its voters, and of the replicas that are coming or going.
     pub needs: Vec<String>,
     /// It would go on serving after the loss of any minority of regions: it needs only its voters,
@@ -253,13 +259,16 @@ impl ClusterStatus {
                 .into_iter()
                 .for_each(|replicas| replicas.push(replica));
         }
-        let shards: Vec<_> = (0..)
+        let mut shards: Vec<_> = (0..)
             .zip(&by_shard)
             .map(|(shard, all)| {
                 ShardStatus::new(map, &node_state.up, shard, all).given_disks(&server.full_disks)
             })
             .collect();
         let config = server.cluster_config();
+        for &(shard, node) in config.pinned.iter().filter(|it| map.owners(it.0).contains(&it.1)) {
+            shards[usize::from(shard)].pinned_to.extend(map.node(node).map(|it| it.name.clone()));
+        }
         let can_work = |node| {
             reports.get(&node).is_some_and(|report| report.condition < Condition::Stalled)
                 && !server.full_disks.is_nearly_full(node)
@@ -273,9 +282,6 @@ impl ClusterStatus {
             ..NodeStatus::new(map, node, &reports, &shards)
         };
         let nodes: Vec<_> = map.present().map(describe).collect();
-        let regions = Regions::all(map.regions.len()).iter();
-        let heard: Regions =
-            reports.keys().filter_map(|&node| map.node(node)).map(|node| node.region).collect();
         let restoring = reports.values().any(|report| report.is_restoring);
         let lossy_links = server.lossy_links.all().into_iter().filter_map(|(from, link)| {
             Some(LossyLinkStatus {
@@ -293,7 +299,7 @@ impl ClusterStatus {
             active_version: config.versions.active,
             required_version: config.versions.required,
             seen_from: server.config.name.clone(),
-            has_majority: heard.len() >= majority(map.regions.len()),
+            has_majority: map.is_majority(reports.keys().copied()),
             has_newest_map: reports.values().all(|report| report.map_version <= map.version),
             write_path: server.cluster_config().settings.write_path,
             local_reads: server.cluster_config().settings.local_reads,
@@ -314,13 +320,25 @@ impl ClusterStatus {
             history_step_s: recent::STEP_S,
             unordered_writes: shards.iter().map(|shard| shard.unordered_writes).sum(),
             elections: nodes.iter().map(|node| node.elections).sum(),
-            regions: regions
-                .map(|region| RegionStatus::new(map, region, &node_state.geography, &reports))
+            regions: map
+                .open_regions()
+                .map(|(region, _)| RegionStatus::new(map, region, &node_state.geography, &reports))
                 .collect(),
             nodes,
             shards,
             latency_bounds_ms: Histogram::BOUNDS_MS.into(),
         })
+    }
+
+    /// How many regions hold the data.
+    pub fn copies(&self) -> usize {
+        self.regions.iter().filter(|region| !region.gateways_only).count()
+    }
+
+    /// Whether the node of this name is in a region with only gateways.
+    pub fn is_gateway(&self, name: &str) -> bool {
+        let region = self.nodes.iter().find(|node| node.name == name).map(|node| &node.region);
+        self.regions.iter().any(|it| it.gateways_only && Some(&it.name) == region)
     }
 
     /// Whether what it says of other nodes is likely to be so.
@@ -358,7 +376,8 @@ impl ClusterStatus {
 
     /// Those that need `node`, or have no leader to say otherwise.
     pub fn shards_that_may_need(&self, node: &str) -> usize {
-        self.shards.iter().filter(|shard| shard.may_need(node)).count()
+        let shards = if self.is_gateway(node) { &[] } else { &self.shards[..] };
+        shards.iter().filter(|shard| shard.may_need(node)).count()
     }
 
     /// Those that the map gives to the node of this name, and that it does not hold yet, or holds
@@ -399,10 +418,11 @@ impl RegionStatus {
                     .for_each(|(total, count)| *total += count);
             }
         }
-        let others = Regions::all(map.regions.len()).iter();
+        let others = map.open_regions().map(|other| other.0);
         RegionStatus {
             name: map.regions[usize::from(region)].clone(),
-            floor_ms: floor_us(geography, region, map.regions.len()).map(millis),
+            gateways_only: !map.has_data(region),
+            floor_ms: floor_us(geography, region, map.copies()).map(millis),
             round_trips_ms: others
                 .map(|other| geography.rtt_us(region, other).map(millis))
                 .collect(),
@@ -557,6 +577,7 @@ impl ShardStatus {
             term: status.term,
             serving: status.serving,
             owners,
+            pinned_to: Vec::new(),
             needs: status.needed.iter().copied().map(name).collect(),
             whole,
             disk_nearly_full: false,

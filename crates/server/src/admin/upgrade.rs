@@ -29,6 +29,8 @@ pub async fn finalize(server: &Server, sent: Sent) -> anyhow::Result<()> {
         has_taken_a_step = true;
         if ClusterConfig::versions_in(Some(&map)) == Versions::NEWEST {
             tracing::info!(version = %Version::NEWEST, "the upgrade is finalized");
+            // The operator may use a new command next, at any node. One that is down hears later.
+            lasting_obstacles(server, &map).await;
             return Ok(());
         }
     }
@@ -43,11 +45,7 @@ async fn take_next_step(server: &Server, map: ClusterMap) -> anyhow::Result<Clus
         }
         _ => (Versions { required: Version::NEWEST, ..old }, "Nothing was changed"),
     };
-    let (began, mut obstacles) = (Instant::now(), find_obstacles(server, &map).await);
-    while !obstacles.is_empty() && began.elapsed() < CONFIRM_WITHIN {
-        tokio::time::sleep(CONFIRM_WITHIN / 20).await;
-        obstacles = find_obstacles(server, &map).await;
-    }
+    let obstacles = lasting_obstacles(server, &map).await;
     ensure!(
         obstacles.is_empty(),
         "cannot finalize the upgrade: {}. {state}. Start every node with version {}, or remove it \
@@ -57,6 +55,15 @@ async fn take_next_step(server: &Server, map: ClusterMap) -> anyhow::Result<Clus
     );
     let config = ClusterConfig::agreed_in(&map)?;
     Ok(map.with_config(ClusterConfig { versions, ..config }.encode()))
+}
+
+async fn lasting_obstacles(server: &Server, map: &ClusterMap) -> Vec<String> {
+    let (began, mut obstacles) = (Instant::now(), find_obstacles(server, map).await);
+    while !obstacles.is_empty() && began.elapsed() < CONFIRM_WITHIN {
+        tokio::time::sleep(CONFIRM_WITHIN / 20).await;
+        obstacles = find_obstacles(server, map).await;
+    }
+    obstacles
 }
 
 /// Names each node that does not show that it runs the new program and has saved `map`.

@@ -22,7 +22,7 @@ use crate::shards::{BackupAnswer, BackupQuestion, ConfirmedShard, Page, ReadPage
 /// Leaders move and logs stall, so a backup is begun again for this long.
 const KEEP_TRYING: Duration = Duration::from_secs(30);
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(5);
-/// For this long it waits for the replicas in its own region, to spare the links between regions.
+/// For this long it waits for the nearest replicas, to spare the links between regions.
 const NEAR_WITHIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -200,7 +200,7 @@ async fn wait_until_confirmed(server: &Server, backup: u64) -> Result<Vec<Confir
 }
 
 fn is_near(server: &Server, map: &ClusterMap, node: NodeId) -> bool {
-    map.node(node).is_some_and(|member| member.region == server.config.region())
+    map.node(node).is_some_and(|member| member.region == server.nearest_copy())
 }
 
 /// Asks each of the nodes once, about its shards, and returns those that did not do as asked.

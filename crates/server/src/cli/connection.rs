@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -97,22 +97,20 @@ impl Target {
         let tls = self.tls_ca.as_deref().map(ClientTls::load).transpose()?;
         let stream = BufReader::with_capacity(64 << 10, MaybeTls::new(stream, tls.as_ref())?);
         let mut connection = Connection { address: at.into(), place, stream };
-        if let Some(password) = self.password()? {
+        if let Some(password) = read_password(self.password_file.as_deref())? {
             connection
                 .call(&["AUTH", &self.user, super::password::first_line(&password)], POLL_WITHIN)?;
         }
         Ok(connection)
     }
+}
 
-    /// Never a flag, since anyone on the machine can read those.
-    fn password(&self) -> anyhow::Result<Option<String>> {
-        let Some(path) = &self.password_file else {
-            return Ok(std::env::var("ONETRIP_PASSWORD").ok());
-        };
-        onetrip_transport::read_text_file(path)
-            .map(Some)
-            .with_context(|| format!("cannot read {}", path.display()))
-    }
+/// Never a flag, since anyone on the machine can read those.
+pub(super) fn read_password(file: Option<&Path>) -> anyhow::Result<Option<String>> {
+    let Some(path) = file else { return Ok(std::env::var("ONETRIP_PASSWORD").ok()) };
+    onetrip_transport::read_text_file(path)
+        .map(Some)
+        .with_context(|| format!("cannot read {}", path.display()))
 }
 
 impl Connection {

@@ -45,6 +45,10 @@ impl<R: BufRead> Changes<R> {
                     out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
                     continue;
                 }
+                (b'*', count) => {
+                    self.convert_list(count, out)?;
+                    continue;
+                }
                 _ => return Err(malformed()),
             };
             if let Ok(text) = str::from_utf8(bytes) {
@@ -62,6 +66,23 @@ impl<R: BufRead> Changes<R> {
         }
         out.extend_from_slice(b"}\n");
         Ok(())
+    }
+
+    /// Reads a stream entry's fields and values. If any is not UTF-8, all are given in Base64.
+    fn convert_list(&mut self, count: i64, out: &mut Vec<u8>) -> io::Result<()> {
+        let words: Vec<_> =
+            (0..count).map(|_| self.bulk().map(<[u8]>::to_vec)).collect::<io::Result<_>>()?;
+        if let Ok(texts) =
+            words.iter().map(|word| str::from_utf8(word)).collect::<Result<Vec<_>, _>>()
+        {
+            out.extend_from_slice(b"\":");
+            return Ok(serde_json::to_writer(out, &texts)?);
+        }
+        out.extend_from_slice(b"_base64\":");
+        Ok(serde_json::to_writer(
+            out,
+            &Vec::from_iter(words.iter().map(|word| BASE64_STANDARD.encode(word))),
+        )?)
     }
 
     /// The first line of an item: its kind and a number.

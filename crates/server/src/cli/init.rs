@@ -1,6 +1,7 @@
 //! `onetrip init`: the configs, certificates and passwords of a new cluster, or of one more node.
 
 mod authority;
+mod kubernetes;
 mod seats;
 
 use std::fs::{self, DirBuilder, File};
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
+use clap::builder::ArgPredicate;
 use onetrip_storage::durable::{folder_of, replace_operators_file};
 use onetrip_transport::{Access, Authority, PasswordHash, Secret, User};
 use serde::{Deserialize, Serialize};
@@ -36,13 +38,19 @@ pub struct Args {
     #[arg(
         long,
         value_name = "REGION=HOST",
-        required_unless_present_any = ["add", "rotate_ca"],
+        required_unless_present_any = ["add", "rotate_ca", "kubernetes"],
         conflicts_with = "add"
     )]
     node: Vec<String>,
     /// One more node, for the cluster that was made in this folder
     #[arg(long, value_name = "REGION=HOST")]
     add: Option<String>,
+    /// A voting region of a new cluster on Kubernetes, with its number of nodes. Repeat for each.
+    /// Other regions must find its pods as POD.DOMAIN [default DOMAIN:
+    /// onetrip-REGION-peers.onetrip.svc.cluster.local]
+    #[arg(long, value_name = "REGION=NODES[@DOMAIN]")]
+    #[arg(conflicts_with_all = ["node", "add", "rotate_ca", "copies", "data_dir", "port", "no_tls"])]
+    kubernetes: Vec<String>,
     /// Takes one step of replacing the certificate authority of that cluster
     #[arg(long, value_name = "STEP")]
     #[arg(conflicts_with_all = ["node", "add", "copies", "shards", "data_dir", "port", "no_tls"])]
@@ -67,7 +75,9 @@ pub struct Args {
     #[arg(long, conflicts_with = "add")]
     no_tls: bool,
     /// For this long, `onetrip bootstrap` needs no confirmation, and the cluster gains no node
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, conflicts_with = "add")]
+    /// [default: 60, or 1800 with --kubernetes]
+    #[arg(long, value_name = "SECONDS", conflicts_with = "add", hide_default_value = true)]
+    #[arg(default_value_t = 60, default_value_if("kubernetes", ArgPredicate::IsPresent, "1800"))]
     bootstrap_within: u32,
 }
 
@@ -138,11 +148,6 @@ fn create(args: &Args) -> anyhow::Result<()> {
         nodes: Vec::new(),
         users: passwords.iter().map(user).collect(),
     };
-    args.node.iter().try_for_each(|node| plan.push(node))?;
-    seats::assign(&mut plan.nodes, args.copies)?;
-    let enough_shards = default_shards(plan.nodes.iter().map(Machine::seat)).max(LEAST_SHARDS);
-    plan.shards = args.shards.unwrap_or(enough_shards);
-
     let mut files: Files = passwords
         .iter()
         .map(|(name, _, password)| (format!("{name}.password").into(), password.expose().into()))
@@ -157,6 +162,12 @@ fn create(args: &Args) -> anyhow::Result<()> {
         ]);
         tls = Some((authority, own.pem));
     }
+    if let Some(tls) = tls.as_ref().filter(|_| !args.kubernetes.is_empty()) {
+        return kubernetes::create(args, &plan, tls, files);
+    }
+    args.node.iter().try_for_each(|node| plan.push(node))?;
+    seats::assign(&mut plan.nodes, args.copies)?;
+    plan.shards = args.shards_for(plan.nodes.iter().map(Machine::seat));
     for node in &plan.nodes {
         files.extend(plan.files_of(node, tls.as_ref())?);
     }
@@ -203,8 +214,23 @@ fn add(dir: &Path, node: &str) -> anyhow::Result<()> {
         "Wrote {}/{name}. Copy it to its machine and start the node; then, as an admin, run:\n",
         dir.display()
     );
-    println!("  onetrip node add {name} --region {region} --peer {}", node.address(Machine::PEER));
+    let peer = node.address(Machine::PEER);
+    println!("  onetrip node add {name} --region {region} --peer {peer}");
+    if plan.nodes.iter().take(plan.bootstrap_nodes).all(|node| node.region != *region) {
+        println!(
+            "\nIf the cluster has nothing in {region} yet, first run `onetrip region add {region} \
+             --gateways-only`. Or, to move a copy of the data there, run this instead, with each \
+             new node:\n\n  onetrip region move REGION --to {region} --with {name}={peer}"
+        );
+    }
     Ok(())
+}
+
+impl Args {
+    /// `seats` has each first node's.
+    fn shards_for<'a>(&self, seats: impl Iterator<Item = &'a str> + Clone) -> u16 {
+        self.shards.unwrap_or_else(|| default_shards(seats).max(LEAST_SHARDS))
+    }
 }
 
 impl Machine {
@@ -358,23 +384,28 @@ impl Plan {
         ))
     }
 
-    /// Only the owner may read what is written, since most of it is secret. Each file is replaced
-    /// in one step, and the plan last, so that an `--add` that fails can be repeated.
+    /// The plan is written last, so that an `--add` that fails can be repeated.
     fn write(&self, dir: &Path, mut files: Files) -> anyhow::Result<()> {
         files.push((PLAN_FILE.into(), toml::to_string(self)?.into()));
-        for (name, bytes) in files {
-            let path = dir.join(name);
-            let folder = folder_of(&path);
-            let write = || {
-                DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-                // The folder may be new too. The one above it is not always ours to open.
-                File::open(folder.join("..")).map_or(Ok(()), |above| above.sync_all())?;
-                replace_operators_file(&path, &bytes)
-            };
-            write().with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        Ok(())
+        write_files(dir, files)
     }
+}
+
+/// Only the owner may read what is written, since most of it is secret. Each file is replaced in
+/// one step.
+fn write_files(dir: &Path, files: Files) -> anyhow::Result<()> {
+    for (name, bytes) in files {
+        let path = dir.join(name);
+        let folder = folder_of(&path);
+        let write = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            // The folder may be new too. The one above it is not always ours to open.
+            File::open(folder.join("..")).map_or(Ok(()), |above| above.sync_all())?;
+            replace_operators_file(&path, &bytes)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -390,6 +421,7 @@ mod tests {
             dir: dir.clone(),
             node,
             add: None,
+            kubernetes: Vec::new(),
             rotate_ca: None,
             copies: None,
             shards: None,

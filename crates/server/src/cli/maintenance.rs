@@ -1,10 +1,10 @@
-//! `onetrip node cordon|uncordon|place`, `onetrip shard move` and `onetrip region rename`.
+//! `onetrip node cordon|uncordon|place` and `onetrip shard`.
 
 use anyhow::ensure;
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::node::MapError;
 
-use super::connection::{Rejection, Target};
+use super::connection::Target;
 use super::moving::watch;
 use crate::admin::ClusterStatus;
 
@@ -28,7 +28,8 @@ pub struct ShardArgs {
 
 #[derive(clap::Subcommand)]
 enum ShardChange {
-    /// Gives a shard to a node, in place of the node that has it in the same region
+    /// Gives a shard to a node, in place of the node that has it in the same region. The
+    /// cluster leaves it there when it evens out the load
     Move {
         /// Its number, as in `onetrip status --shards`
         shard: ShardId,
@@ -38,20 +39,8 @@ enum ShardChange {
         #[arg(long)]
         no_wait: bool,
     },
-}
-
-#[derive(clap::Args)]
-pub struct RegionArgs {
-    #[command(subcommand)]
-    change: RegionChange,
-    #[command(flatten)]
-    target: Target,
-}
-
-#[derive(clap::Subcommand)]
-enum RegionChange {
-    /// Gives a region another name. The nodes' configs may keep the old one
-    Rename { old: String, new: String },
+    /// Lets the cluster move a shard again that was moved by hand
+    Unpin { shard: ShardId },
 }
 
 impl Nodes {
@@ -98,7 +87,14 @@ pub fn place(target: &Target, nodes: &Nodes, place: &str) -> anyhow::Result<()> 
 }
 
 pub fn shard(ShardArgs { change, target }: ShardArgs) -> anyhow::Result<()> {
-    let ShardChange::Move { shard, to, no_wait } = change;
+    let (shard, to, no_wait) = match change {
+        ShardChange::Move { shard, to, no_wait } => (shard, to, no_wait),
+        ShardChange::Unpin { shard } => {
+            target.change_map(&["SHARD", "UNPIN", &shard.to_string()])?;
+            println!("the cluster may move shard {shard} again");
+            return Ok(());
+        }
+    };
     let version = target.change_map(&["SHARD", "MOVE", &shard.to_string(), &to])?;
     if no_wait {
         println!("shard {shard} is moving; `onetrip status` shows how far it has got");
@@ -112,22 +108,5 @@ pub fn shard(ShardArgs { change, target }: ShardArgs) -> anyhow::Result<()> {
         "a later change has taken shard {shard} from {to}; see `onetrip status`"
     );
     println!("{to} holds shard {shard} for its region");
-    Ok(())
-}
-
-pub fn region(RegionArgs { change, target }: RegionArgs) -> anyhow::Result<()> {
-    let RegionChange::Rename { old, new } = change;
-    target.change(|node, attempt| {
-        let outcome = attempt.change_map(node, &["REGION", "RENAME", &old, &new]).map(drop);
-        if attempt.is_repeat && outcome.as_ref().is_err_and(|error| error.is::<Rejection>()) {
-            let regions = node.status()?.regions;
-            let has = |name: &str| regions.iter().any(|region| region.name == name);
-            if has(&new) && !has(&old) {
-                return Ok(());
-            }
-        }
-        outcome
-    })?;
-    println!("region {old} is now named {new}");
     Ok(())
 }

@@ -1,8 +1,8 @@
 //! The command line.
 //!
-//! `serve` runs a node, and `init`, `password` and `salvage` work offline. Every other command
-//! chooses a node, and sends `ONETRIP` or `FEED` commands to its Redis port, so the operator's
-//! machine needs no access to the peer ports.
+//! `serve` runs a node and `proxy` a proxy, and `init`, `password` and `salvage` work offline.
+//! Every other command chooses a node, and sends `ONETRIP` or `FEED` commands to its Redis port, so
+//! the operator's machine needs no access to the peer ports.
 
 #[macro_use]
 mod printing;
@@ -20,6 +20,8 @@ mod moving;
 mod node;
 mod password;
 mod progress;
+mod proxy;
+mod region;
 mod restore;
 mod salvage;
 mod settings;
@@ -64,6 +66,9 @@ enum Command {
         #[arg(long)]
         check: bool,
     },
+    /// Runs beside a game server, and makes any Redis client that connects to it safe: each write
+    /// is repeated through failures, and applied once. It stops at SIGTERM or SIGINT
+    Proxy(proxy::Args),
     /// Creates a new cluster from the empty nodes listed in `nodes`, and waits until it serves. If
     /// there is a cluster already, it changes nothing
     Bootstrap(starting::BootstrapArgs),
@@ -81,8 +86,8 @@ enum Command {
     Node(node::Args),
     /// Moves a shard to another node of a region
     Shard(maintenance::ShardArgs),
-    /// Renames a region
-    Region(maintenance::RegionArgs),
+    /// Adds, removes, moves or renames a region
+    Region(region::Args),
     /// Shows each node's version and the cluster's active one, or raises that
     Upgrade(upgrade::Args),
     /// Lists, adds or removes the cluster's users, or changes a password, with no restart
@@ -113,6 +118,7 @@ impl Cli {
                 Config::load(&config).and_then(|config| crate::serve::check(&config)).map(|()| 0)
             }
             Command::Serve { config, .. } => crate::serve::run(&config).map(|()| 0),
+            Command::Proxy(args) => proxy::run(args).map(|()| 0),
             Command::Bootstrap(args) => starting::bootstrap(args).map(|()| 0),
             Command::TrustDisks(args) => starting::trust_disks(args).map(|()| 0),
             Command::Status(args) => status::run(args).map(|()| 0),
@@ -120,7 +126,7 @@ impl Cli {
             Command::Verify(args) => verify::run(args),
             Command::Node(args) => node::run(args).map(|()| 0),
             Command::Shard(args) => maintenance::shard(args).map(|()| 0),
-            Command::Region(args) => maintenance::region(args).map(|()| 0),
+            Command::Region(args) => region::run(args).map(|()| 0),
             Command::Upgrade(args) => upgrade::run(args).map(|()| 0),
             Command::User(args) => settings::user(args).map(|()| 0),
             Command::Config(args) => settings::config(args).map(|()| 0),

@@ -49,7 +49,8 @@ pub fn watch(
     let mut last_progress = ((total, copied_before), Instant::now());
     while left(&status) > 0 {
         let done = total.saturating_sub(left(&status));
-        let down = status.nodes.iter().filter(|node| !node.up && node.owns > 0);
+        let down =
+            status.nodes.iter().filter(|it| !it.up && (it.owns > 0 || status.is_gateway(&it.name)));
         let down: String = down.map(|node| format!("; {} is down", node.name)).collect();
         let note =
             format!("{} copied{down}", HumanBytes(copied(&status).saturating_sub(copied_before)));

@@ -7,7 +7,7 @@ use super::connection::Target;
 use super::maintenance::{self, Nodes};
 use super::moving::{POLL_EVERY, watch};
 use super::progress::Notice;
-use crate::admin::TOO_EARLY;
+use crate::admin::{ClusterStatus, NodeStatus, TOO_EARLY};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,34 +72,60 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             (&["REPLACE", old, with, peer], Some(with), Some(old))
         }
     };
-    let mut notice = Notice::default();
-    let version = loop {
-        match target.change_map(&[&["NODE"], request].concat()) {
-            Err(error) if error.to_string().ends_with(TOO_EARLY) => notice.show(&error),
-            outcome => break outcome?,
-        }
-        std::thread::sleep(POLL_EVERY);
-    };
+    let version = change_members(target, &[&["NODE"], request].concat())?;
     if args.no_wait {
         println!("the shards are moving; `onetrip status` shows how far they have got");
         return Ok(());
     }
-    if let Some(name) = coming {
-        let status = watch(target, version, &format!("to {name}"), |status| {
-            status.shards_on_their_way_to(name).len()
-        })?;
-        anyhow::ensure!(
-            status.nodes.iter().any(|node| node.name == *name && node.state != "draining"),
-            "a later change is removing {name}; see `onetrip status`"
-        );
-        println!("{name} has all its shards");
+    coming.map_or(Ok(()), |name| await_arrival(target, version, name))?;
+    going.map_or(Ok(()), |name| finish_removal(target, version, name))
+}
+
+/// As [`Target::change_map`], but it waits if the cluster is too young to gain a node.
+pub fn change_members(target: &Target, request: &[&str]) -> anyhow::Result<u64> {
+    let mut notice = Notice::default();
+    loop {
+        match target.change_map(request) {
+            Err(error) if error.to_string().ends_with(TOO_EARLY) => notice.show(&error),
+            outcome => return outcome,
+        }
+        std::thread::sleep(POLL_EVERY);
     }
-    if let Some(name) = going {
-        watch(target, version, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
-        target.change_map(&["NODE", "REMOVE", name])?;
-        println!(
-            "{name} is no longer in the cluster; stop it for good, and then delete its data folder"
-        );
+}
+
+/// Waits until a node that the map of that `version` has added does its share.
+fn await_arrival(target: &Target, version: u64, name: &str) -> anyhow::Result<()> {
+    let status = watch(target, version, &format!("to {name}"), |it| shards_awaited_by(it, name))?;
+    anyhow::ensure!(
+        status.nodes.iter().any(|node| node.name == name && node.state != "draining"),
+        "a later change is removing {name}; see `onetrip status`"
+    );
+    match status.is_gateway(name) {
+        true => println!("{name} serves as a gateway"),
+        false => println!("{name} has all its shards"),
     }
     Ok(())
+}
+
+/// A gateway is given no shards, but needs a session with each.
+pub fn shards_awaited_by(status: &ClusterStatus, name: &str) -> usize {
+    let is_away = |it: &NodeStatus| it.name == name && (!it.up || it.state == "starting");
+    match status.is_gateway(name) && status.nodes.iter().any(is_away) {
+        true => status.shards.len(),
+        false => status.shards_on_their_way_to(name).len(),
+    }
+}
+
+/// Removes a node that the map of that `version` has drained, once no shard needs it.
+pub fn finish_removal(target: &Target, version: u64, name: &str) -> anyhow::Result<()> {
+    watch(target, version, &format!("off {name}"), |status| status.shards_that_may_need(name))?;
+    target.change_map(&["NODE", "REMOVE", name])?;
+    say_removed(name);
+    Ok(())
+}
+
+pub fn say_removed(name: &str) {
+    println!(
+        "{name} is no longer in the cluster; stop it for good, and then delete its data folder"
+    );
 }

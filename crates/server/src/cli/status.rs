@@ -72,7 +72,7 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
     if status.restoring {
         text += &format!("NOT READY: {RESTORING}\n");
     }
-    let survival = status.survives.map(|it| it.sentence(status.regions.len()) + "\n");
+    let survival = status.survives.map(|it| it.sentence(status.copies()) + "\n");
     let survival = survival.unwrap_or_default();
     text += &format!(
         "cluster {}: {} of {} nodes up; {} of {} shards serving, {} with all their replicas\n\
@@ -172,7 +172,10 @@ fn node_row(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
     if node.up {
         let led = status.shards.iter().filter(|shard| shard.leader.as_ref() == Some(&node.name));
         row.extend([
-            format!("{}/{}", node.holds, node.owns),
+            match status.is_gateway(&node.name) {
+                true => "gateway".into(),
+                false => format!("{}/{}", node.holds, node.owns),
+            },
             node.leads.to_string(),
             led.map(|shard| shard.lag).max().map_or("-".into(), |lag| lag.to_string()),
             node.witness_records.to_string(),

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use onetrip_gateway::UserSettings;
-use onetrip_protocol::ids::{NodeId, Region};
+use onetrip_protocol::ids::{NodeId, Region, ShardId};
 use onetrip_protocol::lease::LEAST_REQUEST_TIMEOUT_US;
 use onetrip_protocol::node::{ClusterMap, ConfigText};
 use onetrip_protocol::raise::Raise;
@@ -42,6 +42,15 @@ pub struct ClusterSettings {
     /// While it is off, a map's text is as earlier releases write it.
     #[serde(skip_serializing_if = "is_off")]
     pub local_reads: LocalReads,
+    /// The same while it has its default.
+    #[serde(skip_serializing_if = "is_usual_balance")]
+    pub balance_after_s: u64,
+}
+
+const BALANCE_AFTER_S: u64 = 60;
+
+fn is_usual_balance(after_s: &u64) -> bool {
+    *after_s == BALANCE_AFTER_S
 }
 
 fn is_off(mode: &LocalReads) -> bool {
@@ -79,6 +88,10 @@ pub struct ClusterConfig {
     /// It is empty until version 0.6 is active, since 0.5.0 would drop it.
     #[serde(skip_serializing_if = "Places::is_empty")]
     pub places: Places,
+    /// The shards that an operator has moved, each with its node. Balancing leaves them there. It
+    /// needs version 0.6.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub pinned: BTreeSet<(ShardId, NodeId)>,
     /// A lone node has created the cluster unasked, and a restore may be meant to fill it. It
     /// answers no read until that, a write or `onetrip bootstrap`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -143,6 +156,7 @@ impl Default for ClusterSettings {
             leader_regions: String::new(),
             feed_retention_s: 3600,
             local_reads: LocalReads::Off,
+            balance_after_s: BALANCE_AFTER_S,
         }
     }
 }
@@ -151,6 +165,7 @@ impl ClusterSettings {
     pub fn values(&self) -> Values {
         let Ok(Value::Object(mut values)) = serde_json::to_value(self) else { unreachable!() };
         values.insert("local_reads".into(), serde_json::json!(self.local_reads));
+        values.insert("balance_after_s".into(), self.balance_after_s.into());
         values
     }
 
@@ -187,6 +202,7 @@ impl ClusterSettings {
         check_range("request_timeout_ms", Some(new.request_timeout_ms), 100..=300_000)?;
         check_range("once_ttl_s", Some(new.once_ttl_s), 1..=30 * 86_400)?;
         check_range("feed_retention_s", Some(new.feed_retention_s), 0..=366 * 86_400)?;
+        check_range("balance_after_s", Some(new.balance_after_s), 0..=86_400)?;
         let least_ms = LEAST_REQUEST_TIMEOUT_US / 1000;
         ensure!(
             is_off(&new.local_reads) || new.request_timeout_ms >= least_ms,
@@ -323,6 +339,7 @@ impl ClusterConfig {
                 feed_retention_s: settings().map(|it| it.feed_retention_s).max()?,
                 request_timeout_ms: commonest(settings().map(|it| it.request_timeout_ms))?,
                 write_path: commonest(settings().map(|it| it.write_path))?,
+                balance_after_s: BALANCE_AFTER_S,
                 local_reads: commonest(settings().map(|it| it.local_reads))?,
                 leader_regions: commonest(settings().map(|it| it.leader_regions.clone()))?,
             })
@@ -358,6 +375,7 @@ impl Config {
             "local_reads": self.local_reads,
             "leader_regions": self.leader_regions,
             "feed_retention_s": self.feed_retention_s,
+            "balance_after_s": self.balance_after_s,
         });
         let Value::Object(mut settings) = settings else { unreachable!() };
         settings.retain(|_, value| !value.is_null());
@@ -406,7 +424,7 @@ impl Config {
             return Some(format!("has a config that does not suit the cluster: {error}"));
         }
         let (stated, values) = (self.stated(), cluster.settings.values());
-        let settings = stated.settings_for(&self.regions, &map.regions);
+        let settings = stated.settings_for(&self.regions, map.voting_regions());
         let differing = settings.iter().filter(|(key, value)| values[*key] != **value);
         let mut differences: Vec<_> = differing
             .map(|(key, own)| format!("`{key}` is {own} there and {} in the cluster", values[key]))

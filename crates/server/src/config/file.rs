@@ -5,22 +5,29 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use onetrip_gateway::{Limits, RedisAddress};
-use onetrip_protocol::ids::{NodeId, Region, Regions};
+use onetrip_protocol::ids::{MAX_REGIONS, NodeId, Region, Regions};
 use onetrip_protocol::node::{BootstrapConfig, ClusterMap, Member, MemberState};
 use onetrip_protocol::settings::{LocalReads, ReplicaSettings, WritePath};
 use onetrip_transport::{Secret, UseQuic, User};
 use serde::{Deserialize, Serialize};
+
+use super::variables::{expanded, expanded_if_given};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Config {
     pub name: String,
     pub region: Option<String>,
+    #[serde(deserialize_with = "expanded")]
     pub data_dir: PathBuf,
+    #[serde(deserialize_with = "expanded")]
     pub resp_listen: SocketAddr,
+    #[serde(deserialize_with = "expanded_if_given")]
     pub resp_advertise: Option<String>,
+    #[serde(deserialize_with = "expanded")]
     pub peer_listen: SocketAddr,
     pub quic: UseQuic,
+    #[serde(deserialize_with = "expanded")]
     pub http_listen: SocketAddr,
     pub regions: Vec<String>,
     pub nodes: Vec<BootstrapNode>,
@@ -28,8 +35,10 @@ pub struct Config {
     pub join: String,
     /// In seconds since 1970.
     pub bootstrap_before: u64,
+    /// Until then, the node asks itself what `onetrip bootstrap` would.
+    pub bootstrap_unasked: bool,
 
-    /// This and the five settings that are the cluster's are only its first values. What is in
+    /// This and the settings that are the cluster's are only its first values. What is in
     /// force comes from `Server::cluster_config`.
     pub(super) users: Vec<User>,
     pub tls_ca: Option<PathBuf>,
@@ -49,6 +58,7 @@ pub struct Config {
     pub(super) once_ttl_s: Option<u64>,
     pub max_connections: usize,
     pub(super) feed_retention_s: Option<u64>,
+    pub(super) balance_after_s: Option<u64>,
     pub feed_log_mb: Option<u64>,
 
     pub memory_mb: Option<usize>,
@@ -70,6 +80,12 @@ pub struct Config {
     /// When it was read, there was the note that a node leaves once it has a cluster.
     #[serde(skip)]
     pub(super) has_had_cluster: bool,
+    /// Its `name` comes from the environment, so other nodes may read the same file.
+    #[serde(skip)]
+    pub(super) is_shared: bool,
+    /// See [`Config::settle_in`].
+    #[serde(skip)]
+    settled_region: Option<Region>,
     /// Where the file was read from.
     #[serde(skip)]
     pub path: PathBuf,
@@ -111,6 +127,7 @@ impl Default for Config {
             shards: None,
             join: String::new(),
             bootstrap_before: 0,
+            bootstrap_unasked: false,
             users: Vec::new(),
             tls_ca: None,
             tls_cert: None,
@@ -129,6 +146,7 @@ impl Default for Config {
             once_ttl_s: None,
             max_connections: gateway.max_connections,
             feed_retention_s: None,
+            balance_after_s: None,
             feed_log_mb: None,
             memory_mb: None,
             log_mb: None,
@@ -142,6 +160,8 @@ impl Default for Config {
             log_format: LogFormat::Text,
             is_standalone: false,
             has_had_cluster: false,
+            is_shared: false,
+            settled_region: None,
             path: PathBuf::new(),
         }
     }
@@ -187,8 +207,9 @@ impl Config {
         listed.or(self.region.as_ref()).expect("validated")
     }
 
-    /// The regions that `region` allows. In an added node's config it may name a place, and the
-    /// cluster then says which of that place's regions the node is in.
+    /// The regions of this file that `region` allows. In an added node's config it may name a
+    /// place, and the cluster then says which of that place's regions the node is in. There are
+    /// none if it names a region or a place that the cluster has gained since it began.
     pub fn possible_regions(&self) -> Regions {
         let name = self.region_name();
         let in_place = self.nodes.iter().filter(|node| node.place.as_deref() == Some(name));
@@ -198,14 +219,15 @@ impl Config {
         }
     }
 
-    /// It is only a guess until [`Config::settle_in`], if several are possible.
+    /// It is only a guess until [`Config::settle_in`], unless just one is possible.
     pub fn region(&self) -> Region {
-        self.possible_regions().iter().last().expect("validated")
+        let guess = || self.possible_regions().iter().last();
+        self.settled_region.or_else(guess).unwrap_or(MAX_REGIONS as Region - 1)
     }
 
     /// Takes the region that the cluster has this node in.
     pub fn settle_in(&mut self, region: Region) {
-        self.region = Some(self.regions[usize::from(region)].clone());
+        self.settled_region = Some(region);
     }
 
     /// Where a node that was added later asks for the cluster map.
@@ -279,7 +301,8 @@ impl Config {
     /// Where the node may keep a file that must outlive its data. The config is the more likely to
     /// outlive the data's disk, but its folder may be read-only.
     pub fn places_beside(&self, extension: &str) -> [PathBuf; 2] {
-        [&self.path, &self.data_dir]
+        let own = self.path.with_added_extension(if self.is_shared { &self.name } else { "" });
+        [&own, &self.data_dir]
             .map(|path| path.components().collect::<PathBuf>().with_added_extension(extension))
     }
 

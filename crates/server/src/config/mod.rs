@@ -12,6 +12,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 mod validate;
+mod variables;
 mod versions;
 
 use std::path::Path;
@@ -55,6 +56,9 @@ impl Config {
             let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
             anyhow::anyhow!("line {line}: {}", quoting::without_the_value(error.message()))
         })?;
+        let name = variables::expand(&config.name).map_err(anyhow::Error::msg);
+        let name = name.context("in `name`")?;
+        config.is_shared = std::mem::replace(&mut config.name, name) != config.name;
         if config.nodes.is_empty() && config.regions.len() <= 1 {
             let region =
                 config.regions.first().or(config.region.as_ref()).map_or(LONE_REGION, |name| name);

@@ -116,9 +116,9 @@ impl Resources {
         // But the page cache keeps whole pages for single values, and loses them to every flush and
         // compaction. A leader makes far better use of the memory, so it may borrow from that half.
         let ceiling_bytes = config.memory_mb.map_or(memory_bytes / 3 * 5, |_| memory_bytes);
-        let region = &config.regions[usize::from(config.region())];
-        let neighbours = config.nodes.iter().filter(|node| node.region == *region).count();
-        let own_shards = usize::from(config.shards()).div_ceil(neighbours);
+        let region = config.regions.get(usize::from(config.region()));
+        let neighbours = config.nodes.iter().filter(|node| Some(&node.region) == region).count();
+        let own_shards = usize::from(config.shards()).div_ceil(neighbours.max(1));
         let percent =
             |percent: usize| memory_bytes.saturating_sub(FIXED_BYTES).max(32 * MIB) / 100 * percent;
         // More than an equal share of a shared machine, since one node may lead every shard.
@@ -130,6 +130,7 @@ impl Resources {
         let files =
             SocketLimits::of_this_process().divide(config.max_connections, config.nodes.len());
         disk.open_files = files.disk;
+        disk.replicas = own_shards;
         disk.store_threads = (workers / 4).max(1);
         let disk_share = (disk.store_bytes_per_s / sharing).max(64 * MIB);
         disk.filling_bytes_per_s =

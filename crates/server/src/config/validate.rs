@@ -72,6 +72,11 @@ pub(super) fn check(config: &Config) -> anyhow::Result<()> {
         .map_or(Ok(()), check_address)
         .context("in `resp_advertise`")?;
     check_cluster(config)?;
+    ensure!(
+        !config.bootstrap_unasked || config.bootstrap_before > 0,
+        "`bootstrap_unasked` needs `bootstrap_before`, or else every start on empty disks would \
+         create a cluster"
+    );
     check_security(config)?;
     check_range("shards", config.shards, 1..=4096)?;
     check_range("election_timeout_ms", Some(config.election_timeout_ms), 200..=60_000)?;
@@ -132,8 +137,8 @@ fn check_cluster(config: &Config) -> anyhow::Result<()> {
             bail!("`region` differs from [[nodes]], which puts {} in {}", node.name, node.region)
         }
         (Some(_), _) => Ok(()),
-        (None, Some(_)) if !config.possible_regions().is_empty() => Ok(()),
-        (None, Some(region)) => known(region, "`region`").map(drop),
+        // The cluster may have gained that region or place since it began.
+        (None, Some(region)) => check_name(region).context("in `region`"),
         (None, None) => bail!(
             "this node is not in [[nodes]]. Correct its `name` or, if it is being added to a \
              running cluster, set its `region`"

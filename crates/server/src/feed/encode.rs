@@ -6,8 +6,12 @@
 
 use std::borrow::Cow;
 
-use onetrip_commands::changes::{Change, score_text};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use onetrip_commands::changes::{Change, StreamChange, score_text, words_of};
+use onetrip_protocol::causes::Cause;
 use onetrip_protocol::ids::{Index, ShardId};
+
+use super::streams::StreamParts;
 
 /// Where a change is in the feed. As text, the positions of one key sort in the order of its
 /// changes.
@@ -35,11 +39,42 @@ impl Position {
     }
 }
 
+/// What the changes of one transaction have in common, encoded. It is empty for changes that were
+/// logged before version 0.6.
+#[derive(Default)]
+pub struct Transaction(Vec<u8>);
+
+impl Transaction {
+    /// Makes it that of the changes from `first` on. A transaction across shards is named after its
+    /// attempt, and any other after that position.
+    pub fn begin(&mut self, cause: Cause, first: Position) {
+        let out = &mut self.0;
+        out.clear();
+        bulk(b"time", out);
+        number(b':', cause.date_ms, out);
+        bulk(b"transaction", out);
+        match cause.attempt {
+            Some(name) => bulk(BASE64_URL_SAFE_NO_PAD.encode(name).as_bytes(), out),
+            None => bulk(&first.text(), out),
+        }
+    }
+
+    fn pairs(&self) -> usize {
+        if self.0.is_empty() { 0 } else { 2 }
+    }
+}
+
 /// Appends one change.
-pub fn change(position: Position, key: &[u8], change: Change, out: &mut Vec<u8>) {
+pub fn change(
+    position: Position,
+    transaction: &Transaction,
+    key: &[u8],
+    change: Change,
+    out: &mut Vec<u8>,
+) {
     type Texts<'a> = &'a [(&'a str, &'a [u8])];
     type Numbers<'a> = &'a [(&'a str, i64)];
-    let text;
+    let (text, parts, texts);
     let (prefix, change) = match change {
         Change::Staged(&change) => ("staged_", change),
         change => ("", change),
@@ -65,6 +100,11 @@ pub fn change(position: Position, key: &[u8], change: Change, out: &mut Vec<u8>)
         Change::SetElement { id, value } => ("lset", &[("value", value)], &[("id", id)]),
         Change::RemoveElement { id } => ("lrem", &[], &[("id", id)]),
         Change::KeepElements { first, last } => ("ltrim", &[], &[("first", first), ("last", last)]),
+        Change::Stream(change) => {
+            parts = StreamParts::of(change);
+            texts = Vec::from_iter(parts.texts.iter().map(|(name, text)| (*name, &text[..])));
+            (parts.name, &texts, &parts.numbers)
+        }
         Change::Staged(_) => unreachable!("no change is staged twice"),
         Change::Unstage => ("unstage", &[], &[]),
         Change::Switch { expires_ms: None } => ("switch", &[], &[]),
@@ -74,7 +114,13 @@ pub fn change(position: Position, key: &[u8], change: Change, out: &mut Vec<u8>)
     };
     let name = Cow::from(prefix) + name;
     let always = [("position", &position.text()[..]), ("key", key), ("change", name.as_bytes())];
-    array(2 * (always.len() + texts.len() + numbers.len()), out);
+    let entry = if let Change::Stream(StreamChange::Add { entry, .. }) = change {
+        Some(entry)
+    } else {
+        None
+    };
+    let pairs = always.len() + texts.len() + numbers.len() + entry.iter().len();
+    array(2 * (pairs + transaction.pairs()), out);
     for (name, value) in always.iter().chain(texts) {
         bulk(name.as_bytes(), out);
         bulk(value, out);
@@ -83,6 +129,12 @@ pub fn change(position: Position, key: &[u8], change: Change, out: &mut Vec<u8>)
         bulk(name.as_bytes(), out);
         number(b':', value, out);
     }
+    if let Some(entry) = entry {
+        bulk(b"fields", out);
+        array(words_of(entry).count(), out);
+        words_of(entry).for_each(|word| bulk(word, out));
+    }
+    out.extend_from_slice(&transaction.0);
 }
 
 /// Begins an array of `count` items.

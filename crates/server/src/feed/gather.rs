@@ -108,6 +108,7 @@ pub async fn gather(
                 feed.clone(),
                 PageRequest { wanted, bytes: share(PAGE_BYTES), count: share(count) },
             );
+            let form = form.clone();
             calls.spawn(async move {
                 let page = timeout(ANSWER_WITHIN, ask(&feed, node, request, form))
                     .await
@@ -166,9 +167,11 @@ impl Search {
         node_state: &NodeState,
         map: &ClusterMap,
     ) -> Option<NodeId> {
-        let (here, owners) = (server.config.region(), map.owners(self.wanted.shard));
+        let (here, owners) = (server.nearest_copy(), map.owners(self.wanted.shard));
         let is_left = |node: &&Member| {
-            !self.asked.contains(&node.id) && !self.compacted_in.contains(&node.region)
+            map.has_data(node.region)
+                && !self.asked.contains(&node.id)
+                && !self.compacted_in.contains(&node.region)
         };
         let rank = |node: &&Member| {
             let is_stalled = node_state.health.condition(node.id) > Condition::Slow;
@@ -187,7 +190,7 @@ impl Search {
     /// Whether to say that the entries are gone, once no node is left to ask. A node that is down
     /// is not waited for.
     fn is_lost(&self, map: &ClusterMap) -> bool {
-        self.compacted_in.len() >= majority(map.regions.len()) && !self.is_in_doubt
+        self.compacted_in.len() >= majority(map.copies()) && !self.is_in_doubt
     }
 }
 
@@ -227,7 +230,8 @@ async fn ask(feed: &Arc<Feed>, node: NodeId, request: PageRequest, form: Form) -
         None => feed.server.endpoint.open_calls(node).await?,
     };
     let call = match form {
-        Form::Feed => NodeCall::ReadFeed(request),
+        Form::Feed(None) => NodeCall::ReadFeed(request),
+        Form::Feed(Some(pattern)) => NodeCall::ReadMatchingFeed { request, pattern },
         Form::Keys => NodeCall::ReadChangedKeys(request),
         Form::Backup => NodeCall::ReadChanges(request),
     };

@@ -2,8 +2,8 @@
 //! the user's guide.
 //!
 //! - `FEED NOW` answers a cursor.
-//! - `FEED READ cursor [COUNT n] [BLOCK ms] [UNTIL cursor]` answers the next cursor, and the
-//!   changes up to it.
+//! - `FEED READ cursor [COUNT n] [BLOCK ms] [UNTIL cursor] [MATCH pattern]` answers the next
+//!   cursor, and the changes up to it.
 //! - `FEED SPLIT cursor n` answers n cursors, each for some of the shards.
 //!
 //! A [`Cursor`] is a place in each shard's log. Committed entries are the same on every replica,
@@ -23,6 +23,7 @@ mod now;
 mod page;
 mod retention;
 mod shared;
+mod streams;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub use cursor::{Cursor, GAP, PREFIX as CURSOR_PREFIX, Place, beyond_the_log};
 use onetrip_commands::{Reply, parse_integer};
 use onetrip_driver::UserId;
 use onetrip_protocol::ids::ShardId;
+use onetrip_protocol::version::Version;
 pub use page::Form;
 #[cfg(test)]
 pub use page::Progress;
@@ -50,6 +52,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(80);
 const LONGEST_BLOCK: Duration = Duration::from_secs(60);
 /// How long a reader passes over entries that hold no changes before it is told how far it has got.
 const LONGEST_SEARCH: Duration = Duration::from_secs(1);
+/// Matching takes up to the product of the pattern's length and the key's, for every change.
+const LONGEST_PATTERN: usize = 256;
 
 /// Answers `FEED args...`, in the Redis protocol. The parts are to be sent one after another.
 pub async fn answer(feed: &Arc<Feed>, user: UserId, args: &[Bytes]) -> Result<Vec<Bytes>, Reply> {
@@ -96,12 +100,17 @@ struct ReadOptions {
     count: usize,
     block: Duration,
     until: Option<Cursor>,
+    pattern: Option<Bytes>,
 }
 
 impl ReadOptions {
     fn parse(server: &Server, cursor: &Cursor, words: &[Bytes]) -> Result<ReadOptions, Reply> {
-        let mut options =
-            ReadOptions { count: u32::MAX as usize, block: Duration::ZERO, until: None };
+        let mut options = ReadOptions {
+            count: u32::MAX as usize,
+            block: Duration::ZERO,
+            until: None,
+            pattern: None,
+        };
         for option in words.chunks(2) {
             match (&option[0].to_ascii_uppercase()[..], option.get(1)) {
                 (b"COUNT", Some(count)) => options.count = number(count)?.clamp(1, options.count),
@@ -115,6 +124,13 @@ impl ReadOptions {
                     options.until =
                         Some(until.ok_or(error("UNTIL lacks some of the cursor's shards"))?);
                 }
+                (b"MATCH", Some(_)) if !server.version.has(Version::V0_6) => {
+                    return Err(error("MATCH needs version 0.6; run `onetrip upgrade --finalize`"));
+                }
+                (b"MATCH", Some(pattern)) if pattern.len() > LONGEST_PATTERN => {
+                    return Err(error(format!("a pattern may have up to {LONGEST_PATTERN} bytes")));
+                }
+                (b"MATCH", Some(pattern)) => options.pattern = Some(pattern.clone()),
                 _ => return Err(error("syntax error")),
             }
         }
@@ -135,8 +151,8 @@ async fn read(
         let (asked, start) = (Instant::now(), cursor.clone());
         let Gathered { mut changes, count, has_more, unreachable, ahead_in } = {
             let _permit = feed.readers.acquire(user).await;
-            gather::gather(feed, &mut cursor, options.until.as_ref(), (Form::Feed, options.count))
-                .await?
+            let wanted = (Form::Feed(options.pattern.clone()), options.count);
+            gather::gather(feed, &mut cursor, options.until.as_ref(), wanted).await?
         };
         if !ahead_in.is_empty() && (count == 0 || !has_checked) {
             // The check can take seconds, and any number of readers may be waiting for one. So they

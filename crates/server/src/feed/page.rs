@@ -10,15 +10,16 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use onetrip_commands::changes::{self, Change, Restored};
 use onetrip_commands::flush::{FLUSH_CELL, Flush};
+use onetrip_commands::glob;
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::lineage::{self, Lineage};
 use onetrip_protocol::replica::Store;
-use onetrip_protocol::{codec, entry};
+use onetrip_protocol::{causes, codec, entry};
 use onetrip_storage::{CellsId, Disk, LogPage};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::encode::{self, Position};
+use super::encode::{self, Position, Transaction};
 use super::{Feed, Place};
 use crate::backup::changes::EntryChanges;
 use crate::node::{PageRequest, Wanted};
@@ -27,10 +28,10 @@ use crate::node::{PageRequest, Wanted};
 const MOST_ENTRIES_FROM_DISK: Index = 256;
 
 /// How a page gives the changes.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Form {
-    /// Of users' keys, in the Redis protocol.
-    Feed,
+    /// Of users' keys, in the Redis protocol. With a pattern, only of those that match it.
+    Feed(Option<Bytes>),
     /// As encoded [`EntryChanges`], each of which counts as one change.
     Backup,
     /// Only the name of each change's key, as an encoded option. `None` stands for all keys.
@@ -40,19 +41,26 @@ pub enum Form {
 impl Form {
     /// Appends the changes in one entry, and says how many they are.
     fn add(
-        self,
+        &self,
         (shard, index): (ShardId, Index),
         data: &Bytes,
         out: &mut Vec<u8>,
     ) -> Result<usize, Restored> {
         match self {
-            Form::Feed => {
-                let mut position = Position { shard, index, number: 0 };
-                changes::read(entry::effects(data), &mut |key: &[u8], change: Change| {
-                    encode::change(position, key, change, out);
-                    position.number += 1;
-                })?;
-                Ok(position.number as usize)
+            Form::Feed(pattern) => {
+                let (mut position, mut count) = (Position { shard, index, number: 0 }, 0);
+                let (mut effects, mut transaction) = (entry::effects(data), Transaction::default());
+                for (cause, length) in causes::runs(data) {
+                    cause.into_iter().for_each(|cause| transaction.begin(cause, position));
+                    changes::read(effects.by_ref().take(length), &mut |key, change| {
+                        if pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, key)) {
+                            encode::change(position, &transaction, key, change, out);
+                            count += 1;
+                        }
+                        position.number += 1;
+                    })?;
+                }
+                Ok(count)
             }
             Form::Keys => {
                 let mut count = 0;
@@ -172,14 +180,14 @@ impl PageRequest {
             found.push(finding.await.unwrap_or(Err(Progress::Unable)));
         }
         if found.iter().flatten().all(|(data, _)| data.is_empty()) {
-            return self.fill(form, found, &lineages);
+            return self.fill(&form, found, &lineages);
         }
         let (done, page) = oneshot::channel();
-        feed.threads.run(move |_| _ = done.send(self.fill(form, found, &lineages)));
+        feed.threads.run(move |_| _ = done.send(self.fill(&form, found, &lineages)));
         page.await.expect("a panic ends the process")
     }
 
-    fn fill(&self, form: Form, found: Vec<Found>, lineages: &[Lineage]) -> Page {
+    fn fill(&self, form: &Form, found: Vec<Found>, lineages: &[Lineage]) -> Page {
         let data_bytes: usize =
             found.iter().flatten().flat_map(|(data, _)| data).map(Bytes::len).sum();
         let (mut out, mut count) = (Vec::with_capacity(data_bytes.min(self.bytes) * 5 / 4), 0);

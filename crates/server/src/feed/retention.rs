@@ -72,7 +72,7 @@ impl Retention {
                 keepers[shard] = keepers[shard].with(node.region);
             }
         }
-        let is_assured = keepers.iter().all(|regions| regions.len() >= majority(map.regions.len()));
+        let is_assured = keepers.iter().all(|regions| regions.len() >= majority(map.copies()));
         if is_assured {
             let mut assured_until = self.assured_until.lock();
             *assured_until = (asked + time).max(*assured_until);

@@ -315,11 +315,8 @@ impl Reading {
         out.gauge("shards", "Shards in the whole cluster.", map.shards().into())?;
         let peers = map.present().map(|node| (&*node.name, f64::from(up.contains(&node.id))));
         out.gauges("peer_up", "1 if heartbeats arrive from that node.", "peer", peers)?;
-        let round_trips = Regions::all(map.regions.len()).iter().filter_map(|region| {
-            Some((
-                &*map.regions[usize::from(region)],
-                f64::from(geography.rtt_us(own.region, region)?) / 1e6,
-            ))
+        let round_trips = map.open_regions().filter_map(|(region, name)| {
+            Some((name, f64::from(geography.rtt_us(own.region, region)?) / 1e6))
         });
         out.gauges(
             "round_trip_seconds",
@@ -327,7 +324,7 @@ impl Reading {
             "to",
             round_trips,
         )?;
-        match floor_us(geography, own.region, map.regions.len()) {
+        match floor_us(geography, own.region, map.copies()) {
             Some(us) => out.gauge(
                 "floor_seconds",
                 "The round trip to the nearest majority.",
@@ -354,9 +351,10 @@ impl Reading {
         let help = "Bytes sent to the nodes of that region, without the headers of packets.";
         let mut family =
             out.0.encode_descriptor("region_sent_bytes", help, None, MetricType::Counter)?;
-        for (region, by_lane) in map.regions.iter().zip(&self.sent_by_region) {
+        for (region, name) in map.open_regions() {
+            let by_lane = &self.sent_by_region[usize::from(region)];
             for (lane, bytes) in TrafficReport::LANE_NAMES.into_iter().zip(by_lane) {
-                let labels = [("to", &**region), ("lane", lane)];
+                let labels = [("to", name), ("lane", lane)];
                 family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(bytes, None)?;
             }
         }

@@ -11,6 +11,7 @@
 
 mod memory;
 mod metrics;
+mod proxy;
 
 use std::convert::Infallible;
 use std::io;
@@ -26,12 +27,13 @@ use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use onetrip_commands::restore::RESTORING;
 use onetrip_protocol::health::{Condition, STALLED_AFTER_US};
-use onetrip_protocol::ids::{Regions, majority};
+use onetrip_protocol::ids::majority;
 use onetrip_protocol::node::Phase;
 use onetrip_transport::{SocketLimits, Unauthenticated};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
+pub use self::proxy::serve_proxy;
 use crate::admin::{ClusterStatus, Top};
 use crate::feed::Feed;
 use crate::node::{NodeState, Server};
@@ -85,6 +87,21 @@ pub fn serve(
         top: Cached::default(),
     });
     let handle = site.clone();
+    serve_pages(listener, move |path| {
+        let site = site.clone();
+        async move { site.page(&path).await }
+    });
+    Ok(handle)
+}
+
+/// Its status, its content type and its body.
+type Page = (StatusCode, &'static str, Bytes);
+
+/// `page` gives what is at a path.
+fn serve_pages<F: Future<Output = Page> + Send>(
+    listener: TcpListener,
+    page: impl Fn(String) -> F + Clone + Send + Sync + 'static,
+) {
     // Nobody logs in here, so every connection stays unauthenticated.
     let unauthenticated = Unauthenticated::new("HTTP", SocketLimits::of_this_process().http);
     tokio::spawn(async move {
@@ -92,15 +109,13 @@ pub fn serve(
             let (socket, address) = onetrip_transport::accept_next(&listener).await;
             let mut permit = unauthenticated.admit(address.ip()).await;
             let Ok(socket) = tokio::net::TcpStream::from_std(socket) else { continue };
-            let site = site.clone();
+            let page = page.clone();
             tokio::spawn(async move {
                 let service = service_fn(|request: hyper::Request<_>| {
-                    let site = &site;
-                    async move {
-                        Ok::<_, Infallible>(
-                            site.answer(request.method(), request.uri().path()).await,
-                        )
-                    }
+                    // HAProxy's checks use OPTIONS, unless they are told otherwise.
+                    let is_read =
+                        [Method::GET, Method::HEAD, Method::OPTIONS].contains(request.method());
+                    respond(is_read.then(|| page(request.uri().path().into())))
                 });
                 let connection = http1::Builder::new()
                     .keep_alive(false)
@@ -112,7 +127,21 @@ pub fn serve(
             });
         }
     });
-    Ok(handle)
+}
+
+async fn respond(
+    page: Option<impl Future<Output = Page>>,
+) -> Result<Response<Full<Bytes>>, Infallible> {
+    let (code, kind, body) = match page {
+        Some(page) => page.await,
+        None => (StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n".into()),
+    };
+    let response = Response::builder()
+        .status(code)
+        .header(ALLOW, "GET, HEAD, OPTIONS")
+        .header(CONTENT_TYPE, kind)
+        .header(CACHE_CONTROL, "no-store");
+    Ok(response.body(body.into()).expect("the headers are valid"))
 }
 
 impl Site {
@@ -120,18 +149,14 @@ impl Site {
         self.server.get_or_init(|| (server, feed));
     }
 
-    async fn answer(&self, method: &Method, path: &str) -> Response<Full<Bytes>> {
+    async fn page(&self, path: &str) -> Page {
         let unavailable =
             |why: String| (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n").into());
         let json = |made: anyhow::Result<Bytes>| match made {
             Ok(json) => (StatusCode::OK, "application/json", json),
             Err(error) => unavailable(error.to_string()),
         };
-        let (code, kind, body): (_, _, Bytes) = match (path, self.server.get()) {
-            // HAProxy's checks use OPTIONS, unless they are told otherwise.
-            _ if ![Method::GET, Method::HEAD, Method::OPTIONS].contains(method) => {
-                (StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n".into())
-            }
+        match (path, self.server.get()) {
             ("/healthz", _) => (StatusCode::OK, TEXT, "ok\n".into()),
             (_, None) => unavailable(format!("starting: {}", self.why_no_server)),
             ("/", _) => {
@@ -150,13 +175,7 @@ impl Site {
                 .await
                 .map_or((StatusCode::OK, TEXT, "ready\n".into()), unavailable),
             _ => (StatusCode::NOT_FOUND, TEXT, "try /, /metrics, /healthz or /readyz\n".into()),
-        };
-        let response = Response::builder()
-            .status(code)
-            .header(ALLOW, "GET, HEAD, OPTIONS")
-            .header(CONTENT_TYPE, kind)
-            .header(CACHE_CONTROL, "no-store");
-        response.body(body.into()).expect("the headers are valid")
+        }
     }
 }
 
@@ -188,13 +207,12 @@ async fn why_not_ready(server: &Server) -> Option<String> {
     let NodeState { up, health, .. } = &*node_state;
     let reached =
         up.iter().filter(|&&node| health.reaches(server.id, node) && health.can_work(node));
-    let reached: Regions =
-        reached.filter_map(|&node| map.node(node)).map(|node| node.region).collect();
-    if reached.len() < majority(map.regions.len()) {
+    let reached = map.seats_of(reached.copied());
+    if reached.len() < majority(map.copies()) {
         return Some(format!(
             "only {} of {} regions can be reached and are not stalled",
             reached.len(),
-            map.regions.len()
+            map.copies()
         ));
     }
     // One shard between leaders must not take every node out of its load balancer at once.

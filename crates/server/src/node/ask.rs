@@ -51,6 +51,10 @@ impl Question {
             Question::Activity => {
                 Answer::Activity(server.shards.activity().report(), server.recent.latencies())
             }
+            Question::ShardLoads => {
+                let loads = (0..).zip(server.shards.activity().shard_loads());
+                Answer::ShardLoads(loads.filter(|(_, load)| load.runs >= 0.01).collect())
+            }
             Question::ClearSlowLog => {
                 server.shards.activity().clear_slow_log();
                 Answer::Done

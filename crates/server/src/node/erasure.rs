@@ -20,6 +20,8 @@ use super::Server;
 const SAVED_AS: &str = "erasure";
 /// A new folder has its first round after this time at the latest.
 const FIRST_AFTER: Duration = Duration::from_secs(3600);
+/// A round's work goes on in the background for up to about this long.
+const WORK_LASTS: Duration = Duration::from_secs(600);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The last round's number, its time by the machine's clock, and how far each log was committed. It
@@ -36,11 +38,15 @@ fn run(server: &Server) -> Result<(), StorageError> {
     let every = server.resources.disk.erasure_round();
     let saved = server.disk.get(SAVED_AS).and_then(|bytes| codec::decode::<Round>(&bytes).ok());
     let first = (0, (now() + FIRST_AFTER).saturating_sub(every).min(now()), Vec::new());
+    let mut was_cut_short = saved.as_ref().is_some_and(|it| now().abs_diff(it.1) < WORK_LASTS);
     let (mut number, mut at, mut committed) = saved.unwrap_or(first);
     loop {
         thread::sleep(LOOK_EVERY);
         // A write to the log would make a disk that is empty or old look less so.
         let is_running = server.node_state().phase == Phase::Running;
+        if is_running && std::mem::take(&mut was_cut_short) {
+            server.disk.erase(number)?;
+        }
         // A clock that is set far back only brings a round forward.
         if !is_running || now().abs_diff(at) < every {
             continue;

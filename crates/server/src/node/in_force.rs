@@ -84,7 +84,7 @@ impl Server {
     pub fn follow_settings(&self) {
         let (Some(client), clock) = (self.client(), self.shards.clock()) else { return };
         let date_ms = clock.calendar().date_ms(clock.read());
-        let live = self.cluster_config().live(&client.map().regions, date_ms);
+        let live = self.cluster_config().live(client.map().voting_regions(), date_ms);
         let live = LiveSettings { raised_timeout: *self.in_force.raised_timeout.lock(), ..live };
         if self.in_force.live.lock().replace(live) != Some(live) {
             self.shards.follow(live);

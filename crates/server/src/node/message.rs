@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::activity::Report;
+use onetrip_commands::activity::{Load, Report};
 use onetrip_gateway::{RedisAddress, WatchClaim};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
-use onetrip_protocol::node::{BootId, ConfigText, Heartbeat, LostData};
+use onetrip_protocol::node::{BootId, ConfigText, Heartbeat, LostData, Pulse};
 use onetrip_protocol::spare::Spare;
 use onetrip_storage::Capacity;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,7 @@ pub enum NodeMessage {
     HasTakenOver(Vec<ShardId>),
     /// The sender's links that lose packets.
     LossyLinks(Vec<LossyLink>),
+    Pulse(Pulse),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.
@@ -54,6 +55,11 @@ pub enum NodeCall {
     ReadChanges(PageRequest),
     /// The same, for the names of changed keys alone.
     ReadChangedKeys(PageRequest),
+    /// As `ReadFeed`, but only for the keys that match. It needs version 0.6.
+    ReadMatchingFeed {
+        request: PageRequest,
+        pattern: bytes::Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,6 +114,8 @@ pub enum Question {
     },
     /// Has a node that is about to be removed end its blocking pops, and take none for a timeout.
     EndPops,
+    /// What its leaders have been running, by shard alone. It needs version 0.6.
+    ShardLoads,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -136,6 +144,8 @@ pub enum Answer {
     Capacity(Option<Capacity>),
     /// Whether any pop has yet to hand its element over or put it back.
     HasPops(bool),
+    /// Those that have had any.
+    ShardLoads(Vec<(ShardId, Load)>),
 }
 
 /// Asks one node for the changes in some of its shards.

@@ -8,6 +8,7 @@
 //! - [`in_force`]: the cluster's users and settings, as this node has them.
 //! - [`message`]: what nodes say to each other outside the replication of a shard.
 //! - [`ask`] and [`polls`]: putting one question to many nodes, and answering it.
+//! - [`pulses`]: noticing quickly that a leading node has fallen silent.
 //! - [`erasure`]: getting deleted values out of its files.
 //! - [`report`], [`recent`] and [`usage`]: what a node says about itself.
 
@@ -21,6 +22,7 @@ mod in_force;
 mod lossy_links;
 mod message;
 mod polls;
+pub mod pulses;
 pub mod recent;
 mod report;
 mod server;

@@ -12,7 +12,7 @@ use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Client, ClientSettings, Sent};
 use onetrip_gateway::{Cursors, Directory, Tracking, WatchTurns};
 use onetrip_protocol::geography::Geography;
-use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::node::{Bootstrap, BootstrapRequest, ClusterMap, LostData, Phase, Vitals};
 use onetrip_protocol::version::ActiveVersion;
@@ -27,6 +27,7 @@ use super::in_force::InForce;
 use super::lossy_links::LossyLinks;
 use super::message::NodeMessage;
 use super::polls::Polls;
+use super::pulses::PulseWatch;
 use super::recent::Recent;
 use super::state::NodeState;
 use crate::config::{Config, Resources};
@@ -51,6 +52,7 @@ pub struct Server {
     pub libraries: Arc<onetrip_gateway::LibrariesCopies>,
     pub scripts: Arc<onetrip_gateway::Scripts>,
     pub polls: Polls,
+    pub(super) pulses: PulseWatch,
     pub recent: Recent,
     /// Written by the driver alone.
     pub node_state: watch::Sender<Arc<NodeState>>,
@@ -76,6 +78,7 @@ impl Server {
             geography: Geography::default(),
             health: Arc::default(),
             up: vec![id],
+            spared_owners: Vec::new(),
             down_since: Default::default(),
             starts: Default::default(),
         }));
@@ -86,6 +89,7 @@ impl Server {
         cluster_note.problems().for_each(|problem| tracing::error!("{problem}"));
         Server {
             in_force: InForce::new(&config),
+            pulses: PulseWatch::new(config.election_timeout_ms * 1000),
             cluster_note,
             version: disk.version().clone(),
             config,
@@ -112,6 +116,14 @@ impl Server {
 
     pub fn node_state(&self) -> Arc<NodeState> {
         self.node_state.borrow().clone()
+    }
+
+    /// This node's region, or if that has only gateways, the nearest in which a node has data.
+    pub fn nearest_copy(&self) -> Region {
+        let (here, state) = (self.config.region(), self.node_state());
+        let Some(map) = state.map.as_ref().filter(|map| !map.has_data(here)) else { return here };
+        let regions = map.seats_of(state.up.iter().copied()).iter();
+        regions.min_by_key(|&region| state.geography.distance_us(here, region)).unwrap_or(here)
     }
 
     /// Measured now, without waiting for any thread that may be stuck.

@@ -20,6 +20,8 @@ pub struct NodeState {
     pub health: Arc<Health>,
     /// This node among them.
     pub up: Vec<NodeId>,
+    /// See [`onetrip_protocol::node::Node::spared_owners`].
+    pub spared_owners: Vec<NodeId>,
     /// When each other node was last up, by [`onetrip_pacing::time_awake`].
     pub down_since: BTreeMap<NodeId, Duration>,
     /// The latest start of each peer that this node has heard.
@@ -42,7 +44,8 @@ impl NodeState {
     /// The nodes that gateways should not forward to.
     pub fn unfit_nodes(&self) -> Vec<NodeId> {
         let nodes = self.map.iter().flat_map(|map| map.present()).map(|node| node.id);
-        nodes.filter(|&node| !self.health.can_own(node) || !self.up.contains(&node)).collect()
+        let is_fit = |node| self.health.can_own(node) && self.up.contains(&node);
+        nodes.filter(|&node| !is_fit(node) || self.spared_owners.contains(&node)).collect()
     }
 
     /// If the link between two nodes is down: those that reach both, by the length of the way.

@@ -37,5 +37,7 @@ pub fn announce(server: &Server) {
     if let Some(shard) = map.shards_of(own.id).choose(&mut rand::rng()) {
         let partners = map.owners(shard).iter().filter(|&&node| node != own.id);
         partners.for_each(|&node| server.send(node, &message));
+        let gateways = map.present().filter(|node| !map.has_data(node.region));
+        gateways.choose(&mut rand::rng()).inspect(|node| server.send(node.id, &message));
     }
 }

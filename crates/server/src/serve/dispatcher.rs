@@ -44,6 +44,7 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::DiskNearlyFull | NodeMessage::HasTakenOver(_)) => {}
             Ok(NodeMessage::DiskCanSpare(spare)) => server.full_disks.hear(from, spare),
             Ok(NodeMessage::LossyLinks(links)) => server.lossy_links.hear(from, links),
+            Ok(NodeMessage::Pulse(pulse)) => server.hear_pulse(from, pulse),
             Ok(NodeMessage::WatchClaim(claim)) => _ = server.watch_turns.hear(claim),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),
@@ -75,7 +76,12 @@ impl Handler for Dispatcher {
             match codec::decode(&request) {
                 Ok(NodeCall::Map) => codec::encode(&server.node_state().map),
                 Ok(NodeCall::ReadPage(page)) => server.shards.read_backup(page).await,
-                Ok(NodeCall::ReadFeed(request)) => request.answer(&feed, Form::Feed).await.encode(),
+                Ok(NodeCall::ReadFeed(request)) => {
+                    request.answer(&feed, Form::Feed(None)).await.encode()
+                }
+                Ok(NodeCall::ReadMatchingFeed { request, pattern }) => {
+                    request.answer(&feed, Form::Feed(Some(pattern))).await.encode()
+                }
                 Ok(NodeCall::ReadChanges(request)) => {
                     request.answer(&feed, Form::Backup).await.encode()
                 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use onetrip_commands::restore::GateState;
 use onetrip_driver::Uptime;
+use onetrip_protocol::health::NodeHealth;
 use onetrip_protocol::node::{
     Action, Boot, BootstrapRequest, Holding, Member, Node, Phase, Record, Sample, Told,
 };
@@ -67,6 +68,10 @@ impl Driver {
                     let confirmed = Some(self.node.boot().id);
                     let request = BootstrapRequest { confirmed, ..Default::default() };
                     self.node.request_bootstrap(now_us, request);
+                } else if self.server.config.bootstrap_unasked
+                    && self.clock.read().wall_ms < self.server.config.bootstrap_before_ms()
+                {
+                    self.node.request_bootstrap(now_us, BootstrapRequest::default());
                 }
                 self.server.endpoint.receipts().set(self.node.receipts());
                 self.node.tick(now_us, self.server.disk.lsn(), &mut self.actions);
@@ -74,6 +79,7 @@ impl Driver {
                 if now >= next_holdings && self.node.phase() == Phase::Running {
                     next_holdings = now + HOLDINGS_EVERY;
                     let statuses = self.server.shards.statuses();
+                    self.server.direct_pulses(&statuses);
                     let holdings = self.holdings(&statuses);
                     self.node.handle_sample(now_us, sampler.sample(&self.server, &statuses));
                     self.node.handle_holdings(now_us, &holdings, &mut self.actions);
@@ -85,7 +91,7 @@ impl Driver {
                         let problem = clock_problem(self.server.shards.clock().error_ms());
                         problem.inspect(|problem| tracing::warn!("this node {problem}"));
                     }
-                    match self.node.waiting_for(now_us) {
+                    match waiting_for(&self.node, &self.server, now_us) {
                         Some(why) if self.node.phase() == Phase::Running => {
                             tracing::warn!("waiting: {why}")
                         }
@@ -325,13 +331,14 @@ impl Driver {
             down_since: nodes.filter(|id| !up.contains(id)).map(since).collect(),
             starts: node.boots_of_peers().map(start).collect(),
             phase: node.phase(),
-            waiting_for: node.waiting_for(now_us),
+            waiting_for: waiting_for(node, server, now_us),
             map: match node.map() {
                 Some(map) if map_is_new => Some(Arc::new(server.config.with_listed_addresses(map))),
                 _ => old.map.clone(),
             },
             geography: node.geography().clone(),
             health: Arc::new(health),
+            spared_owners: node.spared_owners(now_us),
             up,
         };
         if new == *old {
@@ -356,11 +363,13 @@ impl Driver {
                 new.health.clone(),
             );
             let (was, is) = (old.health.of(server.id), new.health.of(server.id));
-            if (was.condition, was.load) != (is.condition, is.load) {
+            let told = |it: &NodeHealth| (it.condition, it.load, it.is_overflowing);
+            if told(was) != told(is) {
                 tracing::info!(
                     condition = ?is.condition,
                     load = ?is.load,
                     slow_by_us = is.slow_by_us,
+                    is_overflowing = is.is_overflowing,
                     "this node's health has changed"
                 );
             }
@@ -372,4 +381,13 @@ impl Driver {
         }
         server.node_state.send_replace(Arc::new(new));
     }
+}
+
+/// A replica that is far behind is let in only once it has its snapshot, which takes no operator.
+fn waiting_for(node: &Node, server: &Server, now_us: u64) -> Option<String> {
+    let why = node.waiting_for(now_us)?;
+    Some(match server.shards.copies_under_way() {
+        0 => why,
+        copies => format!("{why}. But wait first, since it is receiving {copies} snapshots"),
+    })
 }

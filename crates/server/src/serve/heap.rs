@@ -20,6 +20,18 @@ pub fn fit_to(memory_bytes: usize) {
     }
 }
 
+/// For a process that has buffers and no cache. It never ends. To return freed memory at once
+/// doubles the cost of large values, so it does that only while `is_filling`.
+pub async fn keep_small(is_filling: impl Fn() -> bool) {
+    const DELAY_MS: libc::c_long = 10;
+    set(mi::mi_option_arena_purge_mult, 1);
+    save_memory();
+    loop {
+        set(mi::mi_option_purge_delay, if is_filling() { 0 } else { DELAY_MS });
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
 fn set(option: mi::mi_option_t, value: libc::c_long) {
     // SAFETY: it only sets a number, which other threads find to be the old one or the new.
     unsafe { mi::mi_option_set(option, value) };

@@ -17,7 +17,7 @@ use onetrip_transport::{BoxFuture, Dialer, Security, listen_before_joining};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::config::Config;
+use crate::config::{ClusterConfig, Config};
 use crate::node::{NodeCall, NodeMessage};
 
 /// What the Redis and HTTP ports say meanwhile.
@@ -70,16 +70,26 @@ pub async fn learn_id(
     };
     let node = listed(&map, &config.name).expect("only such a map is taken");
     ensure!(
-        map.regions.len() == config.regions.len()
+        map.copies() == config.regions.len()
             && map.shards() == config.shards()
-            && config.possible_regions().contains(node.region),
+            && is_where_its_config_says(config, &map, node),
         "the cluster has regions = {:?}, shards = {} and {} in {}; make this config agree",
-        map.regions,
+        map.voting_regions(),
         map.shards(),
         node.name,
         map.regions[usize::from(node.region)]
     );
     Ok((node.id, map))
+}
+
+/// A region with only gateways is in no config's list, so nothing can tell what name it once had.
+fn is_where_its_config_says(config: &Config, map: &ClusterMap, node: &Member) -> bool {
+    let (name, possible) = (config.region_name(), config.possible_regions());
+    let places = ClusterConfig::decode(&map.config).unwrap_or_default().places;
+    possible.contains(node.region)
+        || map.region_named(name) == Some(node.region)
+        || places.of(map, node) == name
+        || possible.is_empty() && !map.has_data(node.region)
 }
 
 /// By name: those who dial this address may mean a node that had it before.
@@ -95,6 +105,15 @@ async fn ask_until_listed(config: &Config, security: &Security) -> ClusterMap {
         match first_map(&dialer, config.seeds()).await {
             Some(map) if listed(&map, name).is_some() => return map,
             _ if asks % ASKS_BETWEEN_HINTS != 0 => {}
+            Some(map)
+                if config.possible_regions().is_empty()
+                    && let Err(unknown) = map.known_region(region) =>
+            {
+                tracing::warn!(
+                    "{unknown}. Correct `region`, or open it with `onetrip region add {region} \
+                     --gateways-only`, or move a region here with `onetrip region move`"
+                )
+            }
             Some(_) => {
                 tracing::info!(
                     "waiting for `onetrip node add {name} --region {region} --peer HOST:PORT`"

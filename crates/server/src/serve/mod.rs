@@ -151,7 +151,9 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     tokio::spawn(crate::admin::seed_if_lacking(server.clone()));
     tokio::spawn(FullDisks::keep_watching(server.clone()));
     tokio::spawn(LossyLinks::keep_watching(server.clone()));
+    tokio::spawn(crate::balance::keep_balancing(server.clone()));
     crate::node::erasure::start(server.clone())?;
+    crate::node::pulses::start(server.clone())?;
     let sampled = server.clone();
     tokio::spawn(async move { sampled.recent.keep_sampling(&client).await });
     gateway.serve(resp, server.endpoint.pool())?;
@@ -183,17 +185,9 @@ async fn start_node(
              of its own release. Start them all with it, or go back to 0.5.0 and finalize first"
         );
     }
-    let mut resources = Resources::of_this_machine(&config);
-    resources.disk.version = ActiveVersion::new(versions.active);
-    resources.disk.seed = rand::random();
-    announce(&config, &resources);
-    heap::fit_to(resources.memory_bytes);
-    if resources.is_alone {
-        onetrip_pacing::keep_threads_to_cores();
-    }
     let saved_map = saved.as_ref().and_then(Record::map);
-    let knows_region = saved_map.is_some() || config.possible_regions().len() == 1;
-    let (id, learned_map) = match config.bootstrap_id().or(saved_id.filter(|_| knows_region)) {
+    // Only the map can say which region an added node is in.
+    let (id, learned_map) = match config.bootstrap_id().or(saved_map.and(saved_id)) {
         Some(id) => (id, None),
         None => {
             joining::learn_id(&config, security, &peer).await.map(|(id, map)| (id, Some(map)))?
@@ -201,6 +195,14 @@ async fn start_node(
     };
     if let Some(own) = learned_map.as_ref().or(saved_map).and_then(|map| map.node(id)) {
         config.settle_in(own.region);
+    }
+    let mut resources = Resources::of_this_machine(&config);
+    resources.disk.version = ActiveVersion::new(versions.active);
+    resources.disk.seed = rand::random();
+    announce(&config, &resources);
+    heap::fit_to(resources.memory_bytes);
+    if resources.is_alone {
+        onetrip_pacing::keep_threads_to_cores();
     }
 
     folder.drop_earlier_releases_stop_note()?;

@@ -99,6 +99,7 @@ impl Sampler {
             across_shards: after.across_shards.saturating_sub(before.across_shards),
             cold_share: cold as f32 / ran.max(1) as f32,
             short_elsewhere: after.short_elsewhere,
+            is_short_here: server.shards.stats().is_short_of_credit,
             sync_us: self.sync.as_micros() as u64,
             is_behind: replicas.iter().any(|replica| replica.status.is_behind),
         }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::{Regions, majority};
 use onetrip_protocol::lease::HONOURED_US;
+use onetrip_protocol::node::ClusterMap;
 use onetrip_protocol::settings::LocalReads;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -108,11 +109,10 @@ pub async fn hand_off(server: &Server) {
 /// Whether there is time left, and a majority that could answer the commands under way.
 pub fn may_yet_answer(server: &Server, told_at: Instant) -> bool {
     let state = server.node_state();
-    let nodes = state.map.iter().flat_map(|map| map.present());
-    let up = nodes.filter(|node| node.id == server.id || state.up.contains(&node.id));
-    told_at.elapsed() < DRAIN_TIMEOUT
-        && up.map(|node| node.region).collect::<Regions>().len()
-            >= majority(server.config.regions.len())
+    let has_majority = |map: &ClusterMap| {
+        map.is_majority(map.present().map(|it| it.id).filter(|id| state.up.contains(id)))
+    };
+    told_at.elapsed() < DRAIN_TIMEOUT && state.map.as_deref().is_some_and(has_majority)
 }
 
 /// Stops the replicas, once the nodes that stay could let them back in, and leaves a note.

@@ -8,7 +8,7 @@ use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::lineage::Lineage;
-use onetrip_protocol::node::LostData;
+use onetrip_protocol::node::{LostData, Suspicion};
 use onetrip_protocol::replica::{Accepted, Grant, Replica, Warmed};
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_storage::{CellsId, Progress, Staged};
@@ -27,6 +27,9 @@ pub enum Event {
     Settings(LiveSettings),
     ClientConnected(ClientId),
     HungUp(NodeId),
+    Suspected(Suspicion),
+    /// A node that was suspected has sent a pulse.
+    HeardAgain(NodeId),
     /// No process listens at that node's address.
     Absent(NodeId),
     /// The operator says that the disk is no old copy.

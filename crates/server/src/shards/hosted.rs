@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use onetrip_protocol::entry::Marker;
 use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
-use onetrip_protocol::message::{ClientBody, ToClient};
+use onetrip_protocol::message::ToClient;
 use onetrip_protocol::replica::{ApplyBatch, Save, Status, Task};
 use onetrip_storage::{CellsId, CellsView, ShardSave, Staged, Watcher};
 
@@ -67,9 +67,7 @@ impl HostedReplica {
         match task {
             Task::Save(save) => self.save(save, host, outgoing),
             Task::ApplyBatch(apply_batch) => self.apply_batch(apply_batch, host),
-            Task::Announce(view) => {
-                outgoing.announce(shard, &ToClient { from: id, body: ClientBody::View(view) })
-            }
+            Task::Announce(body) => outgoing.announce(shard, &ToClient { from: id, body }),
             Task::Warm(warm) => outgoing.warm(WarmJob { shard, id, cells, warm }),
             Task::SaveHotCells(names) => host.warmers.save(host.disk.clone(), shard, names),
             Task::SendSnapshot { to, term } => {

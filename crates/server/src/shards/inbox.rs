@@ -6,12 +6,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::Instant;
 
+use onetrip_commands::limits::TRANSACTION_BYTES;
 use onetrip_driver::Waiter;
 use onetrip_pacing::Pacer;
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
+use onetrip_protocol::memory::{Held, Part};
 use onetrip_protocol::message::Lane;
 use onetrip_protocol::worker::Order;
 use onetrip_transport::{Addressee, Frame, NODE_CHANNEL};
@@ -60,6 +63,31 @@ pub struct Arrival {
     pub at: Instant,
     /// What it is charged.
     bytes: usize,
+    /// Set if it found its queue full.
+    loan: Option<Loan>,
+}
+
+/// Room that all of a node's workers share, for the recovery lane's messages that find their queue
+/// full. One transaction's values all go to one worker, and may be many times its own room. Nothing
+/// sends them again, so the transaction would fail after a second.
+struct Overflow {
+    bytes: AtomicUsize,
+    bound_bytes: usize,
+}
+
+struct Loan(Arc<Overflow>, usize);
+
+impl Overflow {
+    fn lend(self: &Arc<Overflow>, bytes: usize) -> Option<Loan> {
+        let loan = Loan(self.clone(), bytes);
+        (self.bytes.fetch_add(bytes, Relaxed) < self.bound_bytes).then_some(loan)
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.0.bytes.fetch_sub(self.1, Relaxed);
+    }
 }
 
 /// One round's input.
@@ -91,10 +119,14 @@ impl Queue {
         Queue { arrivals: VecDeque::new(), bytes: 0, bound_bytes, dropped: 0 }
     }
 
+    fn is_full(&self) -> bool {
+        self.bytes >= self.bound_bytes
+    }
+
     fn push(&mut self, arrival: Arrival) {
         // `take` goes by bytes, so it would leave an arrival of none behind for ever.
         assert!(arrival.bytes > 0);
-        if self.bytes >= self.bound_bytes {
+        if self.is_full() && arrival.loan.is_none() {
             self.dropped += 1;
         } else {
             self.bytes += arrival.bytes;
@@ -122,6 +154,7 @@ struct Waiting {
     clients: Queue,
     /// The worker's thread, if it has found nothing to do.
     sleeper: Option<Thread>,
+    held: Held,
 }
 
 impl Waiting {
@@ -133,6 +166,7 @@ impl Waiting {
             self.orders.shrink_to(KEPT_ORDERS);
             round.orders.shrink_to(KEPT_ORDERS);
         }
+        self.held.set(self.answers.bytes + self.log.bytes + self.clients.bytes);
         self.answers.bytes + self.orders.len() > 0
     }
 
@@ -147,18 +181,29 @@ impl Waiting {
 
 pub struct Inbox {
     waiting: Mutex<Waiting>,
+    overflow: Arc<Overflow>,
     pacer: Arc<Pacer>,
 }
 
 impl Inbox {
-    pub fn new(bound_bytes: usize, pacer: Arc<Pacer>) -> Inbox {
+    /// One for each of a node's workers, which divide `bound_bytes` among them.
+    pub fn for_workers(count: usize, bound_bytes: usize, pacer: &Arc<Pacer>) -> Vec<Arc<Inbox>> {
+        let shared_bytes = (bound_bytes / 16 * 3).max(2 * TRANSACTION_BYTES);
+        let overflow = Arc::new(Overflow { bytes: 0.into(), bound_bytes: shared_bytes });
+        let new = |_| Arc::new(Inbox::new(bound_bytes / count, overflow.clone(), pacer.clone()));
+        (0..count).map(new).collect()
+    }
+
+    fn new(bound_bytes: usize, overflow: Arc<Overflow>, pacer: Arc<Pacer>) -> Inbox {
         // Clients let a queue of over a second build up before they refuse, and a dropped request
         // costs more.
         let [control, log, clients] = [1, 5, 7].map(|parts| Queue::new(bound_bytes / 16 * parts));
         let answers = Queue::new((bound_bytes / 16 * 3).max(LEAST_ANSWERS_BOUND_BYTES));
         let (events, orders) = Default::default();
-        let waiting = Waiting { events, orders, answers, control, log, clients, sleeper: None };
-        Inbox { waiting: Mutex::new(waiting), pacer }
+        let held = Held::new(Part::Requests, 0);
+        let waiting =
+            Waiting { events, orders, answers, control, log, clients, sleeper: None, held };
+        Inbox { waiting: Mutex::new(waiting), overflow, pacer }
     }
 
     pub fn tell(&self, event: Event) {
@@ -171,6 +216,9 @@ impl Inbox {
         let mut waiting = self.waiting.lock();
         match arrival.source {
             Source::Peer(_, Lane::Control) => waiting.control.push(arrival),
+            Source::Peer(_, Lane::Recovery) if waiting.log.is_full() => {
+                waiting.log.push(Arrival { loan: self.overflow.lend(arrival.bytes), ..arrival })
+            }
             Source::Peer(..) => waiting.log.push(arrival),
             Source::Answers(_) => waiting.answers.push(arrival),
             Source::Client(_) => waiting.clients.push(arrival),
@@ -252,7 +300,7 @@ pub fn deliver(
         |worker, frame, items| {
             let bytes = frame.size_bytes() + items * OVERHEAD_BYTES;
             let at = *arrived.get_or_insert_with(Instant::now);
-            inboxes[worker].push(Arrival { source, frame, at, bytes });
+            inboxes[worker].push(Arrival { source, frame, at, bytes, loan: None });
         },
     );
 }
@@ -265,7 +313,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_requests_neither_drops_nor_delays_a_heartbeat() {
-        let inboxes = [Arc::new(Inbox::new(2 << 20, Arc::default()))];
+        let inboxes = Inbox::for_workers(1, 2 << 20, &Arc::default());
         let request = Frame::from(Batch::of(0, &vec![0u8; 1000]));
         (0..5000).for_each(|_| deliver(&inboxes, |_| 0, Source::Client(7), &request));
         deliver(&inboxes, |_| 0, Source::Peer(1, Lane::Control), &Batch::of(0, &()).into());
@@ -277,5 +325,21 @@ mod tests {
         inboxes[0].count_drops(&mut stats);
         assert!(stats.dropped_client_batches > 3900);
         assert_eq!(stats.dropped_peer_batches, 0);
+    }
+
+    #[test]
+    fn a_transactions_values_reach_a_worker_that_has_little_room_of_its_own() {
+        let inboxes = Inbox::for_workers(16, 16 << 20, &Arc::default());
+        let value = Frame::from(Batch::of(0, &"x".repeat(1 << 20)));
+        let dropped_of = |worker: usize, count| {
+            let source = Source::Peer(1, Lane::Recovery);
+            (0..count).for_each(|_| deliver(&inboxes, |_| worker, source, &value));
+            let mut stats = ShardsStats::default();
+            inboxes[worker].count_drops(&mut stats);
+            stats.dropped_peer_batches
+        };
+        assert_eq!([dropped_of(0, 9), dropped_of(1, 3)], [0, 2]);
+        (0..9).for_each(|_| _ = inboxes[0].take(&mut RoundInput::default()));
+        assert_eq!(dropped_of(2, 9), 0);
     }
 }

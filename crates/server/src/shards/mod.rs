@@ -66,7 +66,7 @@ use onetrip_protocol::geography::Geography;
 use onetrip_protocol::health::Health;
 use onetrip_protocol::ids::{ClientId, Index, NodeId, ReplicaId, ShardId, Term};
 use onetrip_protocol::message::Lane;
-use onetrip_protocol::node::{ClusterMap, LostData};
+use onetrip_protocol::node::{ClusterMap, LostData, Suspicion};
 use onetrip_protocol::replica::Replica;
 use onetrip_protocol::settings::LiveSettings;
 use onetrip_protocol::{codec, state::State};
@@ -139,9 +139,7 @@ impl Shards {
             on_stop,
             clock: Arc::default(),
             client: Default::default(),
-            inboxes: (0..count)
-                .map(|_| Arc::new(Inbox::new(settings.inbox_bytes / count, pacer.clone())))
-                .collect(),
+            inboxes: Inbox::for_workers(count, settings.inbox_bytes, &pacer),
             reports: (0..count).map(|_| Mutex::default()).collect(),
             sessions: (0..count).map(|_| Mutex::default()).collect(),
             malformed: AtomicU64::new(0),
@@ -310,6 +308,11 @@ impl Shards {
         self.host.digests.progress(id)
     }
 
+    /// How many snapshots this node is receiving.
+    pub fn copies_under_way(&self) -> usize {
+        self.host.snapshots.copies_under_way()
+    }
+
     pub fn unfinished_digests(&self) -> Option<u64> {
         self.host.digests.unfinished()
     }
@@ -321,6 +324,7 @@ impl Shards {
         for (inbox, report) in self.host.inboxes.iter().zip(&self.host.reports) {
             inbox.count_drops(&mut stats);
             let report = report.lock();
+            stats.is_short_of_credit |= report.is_short_of_credit;
             stats.queue_delay_us = stats.queue_delay_us.max(report.queue_delay_us);
         }
         stats
@@ -339,6 +343,14 @@ impl Shards {
 
     pub fn peer_hung_up(&self, node: NodeId) {
         self.tell_all(|| Event::HungUp(node));
+    }
+
+    pub fn peer_suspected(&self, suspicion: Suspicion) {
+        self.tell_all(|| Event::Suspected(suspicion));
+    }
+
+    pub fn peer_heard_again(&self, node: NodeId) {
+        self.tell_all(|| Event::HeardAgain(node));
     }
 
     pub fn peer_absent(&self, node: NodeId) {

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use onetrip_pacing::Wait;
 use onetrip_protocol::forwarding::{Forwarding, ToGateway, ToOwner};
 use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
+use onetrip_protocol::memory::{Held, Part};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::RecordStream;
 use onetrip_storage::{CellsId, ShardSave};
@@ -22,7 +23,9 @@ use super::warm::WarmJob;
 const FULL_BATCH_BYTES: usize = 128 << 10;
 /// A client's answers wait for the end of the round only up to this.
 const MOST_ANSWER_BYTES: usize = 1 << 20;
-const KEPT_BATCHES: usize = 128;
+/// The memory of the batches that are kept for the next round. Each is reused for any destination,
+/// so without a bound they would all grow to the size of the largest.
+const KEPT_BYTES: usize = 2 << 20;
 
 pub struct Outgoing {
     endpoint: Endpoint,
@@ -170,9 +173,9 @@ impl Outgoing {
             return;
         }
         let (mut own_answers, own) = (answers.unwrap_or_default(), self.endpoint.client_id());
-        let mut to_clients = Batches::default();
+        let mut to_clients = HashMap::<_, Batch>::default();
         for answer in own_answers.extract_if(.., |it| it.first.session.client != own) {
-            let batch = to_clients.of(answer.first.session.client);
+            let batch = to_clients.entry(answer.first.session.client).or_default();
             batch.push_answer(answer.shard, &answer.message());
         }
         // A reverted leader must not log other entries than it did the first time.
@@ -186,7 +189,7 @@ impl Outgoing {
             if changes_members && let Err(error) = host.note_file.save() {
                 return (host.on_stop)(Stop::NoteIsStale(error.to_string()));
             }
-            to_clients.send(|client, batch| host.endpoint.send_to_client(client, batch));
+            to_clients.iter().for_each(|(&to, batch)| _ = host.endpoint.send_to_client(to, batch));
             tell_workers(&host, &own_answers, |answer| answer.shard, Event::Accepted);
             tell_workers(&host, &synced, |save| save.shard, Event::Synced);
         });
@@ -212,27 +215,36 @@ fn tell_workers<T: Clone>(
 struct Batches<K> {
     open: HashMap<K, Batch>,
     spare: Vec<Batch>,
+    spare_bytes: usize,
+    held: Held,
 }
 
 impl<K> Default for Batches<K> {
     fn default() -> Batches<K> {
-        Batches { open: HashMap::default(), spare: Vec::new() }
+        let held = Held::new(Part::Links, 0);
+        Batches { open: HashMap::default(), spare: Vec::new(), spare_bytes: 0, held }
     }
 }
 
 impl<K: Eq + Hash> Batches<K> {
     fn of(&mut self, to: K) -> &mut Batch {
-        self.open.entry(to).or_insert_with(|| self.spare.pop().unwrap_or_default())
+        self.open.entry(to).or_insert_with(|| {
+            let batch = self.spare.pop().unwrap_or_default();
+            self.spare_bytes -= batch.capacity();
+            batch
+        })
     }
 
     /// A link may drop a batch. The protocol sends again what mattered.
     fn send(&mut self, mut send: impl FnMut(K, &Batch) -> bool) {
         for (to, mut batch) in self.open.drain() {
             send(to, &batch);
-            if batch.as_bytes().len() < FULL_BATCH_BYTES && self.spare.len() < KEPT_BATCHES {
+            if batch.as_bytes().len() < FULL_BATCH_BYTES && self.spare_bytes < KEPT_BYTES {
                 batch.clear();
+                self.spare_bytes += batch.capacity();
                 self.spare.push(batch);
             }
         }
+        self.held.set(self.spare_bytes);
     }
 }

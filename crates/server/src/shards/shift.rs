@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use onetrip_commands::Executor;
-use onetrip_pacing::{Effort, Member, Round, has_one_core};
+use onetrip_pacing::{Effort, Member, Round, Seat, has_one_core};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -30,6 +30,8 @@ const DISPATCH_EVERY: Duration = Duration::from_millis(1);
 const LONGEST_WORK: Duration = Duration::from_millis(10);
 /// A worker that takes this share of a core would leave a thread too little time for the sockets.
 const HOT_SHARE: f32 = 0.6;
+/// With more seats than this, there are always others for the sockets.
+const HOT_AMONG_SEATS: usize = 2;
 const SHARE_OVER: Duration = Duration::from_millis(100);
 /// How often a thread looks at a worker that is its own, but that another still holds.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -90,6 +92,8 @@ pub struct Shift<'a> {
     now: Instant,
     /// The share of its last round that the thread spent on a core.
     on_core: f32,
+    /// How many seats the crew had in its last round.
+    seats: usize,
     /// The worker that it has set apart, and when that last gave a reason.
     apart: Option<(usize, Instant)>,
 }
@@ -108,6 +112,7 @@ impl<'a> Shift<'a> {
             cut_after: 0,
             now: Instant::now(),
             on_core: 1.0,
+            seats: 1,
             apart: None,
         }
     }
@@ -192,8 +197,9 @@ impl<'a> Shift<'a> {
     fn hold(&mut self, mut progress: MutexGuard<'a, Progress>, is_costly: bool) {
         let before = std::mem::replace(&mut self.now, Instant::now());
         // On one core, a thread of its own would leave a busy worker less time, not more.
-        let is_hot =
-            progress.is_hot_after(self.now - before, self.on_core, self.now) && !has_one_core();
+        let is_hot = progress.is_hot_after(self.now - before, self.on_core, self.now)
+            && self.seats <= HOT_AMONG_SEATS
+            && !has_one_core();
         let number = progress.worker.number;
         if (is_hot || is_costly) && self.apart().is_none_or(|apart| apart == number) {
             self.jobs[number].is_apart.store(true, Relaxed);
@@ -207,6 +213,10 @@ impl<'a> Shift<'a> {
             self.thread.dispatch();
             self.held.clear();
         }
+    }
+
+    pub fn note_seat(&mut self, seat: Seat) {
+        self.seats = seat.of;
     }
 
     /// Takes what the thread has done in its last round.

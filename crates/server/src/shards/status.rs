@@ -29,6 +29,8 @@ pub struct ShardsStats {
     pub threads: usize,
     /// The longest that a client's message waited for a worker during the last tick.
     pub queue_delay_us: u64,
+    /// Some worker cannot grant the credit that it is asked for.
+    pub is_short_of_credit: bool,
 }
 
 /// Published at each tick.
@@ -36,6 +38,7 @@ pub struct ShardsStats {
 pub struct Report {
     pub replicas: Vec<ReplicaStatus>,
     pub queue_delay_us: u64,
+    pub is_short_of_credit: bool,
     pub time_spent: WorkerTime,
     pub made: Option<Instant>,
 }

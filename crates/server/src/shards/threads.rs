@@ -48,6 +48,7 @@ impl Thread<'_> {
     fn run(mut self) {
         let mut last = Round::default();
         while let Some(seat) = self.member.take_seat() {
+            self.shift.note_seat(seat);
             match self.pacer.begin_round(last, self.pool.has_sockets_for(seat)) {
                 Some(round) => {
                     self.take_part(round, seat);
@@ -75,7 +76,7 @@ impl Thread<'_> {
         if let Some(time_for_log) = pacer.end_work(round) {
             member.watched(|| disk.write_log_within(time_for_log));
             // What has waited for the sync, such as a follower's answer, then leaves in this round.
-            if pacer.is_light() && !time_for_log.is_zero() {
+            if pacer.is_light() {
                 is_behind = shift.work(member, None, seat.own_first(shift.workers()));
                 disk.wake_log();
             }

@@ -3,6 +3,10 @@
 //! No fixed rate suits every machine. So the rate rises until a queue forms, which shows as a
 //! delay, and then stays somewhat below the rate at which that happened, as CUBIC's window does
 //! (RFC 9438).
+//!
+//! On busy machines a delay varies by tens of milliseconds whatever we send. A queue of our own
+//! comes back only at about the rate at which it last formed. So a delay that comes at a lower rate
+//! is such jitter, and more of it is tolerated from then on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,12 +23,14 @@ const FIRST_BYTES_PER_S: f64 = (16 << 20) as f64;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A delay that is this much above the usual one means that a queue has formed.
 const LATE: Duration = Duration::from_millis(4);
+/// Jitter widens that tolerance, but a queue of this length is too long on any machine.
+const MOST_TOLERATED: Duration = Duration::from_millis(50);
+/// What is left of the tolerance after each period. It halves in about a minute.
+const TOLERANCE_FADES_TO: f64 = 0.999;
 /// A delay that outlasts this many periods of slowing down is not of our making.
 const MOST_LATE_PERIODS: u32 = 7;
 /// After a pause of this length, what was learnt no longer holds.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
-/// Timers are coarse, so a sender may make up for this much lost time.
-const SLACK: Duration = Duration::from_millis(2);
 
 /// The rate at which this node reads its disk for others.
 pub struct Throttle {
@@ -39,28 +45,26 @@ impl Throttle {
         Throttle { pace: Mutex::new((pace, disk.sync_times())), disk }
     }
 
-    /// Waits until `bytes` more may be sent.
+    /// When `bytes` more may be sent.
+    pub fn reserve(&self, bytes: usize) -> Instant {
+        let (pace, before) = &mut *self.pace.lock();
+        pace.reserve(Instant::now(), bytes, || {
+            let (count, total) = std::mem::replace(before, self.disk.sync_times());
+            (before.1 - total).checked_div(before.0.wrapping_sub(count))
+        })
+    }
+
+    /// Waits until then.
     pub async fn wait(&self, bytes: usize) {
-        let start = {
-            let (pace, before) = &mut *self.pace.lock();
-            pace.reserve(Instant::now(), bytes, || {
-                let (count, total) = std::mem::replace(before, self.disk.sync_times());
-                (before.1 - total).checked_div(before.0.wrapping_sub(count))
-            })
-        };
-        wait_until(start).await;
+        let start = self.reserve(bytes);
+        if start > Instant::now() {
+            sleep_until(start).await;
+        }
     }
 
     /// See [`Pace::piece_bytes`].
     pub fn piece_bytes(&self) -> usize {
         self.pace.lock().0.piece_bytes()
-    }
-}
-
-/// Unlike a timer, this takes no time if `start` has come.
-pub async fn wait_until(start: Instant) {
-    if start > Instant::now() {
-        sleep_until(start).await;
     }
 }
 
@@ -71,12 +75,16 @@ pub struct Pace {
     rate: f64,
     /// About the rate at which a queue last formed. Zero until one has.
     full_rate: f64,
+    /// The rate at which the delay last became long, whatever the cause.
+    late_rate: f64,
     /// When the bytes allowed so far will have been paid for.
     busy_until: Instant,
     period_began: Instant,
     period_bytes: usize,
     /// The delay without a queue.
     usual_delay: Option<Duration>,
+    /// How far a delay may exceed that before it counts as our queue.
+    tolerance: Duration,
     /// How many periods in a row have been late.
     late_periods: u32,
 }
@@ -89,10 +97,12 @@ impl Pace {
             most,
             rate: FIRST_BYTES_PER_S.clamp(least as f64, most as f64),
             full_rate: 0.0,
+            late_rate: 0.0,
             busy_until: now,
             period_began: now,
             period_bytes: 0,
             usual_delay: None,
+            tolerance: LATE,
             late_periods: 0,
         }
     }
@@ -117,24 +127,31 @@ impl Pace {
         if now > self.busy_until + FORGET_AFTER {
             *self = Pace::new(self.least, self.most, now);
         }
-        let start = self.busy_until.max(now - SLACK);
+        // A sender that was woken late may make up for some of the lost time.
+        let start = self.busy_until.max(now - self.tolerance / 2);
         self.busy_until = start + Duration::from_secs_f64(bytes as f64 / self.rate);
         self.period_bytes += bytes;
         start
     }
 
     fn adjust(&mut self, achieved: f64, delay: Option<Duration>) {
-        let is_late = delay.zip(self.usual_delay).is_some_and(|(now, usual)| now > usual + LATE);
+        let tolerance = self.tolerance;
+        let is_late =
+            delay.zip(self.usual_delay).is_some_and(|(now, usual)| now > usual + tolerance);
+        self.tolerance = tolerance.mul_f64(TOLERANCE_FADES_TO).max(LATE);
+        // An overshoot makes a queue in proportion, so the step may grow with the tolerance.
+        let cautious_step = 0.003 * tolerance.div_duration_f64(LATE);
         self.usual_delay = self.usual_delay.into_iter().chain(delay).min();
         self.late_periods = if is_late { self.late_periods + 1 } else { 0 };
         let is_nearly_full = (0.55 * self.full_rate..1.1 * self.full_rate).contains(&self.rate);
         match self.late_periods {
             0 if achieved < 0.6 * self.rate => {}
-            0 => self.rate *= if is_nearly_full { 1.003 } else { 1.3 },
+            0 => self.rate *= if is_nearly_full { 1.0 + cautious_step } else { 1.3 },
             // One late period may be chance.
             1 => {}
             2..=MOST_LATE_PERIODS => {
                 if self.late_periods == 2 {
+                    self.judge_cause();
                     self.full_rate = achieved.max(0.9 * self.full_rate);
                 }
                 self.rate = 0.7 * self.rate.min(achieved);
@@ -143,10 +160,21 @@ impl Pace {
         }
         self.rate = self.rate.clamp(self.least as f64, self.most as f64);
     }
+
+    /// Call when the delay has become long. Near the least rate, no lower one can be tried.
+    fn judge_cause(&mut self) {
+        let last_rate = std::mem::replace(&mut self.late_rate, self.rate);
+        let is_jitter = self.rate < (0.88 * last_rate).max(1.4 * self.least as f64);
+        let factor = if is_jitter { 1.5 } else { 0.9 };
+        self.tolerance = self.tolerance.mul_f64(factor).clamp(LATE, MOST_TOLERATED);
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     const SECONDS: u64 = 120;
@@ -192,6 +220,21 @@ mod tests {
     fn a_longer_route_is_not_taken_for_a_queue() {
         let (used, _) = send(125e6, 1 << 30, |ms| if ms < 10_000 { 75 } else { 110 });
         assert!(used > 0.6, "{used}");
+    }
+
+    #[test]
+    fn the_jitter_of_busy_machines_is_not_taken_for_a_queue() {
+        // As between full virtual machines: 7 ms at the median, and 95 at the 99th percentile.
+        let jitter_ms = |draw: u64| {
+            let mut random = StdRng::seed_from_u64(draw);
+            let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+            (7.0 * (1.12 * normal).exp()) as u64
+        };
+        for (capacity, lasts_ms) in [(125e6, 50), (125e6, 150), (300e6, 100)] {
+            let jitters_ms = Vec::from_iter((0..=SECONDS * 1000 / lasts_ms).map(jitter_ms));
+            let (used, _) = send(capacity, 1 << 30, |ms| 75 + jitters_ms[(ms / lasts_ms) as usize]);
+            assert!(used > 0.4, "{capacity} {lasts_ms}: {used}");
+        }
     }
 
     #[test]

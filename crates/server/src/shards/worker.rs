@@ -154,9 +154,7 @@ impl Worker {
                 machine.prefetch_for_orders(&input.orders);
                 to_sessions.prefetch(machine);
                 // Orders go first, since the first of them makes the sessions that answers are for.
-                for (shard, order) in input.orders.drain(..) {
-                    machine.handle_order(round, shard, order);
-                }
+                machine.handle_orders(round, input.orders.drain(..));
                 to_sessions.hand_over(machine, round);
                 if is_ticking {
                     *next_tick_us = tick_after_us(time.now.mono_us);
@@ -245,6 +243,7 @@ impl Worker {
         *self.host.reports[self.number].lock() = Report {
             replicas,
             queue_delay_us,
+            is_short_of_credit: self.machine.is_short_of_credit(),
             time_spent: self.time_spent,
             made: Some(Instant::now()),
         };
@@ -309,6 +308,12 @@ fn handle_event(
         Event::ClientConnected(client) => machine.handle_connect(round, client),
         Event::HungUp(node) => {
             machine.step_all(round, |replica, cx| replica.handle_hang_up(cx, node))
+        }
+        Event::Suspected(it) => {
+            machine.step_all(round, |replica, cx| replica.handle_suspicion(cx, it))
+        }
+        Event::HeardAgain(node) => {
+            machine.step_all(round, |replica, cx| replica.handle_pulse(cx, node))
         }
         Event::Absent(node) => {
             machine.step_all(round, |replica, cx| replica.handle_absence(cx, node))

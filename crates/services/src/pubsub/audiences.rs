@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use onetrip_commands::glob;
 use onetrip_commands::published::Publication;
+use onetrip_driver::Uptime;
 use onetrip_protocol::ids::NodeId;
 
 use super::backlog::Arrival;
@@ -25,8 +26,8 @@ pub enum Membership {
 #[derive(Default)]
 pub struct Audience {
     /// In the order of their connections' ids, each with the position in the backlog at which it
-    /// came.
-    pub here: Vec<(Arc<Mailbox>, u64)>,
+    /// came, and the time.
+    pub here: Vec<(Arc<Mailbox>, u64, Uptime)>,
     /// By id, the positions at which some have begun to leave.
     leaving: BTreeMap<u64, u64>,
     /// The other nodes that have any, and how many.
@@ -69,20 +70,22 @@ pub struct Audiences {
 }
 
 impl Audiences {
-    /// Adds or removes one of this node's connections, for the messages from that position on.
-    /// Returns how many of those the topic now has.
+    /// Adds or removes one of this node's connections, for the messages from that position and time
+    /// on. Returns how many of those the topic now has.
     pub fn set_member(
         &mut self,
         topic: &Topic,
         mailbox: &Arc<Mailbox>,
         to: Membership,
-        from: u64,
+        (from, since): (u64, Uptime),
     ) -> u32 {
         self.change(topic, |audience| {
             let Audience { here, leaving, .. } = audience;
             leaving.remove(&mailbox.connection);
             match (here.binary_search_by_key(&mailbox.connection, |it| it.0.connection), to) {
-                (Err(position), Membership::In) => here.insert(position, (mailbox.clone(), from)),
+                (Err(position), Membership::In) => {
+                    here.insert(position, (mailbox.clone(), from, since))
+                }
                 (Ok(_), Membership::Leaving) => _ = leaving.insert(mailbox.connection, from),
                 (Ok(position), Membership::Out) => drop(here.remove(position)),
                 _ => {}
@@ -143,6 +146,9 @@ impl Audiences {
     }
 
     /// Who gets the message at that position. This node's own go to just those that they counted.
+    ///
+    /// Nobody gets one that was on its way before it came. A subscriber that a proxy has moved here
+    /// may have had that already, or later ones.
     pub fn receivers<'a>(
         &'a self,
         arrival: &'a Arrival,
@@ -150,11 +156,13 @@ impl Audiences {
     ) -> impl Iterator<Item = (&'a Topic, &'a Mailbox)> {
         let audience = |topic: &'a Topic| Some((topic, self.of_kind(topic.kind).get(&topic.name)?));
         arrival.topics.iter().filter_map(audience).flat_map(move |(topic, audience)| {
-            audience.here.iter().filter_map(move |(mailbox, came)| {
-                let left =
-                    audience.leaving.get(&mailbox.connection).filter(|_| arrival.origin.is_none());
-                (*came <= position && left.is_none_or(|&left| position < left))
-                    .then_some((topic, &**mailbox))
+            audience.here.iter().filter_map(move |(mailbox, came, since)| {
+                let left = audience
+                    .leaving
+                    .get(&mailbox.connection)
+                    .filter(|_| arrival.sent_after.is_none());
+                let is_new = *came <= position && arrival.sent_after.is_none_or(|at| at >= *since);
+                (is_new && left.is_none_or(|&left| position < left)).then_some((topic, &**mailbox))
             })
         })
     }

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use onetrip_commands::published::Publication;
+use onetrip_driver::Uptime;
 use onetrip_protocol::ids::NodeId;
 use onetrip_transport::BoxFuture;
 use tokio::sync::watch;
 
 use super::audiences::Audiences;
-use crate::Topic;
+use crate::{Sender, Topic};
 
 /// The threads take this much out of the mailboxes in some tens of milliseconds.
 const UNTAKEN_BYTES: usize = 8 << 20;
@@ -27,8 +28,23 @@ pub struct Arrival {
     pub publication: Publication,
     /// Those that it matches.
     pub topics: Vec<Topic>,
-    /// The other node that it was published at, if any.
-    pub origin: Option<NodeId>,
+    pub origin: Origin,
+    /// If it was published at another node, that was after this time.
+    pub sent_after: Option<Uptime>,
+}
+
+/// Messages with the same origin keep their order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    Node(NodeId),
+    /// The id of a [`Sender`].
+    Sender(u64),
+}
+
+impl Origin {
+    pub fn of(node: NodeId, sender: Option<Sender>) -> Origin {
+        sender.map_or(Origin::Node(node), |sender| Origin::Sender(sender.id))
+    }
 }
 
 impl Arrival {

@@ -6,11 +6,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
-use onetrip_protocol::ids::NodeId;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
-use super::backlog::Arrival;
+use super::backlog::{Arrival, Origin};
 use crate::Topic;
 
 /// A subscriber is disconnected once its subscriptions and unread messages take this much.
@@ -24,8 +23,7 @@ pub struct Delivery {
     pub channel: Bytes,
     /// What was published.
     pub payload: Bytes,
-    /// The other node that it was published at, if any.
-    origin: Option<NodeId>,
+    origin: Origin,
 }
 
 impl Delivery {
@@ -97,7 +95,7 @@ impl Mailbox {
         delivery
     }
 
-    /// Lets messages pass those that are not due, unless the same node has published both.
+    /// Lets messages pass those that are not due, unless both have the same origin.
     pub fn bring_forward(&self, is_due: impl Fn(&Topic) -> bool) {
         let (deliveries, mut held_up) = (&mut self.state.lock().deliveries, BTreeSet::new());
         let mut held: VecDeque<_>;
@@ -140,7 +138,8 @@ async fn a_mailbox_past_its_limit_keeps_nothing_and_stays_past_it() {
     let topic = Topic { kind: crate::TopicKind::Channel, name: "video".into() };
     let (channel, payload) = (topic.name.clone(), vec![0; 1 << 20].into());
     let publication = super::Publication { is_sharded: false, channel, payload };
-    let arrival = Arrival { publication, topics: Vec::new(), origin: None };
+    let arrival =
+        Arrival { publication, topics: Vec::new(), origin: Origin::Node(1), sent_after: None };
     (0..40).for_each(|_| _ = mailbox.push(&topic, &arrival));
     assert!(mailbox.pop(&Context::from_waker(Waker::noop()), |_| true).is_none());
     assert!(mailbox.held_bytes() > MAX_SUBSCRIBER_BYTES);

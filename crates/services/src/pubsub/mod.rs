@@ -11,6 +11,7 @@ mod audiences;
 mod backlog;
 mod farewell;
 mod mailbox;
+mod senders;
 mod starting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,21 +21,24 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_commands::published::Publication;
+use onetrip_driver::Uptime;
 use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::version::Version;
 use onetrip_transport::{BoxFuture, IoThread};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use self::audiences::{Audience, Audiences, Membership};
-use self::backlog::{Arrival, Backlog};
+use self::backlog::{Arrival, Backlog, Origin};
 use self::farewell::Farewells;
 pub use self::mailbox::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox};
+use self::senders::Senders;
 use self::starting::{NO_SUBSCRIBERS, Start};
 use crate::line::Line;
 use crate::message::{Envelope, Message};
 use crate::node::Node;
-use crate::{Topic, TopicKind};
+use crate::{Sender, Topic, TopicKind};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A subscription is confirmed after this long, even if a node that seems up has not heard of it.
@@ -63,11 +67,10 @@ struct State {
     last_sync: u64,
     joins: VecDeque<Sync>,
     leaves: VecDeque<Sync>,
-    /// When the backlog was last seen to be so long that lines may not be read.
-    behind_at: Option<Instant>,
     last_published: u64,
     /// By origin, its boot id and the number of its last envelope that was delivered here.
     last_delivered: BTreeMap<NodeId, (u64, u64)>,
+    senders: Senders,
 }
 
 /// A line on which we tell our interests.
@@ -128,7 +131,11 @@ impl PubSub {
             return then();
         }
         let state = &mut *self.state.lock();
-        topics.iter().for_each(|topic| state.set_member(topic, mailbox, to));
+        // A message that counts a new subscriber follows the answer to this ping, and so is known
+        // to be later than `since`.
+        let since = Uptime::now() - Duration::from_micros(1);
+        state.informed.values().filter(|_| to == Membership::In).for_each(|it| it.line.ping());
+        topics.iter().for_each(|topic| state.set_member(topic, mailbox, to, since));
         state.last_sync += 1;
         let number = state.last_sync;
         let syncs = if matches!(to, Membership::In) { &mut state.joins } else { &mut state.leaves };
@@ -142,12 +149,13 @@ impl PubSub {
 
     /// Messages that are in the mailbox already stay there.
     pub fn end(&self, mailbox: &Arc<Mailbox>, topics: &[Topic]) {
-        let mut state = self.state.lock();
-        topics.iter().for_each(|topic| state.set_member(topic, mailbox, Membership::Out));
+        let (mut state, now) = (self.state.lock(), Uptime::now());
+        topics.iter().for_each(|topic| state.set_member(topic, mailbox, Membership::Out, now));
     }
 
     /// Returns the number of subscriptions in the cluster that the message was sent to.
-    pub fn publish(&self, publication: Publication) -> usize {
+    pub fn publish(&self, publication: Publication, sender: Option<Sender>) -> usize {
+        let sender = sender.filter(|_| self.node.client.version().has(Version::V0_6));
         let state = &mut *self.state.lock();
         let (own, mut receivers, mut to) = (self.node.identity, 0, Vec::new());
         let mut topics = Vec::new();
@@ -160,8 +168,11 @@ impl PubSub {
         }
         state.last_published += 1;
         let number = state.last_published;
-        state.backlog.push(Arrival { publication: publication.clone(), topics, origin: None });
-        state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication });
+        if sender.is_none_or(|sender| state.senders.admit(sender)) {
+            let (publication, origin) = (publication.clone(), Origin::of(own.node, sender));
+            state.backlog.push(Arrival { publication, topics, origin, sent_after: None });
+        }
+        state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication }, sender);
         self.hand_out(state);
         receivers
     }
@@ -287,18 +298,18 @@ impl PubSub {
         let is_awaited = |node: &NodeId| up.contains(node) || state.start.may_be_up(*node);
         let synced =
             state.informed.iter().filter(|it| is_awaited(it.0)).map(|it| it.1.synced).min();
-        let is_due = |sync: &Sync, behind_at: Option<Instant>| {
-            let since = behind_at.map_or(sync.since, |at| at.max(sync.since));
-            synced.is_none_or(|synced| sync.number <= synced) || since.elapsed() > LONGEST_SYNC
+        let is_due = |sync: &Sync| {
+            synced.is_none_or(|synced| sync.number <= synced) || sync.since.elapsed() > LONGEST_SYNC
         };
-        while let Some(join) = state.joins.pop_front_if(|join| is_due(join, None)) {
+        while let Some(join) = state.joins.pop_front_if(|join| is_due(join)) {
             (join.then)();
         }
-        // A line that is not being read may have messages that have counted those who are leaving.
-        if state.backlog.wait_for_room().is_some() {
-            state.behind_at = Some(Instant::now());
-        }
-        while let Some(leave) = state.leaves.pop_front_if(|leave| is_due(leave, state.behind_at)) {
+        // However slow a line is, it may have messages that have counted those who are leaving.
+        let established = state.informed.values().filter(|it| it.line.is_established());
+        let drained = established.map(|it| it.synced).min().unwrap_or(u64::MAX);
+        while let Some(leave) =
+            state.leaves.pop_front_if(|leave| leave.number <= drained && is_due(leave))
+        {
             state.backlog.push_call(leave.then);
         }
         self.hand_out(state);
@@ -340,15 +351,25 @@ impl PubSub {
     }
 
     /// Returns what its line should wait for before it brings more.
-    pub(crate) fn handle_envelope(&self, envelope: Envelope) -> Option<BoxFuture<()>> {
+    pub(crate) fn handle_envelope(
+        &self,
+        line: &Line,
+        envelope: Envelope,
+        sender: Option<Sender>,
+    ) -> Option<BoxFuture<()>> {
         let state = &mut *self.state.lock();
         let Envelope { origin: (origin, boot), number, ref to, ref publication } = envelope;
         let last = state.last_delivered.entry(origin).or_default();
-        if to.contains(&self.node.identity.node) && (last.0 != boot || last.1 < number) {
+        if to.contains(&self.node.identity.node)
+            && (last.0 != boot || last.1 < number)
+            && sender.is_none_or(|sender| state.senders.admit(sender))
+        {
             *last = (boot, number);
             let wanted = state.audiences.of(publication).filter(|(_, it)| !it.here.is_empty());
-            let (topics, origin) = (wanted.map(|(topic, _)| topic).collect(), Some(origin));
-            state.backlog.push(Arrival { publication: publication.clone(), topics, origin });
+            let (topics, origin) =
+                (wanted.map(|(topic, _)| topic).collect(), Origin::of(origin, sender));
+            let (publication, sent_after) = (publication.clone(), Some(line.heard_until()));
+            state.backlog.push(Arrival { publication, topics, origin, sent_after });
             self.hand_out(state);
         }
         state.backlog.wait_for_room()
@@ -356,8 +377,8 @@ impl PubSub {
 }
 
 impl State {
-    fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership) {
-        let count = self.audiences.set_member(topic, mailbox, to, self.backlog.end());
+    fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership, since: Uptime) {
+        let count = self.audiences.set_member(topic, mailbox, to, (self.backlog.end(), since));
         let interest = Message::Interest(topic.clone(), count);
         self.informed.values().for_each(|informed| informed.line.send(&interest));
     }
@@ -369,10 +390,14 @@ impl State {
     }
 
     /// Sends the envelope to each of the other nodes that it names.
-    fn pass_on(&self, mut envelope: Envelope) {
+    fn pass_on(&self, mut envelope: Envelope, sender: Option<Sender>) {
         for node in std::mem::take(&mut envelope.to) {
             if let Some(line) = self.listeners.get(&node) {
-                line.send(&Message::Publish(Envelope { to: vec![node], ..envelope.clone() }));
+                let envelope = Envelope { to: vec![node], ..envelope.clone() };
+                line.send(&match sender {
+                    Some(sender) => Message::PublishFrom(envelope, sender),
+                    None => Message::Publish(envelope),
+                });
             }
         }
     }

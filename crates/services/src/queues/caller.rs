@@ -84,14 +84,14 @@ impl Caller {
         reason.await.unwrap_or("the caller has gone")
     }
 
-    pub(super) async fn may_take(&self) -> bool {
+    pub async fn may_take(&self) -> bool {
         let (sender, answer) = oneshot::channel();
         _ = self.0.send(PopEvent::Asks(sender));
         answer.await.is_ok()
     }
 
     /// Whether the answer was written to the caller's socket.
-    pub(super) async fn hand_over(&self, answer: Result<Reply, Error>) -> bool {
+    pub async fn hand_over(&self, answer: Result<Reply, Error>) -> bool {
         let (sender, is_written) = oneshot::channel();
         _ = self.0.send(PopEvent::Ends(answer, Handover(sender)));
         is_written.await.is_ok()

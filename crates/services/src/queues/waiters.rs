@@ -21,7 +21,7 @@ use super::insisting::insist;
 use super::unlisted::Unlisted;
 use crate::node::Node;
 
-pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The packages take a node that is silent for much longer to be dead.
 const LONGEST_WAIT_IN_BATCH: Duration = Duration::from_secs(10);
 /// For so long a pop tries to learn what it has taken, and then to put that back.
@@ -112,8 +112,9 @@ pub(super) enum Interruption {
 
 impl Waiters {
     pub(crate) fn new(node: Arc<Node>) -> Waiters {
-        let shards = 0..node.client.map().shards();
-        let leaders = shards.map(|shard| watch::Sender::new(node.owner(shard))).collect();
+        let map = node.client.map();
+        let guess = |shard| node.owner(shard).unwrap_or(map.owners(shard)[0]);
+        let leaders = (0..map.shards()).map(|shard| watch::Sender::new(guess(shard))).collect();
         let (last_serial, count, stops) = Default::default();
         Waiters {
             node,
@@ -139,19 +140,31 @@ impl Waiters {
         if !matches!(request.token, PopToken::OfApplication(_)) {
             request.pop.lend(&mut attempt, self.node.identity.node);
         }
-        let (sender, events) = mpsc::unbounded_channel();
-        let mut call = Call {
+        let call = |caller| Call {
             waiters: self.clone(),
             attempt,
             kept_ms: once.ttl_ms,
             since: (client.date_ms(), self.last_serial.fetch_add(1, Relaxed)),
-            caller: Caller(sender),
+            caller,
             unused_at: request.sent.time(),
             open_tries: 0,
             unlisted: Unlisted::default(),
             seen: Sighting { gate: None, at: request.sent.time() },
             request,
         };
+        self.start(|caller| {
+            let mut call = call(caller);
+            async move { call.run().await }
+        })
+    }
+
+    /// Runs a command that may wait, and counts it meanwhile.
+    pub(crate) fn start<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        run: impl FnOnce(Caller) -> F,
+    ) -> Result<mpsc::UnboundedReceiver<PopEvent>, Reply> {
+        let (sender, events) = mpsc::unbounded_channel();
+        let (run, waiters) = (run(Caller(sender)), self.clone());
         // It is held until the pop is counted, so that no stop can miss it.
         let stops = self.stops.borrow();
         if *stops > 0 {
@@ -159,10 +172,28 @@ impl Waiters {
         }
         self.count.fetch_add(1, Relaxed);
         tokio::spawn(async move {
-            call.run().await;
-            call.waiters.count.fetch_sub(1, Relaxed);
+            run.await;
+            waiters.count.fetch_sub(1, Relaxed);
         });
         Ok(events)
+    }
+
+    /// Tells the caller that its command waits, and gives the reason if that must stop.
+    pub(crate) fn interruption(
+        &self,
+        caller: &Caller,
+        is_in_batch: bool,
+    ) -> impl Future<Output = &'static str> + use<> {
+        let time_to_repeat = sleep(if is_in_batch { LONGEST_WAIT_IN_BATCH } else { Duration::MAX });
+        let (caller, mut stops) = (caller.clone(), self.stops.subscribe());
+        async move {
+            tokio::select! {
+                biased;
+                why = caller.gives_up() => why,
+                () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
+                () = time_to_repeat => STILL_WAITING,
+            }
+        }
     }
 
     /// Makes sure that the pop takes nothing from now on, and puts back what it has taken. Its
@@ -266,7 +297,7 @@ impl Call {
 
     async fn try_and_wait(&mut self) -> Ending {
         let batch_age = self.request.batch_age;
-        let time_to_repeat = sleep(batch_age.map_or(Duration::MAX, |_| LONGEST_WAIT_IN_BATCH));
+        let interruption = pin!(self.waiters.interruption(&self.caller, batch_age.is_some()));
         let waited_ms = match batch_age.unwrap_or_default().as_millis() as u64 {
             1.. if self.request.follows_a_pop => {
                 self.since.0.saturating_sub(self.began_ms().await?)
@@ -276,15 +307,7 @@ impl Call {
         self.since.0 = self.since.0.saturating_sub(waited_ms);
         let longest = self.request.pop.timeout.unwrap_or(Duration::MAX);
         let left = longest.saturating_sub(Duration::from_millis(waited_ms));
-        let (caller, mut stops) = (self.caller.clone(), self.waiters.stops.subscribe());
-        let interruption = pin!(async move {
-            tokio::select! {
-                biased;
-                why = caller.gives_up() => why,
-                () = async { _ = stops.wait_for(|&stops| stops > 0).await } => STOPPING,
-                () = time_to_repeat => STILL_WAITING,
-            }
-        });
+
         let mut limits = Limits { began: Uptime::now(), longest: left, interruption };
         let ending = match self.client().version().has(Version::V0_6) {
             true => self.try_and_wait_in_line(&mut limits).await,

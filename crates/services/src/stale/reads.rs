@@ -108,7 +108,7 @@ impl StaleReads {
     }
 
     async fn ask(&self, read: StaleRead) -> Option<Bytes> {
-        let owner = self.node.owner(read.shard);
+        let owner = self.node.owner(read.shard)?;
         if owner == self.node.identity.node {
             return self.checkpoints.read(read).await;
         }
@@ -193,7 +193,7 @@ impl StaleReads {
                 continue;
             };
             let shards = 0..self.shards.len() as ShardId;
-            for owner in BTreeSet::from_iter(shards.map(|shard| self.node.owner(shard))) {
+            for owner in BTreeSet::from_iter(shards.filter_map(|shard| self.node.owner(shard))) {
                 let line = self.node.line_to(owner);
                 line.send(&Message::Refresh(line.now_us()));
             }

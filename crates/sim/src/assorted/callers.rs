@@ -31,6 +31,7 @@ enum Call {
     Watch { key: String, tag: usize },
     ReadCounter(usize),
     ReadQueue(usize),
+    ReadLedger(usize),
 }
 
 pub struct Callers {
@@ -44,13 +45,24 @@ pub struct Callers {
     next_ticket: usize,
     /// By tag, the jobs that its queue holds at the end.
     queues: BTreeMap<usize, Vec<Reply>>,
+    /// The same for the entries of its ledger.
+    ledgers: BTreeMap<usize, Vec<Reply>>,
 }
 
 impl Callers {
     pub fn new(mut dice: Dice, lines: Lines, gateways: usize) -> Callers {
         let homes = (0..lines.tags).map(|_| dice.below(gateways)).collect();
-        let (blocks, unanswered, queues) = Default::default();
-        Callers { dice, lines, homes, blocks, unanswered, next_ticket: FIRST_TICKET, queues }
+        let (blocks, unanswered, queues, ledgers) = Default::default();
+        Callers {
+            dice,
+            lines,
+            homes,
+            blocks,
+            unanswered,
+            next_ticket: FIRST_TICKET,
+            queues,
+            ledgers,
+        }
     }
 
     pub fn blocks(&self) -> usize {
@@ -113,6 +125,35 @@ impl Callers {
         self.queues.contains_key(&tag)
     }
 
+    /// Call it only when nothing else is under way, and before any counter is read.
+    pub fn read_ledger(&mut self, world: &mut World, tag: usize) {
+        let (caller, ledger) = (Caller { gateway: 0, stream: 0 }, Lines::ledger(tag));
+        let read = Command::parse(&["XRANGE", &ledger, "-", "+"], self.moment(world, caller));
+        self.submit(world, caller, read.expect("it is a command"), Call::ReadLedger(tag));
+    }
+
+    pub fn has_read_ledger(&self, tag: usize) -> bool {
+        self.ledgers.contains_key(&tag)
+    }
+
+    /// A block that ran has one entry, with the id that it was told if it was answered.
+    fn judge_entries(&self, block: usize, has_run: bool) -> Result<(), Violation> {
+        let fields = Reply::Array(vec![Reply::bulk("block"), Reply::bulk(block.to_string())]);
+        let ids = Vec::from_iter(self.ledgers.values().flatten().filter_map(|entry| match entry {
+            Reply::Array(entry) if entry[1] == fields => Some(&entry[0]),
+            _ => None,
+        }));
+        let told = match &self.blocks[block].reply {
+            Some(Reply::Array(replies)) => replies.iter().nth_back(1),
+            _ => None,
+        };
+        if ids.len() != usize::from(has_run) || told.is_some_and(|told| ids != [told]) {
+            return Err(Promise::Durable
+                .broken(format!("block {block} was told {told:?}, and has the ids {ids:?}")));
+        }
+        Ok(())
+    }
+
     pub fn hear(
         &mut self,
         world: &mut World,
@@ -135,10 +176,20 @@ impl Callers {
                 self.queues.insert(tag, jobs);
                 Ok(())
             }
-            (Call::ReadQueue(tag), Ok(reply)) if !format!("{reply:?}").contains("TRYAGAIN") => {
-                Err(Promise::Durable.broken(format!("queue {tag} reads as {reply:?}")))
+            (Call::ReadLedger(tag), Ok(Reply::Array(entries))) => {
+                self.ledgers.insert(tag, entries);
+                Ok(())
+            }
+            (Call::ReadQueue(tag) | Call::ReadLedger(tag), Ok(reply))
+                if !format!("{reply:?}").contains("TRYAGAIN") =>
+            {
+                Err(Promise::Durable
+                    .broken(format!("the queue or ledger {tag} reads as {reply:?}")))
             }
             (Call::ReadCounter(block), Ok(count)) => {
+                if self.lines.has_streams {
+                    self.judge_entries(block, count != Reply::Nil)?;
+                }
                 let job = Reply::bulk(block.to_string());
                 let queued = self.queues.values().flatten().filter(|it| **it == job).count();
                 if self.lines.has_lists && queued != usize::from(count != Reply::Nil) {
@@ -171,6 +222,9 @@ impl Callers {
             let may_build =
                 watches.is_empty() && !lines.iter().flatten().any(|word| is_stray(word));
             lines.extend(self.lines.queue_job(tag, block, may_build));
+        }
+        if counter.is_some() && self.lines.has_streams {
+            lines.push(self.lines.record(tag, block));
         }
         lines.extend(counter.iter().map(|counter| vec!["INCR".into(), counter.clone()]));
         let has_token = counter.is_some() && watches.is_empty() && self.dice.chance(0.3);

@@ -1,14 +1,21 @@
 //! Draws commands of many shapes on a few keys of each type.
 
 use crate::dice::Dice;
+use crate::schedule::Options;
 
 const SHAPES: usize = 34;
 const LIST_SHAPES: usize = 16;
+const STREAM_SHAPES: usize = 18;
 const TYPES: &[&str] = &["string", "hash", "set", "zset"];
 /// It depends on the time, on chance and on another key's deadline.
 const SCRIPT: &str = "local left = redis.call('PTTL', KEYS[1]) \
     redis.call('SET', KEYS[2], left + math.random(100), 'PX', 300) \
     return {left, redis.call('TIME')}";
+
+/// It deletes one of a stream's last entries, and acknowledges another.
+const SETTLE: &str = "local last = redis.pcall('XREVRANGE', KEYS[1], '+', '-', 'COUNT', 3) \
+    return last[3] and {redis.call('XDEL', KEYS[1], last[2][1]), \
+    redis.call('XACK', KEYS[1], 'g', last[3][1])}";
 
 pub struct Lines {
     dice: Dice,
@@ -21,10 +28,11 @@ pub struct Lines {
     is_large: bool,
     shapes: Vec<(usize, u64)>,
     pub has_lists: bool,
+    pub has_streams: bool,
 }
 
 impl Lines {
-    pub fn new(mut dice: Dice, may_be_large: bool, has_lists: bool) -> Lines {
+    pub fn new(mut dice: Dice, may_be_large: bool, options: Options) -> Lines {
         Lines {
             tags: dice.pick(&[1, 2, 4, 8, 16]),
             keys_per_type: dice.pick(&[1, 1, 2, 4]),
@@ -32,7 +40,8 @@ impl Lines {
             longest_ttl_ms: dice.pick(&[100, 600, 3_000]),
             is_large: dice.chance(0.3) && may_be_large,
             shapes: dice.swarm(&Vec::from_iter((0..SHAPES).map(|shape| (shape, 2)))),
-            has_lists,
+            has_lists: options.lists,
+            has_streams: options.streams,
             dice,
         }
     }
@@ -100,7 +109,61 @@ impl Lines {
         })
     }
 
+    /// A stream from which nothing is removed.
+    pub fn ledger(tag: usize) -> String {
+        format!("{{t{tag}}}ledger")
+    }
+
+    /// Adds an entry to the tag's ledger, and answers its id.
+    pub fn record(&mut self, tag: usize, block: usize) -> Vec<String> {
+        let ledger = Lines::ledger(tag);
+        words(&match self.dice.chance(0.3) {
+            true => format!(
+                "EVAL return(redis.call('XADD',KEYS[1],'*','block',ARGV[1])) 1 {ledger} {block}"
+            ),
+            false => format!("XADD {ledger} * block {block}"),
+        })
+    }
+
+    fn draw_on_streams(&mut self, tag: usize, now_ms: u64) -> Vec<String> {
+        let (stream, stream2, any) =
+            (self.key(tag, "stream"), self.key(tag, "stream"), self.any_key(tag));
+        let (dice, scale) = (&mut self.dice, if self.is_large { 40 } else { 1 });
+        let (few, many, consumer) = (dice.below(6), dice.below(8 * scale), dice.below(3));
+        let (idle_ms, ttl) = (dice.below(500), dice.spread(1..=self.longest_ttl_ms));
+        let script = |body: &str| {
+            vec!["EVAL".into(), body.into(), "1".into(), stream.clone(), many.to_string()]
+        };
+        words(&match dice.below(STREAM_SHAPES) {
+            0 | 1 => format!("XADD {stream} * f {few}"),
+            2 => format!("XADD {stream} MAXLEN {many} * f {few}"),
+            3 => {
+                return script(
+                    "for i = 1, ARGV[1] do redis.pcall('XADD', KEYS[1], '*', 'f', i) end",
+                );
+            }
+            4 => return script(SETTLE),
+            5 => format!("XTRIM {stream} MINID {}", now_ms.saturating_sub(ttl)),
+            6 | 7 => format!("XGROUP CREATE {stream} g 0 MKSTREAM"),
+            8 => format!("XGROUP DESTROY {stream} g"),
+            9 | 10 => format!("XREADGROUP GROUP g c{consumer} COUNT {many} STREAMS {stream} >"),
+            11 => format!("XAUTOCLAIM {stream} g c{consumer} {idle_ms} 0 COUNT {}", few + 1),
+            12 => format!("XPENDING {stream} g - + {few}"),
+            13 => format!(
+                "XREAD COUNT {few} STREAMS {stream} {stream2} {} 0",
+                now_ms.saturating_sub(ttl)
+            ),
+            14 => format!("XINFO STREAM {stream} FULL"),
+            15 => format!("PEXPIRE {stream} {ttl}"),
+            16 => format!("RENAME {stream} {any}"),
+            _ => format!("COPY {stream2} {stream} REPLACE"),
+        })
+    }
+
     pub fn draw(&mut self, tag: usize, now_ms: u64) -> Vec<String> {
+        if self.has_streams && self.dice.chance(0.7) {
+            return self.draw_on_streams(tag, now_ms);
+        }
         if self.has_lists && self.dice.chance(0.7) {
             return self.draw_on_lists(tag);
         }

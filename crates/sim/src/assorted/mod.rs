@@ -3,7 +3,8 @@
 //! The usual workload has a few shapes, whose every reply can be judged. Here the replies are only
 //! compared: a replay must give those of the first run, a repeat those of the first send, and all
 //! replicas must hold the same cells. Most blocks also count how often they ran. With lists,
-//! those also queue a job, which must be in some queue at the end as often as its block ran.
+//! those also queue a job, which must be in some queue at the end as often as its block ran. With
+//! streams, they add an entry to a ledger, where it must have the id that their client was told.
 
 mod callers;
 mod lines;
@@ -44,7 +45,7 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     }
     faults.add_those_of(options, first_fault_us);
     let has_room = !setup.hardships.mixed_settings && setup.replica.tail_bytes > 1 << 20;
-    let lines = Lines::new(dice.fork(), has_room, options.lists);
+    let lines = Lines::new(dice.fork(), has_room, options);
     let mut callers = Callers::new(dice.fork(), lines, setup.gateways.len());
     setup.finalized_us = options.draw_finalized_us(seed, first_fault_us..=heal_us);
     let mut world = World::new(&setup, dice.fork(), executor, options.traced);
@@ -59,6 +60,12 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
         for tag in (0..callers.lines.tags).filter(|_| options.lists) {
             while !callers.has_read_queue(tag) {
                 callers.read_queue(&mut world, tag);
+                await_answers(&mut world, &mut callers)?;
+            }
+        }
+        for tag in (0..callers.lines.tags).filter(|_| options.streams) {
+            while !callers.has_read_ledger(tag) {
+                callers.read_ledger(&mut world, tag);
                 await_answers(&mut world, &mut callers)?;
             }
         }

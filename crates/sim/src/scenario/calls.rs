@@ -26,8 +26,8 @@ pub struct Calls {
     lines: Vec<String>,
     /// By ticket, when the log's end was asked for, and the answer.
     log_ends: BTreeMap<usize, (Moment, Option<Index>)>,
-    /// By ticket, the one right answer to a plain Redis command.
-    expected: BTreeMap<usize, Reply>,
+    /// By ticket, the one right answer to a plain Redis command, unless any will do.
+    expected: BTreeMap<usize, Option<Reply>>,
     /// By gateway, the line of its last change of functions, and what that calls the new code.
     loads: BTreeMap<usize, (String, String)>,
 }
@@ -85,11 +85,15 @@ impl Calls {
             let caller = Caller { gateway, stream: 1 };
             let ticket = self.recorder.send_unrecorded(world, command, caller);
             let expected = match &Vec::from_iter(words.by_ref())[..] {
-                [word] => word.parse().map_or(Reply::OK, Reply::Int),
-                items => Reply::Array(items.iter().map(Reply::bulk).collect()),
+                ["anything"] => None,
+                [word] => Some(word.parse().map_or(Reply::OK, Reply::Int)),
+                items => Some(Reply::Array(items.iter().map(Reply::bulk).collect())),
             };
             self.expected.insert(ticket, expected);
             return self.lines.push(words.line.into());
+        }
+        if verb == "gather" {
+            return world.gather(gateway);
         }
         if verb == "start-chain" {
             return world.start_chains(gateway);
@@ -188,7 +192,7 @@ impl Calls {
         }
         if let (Some(expected), Ok(done)) = (self.expected.get(&ticket), result) {
             let (line, reply) = (&self.lines[ticket], Reply::decode(&done.reply));
-            return match reply == *expected {
+            return match expected.as_ref().is_none_or(|expected| reply == *expected) {
                 true => Ok(format!("{line} -> right")),
                 false => Err(Promise::Serializable.broken(format!("{line}, but gave {reply:?}"))),
             };

@@ -51,6 +51,7 @@ pub fn read_setup(mut words: Words) -> Setup {
                 setup.forwards = true;
                 setup.gateways.push(words.number(&value[1..]) as u8);
             }
+            ("gateway_regions", "yes") => setup.add_sydney_and_mumbai(),
             ("more_nodes_beside_n0", _) => {
                 setup.bootstrap_nodes.extend(vec![0; words.number(value) as usize])
             }
@@ -133,6 +134,7 @@ impl<'a> Stage<'a> {
             "cluster" => {
                 self.exits_hang_up = words.line.contains("exits_hang_up=yes");
                 self.elect(0)?;
+                self.world.open_gateway_regions();
                 self.run(3_000_000, |_| false)?;
             }
             "waiter" => waiters::join(&self.world, words.word()),
@@ -225,6 +227,14 @@ impl<'a> Stage<'a> {
                     self.world.set_paused(host, false);
                 }
             }
+            "hiccup" => {
+                let (node, time) = (words.word(), words.word());
+                let (node, time_us) = (words.node(node), words.duration_us(time));
+                self.world.miss_pulses(node, Some(time_us));
+                self.world.pause(node);
+                self.run(time_us, |_| false)?;
+                self.world.resume(node);
+            }
             "remove" => {
                 let node = words.word();
                 self.remove(words.node(node))?;
@@ -264,6 +274,10 @@ impl<'a> Stage<'a> {
             "kill" => {
                 world.cut_power(node);
                 world.hang_up(node);
+            }
+            "silence" => {
+                world.cut_power(node);
+                world.miss_pulses(node, None);
             }
             "hang-up" => world.hang_up(node),
             "refuse-dials" => world.refuse_dials(node),

@@ -45,8 +45,8 @@ impl World<'_> {
             Host::Gateway(_) if matches!(packet.from, Host::Gateway(_)) => None,
             Host::Gateway(gateway) => self.env.setup.node_of(gateway),
         };
-        let Some(to) = to else { return };
-        let machine = &self.machines[usize::from(to)];
+        let Some(machine) = to.and_then(|to| self.machines.get(usize::from(to))) else { return };
+        let to = machine.id;
         let Some(process) = machine.process.as_ref().filter(|_| machine.backlog.is_none()) else {
             return;
         };

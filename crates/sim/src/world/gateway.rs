@@ -188,6 +188,15 @@ impl Gateway {
         self.exchange(env);
     }
 
+    /// Makes its threads late, so that the commands of this moment reach them in one round.
+    pub fn gather(&mut self, env: &mut Env) {
+        for thread in 0..WORKERS {
+            if !std::mem::replace(&mut self.threads[thread].is_late, true) {
+                self.plan(env, env.now_us + 1, Some(thread));
+            }
+        }
+    }
+
     pub fn start_chains(&mut self, env: &mut Env) {
         self.dispatcher.start_chains(self.time(env));
         self.exchange(env);
@@ -261,10 +270,8 @@ impl Gateway {
     }
 
     fn run_round(&mut self, env: &mut Env, thread: usize) {
-        let orders = std::mem::take(&mut self.threads[thread].orders);
-        self.drive(env, thread, |worker, round| {
-            orders.into_iter().for_each(|(shard, it)| worker.handle_order(round, shard, it))
-        });
+        let mut orders = std::mem::take(&mut self.threads[thread].orders);
+        self.drive(env, thread, |worker, round| worker.handle_orders(round, orders.drain(..)));
         let time = self.time(env);
         for (shard, news) in self.threads[thread].news.drain(..) {
             self.dispatcher.handle(time, shard, news);

@@ -77,6 +77,8 @@ pub struct Machine {
     pub cordoned: Vec<NodeId>,
     /// The share of its leaders' requests that it would say wait for the disk.
     pub cold_share: f32,
+    /// How much work it can do, as a share of what others can.
+    pub capacity: f32,
 }
 
 pub struct Process {
@@ -128,6 +130,7 @@ impl Machine {
             unwilling_until_us: 0,
             cordoned: Vec::new(),
             cold_share: 0.0,
+            capacity: 1.0,
         }
     }
 
@@ -387,8 +390,9 @@ impl Machine {
         let (replicas, leaders) =
             (statuses.len(), statuses.iter().filter(|status| status.is_leader).count());
         let slowness = env.network.slowness[usize::from(self.id)];
+        let work = env.load * (1.0 + leaders as f32 / replicas.max(1) as f32) / 2.0 / self.capacity;
         let sample = Sample {
-            busy: env.load * (1.0 + leaders as f32 / replicas.max(1) as f32) / 2.0,
+            busy: work.min(1.0),
             replicas,
             leaders,
             core_wait_us: slowness.cores_us,
@@ -397,6 +401,7 @@ impl Machine {
             across_shards: (1000.0 * env.load * env.share_across_shards) as u64,
             cold_share: self.cold_share,
             short_elsewhere: 0.0,
+            is_short_here: work > 1.0 && leaders > 0,
             sync_us: slowness.sync_us,
             is_behind: statuses.iter().any(|status| status.is_behind),
         };

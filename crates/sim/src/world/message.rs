@@ -96,7 +96,7 @@ kinds! {
     Executed ReadValue Recorded Matched Committed Probed View Full Age ScriptHeld
     AskCredit Credit Forward Ended Check Working Room
     AskLease GrantLease AskTime Time LocalRead LocalAnswer Complete
-    PreVoted RealVote RealVoted LacksRecord LogLane Relayed
+    PreVoted RealVote RealVoted LacksRecord LogLane Relayed Candidacy ForCandidate
 }
 
 impl Message {
@@ -113,9 +113,14 @@ impl Message {
     }
 
     /// The kind that it has besides, if it is a ballot, travels on the log's connections, or is
-    /// between a client and its relay.
+    /// wrapped for a relay or a candidate.
     pub fn second_kind(&self) -> Option<Kind> {
-        if let Message::Request(_, _, ToReplica::ForLeader { message }) = self {
+        if let Message::Request(
+            _,
+            _,
+            ToReplica::ForLeader { message } | ToReplica::ForCandidate { message, .. },
+        ) = self
+        {
             return Some(Message::Request(0, 0, codec::decode(message).ok()?).kind());
         }
         if let Message::Answer(_, _, ToClient { body: ClientBody::FromLeader(answer), .. }) = self {
@@ -199,6 +204,7 @@ impl Message {
                 ToReplica::LocalReads { .. } => Kind::LocalRead,
                 ToReplica::Complete(_) => Kind::Complete,
                 ToReplica::ForLeader { .. } => Kind::Relayed,
+                ToReplica::ForCandidate { .. } => Kind::ForCandidate,
                 ToReplica::Script { .. } => Kind::Script,
                 ToReplica::AbridgedWrite { execute: Some(_), .. } => Kind::Execute,
                 ToReplica::AbridgedWrite { .. } => Kind::Record,
@@ -218,6 +224,7 @@ impl Message {
                 ClientBody::Committed { .. } => Kind::Committed,
                 ClientBody::Probed { .. } => Kind::Probed,
                 ClientBody::View(_) => Kind::View,
+                ClientBody::Candidacy(_) => Kind::Candidacy,
                 ClientBody::Full | ClientBody::WaitingForKeys => Kind::Full,
                 ClientBody::Credit(_) => Kind::Credit,
                 ClientBody::Age(_) => Kind::Age,

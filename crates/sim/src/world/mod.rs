@@ -13,6 +13,7 @@ mod hosting;
 mod machine;
 mod message;
 mod network;
+mod pulses;
 mod replays;
 mod reverting;
 mod round;
@@ -35,6 +36,7 @@ pub use self::disk::Disk;
 use self::env::Event;
 pub use self::env::{Cue, Env, Notice};
 pub use self::gateway::Gateway;
+use self::hosting::Chore;
 pub use self::machine::Machine;
 pub use self::message::{Host, Kind, Message};
 pub use self::network::{Filter, FilterId, Hosts, Slowness};
@@ -171,6 +173,11 @@ impl<'a> World<'a> {
         self.gateways[gateway].submit(&mut self.env, place, command, ticket);
     }
 
+    /// Has the gateway take the commands of this moment together, as it does a pipeline's.
+    pub fn gather(&mut self, gateway: usize) {
+        self.gateways[gateway].gather(&mut self.env);
+    }
+
     pub fn start_chains(&mut self, gateway: usize) {
         self.gateways[gateway].start_chains(&mut self.env);
     }
@@ -209,7 +216,8 @@ impl<'a> World<'a> {
 
     /// The other nodes see the links from `node` close, whether or not it has died.
     pub fn hang_up(&mut self, node: NodeId) {
-        self.machines.iter().for_each(|machine| machine.hear_hang_up(&mut self.env, node));
+        let (now_us, env) = (self.env.now_us, &mut self.env);
+        self.machines.iter().for_each(|it| it.tell_replicas(env, now_us, || Chore::HungUp(node)));
     }
 
     /// The other nodes' dials to `node` are refused, whether or not it has died.
@@ -431,6 +439,18 @@ impl<'a> World<'a> {
         self.map.cluster = cluster;
         self.start_new_machines();
         true
+    }
+
+    /// Opens the setup's regions with only gateways, unless that is done or cannot be yet. Their
+    /// clients have been running all along, so those begin with no witnesses of their own.
+    pub fn open_gateway_regions(&mut self) {
+        for region in self.map.regions.len()..self.env.setup.rtt_ms.len() {
+            let (region, name) = (region.to_string(), format!("n{}", self.machines.len()));
+            if self.change_map(&MapChange::OpenRegion { name: region.clone() }) {
+                self.change_map(&MapChange::Add { address: name.clone(), name, region });
+                (0..self.machines.len()).for_each(|node| self.show_map(node as NodeId));
+            }
+        }
     }
 
     /// The node reads the newest map from the store.

@@ -8,7 +8,9 @@ use raft_engine::internals::LogQueue;
 use super::shared::Shared;
 use crate::StorageError;
 
-/// raft-engine's number for the last step before it deletes files.
+/// raft-engine's numbers for its step that closes the file in use, and for the last step before it
+/// deletes files.
+const STEP_OF_CLOSING: u64 = 1;
 const STEP_OF_COPYING: u64 = 2;
 
 /// Remembers how far the log had got at the last round, or at the start.
@@ -31,9 +33,12 @@ impl Eraser {
         // These panic on an error: see `StorageError::of_panic`.
         engine.purge_manager().must_rewrite_rewrite_queue();
         if engine.file_span(LogQueue::Append).0 <= self.newest_file {
-            // Unlike a purge, this would delete a file whose last batch is yet to be indexed. So
-            // the copying comes first, and writes then wait for the rest.
+            // Unlike a purge, this meets a file whose last batch may be yet to be indexed. If that
+            // happened during the copying, its keys would count as copied, with their old values.
             let (purger, through) = (engine.purge_manager(), Some(self.newest_file));
+            purger.must_rewrite_append_queue(through, Some(STEP_OF_CLOSING));
+            drop(shared.writing.lock());
+            // Writes go on during the copying, and wait only for the deleting.
             purger.must_rewrite_append_queue(through, Some(STEP_OF_COPYING));
             let _writing = shared.writing.lock();
             purger.must_rewrite_append_queue(through, None);

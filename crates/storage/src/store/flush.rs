@@ -18,7 +18,7 @@ use super::database::Database;
 use super::debt::Debt;
 use super::garbage::Collector;
 use super::id::CellsId;
-use super::tuning::{FLUSHES_AT_ONCE, MANY_NEW_FILES, WRITE_BUFFERS};
+use super::tuning::{FLUSHES_AT_ONCE, MANY_NEW_FILES, MOST_NEW_FILES_WHILE_FILLING, WRITE_BUFFERS};
 use crate::space::RECHECK_ROOM;
 use crate::{DiskSettings, StorageError};
 
@@ -142,7 +142,7 @@ impl Flusher {
             return Ok(true);
         }
         let has_room = db.property("rocksdb.num-immutable-mem-table") < FLUSHES_AT_ONCE as u64
-            && db.property("rocksdb.num-files-at-level0") <= MANY_NEW_FILES * 3 / 2;
+            && db.property("rocksdb.num-files-at-level0") <= MOST_NEW_FILES_WHILE_FILLING;
         if has_room {
             start_flush(db, false)?;
         }

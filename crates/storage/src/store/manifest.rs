@@ -39,15 +39,17 @@ pub fn prepare(dir: &Path) -> Result<(), StorageError> {
 }
 
 /// A new manifest and the `CURRENT` that names it share one fsync of the folder. Until that has
-/// ended, the manifest before it is kept.
+/// ended, the manifest before it is kept. One that was begun and never named could pass for that
+/// after the next power cut, so it is deleted first.
 fn find(dir: &Path) -> Result<PathBuf, StorageError> {
     let number = |name: &str| name.strip_prefix("MANIFEST-")?.parse::<u64>().ok();
     let current = read(&dir.join("CURRENT"))?;
     let wanted = str::from_utf8(&current).ok().and_then(|name| number(name.strip_suffix('\n')?));
     let failed = |error| StorageError::io(&format!("looking in {}", dir.display()), &error);
-    let mut found = None;
+    let (mut found, mut abandoned) = (None, Vec::new());
     for entry in fs::read_dir(dir).map_err(failed)? {
         let name = entry.map_err(failed)?.file_name().to_string_lossy().into_owned();
+        abandoned.extend((number(&name) > wanted).then(|| dir.join(&name)));
         found = found.max(number(&name).filter(|&it| Some(it) <= wanted).zip(Some(name)));
     }
     let Some((found, name)) = found else {
@@ -57,6 +59,7 @@ fn find(dir: &Path) -> Result<PathBuf, StorageError> {
         durable::replace_file(&dir.join("CURRENT"), format!("{name}\n").as_bytes())
             .map_err(failed)?;
     }
+    abandoned.iter().try_for_each(|path| durable::remove_file(path)).map_err(failed)?;
     Ok(dir.join(name))
 }
 
@@ -107,6 +110,19 @@ fn is_intact(record: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_manifest_that_was_never_finished_does_not_stand_in_for_a_lost_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || rust_rocksdb::DB::open_default(dir.path()).unwrap();
+        open().put("key", "value").unwrap();
+        fs::write(dir.path().join("MANIFEST-000100"), "").unwrap();
+        prepare(dir.path()).unwrap();
+        // That start names a new manifest, whose own name a power cut takes.
+        fs::write(dir.path().join("CURRENT"), "MANIFEST-000101\n").unwrap();
+        prepare(dir.path()).unwrap();
+        assert_eq!(open().get("key").unwrap().unwrap(), b"value");
+    }
 
     #[test]
     fn a_record_that_rocksdb_wrote_is_intact() {

@@ -16,6 +16,7 @@
 //! - [`frozen`]: reading a whole set of cells as of one moment.
 //! - [`read_ahead`]: why that is quick on a cold disk.
 //! - [`staged`]: filling a new one.
+//! - [`tables`]: why that takes no compaction.
 //! - [`reclaim`]: getting back the space of a set that was discarded, and of deleted cells.
 //! - [`deletions`]: how much space those take.
 //! - [`tight`]: getting it back when there is hardly any left.
@@ -52,6 +53,7 @@ mod reclaim;
 mod resumable;
 mod sorting;
 mod staged;
+mod tables;
 mod tight;
 #[cfg(target_env = "gnu")]
 mod timed_wait;
@@ -90,6 +92,7 @@ use self::queue::{Job, Queue};
 pub(crate) use self::read_only::ReadOnlyStore;
 use self::reclaim::Reclaimer;
 pub use self::staged::Staged;
+use self::tables::Tables;
 pub use self::trial::TrialStore;
 pub use self::view::CellsView;
 use self::write_limit::WriteLimit;
@@ -107,6 +110,7 @@ pub(crate) struct Store {
     collector: Collector,
     deletions: Deletions,
     memory: Memory,
+    tables: Option<Tables>,
     unused: AtomicU64,
     /// The staged cells that an earlier process left, with their notes.
     unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
@@ -138,6 +142,7 @@ impl Store {
         options.add_event_listener(Compactions::new(space.clone()));
         let open_buffer = OpenBuffer::default();
         options.add_event_listener(open_buffer.clone());
+        let tables = Tables::install(&mut options, dir, settings);
         open_files::prepare(&mut options, dir, settings);
         let torn = if must_exist && dir.is_dir() { torn_blobs::find(dir)? } else { Vec::new() };
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
@@ -167,6 +172,7 @@ impl Store {
             reclaimer: Reclaimer::new(settings),
             deletions: Deletions::default(),
             memory: Memory { cache: cache.into(), most_bytes: settings.memory_bytes },
+            tables,
             unused: AtomicU64::new(0),
             unfinished: Mutex::default(),
             bytes_written,

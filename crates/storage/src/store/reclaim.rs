@@ -211,6 +211,10 @@ mod tests {
         for number in 0..1000 {
             // The flushed files pile up from here on.
             if number == 400 {
+                // Or a starved compaction could leave so many that a flush below waits for ever.
+                while db.property("rocksdb.num-files-at-level0") >= MERGED_NEW_FILES {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
                 db.headroom.set(Some(0));
             }
             sets.iter().for_each(|it| db.rocks.put(it.key(&cell(number)), value(number)).unwrap());

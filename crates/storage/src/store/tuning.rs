@@ -19,6 +19,7 @@ pub const LEVELS: u32 = 7;
 pub const MERGED_NEW_FILES: u64 = 8;
 /// Compaction has fallen behind once this many flushed files wait for it.
 pub const MANY_NEW_FILES: u64 = 14;
+pub const MOST_NEW_FILES_WHILE_FILLING: u64 = MANY_NEW_FILES * 3 / 2;
 /// A ninth of a share. Flushing is little work, but comes all at once.
 const FLUSH_NICER_BY: i32 = 10;
 /// The same share. With less, compactions starve on a machine that has no idle core, and the files
@@ -40,14 +41,31 @@ pub fn options(
     written: Arc<AtomicU64>,
     io_priority: Arc<IoPriority>,
 ) -> Result<Options, StorageError> {
+    let mut options = table_format(cache)?;
+    set_memory(&mut options, settings, cache);
+    set_compaction(&mut options, settings);
+    set_blobs(&mut options, settings, cache);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_max_log_file_size(4 * MIB as usize);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options.set_max_file_opening_threads(4);
+    // A shard's thread may be the last to let go of a file, and must not be the one to delete it.
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_enable_write_thread_adaptive_yield(false);
+    options.add_event_listener(CountWrites(written));
+    options.add_event_listener(PlaceThreads(io_priority));
+    Ok(options)
+}
+
+/// The options that say how a file is laid out.
+pub fn table_format(cache: &Cache) -> Result<Options, StorageError> {
     let levels = format!(
         "blob_compression_opts={{level={ZSTD_LEVEL}}};\
          bottommost_compression_opts={{level={ZSTD_LEVEL};enabled=true}}"
     );
     let mut options = Options::default().get_options_from_string(levels)?;
-    set_memory(&mut options, settings, cache);
-    set_compaction(&mut options, settings);
-    set_blobs(&mut options, settings, cache);
     options.set_block_based_table_factory(&table_options(cache));
     // The filters know tags too, so that a walk within one skips the files that lack it.
     options.set_prefix_extractor(SliceTransform::create(
@@ -61,17 +79,6 @@ pub fn options(
     options.set_blob_compression_type(DBCompressionType::Zstd);
     // This one never is. The last level holds nine tenths of the data, whatever is being written.
     options.set_bottommost_compression_type(DBCompressionType::Zstd);
-    options.set_log_level(LogLevel::Warn);
-    options.set_keep_log_file_num(2);
-    options.set_max_log_file_size(4 * MIB as usize);
-    options.set_stats_dump_period_sec(0);
-    options.set_stats_persist_period_sec(0);
-    options.set_max_file_opening_threads(4);
-    // A shard's thread may be the last to let go of a file, and must not be the one to delete it.
-    options.set_avoid_unnecessary_blocking_io(true);
-    options.set_enable_write_thread_adaptive_yield(false);
-    options.add_event_listener(CountWrites(written));
-    options.add_event_listener(PlaceThreads(io_priority));
     Ok(options)
 }
 

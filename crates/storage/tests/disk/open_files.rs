@@ -3,6 +3,8 @@
 use onetrip_commands::Cells;
 use onetrip_protocol::replica::{ApplyBatch, Store};
 use onetrip_storage::LogPage;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 
 use super::store::{apply_batch, drop_page_cache, freeze, watch};
 use super::*;
@@ -29,7 +31,12 @@ fn all_data_is_read_back_through_few_open_files() {
         Disk::open(&path, settings, Arc::new(|error| panic!("{error}"))).unwrap()
     };
     let name = |round: u64| (round | 1 << 62).to_be_bytes();
-    let value = |round: u64| Bytes::from(round.to_be_bytes().repeat(5000));
+    // Values that compress well look like an old release's small blobs, which a start sweeps.
+    let value = |round: u64| {
+        let mut value = vec![0; 40_000];
+        SmallRng::seed_from_u64(round).fill_bytes(&mut value);
+        Bytes::from(value)
+    };
     let entries = |round| vec![Entry { data: value(round), ..entry(round, 1) }];
     let disk = open();
     let cells = found(&disk, 0);

@@ -9,17 +9,19 @@
 //! - [`image`] says what a power cut or damage leaves.
 //! - [`life`] is one start, which checks the [`model`] and then runs the [`workload`].
 //! - [`stream`] adds witness records to the workload's saves.
-//! - [`copies`] aims at a moment that the workload seldom meets.
+//! - [`copies`], [`erasing`] and [`tables`] aim at moments that the workload seldom meets.
 
 #![cfg(target_env = "gnu")]
 
 mod calls;
 mod copies;
+mod erasing;
 mod image;
 mod life;
 mod machine;
 mod model;
 mod stream;
+mod tables;
 mod workload;
 
 use std::collections::BTreeMap;

@@ -61,9 +61,9 @@ pub fn state(index: Index, base: Index, snapshot_cells: u32) -> Bytes {
     codec::encode(&state)
 }
 
-/// Some are large enough for a blob file.
+/// Every second one is large enough for a blob file.
 fn value(number: u64) -> Vec<u8> {
-    let words = if number % 16 == 5 { 4200 } else { 1 + number as usize * 37 % 150 };
+    let words = if number % 2 == 1 { 4200 } else { 1 + number as usize * 37 % 150 };
     number.to_le_bytes().repeat(words)
 }
 

@@ -81,6 +81,30 @@ fn a_right_guess_takes_as_many_bytes_as_a_wrong_one() {
     }
 }
 
+/// A stranger may put anything around a secret, stray quotes and half words included.
+#[test]
+fn no_input_beside_a_secret_tells_it_from_another_of_its_length_and_alphabet() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let pieces = [
+        "{\"", "\"", "\":", ",", " ", "}", "\\", "\0", "\n", "tru", "fal", "nu", "1", "-", "e", "Q",
+    ];
+    // Each secret has this character somewhere, which fixes its alphabets.
+    let kinds = [("7", "0123456789"), ("7b", "e1a"), ("n", "truefalsn"), ("Q", "eE1_-true")];
+    for _ in 0..50_000 {
+        let mut input =
+            || String::from_iter((0..rng.random_range(0..5)).map(|_| *pieces.choose(rng).unwrap()));
+        let (before, after) = (input(), input());
+        let between = *["", r#"","token":""#].choose(rng).unwrap();
+        let (&(fixed, characters), length) = (kinds.choose(rng).unwrap(), rng.random_range(1..12));
+        let [one, other] = [(); 2].map(|()| {
+            let mut secret = drawn(rng, characters, length);
+            secret.insert_str(rng.random_range(0..=length), fixed);
+            format!(r#"{{"name":"{before}{between}{secret}{after}","level":3}}"#)
+        });
+        assert_eq!(carried(one.as_bytes()), carried(other.as_bytes()), "{one:?} {other:?}");
+    }
+}
+
 #[test]
 fn damage_never_makes_it_panic_or_grow() {
     let (mut packed, rng) = (Vec::new(), &mut StdRng::seed_from_u64(3));

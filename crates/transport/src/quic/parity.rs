@@ -194,11 +194,20 @@ impl Repairer {
         Ok(())
     }
 
-    /// Fills the gaps that it can. That takes a good part of a millisecond for each group, so take
-    /// all that has arrived first.
+    /// Fills the gaps that it can, in order. That takes a good part of a millisecond for each
+    /// group, so take all that has arrived first.
+    ///
+    /// Gaps behind one that must wait for a resend are left alone, since most are resent with it. A
+    /// starved receiver loses packets in bursts, and must not be given more work for that.
     pub fn repair(&mut self) {
         let mut groups = std::mem::take(&mut self.groups);
-        groups.retain(|group| !self.has(&group.range) && !self.repair_group(group));
+        loop {
+            let gap_at = self.present[0].end;
+            if !groups.iter().any(|it| it.range.contains(&gap_at) && self.repair_group(it)) {
+                break;
+            }
+        }
+        groups.retain(|group| group.range.end > self.present[0].end);
         self.groups = groups;
     }
 
@@ -221,11 +230,11 @@ impl Repairer {
         const CHECKED: &str = "its shape was checked";
         let starts = range.clone().step_by(shape.symbol_bytes);
         let symbols = starts.map(|start| start..range.end.min(start + shape.symbol_bytes as u64));
-        let (whole, missing): (Vec<_>, Vec<_>) =
-            symbols.enumerate().partition(|it| self.has(&it.1));
-        if missing.len() > parities.len() {
+        if symbols.clone().filter(|it| !self.has(it)).nth(parities.len()).is_some() {
             return false;
         }
+        let (whole, missing): (Vec<_>, Vec<_>) =
+            symbols.enumerate().partition(|it| self.has(&it.1));
         let coder = ReedSolomonDecoder::new(shape.symbols, shape.parities, shape.symbol_bytes);
         let mut coder = coder.expect(CHECKED);
         for (number, symbol) in whole {
@@ -244,7 +253,8 @@ impl Repairer {
     }
 
     fn has(&self, range: &Range<u64>) -> bool {
-        self.present.iter().any(|it| it.start <= range.start && range.end <= it.end)
+        let first = self.present.partition_point(|it| it.end < range.end);
+        self.present.get(first).is_some_and(|it| it.start <= range.start)
     }
 
     fn bytes(&self, range: &Range<u64>) -> &[u8] {
@@ -345,6 +355,24 @@ mod tests {
             assert!(output == stream);
             assert!(repairer.groups.is_empty() && repairer.held.len() == GROUP_BYTES);
         }
+    }
+
+    #[test]
+    fn gaps_behind_one_that_needs_a_resend_are_repaired_only_once_that_has_come() {
+        let stream = random_bytes(&mut StdRng::seed_from_u64(3), 3 * GROUP_BYTES);
+        let (mut repairer, mut output) = (Repairer::new(START), BytesMut::new());
+        let (burst, later) = (10 * PACKET_BYTES, GROUP_BYTES + PACKET_BYTES);
+        for part in [burst..GROUP_BYTES, later..2 * GROUP_BYTES, GROUP_BYTES + later..stream.len()]
+        {
+            repairer.take_piece(START + part.start as u64, &stream[part]).unwrap();
+        }
+        protect(&stream, 0.0).into_iter().for_each(|it| repairer.take_parity(it).unwrap());
+        repairer.repair();
+        assert_eq!((repairer.read(&mut output), repairer.present.len()), (0, 4));
+        repairer.take_piece(START, &stream[..burst]).unwrap();
+        repairer.repair();
+        repairer.read(&mut output);
+        assert!(output == stream);
     }
 
     #[test]

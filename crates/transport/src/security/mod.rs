@@ -6,14 +6,13 @@
 mod authority;
 mod blocking;
 mod error;
-mod secret;
 mod tls;
 mod users;
 
 pub use authority::{Authority, Certificate};
 pub use blocking::MaybeTls;
 pub use error::SecurityError;
-pub use secret::Secret;
+pub use onetrip_dial::Secret;
 pub use tls::{ClientTls, NodeTls};
 pub(crate) use tls::{passing_identity, trusting_only};
 pub use users::{Access, PasswordHash, User};

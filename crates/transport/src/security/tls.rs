@@ -5,11 +5,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub(super) use onetrip_dial::tls_provider as provider;
 use parking_lot::RwLock;
 use rcgen::CertificateParams;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -73,9 +73,8 @@ struct Acceptors {
 }
 
 impl NodeTls {
-    /// Every node's certificate must carry this DNS name. Dialers check it instead of the address,
-    /// so that a node can move, or sit behind a proxy, without a new certificate.
-    pub const NODE_NAME: &str = "node.onetrip.internal";
+    /// The DNS name in every node's certificate.
+    pub const NODE_NAME: &str = onetrip_dial::NODE_NAME;
 
     /// Reads three PEM files: the cluster's authority, and this node's certificate and key.
     pub fn load(ca: &Path, certificate: &Path, key: &Path) -> Result<NodeTls, SecurityError> {
@@ -166,14 +165,6 @@ pub(crate) fn trusting_only(certificate: CertificateDer) -> Result<ClientConfig,
     let mut roots = RootCertStore::empty();
     roots.add(certificate)?;
     Ok(client_config().with_root_certificates(roots).with_no_client_auth())
-}
-
-#[allow(
-    deprecated,
-    reason = "ring lacks post-quantum key exchange, but builds with no system package"
-)]
-pub(super) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn end_s(certificate: &CertificateDer) -> Option<i64> {

@@ -27,7 +27,7 @@ use siphasher::sip::SipHasher13;
 
 pub use self::building::{Builder, Serials, Write};
 pub use self::node::Entry;
-use self::tree::Tree;
+pub use self::tree::{Nodes, Tree};
 use super::{Fields, Slot, Value, layout, wrong_type};
 use crate::meter::{Meter, cost};
 use crate::table::Verb;
@@ -162,7 +162,15 @@ struct Storage<'s, 'a> {
     written: Fields,
 }
 
-impl Storage<'_, '_> {
+impl Nodes for Storage<'_, '_> {
+    fn meter(&self) -> &Meter {
+        self.meter
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.summary.next_number()
+    }
+
     fn read(&self, field: &[u8]) -> Result<Option<Bytes>, Reply> {
         self.meter.charge_ahead(cost::CELL_READ)?;
         let slot = self.slot;
@@ -184,7 +192,9 @@ impl Storage<'_, '_> {
     fn write(&mut self, field: Vec<u8>, value: Option<Bytes>) {
         self.written.insert(field.into(), value);
     }
+}
 
+impl Storage<'_, '_> {
     /// For a member that is being added.
     fn serial_for(&mut self, member: &[u8]) -> u64 {
         let (slot, field) = (self.slot, member_field(member));

@@ -1,6 +1,6 @@
 //! Making a collection's changes the slot's, and deleting a collection.
 
-use super::{Base, Collection, Order, Summary, Update, member_field};
+use super::{Base, Collection, Nodes, Order, Summary, Update, member_field};
 use crate::keyspace::{Fields, Slot, Value};
 use crate::meter::{Meter, cost};
 use crate::table::Verb;

@@ -15,10 +15,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::Storage;
 use super::node::{Entry, Item, Node};
 use crate::Reply;
-use crate::meter::cost;
+use crate::meter::{Meter, cost};
 use crate::wire::Put;
 
 /// The root never moves: when it splits, its items go to two new nodes.
@@ -26,6 +25,15 @@ pub const ROOT: u64 = 0;
 /// Far deeper than a real tree gets. It stops a damaged one, with a cycle, from overflowing the
 /// stack.
 const MAX_DEPTH: usize = 32;
+
+/// Where a tree's cells are.
+pub trait Nodes {
+    fn meter(&self) -> &Meter;
+    fn read(&self, field: &[u8]) -> Result<Option<Bytes>, Reply>;
+    fn write(&mut self, field: Vec<u8>, value: Option<Bytes>);
+    /// An id for a new node.
+    fn next_number(&mut self) -> u64;
+}
 
 /// The nodes of one tree that a command has read, with its changes to them.
 pub struct Tree {
@@ -52,8 +60,8 @@ pub fn field_name(prefix: u8, id: u64) -> Vec<u8> {
     name
 }
 
-fn check_depth(depth: usize, storage: &Storage) -> Result<(), Reply> {
-    storage.meter.check("the depth of the collection's index", depth, MAX_DEPTH)
+fn check_depth(depth: usize, storage: &impl Nodes) -> Result<(), Reply> {
+    storage.meter().check("the depth of the collection's index", depth, MAX_DEPTH)
 }
 
 impl Tree {
@@ -61,8 +69,8 @@ impl Tree {
         Tree { prefixes, open: BTreeMap::new() }
     }
 
-    fn open(&mut self, id: u64, storage: &Storage) -> Result<&mut Open, Reply> {
-        storage.meter.charge_ahead(cost::NODE_VISITED)?;
+    fn open(&mut self, id: u64, storage: &impl Nodes) -> Result<&mut Open, Reply> {
+        storage.meter().charge_ahead(cost::NODE_VISITED)?;
         let vacant = match self.open.entry(id) {
             Cached::Occupied(open) => return Ok(open.into_mut()),
             Cached::Vacant(vacant) => vacant,
@@ -75,24 +83,23 @@ impl Tree {
             .as_ref()
             .and_then(|cell| Node::decode(cell, counts.as_deref().unwrap_or_default()));
         let node = node.unwrap_or_default();
-        storage.meter.charge(node.items.len() * cost::NODE_ITEM)?;
+        storage.meter().charge(node.items.len() * cost::NODE_ITEM)?;
         storage
-            .meter
+            .meter()
             .charge_store(cell.as_ref().map_or(0, |cell| cost::holding_node(cell.len())))?;
         Ok(vacant.insert(Open { node, stored: [cell, counts], ..Open::default() }))
     }
 
     /// A node that is about to gain or lose items.
-    fn reshape(&mut self, id: u64, storage: &Storage) -> Result<&mut Node, Reply> {
+    fn reshape(&mut self, id: u64, storage: &impl Nodes) -> Result<&mut Node, Reply> {
         let open = self.open(id, storage)?;
         (open.has_new_items, open.has_new_counts) = (true, true);
         Ok(&mut open.node)
     }
 
     /// Makes a child of `node`.
-    fn create(&mut self, separator: Entry, node: Node, storage: &mut Storage) -> Item {
-        let item =
-            Item { entry: separator, child: storage.summary.next_number(), count: node.count() };
+    fn create(&mut self, separator: Entry, node: Node, storage: &mut impl Nodes) -> Item {
+        let item = Item { entry: separator, child: storage.next_number(), count: node.count() };
         self.open.insert(
             item.child,
             Open { node, has_new_items: true, has_new_counts: true, ..Open::default() },
@@ -105,13 +112,13 @@ impl Tree {
     fn descend(
         &mut self,
         entry: &Entry,
-        storage: &Storage,
+        storage: &impl Nodes,
         mut visit: impl FnMut(&mut Open, usize),
     ) -> Result<(Path, u64, usize), Reply> {
         let (mut path, mut id) = (Path::new(), ROOT);
         loop {
             check_depth(path.len(), storage)?;
-            storage.meter.charge(cost::copying(entry.member.len()))?;
+            storage.meter().charge(cost::copying(entry.member.len()))?;
             let open = self.open(id, storage)?;
             let position = open.node.position(entry);
             visit(open, position);
@@ -124,7 +131,7 @@ impl Tree {
     }
 
     /// The number of entries before `entry`, which need not be there.
-    pub fn rank(&mut self, entry: &Entry, storage: &Storage) -> Result<usize, Reply> {
+    pub fn rank(&mut self, entry: &Entry, storage: &impl Nodes) -> Result<usize, Reply> {
         let mut rank = 0;
         self.descend(entry, storage, |open, position| {
             rank += open.node.items[..position].iter().map(|item| item.count).sum::<usize>();
@@ -136,7 +143,7 @@ impl Tree {
     pub fn range(
         &mut self,
         ranks: Range<usize>,
-        storage: &Storage,
+        storage: &impl Nodes,
         found: &mut Vec<Entry>,
     ) -> Result<(), Reply> {
         if ranks.is_empty() { Ok(()) } else { self.range_below(ROOT, 0, ranks, storage, found) }
@@ -147,7 +154,7 @@ impl Tree {
         id: u64,
         depth: usize,
         ranks: Range<usize>,
-        storage: &Storage,
+        storage: &impl Nodes,
         found: &mut Vec<Entry>,
     ) -> Result<(), Reply> {
         check_depth(depth, storage)?;
@@ -155,7 +162,7 @@ impl Tree {
         if !node.is_branch {
             return node.items.iter().take(ranks.end).skip(ranks.start).try_for_each(|item| {
                 found.push(item.entry.clone());
-                storage.meter.charge(cost::CELL_VISITED + cost::copying(item.entry.member.len()))
+                storage.meter().charge(cost::CELL_VISITED + cost::copying(item.entry.member.len()))
             });
         }
         let (mut children, mut start) = (Vec::new(), 0);
@@ -171,7 +178,7 @@ impl Tree {
     }
 
     /// The entry must not be there yet.
-    pub fn insert(&mut self, entry: Entry, storage: &mut Storage) -> Result<(), Reply> {
+    pub fn insert(&mut self, entry: Entry, storage: &mut impl Nodes) -> Result<(), Reply> {
         let mut is_last = true;
         let (mut path, mut id, position) = self.descend(&entry, storage, |open, position| {
             is_last &= position + usize::from(open.node.is_branch) == open.node.items.len();
@@ -205,7 +212,7 @@ impl Tree {
     }
 
     /// The entry must be there.
-    pub fn remove(&mut self, entry: &Entry, storage: &Storage) -> Result<(), Reply> {
+    pub fn remove(&mut self, entry: &Entry, storage: &impl Nodes) -> Result<(), Reply> {
         let (mut path, mut id, position) = self.descend(entry, storage, |open, position| {
             if open.node.is_branch {
                 open.node.items[position].count = open.node.items[position].count.saturating_sub(1);
@@ -240,7 +247,7 @@ impl Tree {
         id: u64,
         parent: u64,
         position: usize,
-        storage: &Storage,
+        storage: &impl Nodes,
     ) -> Result<bool, Reply> {
         let node = &self.open(id, storage)?.node;
         if node.items.is_empty() {
@@ -281,20 +288,20 @@ impl Tree {
 
     /// Writes the cells that differ from what was read. Moving a member leaves the counts above
     /// both its places as they were.
-    pub fn save(self, storage: &mut Storage) -> Result<(), Reply> {
+    pub fn save(self, storage: &mut impl Nodes) -> Result<(), Reply> {
         for (id, Open { node, stored, has_new_items, has_new_counts }) in self.open {
             let items = has_new_items.then(|| (!node.items.is_empty()).then(|| node.encode()));
             let counts = has_new_counts.then(|| node.is_branch.then(|| node.encode_counts()));
             if has_new_counts {
                 storage
-                    .meter
+                    .meter()
                     .charge(node.items.len() * if has_new_items { cost::NODE_ITEM } else { 1 })?;
             }
             for ((prefix, stored), cell) in
                 self.prefixes.into_iter().zip(stored).zip([items, counts])
             {
                 if let Some(cell) = cell.filter(|cell| *cell != stored) {
-                    storage.meter.charge_store(
+                    storage.meter().charge_store(
                         cell.as_ref().map_or(0, |cell| cost::holding_node(cell.len())),
                     )?;
                     storage.write(field_name(prefix, id), cell);

@@ -274,7 +274,7 @@ impl<'s, 'a> List<'s, 'a> {
 }
 
 /// Once a request has done much, deleting more cells by name might take it over a limit.
-fn is_deleted_at_once(elements: usize, meter: &Meter) -> bool {
+pub(super) fn is_deleted_at_once(elements: usize, meter: &Meter) -> bool {
     elements <= DELETED_AT_ONCE
         && meter.store_steps() < limits::STEPS / 16
         && meter.written_bytes() < limits::EFFECT_BYTES / 8

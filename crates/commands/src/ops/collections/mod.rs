@@ -17,11 +17,16 @@ use crate::keyspace::Slot;
 use crate::keyspace::collection::{Collection, Entry, FIRST_BY_NAME, Kind, Order};
 use crate::meter::{Meter, cost};
 use crate::table::Verb;
-use crate::{Reply, text};
+use crate::{Reply, limits, text};
 
 /// Redis answers a scan of a collection up to this size with all of it, and some programs count on
 /// that.
 const SCANNED_AT_ONCE: usize = 128;
+/// Each page costs a round trip between regions, so a long scan has about this many, of at most so
+/// many members. They are read in parts, between which a page can end at a limit.
+const PAGES: usize = 32;
+const LONG_PAGE_MEMBERS: usize = 8_000;
+const PART_MEMBERS: usize = 500;
 
 impl<'a> Call<'_, 'a> {
     /// The kind of collection that the command is for, which its name's first letter says.
@@ -185,16 +190,46 @@ pub fn scan(call: Call) -> Answer {
     if collection.len() == 0 {
         return Ok(scanning::page(0, Vec::new()));
     }
-    let options = scanning::Options::parse(&call.args[1..])?;
-    let (order, (ranks, next)) = if collection.len() <= SCANNED_AT_ONCE {
-        (collection.natural_order(), (0..collection.len(), 0))
-    } else {
-        (Order::BySerial, page_at(&mut collection, cursor, options.count)?)
-    };
-    let entries = collection.range(order, ranks)?;
+    let options = scanning::Options::parse(&call.args[1..], false)?;
     let mut items = Vec::new();
+    if collection.len() <= SCANNED_AT_ONCE {
+        let (order, ranks) = (collection.natural_order(), 0..collection.len());
+        list_page(&mut collection, (order, ranks), &options, call.meter, &mut items)?;
+        return Ok(scanning::page(0, items));
+    }
+    // Whoever asks for a second page probably wants them all.
+    let is_long = cursor != 0 && call.meter.allows_long_pages.get();
+    let raised = if is_long { (collection.len() / PAGES).min(LONG_PAGE_MEMBERS) } else { 0 };
+    let (mut left, mut next) = (options.count.max(raised), cursor);
+    loop {
+        let (count, steps_before) =
+            (left.min(options.count.max(PART_MEMBERS)), call.meter.steps_left());
+        let ranks;
+        (ranks, next) = page_at(&mut collection, next, count)?;
+        list_page(&mut collection, (Order::BySerial, ranks), &options, call.meter, &mut items)?;
+        left -= count;
+        let steps = steps_before.saturating_sub(call.meter.steps_left());
+        if left == 0
+            || next == 0
+            || scanning::is_short_of_steps(call.meter, (4 * steps).max(limits::STEPS / 4))
+            || items.iter().map(Reply::size).sum::<usize>() > scanning::PAGE_BYTES / 2
+        {
+            return Ok(scanning::page(next, items));
+        }
+    }
+}
+
+/// Adds the matching members at these ranks, and their scores.
+fn list_page(
+    collection: &mut Collection,
+    (order, ranks): (Order, Range<usize>),
+    options: &scanning::Options,
+    meter: &Meter,
+    items: &mut Vec<Reply>,
+) -> Result<(), Reply> {
+    let entries = collection.range(order, ranks)?;
     for entry in entries {
-        if !options.matches(&entry.member, call.meter)? {
+        if !options.matches(&entry.member, meter)? {
             continue;
         }
         let score = match (collection.kind(), order) {
@@ -206,8 +241,8 @@ pub fn scan(call: Call) -> Answer {
         };
         items.push(Reply::Bulk(entry.member));
         if let Some(score) = score {
-            items.push(Reply::Bulk(score_text(score, call.meter)?.into()));
+            items.push(Reply::Bulk(score_text(score, meter)?.into()));
         }
     }
-    Ok(scanning::page(next, items))
+    Ok(())
 }

@@ -81,12 +81,28 @@ pub fn scores(call: Call) -> Answer {
 
 /// ZRANK and ZREVRANK.
 pub fn rank(call: Call) -> Answer {
+    let with_score = match call.args {
+        [_] => false,
+        [_, option] if text::is(option, "WITHSCORE") => true,
+        _ => return Err(call.spec.wrong_arity()),
+    };
     let mut set = call.open()?;
-    let Some(record) = set.find(call.args[0])? else { return Ok(Reply::Nil) };
+    let Some(record) = set.find(call.args[0])? else {
+        return Ok(if with_score { Reply::NilArray } else { Reply::Nil });
+    };
     let entry =
         Entry { order: order_of(record.score), member: Bytes::copy_from_slice(call.args[0]) };
     let rank = set.rank(Order::ByScore, &entry)?;
-    count(if call.spec.verb == Verb::ZRank { rank } else { set.len().saturating_sub(rank + 1) })
+    let rank = count(if call.spec.verb == Verb::ZRank {
+        rank
+    } else {
+        set.len().saturating_sub(rank + 1)
+    })?;
+    Ok(if with_score {
+        Reply::Array(vec![rank, score_reply(record.score, call.meter)?])
+    } else {
+        rank
+    })
 }
 
 /// ZPOPMIN and ZPOPMAX.

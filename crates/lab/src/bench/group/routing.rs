@@ -15,7 +15,9 @@ impl PlayerGroup {
     pub(super) fn route(&mut self, request: &Request, now: Instant) -> Option<usize> {
         let from = request.extras.from.unwrap_or(self.region());
         let gateway = match (self.load.routing, request.op) {
-            (Routing::Any, _) | (Routing::Player, Op::Guild(_)) => self.rng.random::<u16>().into(),
+            (Routing::Any | Routing::Proxy, _) | (Routing::Player, Op::Guild(_)) => {
+                self.rng.random::<u16>().into()
+            }
             (Routing::Player, Op::Player(index, _) | Op::SignUp(index)) => {
                 self.recorder.population.id(index).index as usize
             }

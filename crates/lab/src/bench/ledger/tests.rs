@@ -16,9 +16,7 @@ fn set(version: u32) -> PlayerOp {
 }
 
 fn record(version: u32, salt: Salt) -> Value {
-    Frame::Bulk(
-        ID.value::<RECORD_BYTES>(Stamp { run: RUN, version }, salt, Values::Random).to_vec(),
-    )
+    Frame::Bulk(ID.value::<RECORD_BYTES>(Stamp { run: RUN, version }, salt, Values::Random))
 }
 
 fn session(version: u32) -> Value {
@@ -29,8 +27,7 @@ fn state(change: i64, items: &[u32]) -> [Value; 2] {
     let mut fields = vec![Frame::Bulk(b"gear".to_vec()), record(0, Salt::Gear)];
     for stamp in items.iter().map(|&version| Stamp { run: RUN, version }) {
         fields.push(Frame::Bulk(stamp.item_field().into()));
-        fields
-            .push(Frame::Bulk(ID.value::<ITEM_BYTES>(stamp, Salt::Item, Values::Random).to_vec()));
+        fields.push(Frame::Bulk(ID.value::<ITEM_BYTES>(stamp, Salt::Item, Values::Random)));
     }
     [Frame::Array(vec![gold(change), session(0)]), Frame::Array(fields)]
 }

@@ -18,6 +18,9 @@ const PATIENT: Duration = Duration::from_secs(12);
 /// A client that leaves this soon repeats a write while the first send is still alive.
 const IMPATIENT: Duration = Duration::from_millis(1500);
 
+/// Longer than a proxy takes to give up.
+const PATIENT_WITH_PROXY: Duration = Duration::from_secs(90);
+
 static NEXT_PIPELINE: AtomicU64 = AtomicU64::new(0);
 
 pub struct Caller<'a> {
@@ -25,12 +28,21 @@ pub struct Caller<'a> {
     pub rng: StdRng,
     /// Where it connects, for as long as that works.
     pub region: String,
-    line: Option<(Node, Client)>,
+    /// It connects to its region's proxy, and then sends no token and repeats no write.
+    uses_proxies: bool,
+    line: Option<(Gateway, Client)>,
+}
+
+/// A node, or a proxy.
+#[derive(Clone)]
+struct Gateway {
+    name: String,
+    region: String,
 }
 
 impl<'a> Caller<'a> {
-    pub fn new(world: &'a World, region: String, rng: StdRng) -> Caller<'a> {
-        Caller { world, rng, region, line: None }
+    pub fn new(world: &'a World, region: String, uses_proxies: bool, rng: StdRng) -> Caller<'a> {
+        Caller { world, rng, region, uses_proxies, line: None }
     }
 
     pub fn move_to_any_region(&mut self) {
@@ -47,6 +59,10 @@ impl<'a> Caller<'a> {
     pub fn pipeline(&mut self, active: &ActiveGroup, ops: Vec<Op>) {
         let mut requests = requests(ops);
         for request in requests.iter_mut().filter(|request| !request.op.is_read()) {
+            if self.uses_proxies {
+                active.doubts.fetch_add(1, Ordering::Relaxed);
+                continue;
+            }
             // Without a token, a job that is taken for a caller who has left is pushed back.
             if request.op.blocks() || self.rng.random_bool(0.3) || !active.allow_doubt() {
                 request.token = Some(format!("{}:{}", active.keys.group, active.unique()));
@@ -144,20 +160,28 @@ impl<'a> Caller<'a> {
     fn exchange(
         &mut self,
         active: &ActiveGroup,
-        node: &Node,
+        node: &Gateway,
         requests: Vec<&mut Request>,
         patience: Duration,
         earlier: usize,
     ) -> bool {
         let (_, client) = self.line.as_mut().expect("the caller has just connected");
         let mut lengths = Vec::new();
+        let patience = if self.uses_proxies { PATIENT_WITH_PROXY } else { patience };
+        let is_in_pieces = self.uses_proxies && self.rng.random_bool(0.5);
+        let (from, mut lost): (Time, _) =
+            (self.world.clock.now(), client.set_timeout(patience).err());
         for request in &requests {
+            // The proxy must then keep the order between batches, and not only within one.
+            if is_in_pieces && !lengths.is_empty() {
+                lost = lost.or_else(|| client.flush().err());
+                sleep(Duration::from_millis(self.rng.random_range(0..10)));
+            }
             let commands = request.op.commands(&active.keys, request.token.as_deref());
             commands.iter().for_each(|command| client.send(command));
             lengths.push(commands.len());
         }
-        let from: Time = self.world.clock.now();
-        let mut lost = client.set_timeout(patience).and_then(|()| client.flush()).err();
+        lost = lost.or_else(|| client.flush().err());
         let deadline = self.world.clock.now() + self.world.request_timeout;
         let mut receive = || match &lost {
             Some(error) => Err(io::Error::from(error.kind())),
@@ -173,7 +197,11 @@ impl<'a> Caller<'a> {
                 gateway: node.name.clone(),
                 region: node.region.clone(),
                 span,
-                deadline,
+                deadline: match self.uses_proxies {
+                    true => span.until + self.world.request_timeout,
+                    false => deadline,
+                },
+                is_proxied: self.uses_proxies,
                 outcome,
             });
         }
@@ -187,15 +215,21 @@ impl<'a> Caller<'a> {
     }
 
     /// Keeps trying, first at home and then anywhere. Gives up only when the round is abandoned.
-    fn connect(&mut self) -> Option<&mut (Node, Client)> {
+    fn connect(&mut self) -> Option<&mut (Gateway, Client)> {
         let away = self.line.as_ref().is_some_and(|(node, _)| node.region != self.region);
         if away && self.rng.random_bool(0.1) {
             self.line = None;
         }
         let mut region = self.region.clone();
         while self.line.is_none() && !self.world.is_abandoned() {
-            let node = self.world.any_gateway(&region, &mut self.rng);
-            self.line = Client::connect(&node.resp).ok().map(|client| (node, client));
+            let Node { mut name, resp: mut address, .. } =
+                self.world.any_gateway(&region, &mut self.rng);
+            if self.uses_proxies {
+                (name, address) =
+                    (format!("the proxy of {region}"), self.world.proxies[&region].clone());
+            }
+            let gateway = Gateway { name, region: region.clone() };
+            self.line = Client::connect(&address).ok().map(|client| (gateway, client));
             if self.line.is_none() {
                 region = self.world.any_region(&mut self.rng);
                 self.think(200);

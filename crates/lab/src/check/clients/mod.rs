@@ -9,6 +9,7 @@ mod background;
 mod caller;
 mod roles;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
@@ -32,6 +33,8 @@ pub struct World {
     pub locks_shards: Mutex<()>,
     /// Keys with no tag are promised their order. A cluster of 0.5.0 makes no such promise.
     pub orders_untagged: bool,
+    /// The address of each region's proxy, if there are any.
+    pub proxies: BTreeMap<String, String>,
     request_timeout: Time,
     regions: Vec<String>,
     gateways: Mutex<Vec<Node>>,
@@ -50,6 +53,7 @@ impl World {
             clock,
             locks_shards: Mutex::default(),
             orders_untagged: true,
+            proxies: BTreeMap::new(),
             request_timeout,
             regions,
             gateways: gateways.into(),
@@ -168,9 +172,10 @@ impl Clients {
             Solo, Rivals, Spectated, Traders, Solo, Neighbours, Solo, Guild, Spectated, Solo,
             Merchant, Solo,
         ];
-        let team_state = |(number, team)| TeamState {
-            name: format!("{team:?}{number}"),
+        let team_state = |(number, (team, uses_proxies))| TeamState {
+            name: format!("{}{team:?}{number}", if uses_proxies { "Proxied" } else { "" }),
             team,
+            uses_proxies,
             groups: rng.random_range(0..100),
             earlier_group: None,
             rng: StdRng::from_rng(&mut rng),
@@ -187,6 +192,8 @@ impl Clients {
             PlainTraders,
         ];
         let teams = mix.into_iter().cycle().take(teams).chain(others);
+        let proxied = [Solo, Rivals, Merchant, Savers, Workers, Friends, PlainSavers, PlainTraders];
+        let teams = teams.map(|team| (team, false)).chain(proxied.map(|team| (team, true)));
         let teams = teams.enumerate().map(team_state).collect();
         Clients { teams, background_rate, rng }
     }
@@ -203,6 +210,7 @@ impl Clients {
                 .teams
                 .iter_mut()
                 .filter(|team_state| world.orders_untagged || !team_state.has_no_tags())
+                .filter(|team_state| !world.proxies.is_empty() || !team_state.uses_proxies)
                 .map(|team_state| scope.spawn(|| team_state.play(world)))
                 .collect();
             playing
@@ -217,6 +225,7 @@ impl Clients {
 struct TeamState {
     name: String,
     team: Team,
+    uses_proxies: bool,
     groups: usize,
     /// A group from an earlier round, read again after each later one: old data must survive too.
     earlier_group: Option<Group>,
@@ -233,7 +242,7 @@ impl TeamState {
         let caller = |member| {
             let step = if self.team == Team::Neighbours { 0 } else { member };
             let region = world.regions[(first + step) % world.regions.len()].clone();
-            Caller::new(world, region, StdRng::from_rng(&mut self.rng))
+            Caller::new(world, region, self.uses_proxies, StdRng::from_rng(&mut self.rng))
         };
         let mut callers: Vec<Caller> = (0..self.team.members()).map(caller).collect();
 

@@ -1,4 +1,4 @@
-//! Clients that use batches, functions, caches and messages while the nemesis deals its faults.
+//! Clients that use batches, functions, caches, messages and streams under the nemesis's faults.
 //!
 //! Each has keys of its own, so it knows what every reply must be, and judges it at once. They
 //! judge no times but a cache's, and a turn that a fault cuts short is only left uncounted.
@@ -7,6 +7,7 @@ mod batches;
 mod caches;
 mod functions;
 mod messages;
+mod streams;
 
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -25,12 +26,13 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// Plays until the round is over. It fails with a [`Violation`], or else is begun again.
 type Play = fn(&mut Player) -> Result<()>;
 
-pub const FEATURES: [(&str, Play); 5] = [
+pub const FEATURES: [(&str, Play); 6] = [
     ("batches", batches::play),
     ("calls of functions", functions::play),
     ("invalidations", caches::play),
     ("messages", messages::play),
     ("looks at batches with no tags", batches::play_in_order),
+    ("entries of streams", streams::play),
 ];
 
 /// How many things of each feature were judged.

@@ -17,6 +17,8 @@ pub struct Coverage {
     /// Writes whose first send left them in doubt, and that a ONCE retry settled.
     pub settled_by_once: u64,
     pub across_shards: u64,
+    /// Writes that were answered through a proxy.
+    pub through_proxies: u64,
     pub stalls: u64,
     /// Writes sent and acknowledged while the log stood still: proof, from outside, of the fast
     /// path.
@@ -58,6 +60,7 @@ impl Coverage {
             return;
         }
         self.writes += 1;
+        self.through_proxies += u64::from(request.attempts[0].is_proxied);
         self.settled_by_once +=
             u64::from(matches!(request.attempts[0].outcome, Outcome::Unknown(_)));
         // An entry already under way when the stall began cannot hold a write that was sent later.
@@ -75,7 +78,7 @@ impl Coverage {
         } else if self.across_shards == 0 {
             "no request across shards was answered"
         } else if self.features.contains(&0) {
-            "batches, functions, caches or messages went unjudged"
+            "batches, functions, caches, messages or streams went unjudged"
         } else if fast_path && self.writes_in_stalls == 0 {
             "no write was acknowledged while the log was stalled, so the fast path went untested"
         } else {
@@ -95,14 +98,15 @@ impl fmt::Display for Coverage {
             in_doubt,
             settled_by_once,
             across_shards,
+            through_proxies,
             ..
         } = self;
         write!(
             f,
             "{requests} requests: {writes} writes and {reads} reads answered ({across_shards} \
-             across shards), {refused} refused, {in_doubt} left in doubt, {settled_by_once} \
-             settled by ONCE; {} writes acknowledged in {} log stalls; {} sends to a minority; {} \
-             changes in the feed",
+             across shards, {through_proxies} writes through proxies), {refused} refused, \
+             {in_doubt} left in doubt, {settled_by_once} settled by ONCE; {} writes acknowledged in \
+             {} log stalls; {} sends to a minority; {} changes in the feed",
             self.writes_in_stalls, self.stalls, self.sends_in_silence, self.feed_changes
         )?;
         FEATURES

@@ -53,7 +53,8 @@ fn gold_conserved(request: &Request) -> Fault {
     (gold.sum::<Option<i64>>() != Some(0)).then_some((Promise::Atomic, "gold was made or lost"))
 }
 
-/// An EXEC may abort only if a write can have changed its key since the WATCH.
+/// An EXEC may abort only if a write can have changed its key since the WATCH, or if a proxy has
+/// lost the watch.
 fn aborted_for_a_reason(request: &Request, group: &Group) -> Fault {
     let (&Op::Watched { slot, since, .. }, (Answer::Nil, aborted)) =
         (&request.op, request.answer()?)
@@ -70,7 +71,7 @@ fn aborted_for_a_reason(request: &Request, group: &Group) -> Fault {
         };
         writes(&rival.op, slot) && rival.sent() <= aborted && since <= until
     };
-    (!group.requests.iter().any(explains))
+    (!request.attempts[0].is_proxied && !group.requests.iter().any(explains))
         .then_some((Promise::Watch, "an EXEC was aborted though nobody changed its key"))
 }
 

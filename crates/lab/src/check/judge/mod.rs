@@ -39,6 +39,7 @@ pub enum Promise {
     /// A cache is told of its own connection's write before the reply.
     OwnWrites,
     Messages,
+    Streams,
     /// Not the store's promise but the check's: what it could not judge, it does not pass.
     Conclusive,
 }

@@ -13,6 +13,14 @@ const LONGEST_WAIT: Time = 6 * SECOND;
 const LONGEST_WAIT_IN_OUTAGE: Time = 3 * SECOND;
 /// With `local_reads` on, a region answers reads for this long after it last reached a majority.
 const LEASE: Time = SECOND * 8 / 10;
+/// A proxy repeats a request for so long.
+const PROXYS_PATIENCE: Time = 60 * SECOND;
+
+fn was_failed_by_proxy(attempt: &Attempt) -> bool {
+    attempt.is_proxied
+        && !matches!(attempt.outcome, Outcome::Answered(_))
+        && attempt.span.until - attempt.span.from < PROXYS_PATIENCE
+}
 
 pub fn check(group: &Group, timeline: &Timeline) -> Vec<Violation> {
     let mut violations = Vec::new();
@@ -20,6 +28,10 @@ pub fn check(group: &Group, timeline: &Timeline) -> Vec<Violation> {
         if answered_in_silence(group, request, timeline) {
             let what = format!("a region that could reach no majority answered: {request}");
             violations.push(Violation::in_group(Promise::NeedsMajority, group, what));
+        }
+        if request.attempts.iter().any(was_failed_by_proxy) {
+            let what = format!("a proxy gave a request up, or lost its client: {request}");
+            violations.push(Violation::in_group(Promise::Progress, group, what));
         }
         let longest = LONGEST_WAIT + if request.op.blocks() { WAIT_SECONDS * SECOND } else { 0 };
         if timeline.calms.iter().any(|calm| calm.overlap(waited(request)) > longest) {
@@ -39,8 +51,9 @@ pub fn check_outages(history: &History) -> Vec<Violation> {
         let mut written: Vec<(&str, Time)> = Vec::new();
         for group in &history.groups {
             for request in &group.requests {
-                let is_owed =
-                    |it: &&Attempt| regions.contains(&it.region) && it.span.from >= outage.from;
+                let is_owed = |it: &&Attempt| {
+                    !it.is_proxied && regions.contains(&it.region) && it.span.from >= outage.from
+                };
                 for attempt in request.attempts.iter().filter(is_owed) {
                     if !group.keys.spread && outage.overlap(attempt.span) > LONGEST_WAIT_IN_OUTAGE {
                         let what = format!(
@@ -80,7 +93,9 @@ fn answered_in_silence(group: &Group, request: &Request, timeline: &Timeline) ->
         |attempt| {
             let from = attempt.span.from.saturating_sub(request.allowed_age().max(lease));
             timeline.silences.iter().any(|(regions, span)| {
-                regions.contains(&attempt.region) && span.contains(Span { from, ..attempt.span })
+                !attempt.is_proxied
+                    && regions.contains(&attempt.region)
+                    && span.contains(Span { from, ..attempt.span })
             })
         },
     )

@@ -18,6 +18,7 @@ fn attempt(span: Span, outcome: Outcome) -> Attempt {
         region: "eu".into(),
         span,
         deadline: span.from + SECOND,
+        is_proxied: false,
         outcome,
     }
 }
@@ -67,6 +68,19 @@ fn append_then_read(append: Outcome, read: Outcome) -> Vec<Promise> {
         (ms(0, 1), Op::Append("[a]".into()), append),
         (ms(2, 3), Op::Get(Slot::Diary), read),
     ]))
+}
+
+#[test]
+fn a_proxy_must_answer_every_request_that_it_has_time_for() {
+    let through_proxy = |until_ms, outcome| {
+        let mut history = history([(ms(0, until_ms), Op::Append("[a]".into()), outcome)]);
+        history.groups[0].requests[0].attempts[0].is_proxied = true;
+        broken(&history)
+    };
+    assert_eq!(through_proxy(20_000, int(3)), []);
+    assert_eq!(through_proxy(20_000, UNKNOWN), [Progress]);
+    assert_eq!(through_proxy(20_000, REFUSED), [Progress]);
+    assert_eq!(through_proxy(61_000, UNKNOWN), []);
 }
 
 #[test]
@@ -390,8 +404,8 @@ fn a_run_that_showed_too_little_is_not_a_pass() {
         coverage.add(&history);
         coverage.shortfall(true).is_none()
     };
-    assert!(passes(NIL, ms(10, 20), [1; 5]));
-    assert!(!passes(NIL, ms(1000, 2000), [1; 5]));
-    assert!(!passes(NIL, ms(10, 20), [1, 1, 0, 1, 1]));
-    assert!(!passes(REFUSED, ms(10, 20), [1; 5]));
+    assert!(passes(NIL, ms(10, 20), [1; 6]));
+    assert!(!passes(NIL, ms(1000, 2000), [1; 6]));
+    assert!(!passes(NIL, ms(10, 20), [1, 1, 0, 1, 1, 1]));
+    assert!(!passes(REFUSED, ms(10, 20), [1; 6]));
 }

@@ -44,7 +44,7 @@ pub enum Episode {
 
 impl Episode {
     pub(super) fn play(self, nemesis: &mut Nemesis) -> Result<()> {
-        let everywhere = nemesis.regions.clone();
+        let everywhere = nemesis.everywhere();
         match self {
             Episode::KillOne => {
                 let node = nemesis.pick_node(false)?;
@@ -220,7 +220,7 @@ impl Nemesis<'_> {
             self.wait(200..800)?;
         }
         self.apply(Fault::kill([&owner.name]))?;
-        self.endure(self.regions.clone())
+        self.endure(self.everywhere())
     }
 
     /// Short faults on top of each other, with no time to recover.

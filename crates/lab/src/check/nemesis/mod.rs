@@ -73,7 +73,9 @@ pub struct Nemesis<'a> {
     schedule: &'a mut Schedule,
     /// Reseeded for each episode, so that one episode's choices never shift the next one's.
     rng: StdRng,
+    /// Those that vote.
     regions: Vec<String>,
+    gateway_regions: Vec<String>,
     timeline: &'a mut Timeline,
     stalled_since: Option<Time>,
     /// Nodes whose disks were damaged. They may stop when they notice, and are then started again.
@@ -87,7 +89,7 @@ impl<'a> Nemesis<'a> {
         schedule: &'a mut Schedule,
         timeline: &'a mut Timeline,
     ) -> Result<Self> {
-        let (rng, regions) = (schedule.rng.clone(), lab.cluster()?.topology.regions);
+        let (rng, topology) = (schedule.rng.clone(), lab.cluster()?.topology);
         let (clock, damaged) = (world.clock, BTreeSet::new());
         Ok(Nemesis {
             lab,
@@ -95,7 +97,8 @@ impl<'a> Nemesis<'a> {
             clock,
             schedule,
             rng,
-            regions,
+            regions: topology.voters_names(),
+            gateway_regions: topology.gateways_only,
             timeline,
             stalled_since: None,
             damaged,
@@ -180,8 +183,9 @@ impl<'a> Nemesis<'a> {
         }
         let Ok(status) = Status::of(self.lab) else { return Ok(()) };
         let is_dead = |node: &&NodeStatus| self.schedule.retired.contains(&node.name);
+        let voters = || status.nodes.iter().filter(|node| self.regions.contains(&node.region));
         let waits_for_the_dead = |node: &&NodeStatus| {
-            let others = || status.nodes.iter().filter(|other| other.region != node.region);
+            let others = || voters().filter(|other| other.region != node.region);
             let unsure = others()
                 .filter(|other| {
                     other.waiting_for.is_some()
@@ -193,8 +197,8 @@ impl<'a> Nemesis<'a> {
                 && others().all(|other| other.up || is_dead(&other))
                 && unsure.collect::<BTreeSet<_>>().len() >= self.minority()
         };
-        let dead = Vec::from_iter(status.nodes.iter().filter(|node| is_dead(node) && !node.up));
-        for node in Vec::from_iter(status.nodes.iter().filter(waits_for_the_dead)) {
+        let dead = Vec::from_iter(voters().filter(|node| is_dead(node) && !node.up));
+        for node in Vec::from_iter(voters().filter(waits_for_the_dead)) {
             let lost = dead.iter().flat_map(|other| ["--lost", &other.name]);
             let command = Vec::from_iter(["trust-disks", &node.name].into_iter().chain(lost));
             self.note(format!("onetrip {}", command.join(" ")));
@@ -249,12 +253,16 @@ impl<'a> Nemesis<'a> {
         Ok(running.into_iter().filter(|node| regions.contains(&node.region)).collect())
     }
 
-    /// How many regions the cluster can do without.
+    fn everywhere(&self) -> Vec<String> {
+        [&self.regions[..], &self.gateway_regions].concat()
+    }
+
+    /// How many voting regions the cluster can do without.
     fn minority(&self) -> usize {
         self.regions.len() / 2
     }
 
-    /// `count` regions at random, or those that lead most.
+    /// `count` voting regions at random, or those that lead most.
     fn pick_regions(&mut self, count: usize, leading: bool) -> Result<Vec<String>> {
         let mut regions = self.regions.clone();
         regions.shuffle(&mut self.rng);
@@ -269,14 +277,20 @@ impl<'a> Nemesis<'a> {
         Ok(regions)
     }
 
-    /// From one region to a whole minority, and as often as not the leaders'.
+    /// From one region to a whole minority, and as often as not the leaders'. Regions with only
+    /// gateways may come on top, since they count for nothing.
     fn pick_minority(&mut self) -> Result<Vec<String>> {
         let (count, leading) = (self.rng.random_range(1..=self.minority()), self.rng.random());
-        self.pick_regions(count, leading)
+        let mut regions = self.pick_regions(count, leading)?;
+        regions.extend(self.gateway_regions.iter().filter(|_| self.rng.random_bool(0.4)).cloned());
+        Ok(regions)
     }
 
     fn pick_node(&mut self, leading: bool) -> Result<Node> {
-        let region = self.pick_regions(1, leading)?;
+        let region = match self.gateway_regions.choose(&mut self.rng) {
+            Some(region) if !leading && self.rng.random() => vec![region.clone()],
+            _ => self.pick_regions(1, leading)?,
+        };
         let nodes = self.nodes_in(&region)?;
         Ok(nodes.choose(&mut self.rng).expect("episodes begin with every node running").clone())
     }

@@ -88,7 +88,9 @@ impl Rig {
             confine(&cluster, for_nodes)?;
             // The delay proxies keep a core.
             let threads = Some(for_lab.len() as u32 - 1);
-            let share = Share { connections: self.connections, threads, ..Share::default() };
+            // With a pool for local reads too, the default would need over 20,000 open files.
+            let connections = self.connections.or(self.has_local_reads.then_some(256));
+            let share = Share { connections, threads, ..Share::default() };
             let strike = |window| strike(&cluster, cause, window, during, for_nodes);
             Ok(harness.bench_while(label, &cluster, load, &share, strike)?.0)
         });

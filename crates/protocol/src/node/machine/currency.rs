@@ -18,23 +18,26 @@ impl Node {
     /// For how long after its fellow voters' last answers a node goes on vouching for maps.
     pub const SEATED_FOR_US: u64 = 5_000_000;
 
-    /// The latest time since which nodes in a majority of regions, none of them removed, have each
-    /// had no newer map than ours. A change that all the nodes of a majority of regions had by then
-    /// is therefore in ours.
+    /// The latest time since which nodes in a majority of the voting regions, none of them removed,
+    /// have each had no newer map than ours. A change that all the nodes of such a majority had by
+    /// then is therefore in ours.
     ///
     /// It goes by when we sent the heartbeats that they answered, as answers can be held up. Unlike
     /// the node's other times, the result counts sleep.
     pub fn map_confirmed_us(&self, now_us: u64) -> Option<u64> {
         let map = self.map().filter(|map| map.present().any(|node| node.id == self.settings.id))?;
         let mut by_region = vec![None; self.regions()];
-        for node in map.present() {
+        for node in map.data_nodes() {
             let answer = self.answer_of(node.id, map).filter(|it| it.opinion != Opinion::Unseated);
             let latest_us = &mut by_region[usize::from(node.region)];
             *latest_us = answer.map(|echo| echo.sent_us).max(*latest_us);
         }
         // A majority by itself must at least have listened for its neighbours.
-        if (self.regions() > 1 || self.phase == Phase::Running) && self.is_seated(now_us) {
-            by_region[usize::from(self.settings.region)] = Some(now_us);
+        if (self.regions() > 1 || self.phase == Phase::Running)
+            && self.is_seated(now_us)
+            && let Some(own_us) = by_region.get_mut(usize::from(self.settings.region))
+        {
+            *own_us = Some(now_us);
         }
         let mut confirmed_us = self.reached_by_majority(by_region);
         // Its fellow voters may reach nobody else, and so be unseated, while it leads them. Only
@@ -65,7 +68,7 @@ impl Node {
         let by_voters = |seat| self.voters_answered_us(now_us, seat, map, |_| true);
         // A node with an empty disk has no voters to ask.
         let by_everybody =
-            || map.present().map(|node| self.answered_us(now_us, node.id, map)).min().flatten();
+            || map.data_nodes().map(|node| self.answered_us(now_us, node.id, map)).min().flatten();
         let mut times_us = self.seats.iter().filter(is_kept).filter_map(by_voters);
         self.seated_us =
             times_us.find(|&at_us| self.is_lately(at_us, now_us)).or_else(by_everybody);

@@ -47,7 +47,7 @@ impl Node {
         self.distances.hear(now_us, region, &heartbeat.rtts_us);
         if let Some(echo) = echo {
             self.monitor.note_echo(arrived_us, from, heartbeat.boot.id, echo.held_us);
-            if let Some(dated) = heartbeat.dated {
+            if let Some(dated) = heartbeat.dated.filter(|_| self.votes(region)) {
                 let slept_us = self.sleeps.since_us(echo.sent_us);
                 self.dates.hear(from, dated, (echo.sent_us, echo.held_us), (arrived_us, slept_us));
             }
@@ -73,7 +73,9 @@ impl Node {
                     self.distances.measure(now_us, self.settings.region, region, rtt_us);
                 let distance_us =
                     self.distances.geography.distance_us(self.settings.region, region);
-                self.monitor.note_delay(from, rtt_us.saturating_sub(distance_us));
+                if self.votes(region) {
+                    self.monitor.note_delay(from, rtt_us.saturating_sub(distance_us));
+                }
             }
         }
         match heartbeat.formed {
@@ -190,7 +192,9 @@ impl Node {
             first_config: self.map().is_none().then(|| self.settings.first_config.clone()),
             knows: self.map().map(|map| (map.cluster, map.version)),
             formed: self.record.formed.as_ref().filter(is_needed).cloned().map(Box::new),
-            rtts_us: self.distances.own_us(self.regions()),
+            rtts_us: self
+                .distances
+                .own_us(self.map().map_or(self.regions(), |it| it.regions.len())),
             voter_of: if wants_voters { self.record.voter_of.clone() } else { Vec::new() },
             marks: match peer.is_some_and(|peer| peer.phase != Phase::Running) {
                 true => self.record.marks.clone(),

@@ -8,7 +8,7 @@ mod stop_note;
 mod stopping;
 mod waiting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::starting::Bootstrap;
 use self::stop_note::LastStop;
@@ -18,7 +18,7 @@ use super::dates::Dates;
 use super::disks::{Boot, BootId, LostData, Marks, Opinion};
 use super::distances::Distances;
 use super::io::{Action, Formed, Holding, NodeSettings, Phase, Record, Sample, Vitals};
-use super::load::Peers;
+use super::load::PeerLag;
 use super::map::ClusterMap;
 use super::monitor::Monitor;
 use super::peer::Peer;
@@ -28,7 +28,7 @@ use super::sleep::Sleeps;
 use crate::calendar::Calendar;
 use crate::geography::Geography;
 use crate::health::{Condition, Health, NodeHealth};
-use crate::ids::{NodeId, Now, Regions, ReplicaId, ShardId};
+use crate::ids::{NodeId, Now, Region, Regions, ReplicaId, ShardId};
 use crate::replica::Resumable;
 
 /// How long a joining replica may hear no leader before others go ahead of it. That is far longer
@@ -225,7 +225,13 @@ impl Node {
             false => NodeHealth { unreachable: Vec::new(), ..peer.health.clone() },
         };
         let peers = self.peers.iter().map(|(&id, peer)| (id, of_peer(peer)));
-        peers.chain([(self.settings.id, self.own_health.clone())]).collect()
+        let mut health: Health =
+            peers.chain([(self.settings.id, self.own_health.clone())]).collect();
+        let nodes = self.map().into_iter().flat_map(ClusterMap::present);
+        for node in nodes.filter(|node| !self.votes(node.region)) {
+            health.note_gateway(node.id, node.region);
+        }
+        health
     }
 
     fn judge_health(&mut self, now_us: u64) {
@@ -275,16 +281,17 @@ impl Node {
     /// Judges the node's load, and whether it is slow. Call this every [`Sample::EVERY_US`] while
     /// the node is running.
     pub fn handle_sample(&mut self, now_us: u64, sample: Sample) {
-        let is_peer = |peer: &&Peer| {
+        let working = self.peers.values().filter(|peer| {
             self.monitor.is_recent(now_us, peer.heard_us)
                 && peer.health.condition < Condition::Stalled
-        };
-        let (slow, others): (Vec<&Peer>, _) = self
-            .peers
-            .values()
-            .filter(is_peer)
-            .partition(|peer| peer.health.condition == Condition::Slow);
-        let peers = Peers { lags: others.iter().map(|peer| peer.lag).collect(), slow: slow.len() };
+                && self.votes(peer.region)
+        });
+        let peers = Vec::from_iter(working.map(|peer| PeerLag {
+            lag: peer.lag,
+            is_slow: peer.health.condition == Condition::Slow,
+            is_overworked: peer.health.is_overworked(),
+            is_in_own_region: peer.region == self.settings.region,
+        }));
         self.monitor.note_sample(now_us, sample, &peers);
         self.has_news |= self.monitor.load_tracker.has_just_fallen_behind();
     }
@@ -302,6 +309,31 @@ impl Node {
             .chain([self.settings.id])
             .filter(|&node| self.is_up(node, now_us))
             .collect()
+    }
+
+    /// The nodes of this region that are catching up or being rebuilt, if the others can spare them
+    /// their work as [owners](crate::forwarding). Entries and copies fill their links and cores.
+    ///
+    /// Each deputy gets at most a third more to forward, so at most one node in four is spared.
+    pub fn spared_owners(&self, now_us: u64) -> Vec<NodeId> {
+        let Some(map) = self.map() else { return Vec::new() };
+        let region = map.present().filter(|node| node.region == self.settings.region);
+        let working = region.filter(|node| self.is_up(node.id, now_us)).filter_map(|node| {
+            let peer = self.peers.get(&node.id).map(|peer| (&peer.health, &peer.voter_of));
+            let own = (&self.own_health, &self.record.voter_of);
+            let (health, voter_of) = if node.id == self.settings.id { own } else { peer? };
+            (health.condition < Condition::Slow).then_some((node.id, health.condition, voter_of))
+        });
+        let working = Vec::from_iter(working);
+        // A shard that is only being moved still has its voter.
+        let served = BTreeSet::from_iter(working.iter().flat_map(|it| it.2).copied());
+        let holders = (0..).zip(map.hosts_in(self.settings.region));
+        let unserved = holders.filter(|(shard, _)| !served.contains(shard));
+        let rebuilt = BTreeSet::from_iter(unserved.map(|(_, holder)| holder));
+        let behind =
+            working.iter().filter(|it| it.1 == Condition::CatchingUp || rebuilt.contains(&it.0));
+        let behind = Vec::from_iter(behind.map(|it| it.0));
+        if 4 * behind.len() <= working.len() { behind } else { Vec::new() }
     }
 
     /// It is a voter of every shard that the map gives it, and that is at least one.
@@ -412,8 +444,14 @@ impl Node {
         self.send(now_us, node, out);
     }
 
+    /// How many regions vote.
     fn regions(&self) -> usize {
         self.settings.bootstrap_config.regions.len()
+    }
+
+    /// The nodes of any other region count towards no majority, and neither do their clocks.
+    fn votes(&self, region: Region) -> bool {
+        usize::from(region) < self.regions()
     }
 
     fn is_neighbour(&self, node: NodeId) -> bool {

@@ -90,9 +90,11 @@ impl Node {
         }
     }
 
-    /// The names of the other nodes that are `wanted`, by what each said last.
+    /// The names of the other nodes that are `wanted`, by what each said last. Nothing waits for a
+    /// region that has only gateways, so its nodes are left out.
     pub(super) fn names(&self, wanted: impl Fn(NodeId, Option<&Peer>) -> bool) -> Option<String> {
         let others = self.contacts().into_iter().filter(|node| node.id != self.settings.id);
+        let others = others.filter(|node| self.votes(node.region));
         let found = others.filter(|node| wanted(node.id, self.peers.get(&node.id)));
         let names: Vec<_> = found.map(|node| &*node.name).collect();
         (!names.is_empty()).then(|| names.join(", "))
@@ -152,7 +154,7 @@ impl Node {
     /// A node of another cluster was found at `peer`'s address.
     pub fn handle_stranger(&mut self, peer: NodeId, out: &mut Vec<Action>) {
         // A removed node's address may well have been given to another cluster.
-        let member = self.map().and_then(|map| map.present().find(|node| node.id == peer));
+        let member = self.map().and_then(|map| map.data_nodes().find(|node| node.id == peer));
         let Some(peer) = member else { return };
         self.foreign = self.foreign.with(peer.region);
         // One stranger proves nothing: it may be the one with the wrong folder.

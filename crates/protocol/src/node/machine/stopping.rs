@@ -39,9 +39,9 @@ impl Node {
         is_resuming || self.phase == Phase::Running && self.at_risk.iter().any(needs_us)
     }
 
-    /// The members in other regions that run or are about to, and are not leaving too.
+    /// The members in other voting regions that run or are about to, and are not leaving too.
     fn staying(&self, now_us: u64) -> impl Iterator<Item = (NodeId, &Peer)> {
-        let members = self.map().into_iter().flat_map(|map| map.present());
+        let members = self.map().into_iter().flat_map(|map| map.data_nodes());
         members.filter(|node| node.region != self.settings.region).filter_map(move |node| {
             let stays = |peer: &&Peer| {
                 matches!(peer.phase, Phase::Checking | Phase::Running)

@@ -218,9 +218,9 @@ impl Node {
             || self.record.marks.has_run(node)
     }
 
-    /// The other nodes that have run, and are not being removed.
+    /// The other nodes of voting regions that have run, and are not being removed.
     pub(super) fn active_peers(&self) -> Vec<NodeId> {
-        let nodes = self.map().into_iter().flat_map(ClusterMap::present);
+        let nodes = self.map().into_iter().flat_map(ClusterMap::data_nodes);
         let active = nodes.filter(|node| node.state == MemberState::Active).map(|node| node.id);
         active.filter(|&id| id != self.settings.id && self.may_vote(id)).collect()
     }

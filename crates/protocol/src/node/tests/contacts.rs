@@ -25,7 +25,7 @@ impl World {
         self.restart_with(id, Disk::default());
     }
 
-    fn add(&mut self, region: Region) {
+    pub(super) fn add(&mut self, region: Region) {
         let name = format!("n{}", self.hosts.len());
         self.hosts.push(Host { region, ..Host::default() });
         self.start(self.hosts.len() - 1);
@@ -35,7 +35,7 @@ impl World {
         );
     }
 
-    fn change_map(&mut self, id: usize, change: MapChange) {
+    pub(super) fn change_map(&mut self, id: usize, change: MapChange) {
         let map = self.node(id).map().unwrap().changed(&change).unwrap();
         self.step(id, |node, now_us, out| node.handle_map(now_us, map, out));
         self.run_ms(4000);

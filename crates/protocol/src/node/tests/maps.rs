@@ -39,6 +39,22 @@ fn a_change_moves_only_the_shards_of_the_node_that_comes_or_goes() {
 }
 
 #[test]
+fn a_region_moves_to_any_number_of_nodes_and_back() {
+    let onto = |names: &[&str]| {
+        let nodes = names.iter().map(|&name| (name.into(), format!("{name}:1"))).collect();
+        MapChange::MoveRegion { region: "r0".into(), nodes }
+    };
+    let mut map = BootstrapConfig { shards: 32, ..bootstrap_config(3, 2) }.map(1);
+    for names in [&["a", "b", "c"][..], &["a", "d"], &["a", "d", "e"], &["f"], &["a", "b"]] {
+        map = map.changed(&onto(names)).unwrap();
+        let hosts = BTreeSet::from_iter(map.hosts_in(0));
+        assert!(hosts.iter().map(|&id| &map.node(id).unwrap().name).eq(names) && is_even(&map));
+    }
+    let map = map.changed(&MapChange::MoveShard { shard: 0, to: "b".into() }).unwrap();
+    assert_eq!(map.changed(&onto(&["a", "b"])).unwrap(), map);
+}
+
+#[test]
 fn bootstrap_nodes_get_even_shares_and_what_one_leads_can_fall_on_two_others() {
     for (shards, nodes) in
         [1, 7, 32, 100, 128].into_iter().flat_map(|shards| (1..13).map(move |n| (shards, n)))
@@ -164,6 +180,25 @@ fn a_shard_that_seems_to_have_no_majority_waits_for_no_other() {
     world.step(3, |node, now_us, out| node.handle_map(now_us, map.clone(), out));
     world.run_ms(5000);
     assert_eq!(world.joining(3), 2);
+}
+
+#[test]
+fn a_node_is_spared_its_work_as_an_owner_until_it_is_rebuilt_if_enough_others_can_do_it() {
+    let mut world = World::running(3, 4, 1);
+    let spared = |world: &mut World| {
+        world.run_ms(5000);
+        [0, 3, 6, 9].map(|id| world.node(id).spared_owners(world.now_us))
+    };
+    let (nobody, first) = ([(); 4].map(|()| vec![]), [(); 4].map(|()| vec![0]));
+    assert_eq!(spared(&mut world), nobody);
+    world.restart_with(0, Disk::default());
+    assert_eq!(spared(&mut world), first);
+    world.restart_with(3, Disk::default());
+    assert_eq!(spared(&mut world), nobody, "two would have to do the work of four");
+    world.hosts[3].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = true);
+    assert_eq!(spared(&mut world), first);
+    world.hosts[0].disk.holdings.iter_mut().for_each(|holding| holding.is_voter = true);
+    assert_eq!(spared(&mut world), nobody);
 }
 
 /// Its owners are all up, but most of them may be empty.

@@ -3,6 +3,7 @@
 mod bootstrap;
 mod contacts;
 mod disks;
+mod gateways;
 mod maps;
 
 use std::collections::BTreeSet;

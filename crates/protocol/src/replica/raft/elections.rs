@@ -47,6 +47,19 @@ impl Raft {
         self.node.raft.election_elapsed = self.elapsed_ticks().max(ticks);
     }
 
+    /// Takes [`Raft::expire_lease`] back, with any round of pre-votes that has followed. `leader`
+    /// must have led the current term, so this is what its next heartbeat would do (thesis, 3.4).
+    pub fn renew_lease(&mut self, leader: ReplicaId) {
+        if matches!(self.role(), Role::Follower | Role::PreCandidate) {
+            self.node.raft.become_follower(self.term(), leader.0);
+        }
+    }
+
+    /// Whether we ignore candidates, since we have lately heard the leader.
+    pub fn has_lease(&self) -> bool {
+        self.known_leader().is_some() && self.elapsed_ticks() < self.timeout_ticks()
+    }
+
     /// Acts as if the leader had been silent for so many ticks more.
     pub fn shorten_lease(&mut self, ticks: usize) {
         self.node.raft.election_elapsed += ticks;

@@ -38,7 +38,8 @@
 //! - [`Raft::tick_follower`]: In Raft, election timeouts are random (3.4). Here the best-placed
 //!   replica's is the shortest.
 //! - [`Raft::expire_lease`], [`Raft::backdate_lease`]: In Raft, a follower waits out its leader's
-//!   silence (4.2.3). Here a closed link ends the wait.
+//!   silence (4.2.3). Here a closed link or a missed pulse ends the wait, and the next pulse
+//!   [renews](Raft::renew_lease) it.
 //! - [`Raft::withdraw_candidacy`]: In Raft, random timeouts settle a tie (3.4). Here one of two
 //!   pre-candidates withdraws.
 //! - [`Raft::campaign_alone`]: In Raft, a campaign follows a timeout (3.4). Here a shard's only

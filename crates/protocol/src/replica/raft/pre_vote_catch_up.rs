@@ -21,11 +21,9 @@ impl Raft {
     /// term's leader's, so the message is one that the leader might have sent.
     pub fn offer_catch_up(&self, request: &Message, max_bytes: usize) -> Option<Message> {
         let log = &self.node.raft.raft_log;
-        let has_lease =
-            self.known_leader().is_some() && self.elapsed_ticks() < self.timeout_ticks();
         // A pre-vote names the term after its sender's.
         if request.msg_type != MessageType::MsgRequestPreVote
-            || has_lease
+            || self.has_lease()
             || request.term != self.term() + 1
             || log.last_term() != self.term() && !broken(Break::CatchUpFromOlderLog)
         {

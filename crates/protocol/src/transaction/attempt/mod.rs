@@ -251,10 +251,12 @@ impl<T> Coordinator<T> {
             (attempt.locks_shards, attempt.lock_deadline_us) =
                 (true, self.deadline_us(&attempt.jobs));
         }
-        for (&shard, part) in &mut attempt.parts {
-            let requests = attempt.jobs.iter().map(|&job| &self.queue[job].command);
-            part.stamp_ms =
-                transaction::earliest_stamp_ms(requests, |key| key.shard(self.shards) == shard);
+        for job in attempt.jobs.clone() {
+            let command = &self.queue[job].command;
+            if let (Some(stamp_ms), Some(token)) = (command.stamp_ms(), command.keys.last()) {
+                let part = attempt.part(token.shard(self.shards));
+                part.stamp_ms = Some(part.stamp_ms.map_or(stamp_ms, |it| it.min(stamp_ms)));
+            }
         }
         self.attempts.insert(serial, attempt);
         let early = self.decisions_to_follow(serial).filter(|_| self.may_decide_early(serial));

@@ -267,6 +267,7 @@ impl<T> Coordinator<T> {
                         job.failed_reads = if is_patient { 1 } else { job.failed_reads + 1 };
                     }
                     _ if reply == StepReply::Unassisted && self.shorten_reads(&jobs) => {}
+                    _ if reply == StepReply::TooLarge && self.resize_reads(&jobs) => {}
                     _ => self.lock_pipeline(jobs.clone()),
                 }
                 self.requeue(cx, &jobs);

@@ -181,6 +181,7 @@ impl World {
             match token {
                 Token::Step(ticket) => coordinator.handle(now, ticket, result, wire),
                 Token::Caller(call) => wire.finish(call, result),
+                Token::Joined(_) => unreachable!("only a worker joins reads"),
             }
         }
         for (&gateway, (coordinator, wire)) in &mut self.gateways {

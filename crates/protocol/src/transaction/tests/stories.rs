@@ -1,12 +1,12 @@
-use onetrip_commands::{Command, Moment, Once, Op, Reply, limits};
+use onetrip_commands::{Command, Key, Moment, Once, Op, Reply, limits};
 
-use super::World;
+use super::{SHARDS, World};
 use crate::client::{Completion, Outbox, Path};
 use crate::deadline::NEVER_US;
 use crate::ids::{Now, ReplicaId};
 use crate::message::{ClientBody, Request, ToClient, ToReplica, View, ViewVersion};
 use crate::settings::ClientSettings;
-use crate::transaction::{Purpose, Sessions, Ticket, Token};
+use crate::transaction::{Link, Purpose, Sessions, Ticket, Token};
 use onetrip_commands::transaction::{AttemptId, Step, StepReply};
 
 /// Takes one coin from each key but the last, and gives them to that.
@@ -48,6 +48,34 @@ fn a_trade_takes_two_rounds_however_large_the_inventories() {
     assert_eq!(
         [world.run("HSTRLEN a back"), world.run("HLEN b")],
         [Reply::Int(50_000), Reply::Int(100)]
+    );
+    world.assert_tidy();
+}
+
+#[test]
+fn a_contended_chain_does_not_wait_for_a_busy_key_to_calm_down() {
+    let mut world = World::default();
+    let mut names = ["a", "b"];
+    names.sort_by_key(|name| Key::user(name.as_bytes()).shard(SHARDS));
+    let [lowest, bank] = names;
+    let deposits = (1..=30).map(|gateway| world.pay(gateway, 0, &format!("p{gateway}"), bank));
+    let deposits = deposits.collect();
+    world.slowest(deposits);
+    assert_eq!(world.call(&["EVAL", PAY, "2", lowest, bank]).0, Reply::Int(31));
+
+    let (now, moment, first) = (world.now(), world.moment(), world.calls.len());
+    let (coordinator, wire) = world.gateways.get_mut(&0).unwrap();
+    for (name, link) in [(lowest, Link::First), (bank, Link::After)] {
+        coordinator.hot_keys.note_contention(&Key::user(name.as_bytes()));
+        let command = Command::parse(&["INCR", name], moment).unwrap();
+        let (times, call) = ((now.mono_us as i64, now.mono_us, NEVER_US), world.calls.len());
+        coordinator.submit_sent_at(now, times, (0, Some(link)), command, call, wire);
+        world.calls.push((world.round, None));
+    }
+    coordinator.start_chains(now, wire);
+    assert_eq!(
+        [world.wait(first), world.wait(first + 1)],
+        [(Reply::Int(0), 2), (Reply::Int(32), 2)]
     );
     world.assert_tidy();
 }

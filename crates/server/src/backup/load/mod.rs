@@ -137,8 +137,8 @@ pub async fn libraries(server: &Server) -> Result<Current> {
 pub async fn owners(server: &Server) -> Result<Vec<Option<String>>> {
     let map = server.node_state().map.clone().context(NOT_JOINED)?;
     let addresses = redis_addresses(server).await;
-    let address =
-        |shard| addresses.get(&map.owners(shard)[usize::from(server.config.region())]).cloned();
+    let hosts = map.hosts_in(server.config.region());
+    let address = |shard| addresses.get(hosts.get(usize::from(shard))?).cloned();
     Ok((0..map.shards()).map(address).collect())
 }
 
@@ -199,7 +199,7 @@ impl<R: Runner> Gates<'_, R> {
             }
             Some(_) => bail!(
                 "this cluster has a part of another backup; nothing was changed. Restore that \
-                 file again, or pass --replace"
+                 file again, with the same --leave-out if it had one, or pass --replace"
             ),
             None => match self.decide(&states, attempt, clearing).await {
                 Ok(true) => {}

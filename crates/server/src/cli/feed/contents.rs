@@ -6,14 +6,16 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use onetrip_commands::changes::{Change, StoredKeys};
-use onetrip_commands::restore;
+use onetrip_commands::{glob, restore};
+use onetrip_protocol::causes::Cause;
 use onetrip_protocol::ids::ShardId;
 
 use super::{Output, UNDELIVERED};
+use crate::backup::file::Summary;
 use crate::cli::feed_json::Changes;
 use crate::cli::stored::{Checked, Wanted};
 use crate::feed::Cursor;
-use crate::feed::encode::{self, Position};
+use crate::feed::encode::{self, Position, Transaction};
 
 const FLUSH_BYTES: usize = 1 << 20;
 
@@ -26,9 +28,19 @@ pub fn open(path: &Path) -> Result<(Checked, Cursor)> {
 }
 
 /// Prints the keys that a restore would write, for the shards of `cursor`.
-pub fn print(file: &Checked, cursor: &Cursor, out: &mut Output) -> Result<()> {
-    let mut printer =
-        Printer { cursor, shards: file.summary.shards, read: BTreeMap::new(), encoded: Vec::new() };
+pub fn print(
+    file: &Checked,
+    cursor: &Cursor,
+    pattern: Option<&str>,
+    out: &mut Output,
+) -> Result<()> {
+    let mut printer = Printer {
+        cursor,
+        pattern,
+        summary: &file.summary,
+        read: BTreeMap::new(),
+        encoded: Vec::new(),
+    };
     file.reopen()?;
     file.read_all("printing", &mut |name, value| {
         printer.add(name, value);
@@ -39,7 +51,8 @@ pub fn print(file: &Checked, cursor: &Cursor, out: &mut Output) -> Result<()> {
 
 struct Printer<'a> {
     cursor: &'a Cursor,
-    shards: u16,
+    pattern: Option<&'a str>,
+    summary: &'a Summary,
     /// For each shard, its last key and how many changes it has had.
     read: BTreeMap<ShardId, (StoredKeys, u64)>,
     encoded: Vec<u8>,
@@ -47,17 +60,18 @@ struct Printer<'a> {
 
 impl Printer<'_> {
     fn add(&mut self, cell: &[u8], value: &[u8]) {
-        let shard = restore::shard_of(cell, self.shards)
+        let shard = restore::shard_of(cell, self.summary.shards)
             .filter(|&shard| self.cursor.index(shard).is_some());
         let Some(shard) = shard else { return };
         let (keys, count) = self.read.entry(shard).or_default();
+        let cause = Cause { date_ms: self.summary.taken_ms, attempt: None };
         keys.read(cell, value, &mut |key: &[u8], change: Change| {
-            encode::change(
-                Position { shard, index: 0, number: *count },
-                key,
-                change,
-                &mut self.encoded,
-            );
+            if self.pattern.is_none_or(|pattern| glob::matches(pattern.as_bytes(), key)) {
+                let position = Position { shard, index: 0, number: *count };
+                let mut transaction = Transaction::default();
+                transaction.begin(cause, position);
+                encode::change(position, &transaction, key, change, &mut self.encoded);
+            }
             *count += 1;
         });
     }
@@ -77,7 +91,7 @@ mod tests {
     use std::fs::File;
 
     use super::*;
-    use crate::backup::file::{Summary, Writer};
+    use crate::backup::file::Writer;
     use crate::cli::stored::CHANGED;
 
     #[test]
@@ -100,8 +114,8 @@ mod tests {
         take(9);
         let (file, cursor) = open(&path).unwrap();
         let share = cursor.split(2).unwrap().remove(1);
-        print(&file, &share, &mut out).unwrap();
+        print(&file, &share, None, &mut out).unwrap();
         take(5);
-        assert_eq!(print(&file, &share, &mut out).unwrap_err().to_string(), CHANGED);
+        assert_eq!(print(&file, &share, None, &mut out).unwrap_err().to_string(), CHANGED);
     }
 }

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use onetrip_storage::durable;
 
 use self::output::Output;
@@ -63,6 +64,9 @@ pub struct Args {
     /// or for just that share
     #[arg(long, value_name = "I/N", value_parser = parse_part)]
     part: Option<(usize, usize)>,
+    /// Prints only the changes of keys that match this pattern, which is written as for SCAN
+    #[arg(long = "match", value_name = "PATTERN", value_parser = NonEmptyStringValueParser::new())]
+    pattern: Option<String>,
 }
 
 fn parse_part(text: &str) -> Result<(usize, usize)> {
@@ -111,8 +115,8 @@ fn print(args: &Args) -> Result<()> {
             let (backup, cursor) = contents::open(backup)?;
             let cursor = share(cursor)?;
             // A backup that cannot be gone on from is refused before any of it is printed.
-            args.ask(|connection| connection.read_feed(&cursor, &["COUNT", "1"]))?;
-            contents::print(&backup, &cursor, &mut out)?;
+            args.ask(|connection| connection.read_feed(&cursor, &args.options(["COUNT", "1"])))?;
+            contents::print(&backup, &cursor, args.pattern.as_deref(), &mut out)?;
             ensure!(!cannot_save, "{NO_PIPE}. The backup's keys end at {cursor}");
             args.end_batch(&mut out, &cursor)?;
             cursor
@@ -171,7 +175,7 @@ fn print_from(
     out: &mut Output,
 ) -> Result<()> {
     let until = end.as_ref().map(Cursor::to_string);
-    let mut options = vec!["BLOCK", BLOCK_MS];
+    let mut options = args.options(["BLOCK", BLOCK_MS]);
     options.extend(until.iter().flat_map(|until| ["UNTIL", until]));
     let (mut saved, mut saved_at, mut moved_at) = (cursor.clone(), Instant::now(), Instant::now());
     while !is_told_to_stop() {
@@ -202,6 +206,11 @@ fn print_from(
 }
 
 impl Args {
+    /// Those of a `FEED READ`.
+    fn options<'a>(&'a self, first: [&'a str; 2]) -> Vec<&'a str> {
+        first.into_iter().chain(self.pattern.iter().flat_map(|it| ["MATCH", it])).collect()
+    }
+
     /// Rides out elections and restarts.
     fn ask<T>(&self, request: impl FnMut(&mut Connection) -> Result<T>) -> Result<T> {
         let is_early = for_up_to(KEEP_TRYING);

@@ -1,5 +1,6 @@
 //! `onetrip restore`. It reads the backup twice: to check all of it, and then to write it.
 
+mod erased;
 mod fitting;
 mod matching;
 mod writing;
@@ -49,6 +50,10 @@ pub struct Args {
     /// that match and that the backup lacks are deleted. It may be given several times
     #[arg(long = "match", value_name = "PATTERN", conflicts_with = "replace")]
     patterns: Vec<String>,
+    /// Leaves out erased players. Each line of the file is a tag such as {ada}, which stands for
+    /// all its keys, or the name of a key with no tag
+    #[arg(long, value_name = "FILE")]
+    leave_out: Option<PathBuf>,
     /// Goes on although this node does not answer. If only it has noted that a password of the
     /// configs was revoked, that password is valid again. It may be given several times
     #[arg(long, value_name = "NODE", conflicts_with_all = ["check", "patterns"])]
@@ -58,18 +63,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { target, from, check, replace, until, patterns, without, confirmation } = args;
+    let Args { target, from, check, replace, until, patterns, leave_out, without, confirmation } =
+        args;
     ensure!(from != Path::new("-"), READ_TWICE);
     signals::tidy_on_signals();
+    let erased = leave_out.as_deref().map(erased::read).transpose()?.unwrap_or_default();
+    // A restore that broke off can be finished only with the same list.
+    let (erased_count, erased_hash) = (erased.len() as u64, erased::hash(&erased));
     let wanted = match until {
         Some(until_ms) => Wanted::Until(until_ms),
         None if check || replace || !patterns.is_empty() => Wanted::Last,
         // The folder may have gained points since an earlier run broke off.
-        None => begun_restore(&target).map_or(Wanted::Last, Wanted::Begun),
+        None => begun_restore(&target).map_or(Wanted::Last, |it| Wanted::Begun(it ^ erased_hash)),
     };
-    let backup = Checked::at(&from, wanted).with_context(|| {
+    let mut backup = Checked::at(&from, wanted).with_context(|| {
         format!("nothing was changed, because {} cannot be restored", from.display())
     })?;
+    backup.plan.erase(erased);
     eprintln!("this is the cluster as it was at {}", times::show(backup.summary.taken_ms));
     if backup.summary.is_salvaged() {
         eprintln!("it was salvaged, so some shards may be older; see the salvage's report");
@@ -84,8 +94,12 @@ pub fn run(args: Args) -> Result<()> {
         return matches.put_back(&target);
     }
     let contents = format!(
-        "{} keys; {} transactions were under way",
+        "{} keys{}; {} transactions were under way",
         HumanCount(backup.plan.keys),
+        leave_out.map_or(String::new(), |_| format!(
+            ", less those of {} erased tags",
+            HumanCount(erased_count)
+        )),
         backup.plan.transactions
     );
     if check {
@@ -108,7 +122,7 @@ pub fn run(args: Args) -> Result<()> {
             .and_then(|()| fitting::check_backup(&target, &backup))
             .context("no key was changed")?,
     };
-    load(&target, &ready, replace, backup.checksum, |restore| {
+    load(&target, &ready, replace, backup.checksum ^ erased_hash, |restore| {
         needs.wait_for_room(&target);
         settings::follow_backup(&target, &backup.summary, &change)?;
         let version = active_version(&target)?;

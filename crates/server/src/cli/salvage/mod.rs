@@ -146,7 +146,7 @@ fn describe(
     let shards_that = |is: &dyn Fn(&Option<Findings>) -> bool| -> Vec<ShardId> {
         (0..).zip(findings).filter(|(_, found)| is(found)).map(|(shard, _)| shard).collect()
     };
-    let is_minority = |found: &Findings| found.regions < majority(map.regions.len());
+    let is_minority = |found: &Findings| found.regions < majority(map.copies());
     let few = shards_that(&|found| found.as_ref().is_some_and(is_minority)).len();
     lines.push(format!(
         "UNCERTAIN: {few} of {} shards come from a minority of regions. Acknowledged writes that \

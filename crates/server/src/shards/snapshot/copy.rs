@@ -128,6 +128,7 @@ impl Receiver {
                     "a snapshot was not received: {error:#}"
                 );
                 if self.lacks_room {
+                    self.host.snapshots.note_lack_of_room();
                     (self.filling, self.turn) = (None, None);
                     sleep(rand::random_range(PAUSE_WITHOUT_ROOM)).await;
                 }

@@ -71,9 +71,9 @@ impl Filling {
         Filling { cells, note, origin: None, unchecked: None, state: None }
     }
 
-    /// False if some of its cells are of a history that nobody has named.
+    /// False if some of its cells are lost, or of a history that nobody has named.
     pub fn can_resume(&self) -> bool {
-        self.origin.is_some()
+        self.origin.is_some() && !self.cells.is_broken()
     }
 
     pub fn position(&self) -> &Position {
@@ -115,7 +115,7 @@ impl Filling {
             Part::Advanced => note.position.index = note.newest_index,
             Part::Keys => {
                 let &(last, _) = cells.last().context("it has a part without cells")?;
-                self.cells.write(cells)?;
+                self.cells.append(&cells)?;
                 note.position.next = name_after(last);
             }
             Part::Others => {
@@ -157,6 +157,7 @@ impl Filling {
             [self.note.position.index, self.note.newest_index] == [index; 2],
             "its cells are not all of one moment"
         );
+        self.cells.settle()?;
         let view = disk.view(self.cells.id());
         view.allow_disk_reads(true);
         let tokens = SavedTokens::read_beside(Some(&state), &view, rand::random());

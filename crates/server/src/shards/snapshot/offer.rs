@@ -14,6 +14,7 @@ use onetrip_protocol::ids::Index;
 use onetrip_protocol::replica::Grant;
 use onetrip_transport::Stream;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::copy::Copy;
@@ -67,8 +68,11 @@ pub async fn accept(host: &Arc<Host>, offer: Offer, mut stream: Stream) -> Resul
         None => {
             // One that a restart has interrupted goes first, while the log that it needs is there.
             let index = host.snapshots.interrupted_at(offer);
-            let turn =
-                if index.is_none() { Some(wait_for_turn(host, &mut stream).await?) } else { None };
+            let turn = if index.is_none() {
+                Some(wait_for_turn(host, offer, &mut stream).await?)
+            } else {
+                None
+            };
             let grant = report(&mut stream, index).await?;
             let mut slot = transfers.copy.lock();
             match slot.clone().filter(Copy::is_under_way) {
@@ -83,8 +87,18 @@ pub async fn accept(host: &Arc<Host>, offer: Offer, mut stream: Stream) -> Resul
     Ok(stream.send(&codec::encode(&CopyProgress::Done)).await?)
 }
 
-async fn wait_for_turn(host: &Host, stream: &mut Stream) -> Result<OwnedSemaphorePermit> {
-    let mut turn = pin!(host.snapshots.turns.clone().acquire_owned());
+async fn wait_for_turn(
+    host: &Host,
+    offer: Offer,
+    stream: &mut Stream,
+) -> Result<OwnedSemaphorePermit> {
+    let (disk, old_cells) =
+        (host.disk.clone(), host.report_of(offer.shard, offer.to, |it| it.cells));
+    let size = move || old_cells.map_or(0, |cells| disk.approximate_bytes(cells));
+    let old_bytes = spawn_blocking(size).await?;
+    let free_bytes = host.disk.free_bytes().unwrap_or(u64::MAX);
+    let room_bytes = free_bytes.saturating_sub(host.disk.least_free_bytes());
+    let mut turn = pin!(host.snapshots.turn(old_bytes, room_bytes));
     loop {
         match timeout(10 * REPORT_EVERY, &mut turn).await {
             Ok(turn) => return Ok(turn?),

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::shards::host::Host;
-use crate::shards::throttle::{Pace, Throttle, wait_until};
+use crate::shards::throttle::{Pace, Throttle};
 
 /// However long a link's queue is, it is sent this much, so that a rebuild ends.
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
@@ -27,6 +27,12 @@ impl LinkPace {
     }
 }
 
+/// The runtime's timers fire only once in a busy node's round, which may be many pieces' time.
+fn sleep_until(start: Instant) {
+    std::thread::sleep(start.saturating_duration_since(Instant::now()));
+}
+
+/// It blocks its thread.
 pub struct Outlet<'a> {
     stream: Stream,
     link: Arc<LinkPace>,
@@ -47,7 +53,7 @@ impl Outlet<'_> {
     }
 
     pub async fn send(&mut self, message: &[u8]) -> Result<(), Error> {
-        self.disk.wait(message.len()).await;
+        sleep_until(self.disk.reserve(message.len()));
         self.send_changes(message).await
     }
 
@@ -61,7 +67,7 @@ impl Outlet<'_> {
             *quickest = quickest.iter().copied().chain(self.stream.round_trip()).min();
             pace.reserve(Instant::now(), bytes, || quickest.take())
         };
-        wait_until(start).await;
+        sleep_until(start);
         Ok(())
     }
 

@@ -141,7 +141,9 @@ impl Place {
             match answer {
                 Answer::Served(reply) => return Ok(reply),
                 Answer::Elsewhere(named) => return Err(named),
-                Answer::Clear | Answer::Leads => return Err(None),
+                Answer::Clear | Answer::Leads | Answer::Following | Answer::Changed { .. } => {
+                    return Err(None);
+                }
                 Answer::Missed => _ = self.news.send(News::Missed).await,
                 Answer::Offer => {
                     let (acceptance, is_accepted) = oneshot::channel();

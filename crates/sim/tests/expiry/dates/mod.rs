@@ -139,3 +139,20 @@ fn the_date_follows_when_all_clocks_are_set() {
         assert_eq!(call(world, 2, "GET pass"), Reply::Nil);
     });
 }
+
+/// Two voters and both gateways would be a majority of the nodes, and they agree.
+#[test]
+fn the_clocks_of_regions_with_only_gateways_count_for_nothing() {
+    let mut setup = Setup::calm(5);
+    setup.add_sydney_and_mumbai();
+    in_cluster(setup, |world| {
+        world.open_gateway_regions();
+        wait(world, 3_000);
+        for node in 3..7 {
+            world.set_wall_error(Host::Node(node), 40 * DAY_MS);
+        }
+        wait_with_right_dates(world, 5_000);
+        assert!(world.machines.iter().all(|it| it.date_ms(world.env.now_us).is_some()));
+        assert_keys_keep_their_times(world, 6);
+    });
+}

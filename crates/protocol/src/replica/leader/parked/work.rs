@@ -143,13 +143,13 @@ impl Work {
         Work::Read(read, class, Wait::default())
     }
 
-    /// From now on it names a key that its script has built, and so waits for that key's locks and
-    /// replays, and conflicts with its writes, as for any other key.
+    /// From now on it names the keys that its script has built, and so waits for their locks and
+    /// replays, and conflicts with their writes, as for any other key.
     ///
     /// It no longer names those that only earlier runs have built. Their names may have come from
     /// TIME, which must then stand still, or no run would ever find its keys named.
-    pub fn add_built_key(&mut self, key: Key, Detour { unused, told_ms }: Detour) {
-        let mut command = self.command().with_key(key);
+    pub fn add_built_key(&mut self, key: Key, Detour { scouted, unused, told_ms }: Detour) {
+        let mut command = self.command().with_key(key).with_keys(scouted);
         command.keys.retain(|key| unused.binary_search(key).is_err());
         if let Work::Write(Write { wait, .. }) | Work::Read(.., wait) = self
             && (!unused.is_empty() || wait.steady_time_ms.is_some())

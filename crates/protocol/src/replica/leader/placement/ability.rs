@@ -27,13 +27,8 @@ impl Ability {
         // the disk.
         let is_stalled = cx.surroundings.health.condition(core.id.node()) == Condition::Stalled
             || self.saving.is_some_and(|(_, since_us)| now_us >= since_us + 2 * STALLED_AFTER_US);
-        // If no region has a quorum, we are no worse a leader than any other.
-        let is_stranded = !has_quorum(core, cx, core.id.region())
-            && Regions::all(core.settings.regions)
-                .iter()
-                .any(|region| has_quorum(core, cx, region));
         self.unable_since_us =
-            (is_stalled || is_stranded).then(|| self.unable_since_us.unwrap_or(now_us));
+            (is_stalled || is_stranded(core, cx)).then(|| self.unable_since_us.unwrap_or(now_us));
     }
 
     /// Whether all was well at the last tick.
@@ -55,14 +50,24 @@ impl Ability {
     }
 }
 
-/// Whether the voter of `from` reaches a majority of voters that can work.
+/// Whether this voter lacks a quorum that another has. If none has one, it is no worse a leader
+/// than any other.
+pub fn is_stranded(core: &Core, cx: &Context) -> bool {
+    !has_quorum(core, cx, core.id.region())
+        && Regions::all(core.settings.regions).iter().any(|region| has_quorum(core, cx, region))
+}
+
+/// Whether the voter of `from` reaches a majority of voters that can work, and are not barred.
 pub fn has_quorum(core: &Core, cx: &Context, from: Region) -> bool {
     let reached = reached_from(core, cx, from);
     let health = &cx.surroundings.health;
     // One that we no longer hear has probably been let in since.
     let is_mute = |node| core.mute_peers.contains(&node) && health.reaches(core.id.node(), node);
     let counts = |id: &&ReplicaId| {
-        reached.contains(id.region()) && health.can_work(id.node()) && !is_mute(id.node())
+        reached.contains(id.region())
+            && health.can_work(id.node())
+            && !is_mute(id.node())
+            && !core.committed.fence.barred.contains(id)
     };
     core.committed.members.voters.iter().filter(counts).count() >= majority(core.settings.regions)
 }

@@ -26,7 +26,8 @@ const LOSSY_LINK_US: f64 = 30_000.0;
 /// outweighs any distance and all those before it. The first is for leading out of
 /// [assignment](spreading), and again outside `leader_regions`.
 const UNASSIGNED: f64 = 1e9;
-/// Its node is slow, or has yet to catch up.
+/// Its node is slow, overflows, or has yet to catch up. It is added again if it does not reach a
+/// restarted voter, which only a leader that does can let back in.
 const UNWELL: f64 = 4.0 * UNASSIGNED;
 /// Leaving a slow node for it would not help: its own node has no room, or it is further than the
 /// other is slow.
@@ -85,8 +86,9 @@ pub fn distances(core: &Core, cx: &Context) -> Geography {
     geography
 }
 
-/// The [`distances`], with the links between those of `up` that are down cut. Links to
-/// other regions are left alone: a dead voter says nothing of the gateways beside it.
+/// The [`distances`], with the links that are down cut: between those of `up`, and from them to the
+/// regions that have only gateways. Links to other regions are left alone: a dead voter says
+/// nothing of the gateways beside it.
 pub fn geography(core: &Core, cx: &Context, up: Regions) -> Geography {
     let mut geography = distances(core, cx);
     for a in up.iter() {
@@ -94,6 +96,14 @@ pub fn geography(core: &Core, cx: &Context, up: Regions) -> Geography {
             .iter()
             .filter(|&b| a < b)
             .for_each(|b| geography.cut(a, b));
+    }
+    let (voters, health) = (&core.committed.members.voters, &cx.surroundings.health);
+    let gateways = Vec::from_iter(health.gateways());
+    let homes: Regions = gateways.iter().map(|it| it.1).collect();
+    for voter in voters.iter().filter(|voter| up.contains(voter.region())) {
+        let reached = gateways.iter().filter(|it| health.reaches(it.0, voter.node()));
+        let unreached = homes.without(reached.map(|it| it.1).collect());
+        unreached.iter().for_each(|home| geography.cut(home, voter.region()));
     }
     geography
 }
@@ -138,30 +148,42 @@ fn rank_given(
     let (pinned, quorum) = (core.settings.leader_regions, majority(core.settings.regions));
     let geography = geography(core, cx, up);
     let is_leader = core.known_leader() == Some(core.id);
-    let is_slow_leader =
-        is_leader && health_of(core, cx, core.id.region()).condition == Condition::Slow;
-    let too_far =
-        if is_slow_leader { too_far_to_help(core, cx, &geography, up) } else { Regions::NONE };
+    let own = health_of(core, cx, core.id.region());
+    let is_slow_leader = is_leader && own.condition == Condition::Slow;
+    let is_overflowing = is_leader && own.is_overflowing;
+    let no_help = match (is_overflowing, is_slow_leader) {
+        (true, _) => without_room(core, cx, up),
+        (false, true) => too_far_to_help(core, cx, &geography, up),
+        (false, false) => Regions::NONE,
+    };
+    // Leaders must spread evenly over the free regions even if an overload strains them all.
+    let must_share = own.is_overworked() && spreading::is_free_here(core, cx, up);
     let owed: Regions =
         up.iter().filter(|&region| reached_from(core, cx, region).len() >= quorum).collect();
+    let is_calling = |it: &Region| cx.now.mono_us < core.calls_until_us[usize::from(*it)];
+    let callers: Regions = owed.iter().filter(|it| is_leader && is_calling(it)).collect();
     let cost = |region| {
         let is_incumbent = is_leader && region == core.id.region();
         let health = health_of(core, cx, region);
         let is_unwell = health.condition == Condition::Slow && (is_leader || health.is_swamped())
-            || health.condition == Condition::CatchingUp && !is_incumbent;
+            || health.condition == Condition::CatchingUp && !is_incumbent
+            || is_overflowing && is_incumbent;
         // The shards of a node that is dead or leaving must go somewhere, room or not. A slow
-        // node's need not, even if they were a dead one's.
+        // node's need not, even if they were a dead one's. Nor need a shard return to a node that
+        // it would overwhelm.
         let is_extra = !is_incumbent
             && up.contains(core.id.region())
-            && assignment.is_some_and(|assignment| {
-                assignment.usual != region && (is_slow_leader || up.contains(assignment.usual))
+            && assignment.is_some_and(|assignment| match assignment.usual == region {
+                true => health.is_strained && !must_share,
+                false => is_slow_leader || up.contains(assignment.usual),
             });
         let faults = [
             (assignment.is_some_and(|assignment| assignment.now != region), UNASSIGNED),
             (!pinned.is_empty() && !pinned.contains(region), UNASSIGNED),
             (is_unwell, UNWELL),
+            (!callers.is_empty() && !reached_from(core, cx, region).covers(callers), UNWELL),
             (is_extra && health.load == Load::Full, NO_GAIN),
-            (too_far.contains(region), NO_GAIN),
+            (no_help.contains(region), NO_GAIN),
             (health.is_cordoned, CORDONED),
         ];
         faults.iter().filter(|(applies, _)| *applies).map(|(_, cost)| cost).sum::<f64>()
@@ -174,15 +196,29 @@ fn rank_given(
     ranking
 }
 
+/// The other regions of `up` whose nodes could not take one more shard.
+fn without_room(core: &Core, cx: &Context, up: Regions) -> Regions {
+    let lacks_room = |&region: &Region| {
+        let health = health_of(core, cx, region);
+        health.load == Load::Full || health.condition >= Condition::CatchingUp
+    };
+    up.without(Regions::NONE.with(core.id.region())).iter().filter(lacks_room).collect()
+}
+
 /// The regions that a slow leader should not hand off to. Its shards go no further than they would
-/// if it died, and only where distance and slowness cost clients less than its own do.
+/// if it died, and only where distance and slowness cost clients less than its own do. But the
+/// operator has accepted the distance of `leader_regions`.
 fn too_far_to_help(core: &Core, cx: &Context, geography: &Geography, up: Regions) -> Regions {
     let (here, quorum) = (core.id.region(), majority(core.settings.regions));
     let others = up.without(Regions::NONE.with(here));
     let beyond_us = |region, up| geography.beyond_floors_us(region, up, quorum);
     let least_us = others.iter().map(|region| beyond_us(region, others)).min().unwrap_or(0);
-    let delay_us = |region| beyond_us(region, up) + health_of(core, cx, region).slow_by_us;
+    let slow_by_us = |region| health_of(core, cx, region).slow_by_us;
+    let delay_us = |region| beyond_us(region, up) + slow_by_us(region);
     let is_too_far = |&region: &Region| {
+        if core.settings.leader_regions.contains(region) {
+            return slow_by_us(region) > slow_by_us(here);
+        }
         beyond_us(region, others) > least_us + NO_FURTHER_US || delay_us(region) > delay_us(here)
     };
     others.iter().filter(is_too_far).collect()

@@ -5,7 +5,7 @@
 //! - [`ability`] notices that this leader can no longer commit.
 //! - [`Rebalancer`] decides when a better place is worth the pause that a move costs.
 //!
-//! A wrong choice costs time, never safety. Nothing is relayed round a link that is down. Instead
+//! A wrong choice costs time, never safety. No entry is relayed round a link that is down. Instead
 //! the lead goes to a region that everyone reaches, and each home gets witnesses that it reaches.
 
 mod ability;
@@ -17,6 +17,7 @@ mod tests;
 mod traffic;
 
 use self::ability::Ability;
+pub use self::ability::{has_quorum, is_stranded};
 use self::costs::rank;
 pub use self::costs::{may_lead_after, rank_candidates};
 use self::settled::Settled;
@@ -41,6 +42,9 @@ const SHEDDING_SPAN: f64 = 2.0;
 /// In place of that if it cannot keep up. Each moment then adds to the backlog that the next leader
 /// must work off with a cold cache.
 const URGENT_SHEDDING_SPAN: f64 = 0.5;
+/// The time over which a sound node that overflows would give all its shards away, and over which
+/// it takes them back. It stops as soon as it keeps up, or is full again.
+const OVERFLOW_SPAN: f64 = 8.0;
 
 /// Watches where the lead and the witnesses are, and moves them.
 #[derive(Default)]
@@ -72,7 +76,7 @@ impl Rebalancer {
         self.commits = [self.commits[1], core.raft.commit_index()];
         self.ability.tick(core, cx);
         let own = costs::health_of(core, cx, core.id.region());
-        self.is_overworked = own.is_strained && own.load == Load::Full;
+        self.is_overworked = own.is_overworked();
         if !own.is_strained {
             self.coped_at_us = cx.now.mono_us;
         }
@@ -114,9 +118,11 @@ impl Rebalancer {
         // Until we have heard for ourselves who is up, one that is not ready may well be dead.
         let doubtful =
             if group.followers.are_all_tested(core) { Regions::NONE } else { up.without(ready) };
-        let homes = Regions::all(core.settings.regions);
+        // A region that has been closed may still be the home of some tags.
+        let named = Regions::all(group.tail.state().witnesses.len());
+        let homes = named.union(cx.surroundings.health.gateways().map(|it| it.1).collect());
         for home in homes.iter() {
-            let current = group.tail.state().witnesses[usize::from(home)];
+            let current = group.tail.state().witnesses_of(home);
             let up = up.without(doubtful.without(current));
             if let Some(witnesses) =
                 costs::better_witnesses(core, cx, &geography, home, current, (up, ready))
@@ -134,10 +140,19 @@ impl Rebalancer {
         let alive = up.union(cut_off(core, cx, up));
         let must_leave = !up.contains(here);
         let is_informed = costs::geography(core, cx, alive).knows_all(alive);
-        let mut ranking = rank(core, cx, alive, |region| self.traffic.share(region, alive));
+        let reaches_all = costs::reached_from(core, cx, here).covers(alive);
+        // A region that we do not reach repeats its writes, so each leader would think that one the
+        // busiest, and hand the shard to another that does the same.
+        let share = |region| match reaches_all {
+            true => self.traffic.share(region, alive),
+            false => 1.0 / alive.len() as f64,
+        };
+        let mut ranking = rank(core, cx, alive, share);
         // While a region cannot write, the best that is ready beats waiting for the best of all.
         let candidates = if must_leave || alive != up { ready } else { up };
-        ranking.retain(|&(region, _)| candidates.contains(region));
+        // The ranking counts barred voters, but a leader needs a quorum of others to let them in.
+        let would_strand = |region| !has_quorum(core, cx, region) && has_quorum(core, cx, here);
+        ranking.retain(|&(region, _)| candidates.contains(region) && !would_strand(region));
         let Some((better, is_slight)) = costs::better_leader(&ranking, here) else {
             self.misplaced_since_us = None;
             return if is_informed && up == ready { Balance::Steady } else { Balance::Changing };
@@ -148,7 +163,6 @@ impl Rebalancer {
         // end. Nor do those of our own disk, for which the others do not wait.
         let is_disk_behind = core.raft.persisted_index() < core.raft.commit_index();
         let is_lagging = group.tail.is_lagging(core, cx.now) && !is_disk_behind;
-        let reaches_all = costs::reached_from(core, cx, here).covers(alive);
         let is_stall = is_lagging && !followers.is_log_moving(core) && reaches_all;
         self.misplaced_since_us.take_if(|_| is_stall);
         let mut since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
@@ -281,22 +295,29 @@ fn is_swamped(core: &Core, cx: &Context) -> bool {
 /// Under load a node's shards move one after another. Each new leader starts with a cold cache, and
 /// a node that fills up has the time to say so before the rest arrive.
 fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions)) -> f64 {
-    let condition = |region| costs::health_of(core, cx, region).condition;
+    let health = |region| costs::health_of(core, cx, region);
+    let condition = |region| health(region).condition;
     let (own, is_busy) = (
         condition(core.id.region()),
         spreading::is_busy(core, cx, Regions::all(core.settings.regions)),
     );
     let is_usual =
         spreading::assignment(core, cx, alive).is_some_and(|assignment| assignment.usual == to);
+    let is_overflowing = health(core.id.region()).is_overflowing;
     let (first, span) = match own {
         // A node is slow only after more than a second of evidence, so there is nothing to wait
         // for.
         Condition::Slow if !is_busy => (0.0, 0.0),
-        Condition::Slow if is_swamped(core, cx) => (0.0, URGENT_SHEDDING_SPAN),
+        // The room that is left for an overflow is scarce, and soon taken.
+        Condition::Slow if is_swamped(core, cx) && !is_overflowing => (0.0, URGENT_SHEDDING_SPAN),
         Condition::Slow => (0.0, SHEDDING_SPAN),
+        _ if is_overflowing => (0.0, OVERFLOW_SPAN),
         // Nodes hear of a death at different times, and for a moment it looks like a link that is
         // down.
         _ if alive != up || !is_busy => (1.0, 0.0),
+        _ if health(to).is_strained && !spreading::is_free_here(core, cx, up) => {
+            (1.0, OVERFLOW_SPAN)
+        }
         // When a whole cluster has just started, all are recovering, and leaders must still spread
         // promptly.
         Condition::Fit if condition(to) == Condition::Recovering => (1.0, COLD_NODE_SPAN),

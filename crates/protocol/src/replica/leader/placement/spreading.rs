@@ -47,41 +47,57 @@ pub fn assignment(core: &Core, cx: &Context, up: Regions) -> Option<Assignment> 
     let usual = leading_region(core.shard, sharing)?;
 
     let condition = |region| health_of(core, cx, region).condition;
+    // Busy machines all lose some packets, and the one that loses the fewest must not get every
+    // shard. So only the worse half is avoided.
     let loss_costs = sharing.iter().filter(|&it| up.contains(it)).map(|it| loss_cost(core, cx, it));
-    let least_loss_cost = loss_costs.reduce(f64::min).unwrap_or(f64::MAX);
+    let mut loss_costs = Vec::from_iter(loss_costs);
+    loss_costs.sort_by(f64::total_cmp);
+    let usual_loss_cost = loss_costs.get(loss_costs.len().saturating_sub(1) / 2);
     let is_able = |&region: &Region| {
         condition(region) < Condition::CatchingUp
             && !health_of(core, cx, region).is_cordoned
             && reached_from(core, cx, region).covers(up)
-            && loss_cost(core, cx, region) <= least_loss_cost
+            && usual_loss_cost.is_none_or(|&usual| loss_cost(core, cx, region) <= usual)
     };
     let able: Regions = up.iter().filter(is_able).collect();
+    if able.contains(usual) {
+        return Some(Assignment { usual, now: usual });
+    }
+    // Without the usual voter the floors are higher, so more regions are free. Those lead nothing
+    // yet, and taking the orphans leaves them no busier than the other leaders are already.
+    let able_and_free: Regions =
+        free(core, cx, up, STRICT).iter().filter(|&it| able.contains(it)).collect();
+    let has_room = |&region: &Region| health_of(core, cx, region).load < Load::Full;
+    let with_room: Regions = able_and_free.iter().filter(has_room).collect();
+    let may_stay = |here| {
+        let own = health_of(core, cx, here);
+        own.condition != Condition::Slow
+            && (condition(usual) != Condition::Slow || able_and_free.contains(here))
+            && (!own.is_overworked() || with_room.is_empty())
+    };
     let now = match incumbent {
-        _ if able.contains(usual) => usual,
         // Leaders that are gathered should stay so, and the nearest stand-in is also the quickest
         // to be elected.
         _ if sharing.len() == 1 && !must_spread(core, cx, sharing.union(up)) => return None,
-        // It is catching up or finding its links, and will soon want the shard back. A move before
-        // that is wasted.
+        // The usual voter will want the shard back. A move before that is wasted, while this one
+        // copes.
         Some(here)
             if up.contains(usual)
                 && [here, usual].iter().all(|&it| !health_of(core, cx, it).is_cordoned)
                 && here != usual
-                && [here, usual].map(condition).iter().all(|&it| it != Condition::Slow) =>
+                && may_stay(here) =>
         {
             here
         }
         _ => {
-            // Without the usual voter the floors are higher, so more regions are free. Those lead
-            // nothing yet, and taking the orphans leaves them no busier than the other leaders are
-            // already.
-            let able_and_free: Regions =
-                free(core, cx, up, STRICT).iter().filter(|&it| able.contains(it)).collect();
+            // A dead voter's shards must go somewhere, room or not.
+            let is_choosy = up.contains(usual) && !with_room.is_empty();
+            let takers = if is_choosy { with_room } else { able_and_free };
             // One shard in each run of as many as there are regions is an orphan, so this numbers
             // the orphans.
             let orphan = core.shard / sharing.len() as ShardId;
-            let stand_in = leading_region(orphan, able_and_free.without(sharing));
-            stand_in.or(leading_region(orphan, able_and_free)).unwrap_or(usual)
+            let stand_in = leading_region(orphan, takers.without(sharing));
+            stand_in.or(leading_region(orphan, takers)).unwrap_or(usual)
         }
     };
     Some(Assignment { usual, now })
@@ -176,7 +192,7 @@ mod tests {
 
     use super::*;
     use crate::geography::Geography;
-    use crate::health::{LossWait, NodeHealth};
+    use crate::health::{Health, LossWait, NodeHealth};
     use crate::replica::leader::testing::{Host, voter};
 
     #[test]
@@ -206,6 +222,23 @@ mod tests {
         };
         assert_eq!(dealt_after_loss(3, 4), Some((0, 0)));
         assert_eq!(dealt_after_loss(0, 2), Some((0, 1)));
+    }
+
+    #[test]
+    fn the_region_that_loses_the_fewest_packets_is_not_dealt_every_shard() {
+        let (mut host, all) = (Host::new(), Regions::all(5));
+        let mut health = Health::default();
+        for (from, to) in [(0, 1), (1, 2), (1, 3), (2, 3), (3, 4), (2, 4)] {
+            health.note_lossy_link(voter(from).node(), voter(to).node(), LossWait::Resend);
+        }
+        host.surroundings.health = Arc::new(health);
+        let dealt = (0..10).map(|shard| {
+            host.step(|core, cx| {
+                (core.shard, core.settings.leader_regions) = (shard, all);
+                assignment(core, cx, all).unwrap().now
+            })
+        });
+        assert_eq!(Regions::from_iter(dealt), all);
     }
 
     /// Where the leader in `here` sends the shard, if its figures are `geography`.

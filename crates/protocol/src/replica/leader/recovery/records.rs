@@ -22,7 +22,7 @@ use bytes::Bytes;
 use super::backlog::{Backlog, Bodies};
 use super::fetching::{Fetching, GROWTH, Held};
 use crate::codec;
-use crate::ids::{Region, Regions, ReplicaId, RequestId, majority};
+use crate::ids::{MAX_REGIONS, Regions, ReplicaId, RequestId, majority};
 use crate::message::{ListRecords, ListedRecord, PeerBody, RecordPage};
 use crate::replica::leader::shard::HomeSet;
 use crate::replica::{Context, Core, Milestone};
@@ -242,8 +242,9 @@ impl Recovery {
     fn end_listing(&mut self, core: &Core, cx: &mut Context, state: &State) {
         let (answered, silent, forgetful) = (self.answered, self.silent, self.forgetful);
         // Which quorum is a request's own only its body can tell, but it is not worth fetching if
-        // none is met.
-        let homes = (0..state.voters.len() as Region).map(Some).chain([None]);
+        // none is met. A region with only gateways is a home too, and may have a quorum of its own.
+        let homes = if broken(Break::OnlyVotersAreHomes) { self.voters.len() } else { MAX_REGIONS };
+        let homes = Regions::all(homes).iter().map(Some).chain([None]);
         let quorums: Vec<_> =
             homes.map(|home| HomeSet::default().with(home).quorum(state)).collect();
         self.held.retain(|_, &mut Held { holders, .. }| {

@@ -160,7 +160,7 @@ impl HomeSet {
             return Quorum { named: Regions::NONE, at_least: majority(state.voters.len()) as u8 };
         }
         let quorum = if broken(Break::MajorityForSuperquorum) { majority } else { superquorum };
-        let witnesses = self.regions.iter().map(|home| state.witnesses[usize::from(home)]);
+        let witnesses = self.regions.iter().map(|home| state.witnesses_of(home));
         Quorum {
             named: witnesses.fold(Regions::NONE, Regions::union),
             at_least: if self.homeless { quorum(state.voters.len()) as u8 } else { 0 },

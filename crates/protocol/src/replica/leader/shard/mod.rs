@@ -21,7 +21,7 @@ mod views;
 mod warming;
 
 use bytes::Bytes;
-use onetrip_commands::transaction::Step;
+use onetrip_commands::transaction::{AttemptName, Step};
 use onetrip_commands::{Command, Effects, Key, Reply, count, deletes_a_key};
 
 use self::conflicts::Conflicts;
@@ -42,6 +42,7 @@ pub use self::warming::Cold;
 use self::warming::Warming;
 use super::parked::{Blocker, Parked};
 use super::tail::{Tail, replies, tokens};
+use crate::causes::Cause;
 use crate::entry::Op;
 use crate::ids::{Index, Now, RequestId, Seq};
 use crate::message::{CommitRule, Origin, Request, WriteResult};
@@ -200,7 +201,7 @@ impl Shard {
             }
         };
         replies::log(core, &mut self.tail, id, completed_below, reply);
-        self.log_effects(core, cx, effects);
+        self.log_effects(core, cx, effects, Step::attempt_name(&request.command));
         self.parked.wake(&Blocker::Write(request.id));
     }
 
@@ -252,7 +253,7 @@ impl Shard {
         }
         self.note_deletion(core, cx.now, keys);
         keys.iter().for_each(|key| self.note_change(key, false));
-        self.log_sessionless(core, cx, keys, effects);
+        self.log_sessionless(core, cx, keys, effects, None);
     }
 
     /// Logs a transaction's `release`, which another shard's leader has asked for. Like an
@@ -271,17 +272,33 @@ impl Shard {
             self.note_deletion(core, cx.now, keys);
         }
         keys.iter().for_each(|key| self.note_change(key, is_for_reading));
-        self.log_sessionless(core, cx, keys, effects);
+        self.log_sessionless(core, cx, keys, effects, Step::attempt_name(release));
     }
 
-    fn log_sessionless(&mut self, core: &mut Core, cx: &Context, keys: &[Key], effects: Effects) {
+    fn log_sessionless(
+        &mut self,
+        core: &mut Core,
+        cx: &Context,
+        keys: &[Key],
+        effects: Effects,
+        attempt: Option<AttemptName>,
+    ) {
         keys.iter().for_each(|key| self.parked.wake_key(key));
-        self.log_effects(core, cx, effects);
+        self.log_effects(core, cx, effects, attempt);
         self.tail.close_by(core, cx.now, core.settings.batch_delay_us);
     }
 
     /// Logs the effects of commands or sweeps, and keeps the number of keys in step with them.
-    fn log_effects(&mut self, core: &Core, cx: &Context, mut effects: Effects) {
+    fn log_effects(
+        &mut self,
+        core: &Core,
+        cx: &Context,
+        mut effects: Effects,
+        attempt: Option<AttemptName>,
+    ) {
+        if !effects.is_empty() {
+            self.tail.log_cause(core, Cause { date_ms: cx.now.wall_ms, attempt });
+        }
         if count::may_have_tallies(&effects) {
             cx.store.allow_disk_reads(true);
             count::apply_tallies(&mut effects, &self.tail.over(cx.store));

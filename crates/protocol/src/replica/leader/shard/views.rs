@@ -47,7 +47,7 @@ impl Views {
         assert!(version > self.version(), "clients keep the view with the highest version");
         if let Op::NameWitnesses { home, .. } = op {
             let earlier = self.former_witnesses(Regions::NONE.with(home), core.committed.index);
-            let former = earlier.union(tail.state().witnesses[usize::from(home)]);
+            let former = earlier.union(tail.state().witnesses_of(home));
             self.former_witnesses[usize::from(home)] = (index, former);
         }
         tail.log(core, op);
@@ -97,7 +97,7 @@ impl Views {
     /// Sends the view to all connected clients, unless they have been sent it already.
     pub fn announce_if_due(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.must_announce) {
-            cx.out.tasks.push(Task::Announce(self.current.clone()));
+            cx.out.tasks.push(Task::Announce(ClientBody::View(self.current.clone())));
         }
     }
 }

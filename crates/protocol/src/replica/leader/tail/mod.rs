@@ -42,6 +42,7 @@ use self::closing::Closing;
 pub use self::overlay::Overlay;
 pub use self::standby::{STANDBY_PARTS, Standby};
 pub use self::unstored::Unstored;
+use crate::causes::Cause;
 use crate::entry::{self, Builder, Op};
 use crate::ids::{ClientId, Index, Now, Term};
 use crate::prefetch::prefetch_value;
@@ -51,6 +52,7 @@ use crate::replica::{Core, Store};
 use crate::sabotage::{Break, broken};
 use crate::state::State;
 use crate::tokens::{Packs, TokenOp};
+use crate::version::Version;
 
 /// What a write in a lagging log is charged beyond its entry, for its places in the maps of cells,
 /// conflicts and replies. For a small write that is most of its cost.
@@ -135,7 +137,7 @@ impl Tail {
             open_writes: 0,
             nonce: Some(Op::Nonce(core.standing.nonce())),
             closing: Closing::default(),
-            references: References::default(),
+            references: References::new(core.settings.hides_contents),
             is_awaited: false,
             has_ended: false,
             uncommitted: VecDeque::new(),
@@ -271,6 +273,13 @@ impl Tail {
     /// Notes that the open entry holds one more write that ran.
     pub fn count_write(&mut self) {
         self.open_writes += 1;
+    }
+
+    /// Tells the change feed what has made the effects that follow.
+    pub fn log_cause(&mut self, core: &Core, cause: Cause) {
+        if core.settings.version.has(Version::V0_6) {
+            self.open.push_cause(cause);
+        }
     }
 
     /// Adds changes of cells to the open entry. Reads see them at once.

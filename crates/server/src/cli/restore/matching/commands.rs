@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use onetrip_commands::changes::{Change, score_text};
 
+use super::stream::Stream;
+
 /// A command takes no more fields once it has this many words or bytes.
 const COMMAND_WORDS: usize = 64;
 const COMMAND_BYTES: usize = 16 << 10;
@@ -30,6 +32,7 @@ pub struct TagKeys {
 #[derive(Default)]
 struct Contents {
     writes: Vec<Words>,
+    stream: Option<Stream>,
     expires_ms: Option<u64>,
 }
 
@@ -53,7 +56,22 @@ impl TagKeys {
                 words(&[b"ZADD", key, score_text(score).as_bytes(), member])
             }
             Change::SetElement { value, .. } => words(&[b"RPUSH", key, value]),
-            _ => return 0,
+            Change::Stream(change) => {
+                return contents.stream.get_or_insert_default().add(key, change);
+            }
+            // They are listed, so that a new type cannot be left out and so deleted.
+            Change::Expire { .. }
+            | Change::Persist
+            | Change::Delete
+            | Change::Expired
+            | Change::DeleteField { .. }
+            | Change::RemoveMember { .. }
+            | Change::RemoveScored { .. }
+            | Change::RemoveElement { .. }
+            | Change::KeepElements { .. }
+            | Change::Staged(_)
+            | Change::Unstage
+            | Change::Switch { .. } => return 0,
         };
         let memory_bytes = size(&write) + write.len() * size_of::<Vec<u8>>();
         match contents.writes.last_mut() {
@@ -76,21 +94,30 @@ impl TagKeys {
 
     /// How many of them the backup lacks.
     pub fn deleted(&self) -> usize {
-        self.keys.values().filter(|contents| contents.writes.is_empty()).count()
+        self.keys
+            .values()
+            .filter(|contents| contents.writes.is_empty() && contents.stream.is_none())
+            .count()
     }
 
     /// About how much they take, before compression.
     pub fn written_bytes(&self) -> u64 {
         let writes = self.keys.values().flat_map(|contents| &contents.writes);
-        writes.map(|write| size(write) as u64).sum()
+        let of_streams =
+            self.keys.iter().filter_map(|(key, it)| Some(it.stream.as_ref()?.commands(key)));
+        writes
+            .map(|write| size(write))
+            .chain(of_streams.flatten().map(|write| size(&write)))
+            .sum::<usize>() as u64
     }
 
     /// A key's time to live comes last, since the next write would make an expired key again.
     pub fn commands(&self) -> Vec<Words> {
         let mut commands = Vec::new();
-        for (key, Contents { writes, expires_ms }) in &self.keys {
+        for (key, Contents { writes, stream, expires_ms }) in &self.keys {
             commands.push(words(&[b"DEL", key]));
             commands.extend_from_slice(writes);
+            commands.extend(stream.iter().flat_map(|stream| stream.commands(key)));
             commands.extend(
                 expires_ms.map(|ms| words(&[b"PEXPIREAT", key, ms.to_string().as_bytes()])),
             );

@@ -4,6 +4,7 @@
 
 mod commands;
 mod putting;
+mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
 

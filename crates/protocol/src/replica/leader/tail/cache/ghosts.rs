@@ -1,5 +1,7 @@
 //! Remembers, in two bytes each, the cells that the cache has lately turned away or evicted.
 
+use crate::memory::{Held, Part};
+
 /// There is one bucket for this much of the cache's bound.
 const BYTES_PER_BUCKET: usize = 1 << 10;
 const MOST_BUCKETS: usize = 1 << 20;
@@ -25,6 +27,7 @@ pub struct Ghosts {
     buckets: Vec<[u16; 4]>,
     /// It counts moments, and wraps round short of [`EVICTED`].
     now: u16,
+    held: Option<Held>,
 }
 
 impl Ghosts {
@@ -34,6 +37,7 @@ impl Ghosts {
         let buckets = (max_bytes / BYTES_PER_BUCKET).clamp(1, MOST_BUCKETS);
         if !(buckets.div_ceil(2)..=buckets * 4).contains(&self.buckets.len()) {
             self.buckets = vec![[0; 4]; buckets];
+            self.held = Some(Held::new(Part::Caches, size_of_val(&self.buckets[..])));
         }
     }
 

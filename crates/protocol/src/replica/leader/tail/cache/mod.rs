@@ -11,7 +11,7 @@
 //! oldest pays one credit and goes to the back, or has none and is evicted.
 //!
 //! A large value comes on trial only at its second use, since a login reads dozens that are not
-//! wanted again. [`ghosts`] know of the first use.
+//! wanted again. [`ghosts`] know of the first use. One write does while most room is free.
 //!
 //! It also knows of cells that do not exist: the headers of absent keys, the fields that a key's
 //! [directory] lacks, and the [gaps] in the sweeps' indexes.
@@ -275,10 +275,9 @@ impl Cache {
     ///
     /// Commands read a cell before they change it, so one that is not here is probably a new field.
     /// Many of those, such as the items that players buy, are not read again for hours. They are
-    /// therefore added only if small, while most of the room is free, and otherwise when read.
+    /// therefore added only while most of the room is free, and otherwise when read.
     pub fn note_write(&mut self, cell: &[u8], value: Option<&[u8]>) {
-        let is_small = value.is_some_and(|value| value.len() <= SMALL_VALUE_BYTES);
-        self.update(cell, value, is_small && self.bytes() < self.max_bytes / 4);
+        self.update(cell, value, self.bytes() < self.max_bytes / 4);
     }
 
     /// The same, but a cell that is not here is added only if the caller `admits` it.
@@ -305,7 +304,9 @@ impl Cache {
                 (_, old) if old.len() == value.len() => old.copy_from_slice(value),
                 // The command that makes a key has just found it absent, which is no second use.
                 (true, old)
-                    if old.len() <= SMALL_VALUE_BYTES && value.len() > SMALL_VALUE_BYTES =>
+                    if !admits
+                        && old.len() <= SMALL_VALUE_BYTES
+                        && value.len() > SMALL_VALUE_BYTES =>
                 {
                     self.remove(hash, at);
                     self.ghosts.note_refused(hash.whole);
@@ -407,7 +408,7 @@ impl Cache {
         if record.is_dead() {
             return self.records.pop(queue);
         }
-        let has_passed_trial = queue == Queue::Trial && *record.credit > 0;
+        let has_passed_trial = queue == Queue::Trial && *record.credit >= price.max(1);
         let (next_queue, credit) = match has_passed_trial {
             true => (Queue::Main, Some(*record.credit)),
             false => (queue, record.credit.checked_sub(price)),

@@ -84,7 +84,7 @@ fn credit_does_not_delay_a_large_drop_of_the_bound() {
         age(&mut cache);
     }
     assert!(cache.bytes() > 750_000);
-    (0..2000 / MAX_SWEPT).for_each(|_| cache.set_bound(400_000));
+    (0..1000 / MAX_SWEPT).for_each(|_| cache.set_bound(400_000));
     assert!(cache.bytes() <= 450_000);
 }
 
@@ -181,6 +181,18 @@ fn a_large_value_takes_no_memory_until_its_second_use() {
     assert_eq!(cache.bytes(), 0);
     age(&mut cache);
     assert_eq!([(); 2].map(|()| read(&mut cache, 7, 750)), [false, true]);
+}
+
+#[test]
+fn a_new_key_with_a_large_value_is_kept_only_while_most_of_the_room_is_free() {
+    let mut cache = Cache::new(100_000, 0);
+    let is_kept = Vec::from_iter((0..100u8).map(|number| {
+        let cell = onetrip_commands::header_cell(&onetrip_commands::Key::user(&[number]));
+        cache.note_read(&cell, None);
+        cache.note_write(&cell, Some(&[7; 750]));
+        cache.get(&cell) == Some(Some(&[7; 750]))
+    }));
+    assert!(is_kept[..20].iter().all(|&it| it) && !is_kept[40..].contains(&true));
 }
 
 #[test]

@@ -59,6 +59,8 @@ struct Decision {
     origin: Option<RequestId>,
     /// The attempts before it in a pipeline. It waits for whatever they wait for.
     after: Vec<AttemptId>,
+    /// How many shards it locks. Zero until the decision has come.
+    locked_shards: usize,
     /// The values of the locks that are committed or offered.
     granted: BTreeMap<ShardId, Vec<Carried>>,
     /// Those of them that are only offered.
@@ -97,6 +99,13 @@ impl Decision {
         self.is_over || self.is_wanted && is_queued()
     }
 
+    /// Whether trying it now would only decode all its requests, and find that it must wait on.
+    fn is_sure_to_wait(&self, now: Now) -> bool {
+        let lacks_news = self.granted.len() < self.locked_shards
+            || self.must_not_stage && !self.unconfirmed.is_empty();
+        lacks_news && self.queued.is_empty() && !self.is_over && now.mono_us < self.until_us
+    }
+
     fn wake(&self, parked: &mut Parked) {
         if let Some(request) = self.request {
             parked.wake(&Blocker::Shards(request));
@@ -128,6 +137,7 @@ impl Decisions {
             return Ok(None);
         }
         decision.after.clone_from(&after);
+        decision.locked_shards = parts.len();
         let receipts: Vec<_> = decision.unconfirmed.values().cloned().collect();
         // The transaction takes effect when its locks are committed, and until then a holder may
         // answer without it.
@@ -224,7 +234,7 @@ impl Decisions {
             }
             LockNews::Refused => decision.is_over = true,
         }
-        request
+        request.filter(|_| self.by_attempt.get(&id).is_none_or(|it| !it.is_sure_to_wait(cx.now)))
     }
 
     /// Notes that an older attempt waits for this one, and so for those before it in its pipeline.

@@ -77,6 +77,7 @@ impl Readings {
         let seen = match StepReply::decode(reply) {
             Some(StepReply::Seen(seen)) => seen,
             Some(StepReply::GaveWay) => return Some(reading.give_way()),
+            Some(StepReply::TooLarge) => return Some(reading.give_up_as_too_large()),
             _ => return Some(reading.give_up()),
         };
         match reading.note_seen(round, shards, from, peek, seen) {

@@ -12,6 +12,7 @@ use crate::replica::leader::parked::Work;
 use crate::sabotage::{Break, broken};
 use crate::settings::ReplicaSettings;
 use crate::shard_message::{Serial, ShardBody};
+use crate::version::Version;
 
 /// After this many, the client is told to try again or to lock.
 const MAX_ROUNDS: u32 = 8;
@@ -23,12 +24,17 @@ const OVERHEAD: usize = 1024;
 /// Each shard's peek has a copy of what is wanted. If a round's copies would take more than this,
 /// the client is told to lock.
 const MAX_PEEKS_BYTES: usize = 1 << 20;
+/// A batch that fails after seeing this much has probably failed for its size, since a shard whose
+/// queue is full drops peeks.
+const LARGE_BATCH_BYTES: usize = 1 << 20;
 
 /// A client's read, and how far it has got.
 pub struct Reading {
     read: Read,
     class: Class,
     requests: Vec<Command>,
+    /// They are several, and their client can be told to send fewer.
+    may_shorten: bool,
     wanted: Wanted,
     /// The size of `wanted` in a peek.
     wanted_bytes: usize,
@@ -77,7 +83,13 @@ impl Reading {
         step: Step,
     ) -> Option<Reading> {
         let Step::Read { requests, wanted, busiest } = step else { return None };
-        let keys = keys_to_peek(&requests, shards).filter(|keys| keys.contains_key(&busiest))?;
+        let mut keys = keys_to_peek(&requests, shards)?;
+        let has_chains = settings.version.has(Version::V0_6);
+        // A chain's batches all go by one shard's instants, though some have no key there.
+        if has_chains && busiest < shards {
+            keys.entry(busiest).or_default();
+        }
+        keys.get(&busiest)?;
         let wanted_bytes = codec::encode(&wanted).len();
         let parts = keys.into_iter().map(|(shard, keys)| (shard, Part { keys, ..Part::default() }));
         let until_us = round_deadline_us(settings, now);
@@ -87,6 +99,7 @@ impl Reading {
         Some(Reading {
             read,
             class,
+            may_shorten: has_chains && requests.len() > 1,
             requests,
             wanted,
             wanted_bytes,
@@ -222,7 +235,16 @@ impl Reading {
 
     /// The work that tells the client to manage without us.
     pub fn give_up(self) -> Work {
+        if self.seen_bytes() > LARGE_BATCH_BYTES {
+            return self.give_up_as_too_large();
+        }
         answer(self.read, self.class, Step::Unassisted)
+    }
+
+    /// The same if it is for the size of the values.
+    pub fn give_up_as_too_large(self) -> Work {
+        let step = if self.may_shorten { Step::TooLarge } else { Step::Unassisted };
+        answer(self.read, self.class, step)
     }
 
     /// The work that tells the client to take locks at once.

@@ -1,0 +1,119 @@
+//! What Redis cannot judge of streams: automatic ids, limits, and the cost of long ones. Also the
+//! options that came after Redis 7.0.
+
+mod common;
+
+use common::{Counted, Shard, assert_error, ops};
+use onetrip_commands::{Command, Moment, Op, Outcome, Release, Reply};
+
+fn add(shard: &mut Shard, entries: usize) {
+    let block = Command::block(&ops(&["XADD k * f v"; 1_000]), &[], None, shard.moment()).unwrap();
+    (0..entries / 1_000).for_each(|_| assert!(!shard.submit(&block).is_error()));
+}
+
+#[test]
+fn an_automatic_id_has_the_time_of_its_request_unless_that_is_behind() {
+    let mut shard = Shard::default();
+    for (sent_ms, date_ms, id, is_dated) in [
+        (5_000, 5_100, "5000-0", false),
+        (4_950, 5_200, "5000-1", false),
+        (5_300, 5_200, "5300-0", false),
+        (5_400, 9_000, "7000-0", true),
+    ] {
+        shard.now_ms = date_ms;
+        let add =
+            Command::parse(&["XADD", "k", "*", "f", "v"], Moment { now_ms: sent_ms, seed: 0 });
+        assert_eq!(shard.submit(&add.unwrap()), Reply::bulk(id));
+        assert_eq!(shard.executor.went_by_date(), is_dated, "{id}");
+    }
+}
+
+#[test]
+fn the_ends_of_a_long_stream_take_few_cells() {
+    let mut shard = Shard { now_ms: 1, ..Shard::default() };
+    add(&mut shard, 140_000);
+    shard.run("XGROUP CREATE k g 0");
+    for (line, most_read, most_written) in [
+        ("XADD k * f v", 2, 3),
+        ("XADD k MAXLEN 140000 * f v", 3, 5),
+        ("XRANGE k - + COUNT 1", 3, 0),
+        ("XREVRANGE k + - COUNT 1", 3, 0),
+        ("XREAD STREAMS k 1-139999", 5, 0),
+        ("XREADGROUP GROUP g c COUNT 1 STREAMS k >", 9, 4),
+        ("XDEL k 1-1", 3, 2),
+        ("XDEL k 1-70000", 8, 6),
+        ("XTRIM k MAXLEN 50000", 12, 2),
+        ("DEL k", 4, 4),
+    ] {
+        let command = Command::parse(&Vec::from_iter(line.split(' ')), shard.moment()).unwrap();
+        let cells = Counted(&shard.cells, 0.into());
+        let outcome = shard.executor.execute(&command, <_>::default(), 1, &cells);
+        let (Outcome::Done { effects, .. }, read) = (outcome, cells.1.get()) else { panic!() };
+        shard.apply(effects);
+        assert!(
+            read <= most_read && shard.written <= most_written,
+            "{line}: {read}, {}",
+            shard.written
+        );
+    }
+    shard.sweep();
+    assert_eq!(shard.cells.keys().find(|cell| cell[0] == 0x10), None);
+}
+
+#[test]
+fn a_group_takes_a_long_stream_in_parts_and_goes_at_once() {
+    let mut shard = Shard { now_ms: 1, ..Shard::default() };
+    add(&mut shard, 60_000);
+    shard.run("XGROUP CREATE k g 0");
+    let first = |reply| if let Reply::Array(items) = reply { items[0].clone() } else { reply };
+    for (consumer, pending) in [("ana", 5_000), ("bo", 10_000), ("bo", 15_000)] {
+        shard.run(&format!("XREADGROUP GROUP g {consumer} STREAMS k >"));
+        assert_eq!(first(shard.run("XPENDING k g")), Reply::Int(pending));
+    }
+    assert!(matches!(shard.run("XREADGROUP GROUP g bo STREAMS k 0"), Reply::Keyed(_)));
+    assert_eq!(first(shard.run("XAUTOCLAIM k g ana 0 0 COUNT 99999")), Reply::bulk("1-5000"));
+    assert!(matches!(shard.run("XRANGE k - +"), Reply::Array(all) if all.len() == 60_000));
+    assert_error(shard.run("XGROUP DELCONSUMER k g bo"), "over the limit of 5000");
+    assert_eq!(shard.run("XGROUP DELCONSUMER k g ana"), Reply::Int(5_000));
+    let before = shard.cells.len();
+    assert_eq!((shard.run("XGROUP DESTROY k g"), shard.written), (Reply::Int(1), 5));
+    shard.sweep();
+    assert!(shard.cells.len() < before - 10_000);
+    assert_error(shard.call(&["XADD", "k", "*", "f", &"v".repeat(1 << 20)]), "entry's size");
+    assert_error(shard.call(&["XGROUP", "CREATE", "k", &"g".repeat(1_025), "0"]), "name's size");
+}
+
+#[test]
+fn later_options_answer_as_in_redis_8() {
+    let mut shard = Shard::default();
+    let list = |items: &[Reply]| Reply::Array(items.into());
+    ["ZADD z 1.5 a 2 b", "HSET h f 1", "SET k old"].into_iter().for_each(|it| _ = shard.run(it));
+    let syntax_error = Reply::error("ERR syntax error");
+    for (line, reply) in [
+        ("ZREVRANK z a WITHSCORE", list(&[Reply::Int(1), Reply::Double("1.5".into())])),
+        ("ZRANK z none WITHSCORE", Reply::NilArray),
+        ("HSCAN h 0 NOVALUES COUNT 5", list(&[Reply::bulk("0"), list(&[Reply::bulk("f")])])),
+        ("ZSCAN z 0 NOVALUES", syntax_error.clone()),
+        ("SET k new IFEQ other", Reply::Nil),
+        ("SET k new IFEQ other GET", Reply::bulk("old")),
+        ("SET none new IFEQ old", Reply::Nil),
+        ("SET k new IFEQ old NX", syntax_error),
+        ("SET k new EX 9 IFEQ old", Reply::OK),
+        ("MGET k none", list(&[Reply::bulk("new"), Reply::Nil])),
+    ] {
+        let command = Command::parse(&Vec::from_iter(line.split(' ')), shard.moment()).unwrap();
+        assert_eq!(shard.submit(&command.under(Release::V0_6)), reply, "{line}");
+    }
+    // A script of the release before must replay to the error that it had.
+    assert_error(shard.eval("redis.call('SET', KEYS[1], 1, 'IFEQ', 1)"), "syntax error");
+    assert_error(shard.eval("redis.call('ZRANK', KEYS[1], 1, 'WITHSCORE')"), "Wrong number");
+}
+
+#[test]
+fn a_wrong_subcommand_is_refused_before_it_is_queued() {
+    let parse = |line: &'static str| Op::parse(line.split(' ').map(Into::into).collect());
+    for line in ["XGROUP CREATE log", "XGROUP MAKE log", "XINFO CONSUMERS log"] {
+        assert!(parse(line).is_err(), "{line}");
+    }
+    assert!(parse("XGROUP CREATE log all no-id").is_ok());
+}
