@@ -64,7 +64,7 @@ impl Op {
         };
         let name = spec.name.to_uppercase();
         Some(Reply::error(format!(
-            "ERR {name}{option} needs the upgrade to 0.6.0 to be finalized; run `onetrip upgrade --finalize`"
+            "ERR {name}{option} needs the upgrade to 0.7.0 to be finalized; run `onetrip upgrade --finalize`"
         )))
     }
 }

@@ -79,7 +79,7 @@ pub async fn scan(
         (place.open, place.fresh, end) = (vec![(tag.shard, from)], tag.shard + 1, tag.shard + 1);
     }
     // A node of 0.5.0 would misread a place in several shards.
-    let goes_side_by_side = cursor != 0 && client.version().has(Version::V0_6);
+    let goes_side_by_side = cursor != 0 && client.version().has(Version::V0_7);
     let (most_open, most_keys) = match goes_side_by_side {
         true => (SIDE_BY_SIDE, LATER_KEYS),
         false => (1, if cursor == 0 { step.limit } else { step.limit.max(LATER_COUNT) } as usize),

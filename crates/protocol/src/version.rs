@@ -23,16 +23,17 @@ pub enum Version {
     #[default]
     #[serde(rename = "0.5", alias = "0.4", alias = "0.3")]
     V0_5,
-    /// That of release 0.6.0.
-    #[serde(rename = "0.6")]
-    V0_6,
+    /// That of release 0.7.0. A finalized cluster of 0.6.0 has it too once this program runs, for
+    /// the same reason.
+    #[serde(rename = "0.7", alias = "0.6")]
+    V0_7,
 }
 
 impl Version {
     /// The oldest that this program can write.
     pub const OLDEST: Version = Version::V0_5;
     /// This program's own, with which a new cluster begins.
-    pub const NEWEST: Version = Version::V0_6;
+    pub const NEWEST: Version = Version::V0_7;
 
     /// Whether the program of a release, such as "0.5.1", is at least this new.
     pub fn is_known_to(self, release: &str) -> bool {
@@ -75,7 +76,7 @@ impl ActiveVersion {
     pub fn release(&self) -> Release {
         match self.get() {
             Version::V0_5 => Release::V0_5,
-            Version::V0_6 => Release::V0_6,
+            Version::V0_7 => Release::V0_6,
         }
     }
 

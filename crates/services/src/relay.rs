@@ -23,7 +23,7 @@ impl Node {
     /// The nodes that could relay this line, best first. There are none while it needs none.
     pub fn relays_for(&self, line: &Line) -> Vec<NodeId> {
         let is_shared = self.dialed.lock().get(&line.peer).is_some_and(|it| it.id == line.id);
-        match is_shared && self.client.version().has(Version::V0_6) {
+        match is_shared && self.client.version().has(Version::V0_7) {
             true => self.host.relays_to(line.peer),
             false => Vec::new(),
         }

@@ -84,7 +84,7 @@ impl Compressor {
     pub fn compress(&mut self, frames: &mut Vec<u8>) {
         let is_too_costly = self.is_short_of_cores && frames.len() > BYTES_AT_ONCE_WITHOUT_CORES;
         if let Some(version) = &self.packs_from {
-            if !is_too_costly && version.load(Ordering::Acquire) >= wire_version(Version::V0_6) {
+            if !is_too_costly && version.load(Ordering::Acquire) >= wire_version(Version::V0_7) {
                 pack(frames);
             }
             return;
@@ -279,7 +279,7 @@ mod tests {
         let payloads = [noise(rng, 99), text(rng, 1_000), noise(rng, 999), text(rng, 1_000)];
         version.store(wire_version(Version::V0_5), Ordering::Release);
         assert_eq!(ends.carry(&payloads), 3_098 + 4 * HEADER_BYTES);
-        version.store(wire_version(Version::V0_6), Ordering::Release);
+        version.store(wire_version(Version::V0_7), Ordering::Release);
         assert!(ends.carry(&payloads) < 2_700);
         ends.carry(&[0, 1, 20, most, most + 1, most, most, 999].map(|bytes| text(rng, bytes)));
     }

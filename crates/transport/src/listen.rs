@@ -192,7 +192,7 @@ async fn handshake(
     let mut answer = codec::encode(&answer).to_vec();
     // Or a reverted leader would send its entries before anything had shown it its freeze.
     if let Some(clock) = endpoint.receipts().timekeeper().filter(|_| node.is_some())
-        && preamble.newest_version >= wire_version(Version::V0_6)
+        && preamble.newest_version >= wire_version(Version::V0_7)
     {
         codec::encode_into(&clock.show(), &mut answer);
     }

@@ -26,7 +26,7 @@ const POLL: Duration = Duration::from_millis(500);
 pub async fn move_once_finalized(gateway: Weak<Shared>) {
     while let Some(shared) = gateway.upgrade().filter(|it| !it.draining.load(Relaxed)) {
         let copies = shared.libraries.clone();
-        if shared.client.version().has(Version::V0_6) {
+        if shared.client.version().has(Version::V0_7) {
             match fetch(&shared).await.map(|pasted| pasted.was_never_stored()) {
                 Ok(true) => {
                     drop(shared);
@@ -42,7 +42,7 @@ pub async fn move_once_finalized(gateway: Weak<Shared>) {
 
 /// If so, the key says nothing of the libraries, since a restore writes them only to the shards.
 pub fn has_nothing_to_move(pasted: &Pasted, client: &Client) -> bool {
-    pasted.was_never_stored() && client.version().has(Version::V0_6)
+    pasted.was_never_stored() && client.version().has(Version::V0_7)
 }
 
 /// A new copy for a call. In a finalized cluster without any library, the call need not go by it.

@@ -170,7 +170,7 @@ impl Session {
         let (mut batch, age_ms) = Batch::parse(args, &self.watches).ok_or_else(|| {
             Reply::error(format!("ERR use {USAGE}, with a token of at most {TOKEN_BYTES} bytes"))
         })?;
-        batch.groups.is_ordered &= self.shared.client.version().has(Version::V0_6);
+        batch.groups.is_ordered &= self.shared.client.version().has(Version::V0_7);
         self.note_repeats(true);
         batch.sent_ms.into_iter().for_each(|sent_ms| self.note_sent(sent_ms));
         let acceptance = batch.sent_ms.map_or(Reply::OK, |_| self.read_clock());

@@ -90,7 +90,7 @@ impl Session {
         success: Reply,
         prepare: impl Future<Output = Result<Edit, Reply>> + Send + 'static,
     ) -> Handled {
-        if !self.shared.client.version().has(Version::V0_6) {
+        if !self.shared.client.version().has(Version::V0_7) {
             return self.change_pasted_libraries(sent, success, prepare);
         }
         let (shared, client) = (self.shared.clone(), self.client_of_user());

@@ -453,7 +453,7 @@ impl Session {
         if op.writes() {
             self.require(Access::ReadWrite, "write")?;
         }
-        if !self.shared.client.version().has(Version::V0_6) {
+        if !self.shared.client.version().has(Version::V0_7) {
             op.refusal_until_upgraded().map_or(Ok(()), Err)?;
         }
         // A MULTI is never cut short: it would be refused with EXECABORT, which does not invite a

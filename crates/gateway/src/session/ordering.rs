@@ -106,7 +106,7 @@ impl Session {
     /// Until the cluster is finalized it behaves as release 0.5.0, where no user can choose.
     pub(super) fn order(&self) -> Order {
         let of_user = || self.login.as_ref().map(|login| login.settings().order);
-        let is_possible = self.shared.client.version().has(Version::V0_6);
+        let is_possible = self.shared.client.version().has(Version::V0_7);
         self.own_order.or_else(of_user).filter(|_| is_possible).unwrap_or(Order::Tag)
     }
 

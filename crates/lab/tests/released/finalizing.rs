@@ -57,7 +57,7 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     nodes.wait_until_whole();
     assert_says(&nodes, &["upgrade"], true, "active version: 0.5\nfinalizing was interrupted");
     for _ in 0..2 {
-        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
         names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_6, "{name}"));
     }
 
@@ -67,7 +67,7 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     nodes.kill_and_start();
     nodes.wait_until_whole();
     assert_eq!(formats(&nodes, &names[1]), OF_0_6);
-    assert_says(&nodes, &["upgrade"], true, "active version: 0.6");
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.7");
     nodes.session(1).assert_holds(&expected);
     nodes.session(0).assert_takes_writes();
     nodes.assert_replicas_are_alike();
@@ -96,7 +96,7 @@ fn a_repeat_gets_its_first_reply_across_the_finalizing() {
         let reply = session.0.call(&["FLUSHDB"]).unwrap();
         assert!(reply.is_error("UNKNOWN") || reply.is_error("TRYAGAIN"), "{reply}");
         assert_eq!(session.call(&["GET", "n"]), "2");
-        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+        assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
     }
 }
 
@@ -111,7 +111,7 @@ fn a_pop_waits_before_the_finalizing_and_across_it() {
             let pop = scope.spawn(|| waiter.call(&["ONCE", "pop", "BLPOP", key, "0"]));
             assert_eq!(producer.call(&["BLPOP", key, "0.5"]), json!(null));
             if finalizes {
-                assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+                assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
                 assert_eq!(producer.call(&["BLPOP", key, "1"]), json!(null));
             }
             producer.call(&["ONCE", "push", "RPUSH", key, "job"]);
@@ -137,7 +137,7 @@ fn new_commands_wait_for_the_finalizing() {
         let reply = session.0.call(&Vec::from_iter(line.split(' '))).unwrap();
         assert!(reply.to_string().contains("run `onetrip upgrade --finalize`"), "{line}: {reply}");
     }
-    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
     // On a slow machine, a node may hear of it after the answer.
     let has_heard = || Ok(session.0.call(&["XLEN", "{new}log"])?.int());
     wait_for(Duration::from_secs(60), has_heard).unwrap().unwrap();
@@ -159,7 +159,7 @@ fn no_waiter_is_overtaken_as_the_upgrade_is_finalized() {
     }));
     let mut producer = nodes.session(1);
     assert_eq!(nodes.session(0).call(&["BLPOP", "other", "1"]), json!(null));
-    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
     // The pops move into their keys' lines within the next second.
     for (key, _waiter) in waiters {
         producer.0.send(&["ONCE", "push", "RPUSH", &key, "job"]);
@@ -217,7 +217,7 @@ fn a_backup_is_a_way_back_until_finalizing_and_is_then_refused_by_older_clusters
         folder
     };
     back_up("before", 7);
-    assert_says(&finalized, &["upgrade", "--finalize"], true, "active version: 0.6");
+    assert_says(&finalized, &["upgrade", "--finalize"], true, "active version: 0.7");
     let restore = ["restore", "--replace", "--from", &back_up("after", 8)];
     assert_says(&older, &restore, false, "no key was changed");
 }
@@ -249,7 +249,7 @@ fn a_node_that_starts_after_the_finalizing_doubts_what_was_sent_before_it() {
     let call = ["ONCE", "t", "FCALL", "pay", "1", "n"];
     nodes.session(0).call(&["FUNCTION", "LOAD", "REPLACE", library]);
     assert_eq!(nodes.session(0).call(&call), json!(1));
-    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
     nodes.kill_and_start();
     nodes.wait_until_whole();
     let mut session = nodes.session(0);
@@ -332,7 +332,7 @@ fn a_repeat_runs_no_effect_again_on_the_folders_or_the_backup_of_an_earlier_rele
 
     // A backup that is taken just after the upgrade must pass the doubt on.
     let upgraded = nodes.dir().join("upgraded");
-    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.6");
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
     assert_says(&nodes, &["backup", "--to", upgraded.to_str().unwrap()], true, "backed up");
     let archives = ["0.1.0/backup", "0.4.0/backup"].map(|archive| unpack(archive).0);
     for backup in archives.iter().map(|dir| dir.path().join("game.backup")).chain([upgraded]) {

@@ -262,7 +262,7 @@ impl<T> ShardClient<T> {
 
     /// The nodes that may pass a message on to the leader. The previous release's cannot.
     pub(crate) fn possible_relays(&self) -> impl Iterator<Item = NodeId> {
-        self.owners.iter().copied().filter(|_| self.settings.version.has(Version::V0_6))
+        self.owners.iter().copied().filter(|_| self.settings.version.has(Version::V0_7))
     }
 
     /// The node that has the shard's voter in this client's region, as far as it knows.

@@ -26,7 +26,7 @@ impl<T> ShardClient<T> {
         let (Some(view), Some(pending)) = (&self.view, self.pending.get_mut(id)) else {
             return false;
         };
-        if !self.settings.version.has(Version::V0_6) {
+        if !self.settings.version.has(Version::V0_7) {
             return true;
         }
         let (unsent, cost) = (&mut self.unsent, cost(pending.request.len()));

@@ -35,7 +35,7 @@ impl AdvanceCopies {
     /// Call it as we ask for real votes.
     pub fn invite(&mut self, core: &Core, cx: &mut Context) {
         *self = AdvanceCopies { term: core.term(), ..AdvanceCopies::default() };
-        if core.settings.version.has(Version::V0_6) && cx.now.knows_date() {
+        if core.settings.version.has(Version::V0_7) && cx.now.knows_date() {
             let (clock_ms, date_ms) = (core.clock(cx.now).ms, cx.now.wall_ms);
             let candidacy = Candidacy { campaign: campaign_of(core), clock_ms, date_ms };
             cx.out.tasks.push(Task::Announce(ClientBody::Candidacy(candidacy)));

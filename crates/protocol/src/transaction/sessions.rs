@@ -344,7 +344,7 @@ impl<T> Sessions<T> {
 
     fn share_room(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
         let Sessions { plain, steps, forwarder, .. } = self;
-        let may_tell = plain.settings_mut().version.has(Version::V0_6);
+        let may_tell = plain.settings_mut().version.has(Version::V0_7);
         let own = Backlog { is_lagging: plain.lags(now), ..plain.backlog() };
         let mut backlog = own.and(Backlog { silent_us: 0, ..steps.backlog() });
         if !may_tell {

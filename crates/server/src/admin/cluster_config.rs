@@ -119,7 +119,7 @@ impl Change {
         let settings = config.settings.with(&values, map.voting_regions())?;
         // The earlier release would drop it.
         ensure!(
-            config.versions.active >= Version::V0_6
+            config.versions.active >= Version::V0_7
                 || settings.balance_after_s == config.settings.balance_after_s,
             "`balance_after_s` can be set only after `onetrip upgrade --finalize`, and no shard \
              moves by itself until then; nothing was changed"

@@ -49,7 +49,7 @@ pub async fn set_place(
     let change = |map: ClusterMap| {
         let mut config = ClusterConfig::agreed_in(&map)?;
         ensure!(
-            config.versions.active >= Version::V0_6,
+            config.versions.active >= Version::V0_7,
             "nodes have places only after `onetrip upgrade --finalize`; nothing was changed"
         );
         for name in names {

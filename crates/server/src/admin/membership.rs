@@ -126,7 +126,7 @@ pub async fn move_shard(
     let make = |current: ClusterMap| async move {
         let mut next = current.changed(&MapChange::MoveShard { shard, to: to.into() })?;
         if let Some(mut config) = ClusterConfig::decode(&current.config)
-            && config.versions.active >= Version::V0_6
+            && config.versions.active >= Version::V0_7
         {
             config.pinned.extend(next.node_named(to).map(|node| (shard, node.id)));
             config.pinned.retain(|&(shard, node)| next.owners(shard).contains(&node));

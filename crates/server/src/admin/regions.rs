@@ -20,7 +20,7 @@ pub async fn open(server: &Server, asked: Asked, name: &str) -> anyhow::Result<u
         let config = ClusterConfig::agreed_in(&map)?;
         // An earlier release would count the region as a voter, and discard its writes.
         ensure!(
-            config.versions.active >= Version::V0_6,
+            config.versions.active >= Version::V0_7,
             "a region can be added only after `onetrip upgrade --finalize`; nothing was changed"
         );
         let next = map.changed(&MapChange::OpenRegion { name: name.into() })?;
@@ -83,7 +83,7 @@ impl<'a> Move<'a> {
         let Move { region, place, nodes, insists } = *self;
         let mut config = ClusterConfig::agreed_in(map)?;
         ensure!(
-            config.versions.active >= Version::V0_6,
+            config.versions.active >= Version::V0_7,
             "a region can be moved only after `onetrip upgrade --finalize`; nothing was changed"
         );
         let (mut next, before) = (map.changed(&self.change())?, config.places.seats_in(map, place));

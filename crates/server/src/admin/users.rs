@@ -42,7 +42,7 @@ pub struct SettingsChange {
 impl SettingsChange {
     pub fn apply(&self, config: &mut ClusterConfig) -> anyhow::Result<()> {
         ensure!(
-            config.versions.active >= Version::V0_6,
+            config.versions.active >= Version::V0_7,
             "users have settings only once the upgrade is finalized; run `onetrip upgrade --finalize`"
         );
         if config.users.is_empty() {

@@ -39,7 +39,7 @@ pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 const fn format_of(version: Version) -> u32 {
     match version {
         Version::V0_5 => 7,
-        Version::V0_6 => 8,
+        Version::V0_7 => 8,
     }
 }
 

@@ -125,7 +125,7 @@ impl Balancer {
 
 /// The first node with data has that role, while no node is coming or going and there is a choice.
 fn is_balancer(server: &Server, map: &ClusterMap) -> bool {
-    server.version.has(Version::V0_6)
+    server.version.has(Version::V0_7)
         && map.data_nodes().next().is_some_and(|first| first.id == server.id)
         && map.data_nodes().count() > map.copies()
         && map.data_nodes().all(|node| node.state == MemberState::Active)

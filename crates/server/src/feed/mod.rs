@@ -124,8 +124,8 @@ impl ReadOptions {
                     options.until =
                         Some(until.ok_or(error("UNTIL lacks some of the cursor's shards"))?);
                 }
-                (b"MATCH", Some(_)) if !server.version.has(Version::V0_6) => {
-                    return Err(error("MATCH needs version 0.6; run `onetrip upgrade --finalize`"));
+                (b"MATCH", Some(_)) if !server.version.has(Version::V0_7) => {
+                    return Err(error("MATCH needs version 0.7; run `onetrip upgrade --finalize`"));
                 }
                 (b"MATCH", Some(pattern)) if pattern.len() > LONGEST_PATTERN => {
                     return Err(error(format!("a pattern may have up to {LONGEST_PATTERN} bytes")));

@@ -72,7 +72,7 @@ impl LossyLinks {
                 let history = histories.entry(to).or_default();
                 links.extend(history.judge(Instant::now(), to, losses, is_measured));
             }
-            if !links.is_empty() && server.version.has(Version::V0_6) {
+            if !links.is_empty() && server.version.has(Version::V0_7) {
                 server.lossy_links.hear(server.id, links.clone());
                 server.tell_others(&NodeMessage::LossyLinks(links));
             }

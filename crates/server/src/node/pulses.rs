@@ -48,7 +48,7 @@ impl Server {
     /// times a second.
     pub fn direct_pulses(&self, replicas: &[ReplicaStatus]) {
         let (state, now_us) = (self.node_state(), self.awake_us());
-        let Some(map) = state.map.as_ref().filter(|_| self.version.has(Version::V0_6)) else {
+        let Some(map) = state.map.as_ref().filter(|_| self.version.has(Version::V0_7)) else {
             return;
         };
         let regions = (&state.geography, map.copies());

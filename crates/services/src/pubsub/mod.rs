@@ -155,7 +155,7 @@ impl PubSub {
 
     /// Returns the number of subscriptions in the cluster that the message was sent to.
     pub fn publish(&self, publication: Publication, sender: Option<Sender>) -> usize {
-        let sender = sender.filter(|_| self.node.client.version().has(Version::V0_6));
+        let sender = sender.filter(|_| self.node.client.version().has(Version::V0_7));
         let state = &mut *self.state.lock();
         let (own, mut receivers, mut to) = (self.node.identity, 0, Vec::new());
         let mut topics = Vec::new();

@@ -121,7 +121,7 @@ impl Call {
     /// Spares those behind it the ushers' patience, unless a repeat may come for its place.
     pub(super) fn leave_lines(&self) {
         let client = self.client();
-        if client.version().has(Version::V0_6) && !self.request.token.may_be_repeated() {
+        if client.version().has(Version::V0_7) && !self.request.token.may_be_repeated() {
             let (id, _) = self.new_wait().ticket();
             for source in self.request.pop.sources() {
                 let command = turn::pass_over(&source.key, &[id], client.date_ms());

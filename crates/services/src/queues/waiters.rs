@@ -309,7 +309,7 @@ impl Call {
         let left = longest.saturating_sub(Duration::from_millis(waited_ms));
 
         let mut limits = Limits { began: Uptime::now(), longest: left, interruption };
-        let ending = match self.client().version().has(Version::V0_6) {
+        let ending = match self.client().version().has(Version::V0_7) {
             true => self.try_and_wait_in_line(&mut limits).await,
             false => self.try_and_wait_unlisted(&mut limits).await,
         };

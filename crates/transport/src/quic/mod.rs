@@ -171,7 +171,7 @@ impl Carrier {
             Verdict::Full => false,
         };
         self.wants_quic = (would_help || port.when == UseQuic::Always)
-            && self.quic.required_version.load(Ordering::Acquire) >= wire_version(Version::V0_6)
+            && self.quic.required_version.load(Ordering::Acquire) >= wire_version(Version::V0_7)
             && !self.path.shuns_quic(now);
         if self.wants_quic && matches!(self.state, State::Closed) {
             if self.has_dialed {

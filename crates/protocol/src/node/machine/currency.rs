@@ -56,7 +56,7 @@ impl Node {
     pub(super) fn is_seated(&self, now_us: u64) -> bool {
         self.seated_us.is_some_and(|at_us| self.is_lately(at_us, now_us))
             || self.regions() == 1
-            || !self.settings.version.has(Version::V0_6)
+            || !self.settings.version.has(Version::V0_7)
             || broken(Break::RemovedNodeVouches)
     }
 

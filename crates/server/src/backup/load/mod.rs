@@ -75,7 +75,7 @@ pub enum Begun {
 pub async fn prepare(server: &Server) -> Result<Readiness> {
     let gates = Gates::of(server)?;
     let (first_gate, date_ms) = (gates.states().await?[0], gates.runner.date_ms());
-    if server.version.has(Version::V0_6) && !first_gate.is_shut() {
+    if server.version.has(Version::V0_7) && !first_gate.is_shut() {
         wait_until_libraries_have_moved(gates.runner).await?;
     }
     let has_tokens = ask_all(server, Question::Report).await.into_values().any(|answer| {

@@ -127,7 +127,7 @@ pub fn run(args: Args) -> Result<()> {
         settings::follow_backup(&target, &backup.summary, &change)?;
         let version = active_version(&target)?;
         writing::write(&target, restore, &backup, version)?;
-        if version < Version::V0_6
+        if version < Version::V0_7
             && backup.plan.has_pasted_libraries
             && ready.first_gate != GateState::Awaiting
         {

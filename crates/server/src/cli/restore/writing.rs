@@ -80,7 +80,7 @@ pub fn write(target: &Target, id: u64, backup: &Checked, version: Version) -> Re
         outcome
     };
 
-    let shards_have_libraries = version >= Version::V0_6;
+    let shards_have_libraries = version >= Version::V0_7;
     let left_out = shards_have_libraries.then(|| header_cell(&Pasted::key()));
     let (left, bits) = (Mutex::new(left.into_iter()), Mutex::new(bits));
     let write_a_part = || {

@@ -37,7 +37,7 @@ impl Call {
         let (waiters, since) = (self.waiters.clone(), self.since);
         let sources = self.request.pop.sources().collect();
         let finalizing = async {
-            while !version.has(Version::V0_6) {
+            while !version.has(Version::V0_7) {
                 sleep(5 * RETRY_AFTER).await;
             }
             waiters.stand_by_everywhere(sources, since).await

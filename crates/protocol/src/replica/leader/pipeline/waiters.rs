@@ -93,7 +93,7 @@ impl Pipeline<'_, '_> {
     /// and is then refused like any other.
     fn is_limited(&self, whom: Overtaken) -> bool {
         whom == Overtaken::PutBack
-            || !self.core.settings.version.has(Version::V0_6)
+            || !self.core.settings.version.has(Version::V0_7)
             || broken(Break::HeldWriteGoesAhead)
     }
 

@@ -277,7 +277,7 @@ impl Tail {
 
     /// Tells the change feed what has made the effects that follow.
     pub fn log_cause(&mut self, core: &Core, cause: Cause) {
-        if core.settings.version.has(Version::V0_6) {
+        if core.settings.version.has(Version::V0_7) {
             self.open.push_cause(cause);
         }
     }

@@ -84,7 +84,7 @@ impl Reading {
     ) -> Option<Reading> {
         let Step::Read { requests, wanted, busiest } = step else { return None };
         let mut keys = keys_to_peek(&requests, shards)?;
-        let has_chains = settings.version.has(Version::V0_6);
+        let has_chains = settings.version.has(Version::V0_7);
         // A chain's batches all go by one shard's instants, though some have no key there.
         if has_chains && busiest < shards {
             keys.entry(busiest).or_default();
