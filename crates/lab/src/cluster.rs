@@ -52,6 +52,9 @@ pub struct Node {
     pub config: PathBuf,
     #[serde(default)]
     pub log: PathBuf,
+    /// Its `ONETRIP_SEED`, which is the lab's own, or else zero, plus the node's number.
+    #[serde(default)]
+    pub seed: u64,
 }
 
 impl Node {

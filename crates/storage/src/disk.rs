@@ -380,6 +380,11 @@ impl Disk {
         self.store.flush()
     }
 
+    /// Blocks for as long as the disk hangs, which [`Disk::stuck_for`] then shows.
+    pub fn wait_until_it_answers(&self) {
+        self.probe.wait_for_disk();
+    }
+
     /// The longest that any write or sync now under way has taken. It never waits for the disk
     /// itself.
     pub fn stuck_for(&self) -> Duration {

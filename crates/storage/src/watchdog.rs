@@ -55,6 +55,7 @@ impl Stopwatch {
 /// Writes and syncs a byte now and then, so that an idle node too finds out that its disk hangs.
 pub struct Probe {
     pub stopwatch: Arc<Stopwatch>,
+    file: Option<Arc<File>>,
     _thread: BackgroundThread,
 }
 
@@ -63,17 +64,26 @@ impl Probe {
         // The file has no name, so that it is no part of the folder. Failing that, syncing the
         // folder must do.
         let unnamed = File::options().write(true).custom_flags(libc::O_TMPFILE).open(dir);
-        let (file, stopwatch) =
-            (unnamed.or_else(|_| File::open(dir)).ok(), Arc::<Stopwatch>::default());
-        let timed = stopwatch.clone();
+        let file = unnamed.or_else(|_| File::open(dir)).ok().map(Arc::new);
+        let stopwatch = Arc::<Stopwatch>::default();
+        let (probed, timed) = (file.clone(), stopwatch.clone());
         let _thread = BackgroundThread::start("disk-probe", move |sleeper| {
-            let file = file?;
+            let file = probed?;
             loop {
                 sleeper.sleep(PROBE_EVERY)?;
-                // An error is an answer. The log and the store raise the alarm when they meet one.
-                let _ = timed.time(|| (file.write_at(&[0], 0), file.sync_data()));
+                timed.time(|| write_and_sync(&file));
             }
         });
-        Probe { stopwatch, _thread }
+        Probe { stopwatch, file, _thread }
     }
+
+    /// Blocks until the disk has answered one synced write.
+    pub fn wait_for_disk(&self) {
+        self.file.iter().for_each(|file| write_and_sync(file));
+    }
+}
+
+/// An error is an answer. The log and the store raise the alarm when they meet one.
+fn write_and_sync(file: &File) {
+    let _ = (file.write_at(&[0], 0), file.sync_data());
 }

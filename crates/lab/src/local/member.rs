@@ -40,7 +40,9 @@ impl Member {
         settings: &toml::Table,
     ) -> Result<Member> {
         let name = layout.name(index);
+        let first_seed = std::env::var("ONETRIP_SEED").map_or(Ok(0), |it| it.parse::<u64>());
         let node = Node {
+            seed: first_seed.context("ONETRIP_SEED is no number")?.wrapping_add(index as u64),
             region: layout.region_name(index).into(),
             resp: layout.address(index, Port::Resp).to_string(),
             http: layout.address(index, Port::Http).to_string(),
@@ -86,6 +88,7 @@ impl Member {
         let server = self.installed.as_deref().unwrap_or(server);
         let mut command = Command::new(server);
         command.arg("serve").arg("--config").arg(&self.node.config);
+        command.env("ONETRIP_SEED", self.node.seed.to_string());
         command.envs(env.map(|pair| config::split_assignment(pair)).collect::<Result<Vec<_>>>()?);
         self.disk.attach(&mut command);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

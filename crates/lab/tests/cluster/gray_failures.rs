@@ -125,13 +125,13 @@ fn one_signal_ends_a_node_that_starts_on_a_hung_disk() {
     eventually("the node has ended", || fs::read_link(format!("/proc/{pid}/exe")).err());
 }
 
+/// Its ending must not depend on whether the values have left anything to flush.
 fn log_of_a_stop_on_a_hung_disk(signals: usize) -> String {
     let mut cluster = TestCluster::with(|options| {
         UpOptions { topology: Some("single-node".into()), ..options }.set("memory_mb", 128)
     });
     let node = cluster.node(&cluster.names()[0]);
     cluster.expect_to_end(&[&node.name]);
-    // It needs something to flush as it stops.
     for key in 0..8 {
         assert!(
             cluster.insist(&node.name, &["SET", &key.to_string(), &"x".repeat(500_000)]).is_ok()
@@ -141,17 +141,12 @@ fn log_of_a_stop_on_a_hung_disk(signals: usize) -> String {
     let pid = node.pid.unwrap();
     // SAFETY: `kill` has no preconditions.
     let signal = || unsafe { libc::kill(pid as i32, libc::SIGTERM) };
-    let has_workers = || {
-        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-        let mut names = threads.flat_map(|thread| fs::read_to_string(thread.path().join("comm")));
-        names.any(|name| name.starts_with("shard-"))
-    };
-    assert!(has_workers());
     signal();
-    eventually("it has only its store left to close", || (!has_workers()).then_some(()));
+    let log = || fs::read_to_string(&node.log).unwrap();
+    eventually("it waits for its disk", || log().contains("closing the log and").then_some(()));
     (1..signals).for_each(|_| _ = signal());
     eventually("it has ended", || cluster.node(&node.name).pid.is_none().then_some(()));
-    fs::read_to_string(node.log).unwrap()
+    log()
 }
 
 #[test]

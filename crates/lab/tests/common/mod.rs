@@ -35,6 +35,8 @@ impl TestLab {
         let lab = Lab::start_with_stderr(&options, log.into())
             .inspect_err(|_| show_logs(dir.path()))
             .unwrap();
+        let nodes = lab.cluster().unwrap().nodes;
+        nodes.iter().for_each(|node| eprintln!("{} has the seed {}", node.name, node.seed));
         TestLab { lab, dir, meant_to_end: Vec::new() }
     }
 

@@ -198,7 +198,7 @@ async fn start_node(
     }
     let mut resources = Resources::of_this_machine(&config);
     resources.disk.version = ActiveVersion::new(versions.active);
-    resources.disk.seed = rand::random();
+    resources.disk.seed = seed()?;
     announce(&config, &resources);
     heap::fit_to(resources.memory_bytes);
     if resources.is_alone {
@@ -264,6 +264,13 @@ async fn start_node(
     };
     std::thread::Builder::new().name("node".into()).spawn(move || driver.run(waiting_events))?;
     Ok((server, feed))
+}
+
+/// It decides when the store flushes and how tokens are indexed, so users must not know it. The lab
+/// sets it, so that a run can be repeated.
+fn seed() -> anyhow::Result<u64> {
+    let Ok(given) = std::env::var("ONETRIP_SEED") else { return Ok(rand::random()) };
+    given.parse().with_context(|| format!("ONETRIP_SEED is {given:?}; give a number, or unset it"))
 }
 
 fn listen(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {

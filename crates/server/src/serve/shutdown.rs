@@ -23,7 +23,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(20);
 /// News of leaving goes out, a leader commits new witnesses, and clients hear of them.
 const ROUND_TRIPS_TO_RENAME_WITNESSES: u32 = 3;
-/// A disk that hangs must not keep the node from stopping.
+/// Peers that are silent must not keep the node from stopping.
 const CONSENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Nor may its last writes, once one has taken this long.
 const HUNG_AFTER: Duration = Duration::from_secs(20);
@@ -115,7 +115,8 @@ pub fn may_yet_answer(server: &Server, told_at: Instant) -> bool {
     told_at.elapsed() < DRAIN_TIMEOUT && state.map.as_deref().is_some_and(has_majority)
 }
 
-/// Stops the replicas, once the nodes that stay could let them back in, and leaves a note.
+/// Stops the replicas, once the nodes that stay could let them back in, and leaves a note. Only
+/// [`end_if_disk_hangs`] limits the wait for the disk.
 pub async fn stop_replicas(server: &Server) {
     let heard = async {
         while !server.ask_driver(Event::MayStop).await {
@@ -123,8 +124,11 @@ pub async fn stop_replicas(server: &Server) {
         }
     };
     let is_heard = tokio::time::timeout(CONSENT_TIMEOUT, heard).await.is_ok();
+    tracing::info!("closing the log and the store");
     server.shards.stop();
     if is_heard {
-        _ = tokio::time::timeout(CONSENT_TIMEOUT, server.ask_driver(Event::Stopped)).await;
+        server.ask_driver(Event::Stopped).await;
     }
+    // There may have been nothing to write, and a stop on a hung disk must not pass for a clean one.
+    server.disk.wait_until_it_answers();
 }
