@@ -11,13 +11,23 @@ Only the replies of groups were marked.
 
 ## The fix
 
-In a batch, the gateway marks the outcome of a lone script too. A script that returns the exact
-words of a leader's refusal is still taken for one, and two tests use that to make a command fail.
-Outside a batch the error stays as Redis gives it.
+In a batch, the gateway marks the outcome of a lone script too. Outside a batch the error stays as Redis gives it.
 
-## The test
+## The second fix
 
-`a_scripts_own_error_invites_no_repeat`.
+A script that returned the exact words of a leader's refusal was still taken for one, though it had
+written. An outside test showed that with five refusals. The outcome of a request that has run now
+has another first byte if it begins with `TRYAGAIN`, and a refusal is known by its bytes. That needs
+a finalized cluster, since 0.5.0 cannot read the new byte.
+
+Five tests had used the fault to make one command of a batch fail. They now get a real refusal from
+the shard's gate, and assert what they did before.
+
+## The tests
+
+`a_scripts_own_error_invites_no_repeat`, and
+`a_script_that_returns_the_words_of_a_leaders_refusal_is_not_taken_for_refused`, which fails on the
+earlier program.
 
 ## The cost
 

@@ -4,22 +4,27 @@
 //! But an earlier send of the call may still be on its way, and must not run once the application
 //! has been told that it has not. So the token keeps [`Refusals`] in place of a reply, and a send
 //! that may have been under way with the refused one says who its [`Sender`] is.
+//!
+//! Outside a batch, only the time of its arrival tells such a send from the application's next. No
+//! two nodes' clocks can be compared, so each refusal leaves a random *mark* in the token, and a
+//! send runs only if its node had heard of the latest mark before the send arrived.
 
 use serde::{Deserialize, Serialize};
 
-use crate::keyspace::{Slot, Value};
+use crate::keyspace::{Header, Value};
 use crate::{Reply, shebang};
 
 /// It takes the place of a fingerprint.
 const MARK: &[u8; 8] = b"\0refused";
 /// A token forgets the oldest batch beyond so many. Only those of the last timeout matter.
 const MOST_BATCHES: usize = 256;
-/// A send counts as earlier than a refusal unless it arrived this much later, which allows for the
-/// difference between two nodes' dates.
-pub const MARGIN_MS: u64 = 500;
+/// What release 0.6.0 added to the date of a refusal.
+const MARGIN_MS: u64 = 500;
 
 pub const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
-const OVERTAKEN: &str = "TRYAGAIN another send under this ONCE token has just found no such code";
+/// The mark follows, so that a node which has missed it can hear of it.
+const OVERTAKEN: &str =
+    "TRYAGAIN another send under this ONCE token has just found no such code; that was refusal ";
 
 /// What tells the sends that a refusal holds for from those that the application makes after it.
 /// It needs version 0.6.
@@ -27,16 +32,23 @@ const OVERTAKEN: &str = "TRYAGAIN another send under this ONCE token has just fo
 pub enum Sender {
     /// A hash of its batch's token. All the batch's sends get the same answer.
     Batch(u64),
-    /// It is in no batch, and reached its node no earlier than this date. The node must hold the
-    /// refusal back, until the application's next send is sure to count as later.
+    /// Release 0.6.0 went by this date in place of marks, and its witnesses may hold such sends.
     ArrivedAfter(u64),
+    /// It is in no batch. Its node must hold a refusal back until all nodes should have its mark.
+    Alone {
+        /// The mark that its own refusal would leave. It is not zero.
+        mark: u64,
+        /// The token's last mark that its node had heard of when it arrived, or zero.
+        heard: u64,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Refusals {
     batches: Vec<u64>,
-    /// No send outside a batch runs if it may have arrived before this date.
-    until_ms: u64,
+    /// That of the last refusal outside a batch, or zero. Release 0.6.0 kept a date here.
+    #[serde(rename = "until_ms")]
+    mark: u64,
     /// The last one's text.
     error: String,
 }
@@ -54,18 +66,26 @@ pub fn is_refusal(reply: &Reply) -> bool {
             .contains(reply)
 }
 
+/// The mark of the refusal that has overtaken a send, if that is what the reply says.
+pub fn overtaking_mark(reply: &Reply) -> Option<u64> {
+    let Reply::Error(text) = reply else { return None };
+    text.strip_prefix(OVERTAKEN)?.parse().ok()
+}
+
 impl Refusals {
     /// What the token keeps, if that is no reply.
-    pub fn kept_by(token: &Slot) -> Option<Refusals> {
-        let Value::String(kept) = &token.header.value else { return None };
+    pub fn kept_in(token: &Header) -> Option<Refusals> {
+        let Value::String(kept) = &token.value else { return None };
         postcard::from_bytes(kept.strip_prefix(MARK)?).ok()
     }
 
     /// The answer to a send that may not run, though its code is there.
     pub fn answer_to(&self, sender: Sender) -> Option<Reply> {
+        let overtaken = || format!("{OVERTAKEN}{}", self.mark);
         match sender {
-            Sender::Batch(batch) => self.batches.contains(&batch).then_some(&*self.error),
-            Sender::ArrivedAfter(date_ms) => (date_ms < self.until_ms).then_some(OVERTAKEN),
+            Sender::Batch(batch) => self.batches.contains(&batch).then(|| self.error.clone()),
+            Sender::ArrivedAfter(date_ms) => (date_ms < self.mark).then(overtaken),
+            Sender::Alone { heard, .. } => (![0, heard].contains(&self.mark)).then(overtaken),
         }
         .map(Reply::error)
     }
@@ -76,7 +96,8 @@ impl Refusals {
         match sender {
             Sender::Batch(batch) if self.batches.contains(&batch) => {}
             Sender::Batch(batch) => self.batches.push(batch),
-            Sender::ArrivedAfter(_) => self.until_ms = self.until_ms.max(now_ms + MARGIN_MS),
+            Sender::ArrivedAfter(_) => self.mark = self.mark.max(now_ms + MARGIN_MS),
+            Sender::Alone { mark, .. } => self.mark = mark,
         }
         self.batches.drain(..self.batches.len().saturating_sub(MOST_BATCHES));
         self.error = error.into();

@@ -5,6 +5,9 @@ use bytes::{Buf, Bytes};
 use crate::wire::{Put, Reader};
 use crate::{limits, published};
 
+/// The first byte of an error that [only looks like a refusal](Reply::encode_as_outcome).
+const OWN_ERROR: u8 = 13;
+
 /// A RESP3 value. A RESP2 connection gets maps, pairs and sets as flat arrays, and doubles as bulk
 /// strings.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +70,19 @@ impl Reply {
                 return out.into();
             }
         })
+    }
+
+    /// As [`Reply::encode`], for the outcome of a request that has run. A script may return any
+    /// error, so its form differs from that of a leader's refusal with the same words.
+    pub(crate) fn encode_as_outcome(&self) -> Bytes {
+        match self {
+            Reply::Error(line) if line.starts_with("TRYAGAIN") => {
+                let mut out = vec![OWN_ERROR];
+                out.put_bytes(line.as_bytes());
+                out.into()
+            }
+            _ => self.encode(),
+        }
     }
 
     /// Bytes that are no reply decode to an error reply. Bulk strings share `encoded`'s memory.
@@ -160,7 +176,7 @@ impl Reply {
         Some(match reader.byte()? {
             0 => Reply::OK,
             1 => Reply::Status(whole.slice_ref(reader.bytes()?)),
-            2 => Reply::Error(str::from_utf8(reader.bytes()?).ok()?.into()),
+            2 | OWN_ERROR => Reply::Error(str::from_utf8(reader.bytes()?).ok()?.into()),
             3 => Reply::Bulk(whole.slice_ref(reader.bytes()?)),
             4 => Reply::Double(str::from_utf8(reader.bytes()?).ok()?.into()),
             5 => reader

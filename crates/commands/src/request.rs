@@ -43,7 +43,7 @@ pub fn run<'a>(
         }
         let timer = Timer { life_ms, id: program.moment.now_ms };
         if let Some(sender) = program.sender {
-            let refusals = Refusals::kept_by(slot).unwrap_or_default();
+            let refusals = Refusals::kept_in(&slot.header).unwrap_or_default();
             if let Some(Reply::Error(error)) = missing_code(&program.calls[0], lua) {
                 let (mark, refusals) = refusals.add(sender, program.moment.now_ms, &error);
                 token::keep_reply(
@@ -70,7 +70,10 @@ pub fn run<'a>(
             if scope.deferral.was_too_large { large::with_sizes(error) } else { error }
         });
     let awaits_entries = program.awaits_entries && stream_reads::still_waits(&reply);
-    let reply = reply.encode();
+    let reply = match program.release >= Release::V0_6 {
+        true => reply.encode_as_outcome(),
+        false => reply.encode(),
+    };
     scope.check_spans(program);
 
     let waits = !program.is_block

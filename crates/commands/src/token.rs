@@ -244,7 +244,7 @@ pub(crate) fn earlier_reply(
 }
 
 pub(crate) fn is_spent(token: &Slot) -> bool {
-    token.exists() && Refusals::kept_by(token).is_none()
+    token.exists() && Refusals::kept_in(&token.header).is_none()
 }
 
 pub(crate) fn keep_reply(token: &mut Slot, fingerprint: &[u8], reply: &[u8], timer: Timer) {

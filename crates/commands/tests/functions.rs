@@ -4,8 +4,9 @@ mod common;
 
 use common::{Shard, assert_error, op};
 use onetrip_commands::functions::{Current, Function, Libraries, Library, Replacement};
-use onetrip_commands::missing_code::{MARGIN_MS, Sender};
+use onetrip_commands::missing_code::{Sender, overtaking_mark};
 use onetrip_commands::restore::Survey;
+use onetrip_commands::token::{self, TokenId};
 use onetrip_commands::transaction::{AttemptId, Change, Step, StepReply, Wanted};
 use onetrip_commands::{Command, Key, Once, Reply};
 
@@ -91,19 +92,19 @@ fn changes_leave_the_last_edition_alone_in_whichever_order_they_are_released() {
     }
 }
 
+/// Calls `version` under the token `t`.
+fn send(shard: &mut Shard, sender: Sender) -> Reply {
+    let (mut call, once) = (op(&["FCALL", "version", "1", "a"]), Once::with_life("t".into(), 1000));
+    call.set_sender(sender);
+    shard.submit(&Command::single(&call, Some(&once), shard.moment()).unwrap())
+}
+
 #[test]
 fn a_refusal_holds_for_the_sends_that_were_under_way_and_spends_no_token() {
     let shards = &mut [Shard::default()];
-    let send = |shard: &mut Shard, sender| {
-        let (mut call, once) =
-            (op(&["FCALL", "version", "1", "a"]), Once::with_life("t".into(), 1000));
-        call.set_sender(sender);
-        shard.submit(&Command::single(&call, Some(&once), shard.moment()).unwrap())
-    };
-    let now_ms = shards[0].now_ms;
-    let [batch, other_batch, alone] =
-        [Sender::Batch(1), Sender::Batch(2), Sender::ArrivedAfter(now_ms)];
-    for sender in [batch, alone, other_batch] {
+    let [batch, other_batch] = [1, 2].map(Sender::Batch);
+    let alone = |mark, heard| Sender::Alone { mark, heard };
+    for sender in [batch, alone(5, 0), other_batch, alone(3, 5)] {
         assert_error(send(&mut shards[0], sender), "Function not found");
     }
     let switch = offer(shards, "loaded", 1);
@@ -111,9 +112,52 @@ fn a_refusal_holds_for_the_sends_that_were_under_way_and_spends_no_token() {
     assert_eq!(shard.submit(&switch), Reply::OK);
     assert_error(send(shard, batch), "Function not found");
     assert_error(send(shard, other_batch), "Function not found");
-    assert_error(send(shard, alone), "TRYAGAIN");
+    // No date lets a send pass that has heard of no refusal, or only of an earlier one.
+    shard.now_ms += 900;
+    for heard in [0, 5] {
+        let reply = send(shard, alone(9, heard));
+        assert_eq!(overtaking_mark(&reply), Some(3));
+        assert_error(reply, "TRYAGAIN");
+    }
     let is_used = Command::is_token_used(b"t", b"a").unwrap();
     assert_eq!(shard.submit(&is_used), Reply::Int(0));
-    assert_eq!(send(shard, Sender::ArrivedAfter(now_ms + MARGIN_MS)), Reply::bulk("loaded"));
+    assert_eq!(send(shard, alone(9, 3)), Reply::bulk("loaded"));
     assert_eq!(shard.submit(&is_used), Reply::Int(1));
+}
+
+#[test]
+fn a_send_that_0_6_0_has_recorded_is_replayed_by_its_date() {
+    let shards = &mut [Shard::default()];
+    let now_ms = shards[0].now_ms;
+    assert_error(send(&mut shards[0], Sender::ArrivedAfter(now_ms)), "Function not found");
+    let switch = offer(shards, "loaded", 1);
+    let [shard] = shards;
+    assert_eq!(shard.submit(&switch), Reply::OK);
+    assert_error(send(shard, Sender::ArrivedAfter(now_ms + 499)), "TRYAGAIN");
+    assert_eq!(send(shard, Sender::ArrivedAfter(now_ms + 500)), Reply::bulk("loaded"));
+}
+
+/// A shard takes the last record that it is given for the newest, so a restore must give only one.
+#[test]
+fn a_restore_copies_a_tokens_reply_and_none_of_its_refusals() {
+    let shards = &mut [Shard::default()];
+    let key = Command::is_token_used(b"t", b"a").unwrap().keys.pop().unwrap();
+    let header_in = |shard: &Shard| shard.cells[&token::loose_cell(&key)].to_vec();
+    let mut records = Vec::new();
+    for sender in [Sender::Batch(1), Sender::Alone { mark: 5, heard: 0 }] {
+        send(&mut shards[0], sender);
+        records.push(header_in(&shards[0]));
+    }
+    let switch = offer(shards, "loaded", 1);
+    shards[0].submit(&switch);
+    assert_eq!(send(&mut shards[0], Sender::Batch(2)), Reply::bulk("loaded"));
+    records.push(header_in(&shards[0]));
+
+    let (plan, mut copied) = (Survey::default().settle().unwrap(), Vec::new());
+    for (number, header) in (0..).zip(&records) {
+        let mut pack = Vec::new();
+        token::push_record(&mut pack, TokenId::of(&key), header);
+        plan.copy(&token::pack_cell(number), &pack, |_, header| copied.push(header.to_vec()));
+    }
+    assert_eq!(copied, records[2..]);
 }

@@ -22,6 +22,7 @@ use crate::error_counts::ErrorCounts;
 use crate::key_count::KeyCounter;
 use crate::lease::Lease;
 use crate::pasted::LibrariesCopies;
+use crate::refusal_marks::{RefusalMark, RefusalMarks};
 use crate::roster::Roster;
 use crate::scripts::Scripts;
 use crate::tracking::Tracking;
@@ -113,6 +114,12 @@ pub trait Admin: Send + Sync + 'static {
 
     /// Has every node hear of the claim, this one included.
     fn spread_claim(&self, claim: WatchClaim);
+
+    /// The marks of refusals that this node has heard of.
+    fn refusal_marks(&self) -> &RefusalMarks;
+
+    /// Has every node hear of the mark, this one included.
+    fn spread_refusal_mark(&self, mark: RefusalMark);
 }
 
 /// The whole node's.

@@ -17,6 +17,7 @@ pub use self::listing::Listing;
 use crate::functions::pasted::Pasted;
 use crate::functions::{EDITION_CELL, Edition, Libraries};
 use crate::keyspace::{Header, Slot, Value, layout};
+use crate::missing_code::Refusals;
 use crate::token::{self, TokenId};
 use crate::transaction::{AttemptId, Receipt, ShardLock, Step, StepReply, is_record};
 use crate::{Cell, Cells, Command, Executor, Key, Outcome, Version, slot_of_tag};
@@ -222,10 +223,15 @@ impl Plan {
     ///
     /// Homes name the old cluster's regions, and its own keys hold its map, so both stay behind. A
     /// pack's tokens may belong to different shards now, so they go one by one.
+    ///
+    /// A token's records are any number of [`Refusals`] and then at most one reply. A shard takes
+    /// the last that it was given for the newest, and parts arrive in any order, so only the reply
+    /// is copied. No refusal spends a token.
     pub fn copy(&self, cell: &[u8], value: &[u8], mut write: impl FnMut(&[u8], &[u8])) {
         if token::pack_number(cell).is_some() {
             token::records(value)
                 .flatten()
+                .filter(|(_, header)| !is_refusals(header))
                 .for_each(|(id, header)| write(&id.restored_cell(), header));
         } else if key_of(cell).is_some_and(|key| !self.leaves_out(&key)) {
             write(cell, value);
@@ -251,6 +257,11 @@ impl Plan {
             || self.set_apart.contains(key)
             || key.user_name().is_some() && self.flushed_slots.contains(&slot_of_tag(key.tag()))
     }
+}
+
+fn is_refusals(header: &[u8]) -> bool {
+    let header = Header::decode(&Bytes::copy_from_slice(header));
+    header.is_some_and(|header| Refusals::kept_in(&header).is_some())
 }
 
 fn is_visible(key: &Key, header: &Header) -> bool {

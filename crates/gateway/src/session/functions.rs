@@ -77,8 +77,8 @@ impl Session {
 
     pub(super) fn call_by_name(&mut self, call: &Call, once: Option<Once>) -> Handled {
         let mut op = self.op_of(call)?;
-        if once.is_some() {
-            op.set_sender(self.sender()?);
+        if let Some(once) = &once {
+            op.set_sender(self.sender(&op, once)?);
         }
         self.start(op, once)
     }

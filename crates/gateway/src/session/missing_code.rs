@@ -12,18 +12,21 @@
 //! was stored before the batch's first send, since no send can then have missed it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
-use onetrip_commands::missing_code::{MARGIN_MS, NO_SCRIPT, Sender, is_refusal};
-use onetrip_commands::{Command, Op, Reply, token};
-use onetrip_driver::{Client, Completion, Error, Sent};
+use onetrip_commands::missing_code::{NO_SCRIPT, Sender, is_refusal, overtaking_mark};
+use onetrip_commands::{Command, Once, Op, Reply, token};
+use onetrip_driver::{Completion, Error, Sent};
 use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 
 use super::batch::not_begun;
 use super::state::{Handled, Session};
+use crate::refusal_marks::{HOLD, RefusalMark, name_of_token};
 use crate::scripts::Sha;
 use crate::settling::{Place, in_doubt};
+use crate::shared::Shared;
 
 /// It is settled at the command's place, and at place 0, so that a repeat usually asks only once.
 const REFUSAL: &str = "refusal";
@@ -146,14 +149,14 @@ impl Session {
     }
 
     /// That of the command that is being handled.
-    pub(super) fn sender(&mut self) -> Result<Sender, Error> {
+    pub(super) fn sender(&mut self, op: &Op, once: &Once) -> Result<Sender, Error> {
         if let Some(batch) = &self.batch {
             return Ok(Sender::of_batch(&batch.token));
         }
         self.arrival_of_write()?;
-        let date_ms = self.shared.client.date_ms();
-        let waited = self.arrived_after.map(|it| it.elapsed()).unwrap_or_default();
-        Ok(Sender::ArrivedAfter(date_ms.saturating_sub(waited.as_millis() as u64)))
+        let (marks, token) = (self.shared.admin.refusal_marks(), name_of_token(op, once));
+        let heard = self.arrived_after.and_then(|arrived| marks.heard_before(token, arrived));
+        Ok(Sender::Alone { mark: rand::random_range(1..=u64::MAX), heard: heard.unwrap_or(0) })
     }
 
     /// Ends once the earlier sends of a repeated batch are past their deadlines. Any of them may
@@ -200,23 +203,30 @@ impl Session {
 pub(super) struct LoneCall {
     /// The script that this send has not found.
     missing: Option<Sha>,
+    /// What a refusal of this send leaves in its token.
+    own: RefusalMark,
 }
 
 impl LoneCall {
-    pub fn of(op: &Op) -> Option<LoneCall> {
-        matches!(op.sender(), Some(Sender::ArrivedAfter(_)))
-            .then(|| LoneCall { missing: Sha::called_by(op) })
+    pub fn of(op: &Op, once: Option<&Once>) -> Option<LoneCall> {
+        let Sender::Alone { mark, .. } = op.sender()? else { return None };
+        let own = RefusalMark { token: name_of_token(op, once?), mark };
+        Some(LoneCall { missing: Sha::called_by(op), own })
     }
 
     /// Whether this reply must go through [`LoneCall::refuse`].
     pub fn is_refused_by(&self, reply: &Reply) -> bool {
-        is_refusal(reply) || self.missing.is_some() && *reply == Reply::error(token::REUSED)
+        is_refusal(reply)
+            || overtaking_mark(reply).is_some()
+            || self.missing.is_some() && *reply == Reply::error(token::REUSED)
     }
 
-    pub async fn refuse(self, client: Client, done: Completion) -> Result<Completion, Error> {
-        let Some(sha) = self.missing.filter(|_| !is_refusal(&Reply::decode(&done.reply))) else {
-            // The other margin is for what a node does not know of the next send's arrival.
-            sleep(Duration::from_millis(2 * MARGIN_MS)).await;
+    pub async fn refuse(self, shared: Arc<Shared>, done: Completion) -> Result<Completion, Error> {
+        let (client, reply) = (&shared.client, Reply::decode(&done.reply));
+        let Some(sha) = self.missing.filter(|_| reply == Reply::error(token::REUSED)) else {
+            let mark = overtaking_mark(&reply).unwrap_or(self.own.mark);
+            shared.admin.spread_refusal_mark(RefusalMark { mark, ..self.own });
+            sleep(HOLD).await;
             return Ok(done);
         };
         // Without the script, its token cannot tell whether it was spent on this call.

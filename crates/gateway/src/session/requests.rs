@@ -60,7 +60,7 @@ impl Session {
             libraries_in_use,
             marks_own_error,
             call_token_life,
-            lone_call: LoneCall::of(op),
+            lone_call: LoneCall::of(op, once),
             has_demoted_call: op.is_demoted_call(),
             is_plain_read: is_plain_read(op),
         })
@@ -195,6 +195,7 @@ impl Session {
                 self.shared.earlier_releases.may_have_had(life, &self.shared.client);
             (life, may_be_earlier, self.shared.clone())
         });
+        let lone_call = lone_call.map(|call| (call, self.shared.clone()));
         let finish = on_outcome(move |mut outcome| {
             if let Some(sent) = read_sent {
                 outcome = client.check_deadline(sent).and(outcome);
@@ -213,10 +214,10 @@ impl Session {
                 });
                 return;
             }
-            if let (Some(call), Ok(done)) = (lone_call, &outcome)
+            if let (Some((call, shared)), Ok(done)) = (lone_call, &outcome)
                 && call.is_refused_by(&Reply::decode(&done.reply))
             {
-                let refusal = call.refuse(client, done.clone());
+                let refusal = call.refuse(shared, done.clone());
                 thread.spawn(async move { recipient.complete(ticket, refusal.await) });
                 return;
             }

@@ -126,11 +126,11 @@ impl Session {
     }
 
     fn run_script(&mut self, mut op: Op, once: Option<Once>, source: Option<Bytes>) -> Handled {
-        if let (Some(_), None, Some(sha)) = (&once, &self.batch, Sha::called_by(&op))
+        if let (Some(once), None, Some(sha)) = (&once, &self.batch, Sha::called_by(&op))
             && !self.was_stored_before_first_send(sha)
             && self.shared.client.version().has(Version::V0_7)
         {
-            op.set_sender(self.sender()?);
+            op.set_sender(self.sender(&op, once)?);
         }
         match (&once, &source, Sha::called_by(&op)) {
             (Some(_), Some(_), Some(sha)) => {

@@ -1,16 +1,15 @@
 //! BATCH, on which the packages in `clients/` rely.
 
-use onetrip_commands::sha1_hex;
+use onetrip_commands::restore::RESTORING;
+use onetrip_commands::{late, sha1_hex};
 use onetrip_lab::{Fault, UpOptions};
+use onetrip_protocol::client::TOO_MANY_LONG_READS;
+use onetrip_protocol::deadline;
+use onetrip_protocol::spare::NONE_TO_SPARE;
 
 use crate::Cluster;
+use crate::gates::{close_tag, refused_once};
 use crate::wire::Wire;
-
-/// A script that is taken for its leader's refusal, since it answers in the very same words. That
-/// works only outside a transaction, so not among other commands whose keys have no tags.
-pub fn refused() -> String {
-    format!("\"return redis.error_reply('TRYAGAIN {}')\"", onetrip_protocol::deadline::REFUSAL)
-}
 
 fn open(cluster: &Cluster, node: usize) -> Wire {
     Wire::open(&cluster.node(node).resp)
@@ -50,7 +49,7 @@ fn nothing_runs_behind_a_failed_command_of_its_tags_until_the_repeat() {
     wire.expect(&[
         ("BATCH t 4", "+OK"),
         ("SET {other} 1", "+OK"),
-        (&format!("ONCE refused EVAL {} 1 {{a}}save", refused()), "-TRYAGAIN"),
+        (&format!("{} SET {{a}}save 1", refused_once(&cluster)), "-TRYAGAIN"),
         ("SET {a}unlocked 1", "-TRYAGAIN"),
         ("DBSIZE", "-TRYAGAIN"),
         ("GET {a}unlocked", "$-1"),
@@ -64,11 +63,13 @@ fn nothing_runs_behind_a_failed_command_of_its_tags_until_the_repeat() {
 
 #[test]
 fn a_read_is_not_answered_ahead_of_a_failed_read_of_its_tag() {
-    let cluster = Cluster::start("single-node", |options| options);
+    // In one shard, the failing read is no transaction.
+    let cluster = Cluster::start("single-node", |options| options.set("shards", 1));
+    close_tag(&cluster, "closed");
     open(&cluster, 0).expect(&[
         ("BATCH t 4", "+OK"),
         ("GET {a}gold", "$-1"),
-        (&format!("EVAL_RO {} 1 {{a}}version", refused()), "-TRYAGAIN"),
+        ("MGET {a}version {closed}version", "-TRYAGAIN"),
         ("GET {a}save", "-TRYAGAIN"),
         ("GET {other}", "$-1"),
     ]);
@@ -121,6 +122,31 @@ fn a_scripts_own_error_invites_no_repeat() {
         ("EVAL \"return redis.error_reply('UNKNOWN item')\" 1 a", "-ERR the script returned: UNK"),
         ("DBSIZE", ":0"),
     ]);
+}
+
+#[test]
+fn a_script_that_returns_the_words_of_a_leaders_refusal_is_not_taken_for_refused() {
+    let cluster = Cluster::start("single-node", |options| options);
+    let pay = "\"redis.call('INCR', KEYS[1]) return redis.error_reply(ARGV[1])\"";
+    let refusals =
+        [deadline::REFUSAL, late::REFUSAL, TOO_MANY_LONG_READS, NONE_TO_SPARE, RESTORING];
+    let marked = "-ERR the script returned: TRYAGAIN";
+    for (n, why) in refusals.into_iter().enumerate() {
+        for key in [format!("{{a}}{n}"), format!("untagged{n}")] {
+            let paying = format!("ONCE {key} EVAL {pay} 1 {key} \"TRYAGAIN {why}\"");
+            let reading = format!("EVAL_RO \"return {{err=ARGV[1]}}\" 1 {key} \"TRYAGAIN {why}\"");
+            for again in ["", "AGAIN 5 0"] {
+                open(&cluster, 0).expect(&[
+                    (&format!("BATCH {key} 2 {again}"), "+OK"),
+                    (&paying, marked),
+                    (&format!("INCR {key}"), ":2"),
+                    (&format!("BATCH read{key} 2"), "+OK"),
+                    (&reading, marked),
+                    (&format!("GET {key}"), "$2"),
+                ]);
+            }
+        }
+    }
 }
 
 #[test]
@@ -205,7 +231,7 @@ fn a_long_batch_keeps_each_tags_order_and_survives_a_restart() {
 fn a_watch_does_not_begin_ahead_of_a_write_that_is_left_to_the_repeat() {
     let cluster = Cluster::start("single-node", |options| options);
     let mut wire = open(&cluster, 0);
-    let failing = format!("ONCE refused EVAL {} 1 n", refused());
+    let failing = format!("{} INCR n", refused_once(&cluster));
     for (header, write, reply) in
         [("BATCH t 5", &failing[..], "-TRYAGAIN"), ("BATCH t 5 AGAIN 50 0", "ONCE t INCR n", "*1")]
     {

@@ -4,6 +4,7 @@ use onetrip_commands::sha1_hex;
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::Cluster;
+use crate::cluster::patient;
 use crate::wire::Wire;
 
 const LIBRARY: &str = "#!lua name=shop\r
@@ -201,6 +202,26 @@ fn a_call_of_a_missing_function_leaves_its_token_unspent() {
     wire.expect(&[("BATCH b 1 AGAIN 5 0", "+OK"), refused]);
     wire.expect(&[("ONCE t FCALL pay 1 gold 5", ":6"), ("FUNCTION DELETE shop", "+OK")]);
     wire.expect(&[("ONCE t FCALL pay 1 gold 5", ":6")]);
+}
+
+#[test]
+fn a_send_that_lay_in_a_paused_node_does_not_run_after_its_repeat_has_found_no_script() {
+    let cluster =
+        Cluster::start("three-regions", |it| patient(it).set("leader_regions", "us-east"));
+    let script = "return redis.call('INCR', KEYS[1])";
+    let call = ["ONCE", "t", "EVALSHA", &sha1_hex(script.as_bytes()), "1", "{a}gold"];
+    let [mut repeating, mut paused] = [1, 2].map(|at| Wire::open(&cluster.node(at).resp));
+    paused.insist(&["SET", "{a}gold", "0"]);
+    let nodes = vec![cluster.node(2).name];
+    cluster.fault(Fault::Pause { nodes: nodes.clone() }).unwrap();
+    paused.write(format!("{}\r\n", call.join(" ")).as_bytes()).unwrap();
+    assert!(repeating.insist(&call).starts_with("-NOSCRIPT"));
+    repeating.insist(&["SCRIPT", "LOAD", script]);
+    cluster.fault(Fault::Resume { nodes }).unwrap();
+    let reply = paused.read().unwrap().text;
+    assert!(reply.starts_with('-'), "{reply}");
+    assert_eq!(repeating.insist(&["GET", "{a}gold"]), "$0");
+    assert_eq!([paused.insist(&call), repeating.insist(&call)], [":1", ":1"]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod every_verb;
 mod failed_exec;
 mod fan_out;
 mod functions;
+mod gates;
 mod gateway;
 mod held_sends;
 mod libraries;

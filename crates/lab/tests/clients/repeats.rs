@@ -5,6 +5,7 @@ use onetrip_lab::Fault;
 
 use crate::Cluster;
 use crate::common::seeded::fresh_token;
+use crate::gates::refused_once;
 use crate::wire::Wire;
 
 fn single_node() -> (Cluster, Wire) {
@@ -276,7 +277,7 @@ fn a_repeat_publishes_just_the_messages_behind_a_failure() {
     let (cluster, mut wire) = single_node();
     let mut subscriber = subscribe(&cluster);
     wire.expect(&[("CLIENT ORDER TAG", "+OK")]);
-    let failing = format!("ONCE refused EVAL {} 1 b", crate::batch::refused());
+    let failing = format!("{} INCR b", refused_once(&cluster));
     for (again, write, messages) in [
         ("", &failing[..], "a"),
         ("AGAIN 5 2", &failing[..], ""),
@@ -291,9 +292,9 @@ fn a_repeat_publishes_just_the_messages_behind_a_failure() {
 
 #[test]
 fn a_watch_that_is_left_to_the_repeat_fails_only_the_blocks_behind_it() {
-    let (_cluster, mut wire) = single_node();
+    let (cluster, mut wire) = single_node();
     wire.expect(&[("CLIENT ORDER TAG", "+OK")]);
-    let failing = format!("ONCE refused EVAL {} 1 n", crate::batch::refused());
+    let failing = format!("{} INCR n", refused_once(&cluster));
     for (header, write, reply) in
         [("BATCH t 6", &failing[..], "-TRYAGAIN"), ("BATCH t 6 AGAIN 5 0", "ONCE t INCR n", "*1")]
     {

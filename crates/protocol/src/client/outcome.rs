@@ -25,7 +25,7 @@ impl Completion {
     pub(crate) fn into_result(self) -> Result<Completion, Failure> {
         let is_refusal = |why: &str| {
             self.reply.ends_with(why.as_bytes())
-                && Reply::decode(&self.reply) == Reply::error(format!("TRYAGAIN {why}"))
+                && self.reply == Reply::error(format!("TRYAGAIN {why}")).encode()
         };
         match [
             deadline::REFUSAL,

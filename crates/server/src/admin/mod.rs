@@ -51,7 +51,7 @@ pub use membership::TOO_EARLY;
 use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
 use onetrip_driver::{Sent, UserId};
-use onetrip_gateway::{Tracking, WatchClaim, WatchTurns};
+use onetrip_gateway::{RefusalMark, RefusalMarks, Tracking, WatchClaim, WatchTurns};
 use onetrip_protocol::node::MapChange;
 use onetrip_transport::BoxFuture;
 pub use seeding::seed_if_lacking;
@@ -149,6 +149,15 @@ impl onetrip_gateway::Admin for AdminCommands {
     fn may_use_libraries_older_than(&self, age: std::time::Duration) -> BoxFuture<bool> {
         let server = self.server.clone();
         Box::pin(async move { crate::node::may_use_libraries_older_than(&server, age).await })
+    }
+
+    fn refusal_marks(&self) -> &RefusalMarks {
+        &self.server.refusal_marks
+    }
+
+    fn spread_refusal_mark(&self, mark: RefusalMark) {
+        self.server.refusal_marks.hear(mark);
+        self.server.tell_others(&NodeMessage::RefusalMark(mark));
     }
 
     fn watch_turns(&self) -> &WatchTurns {

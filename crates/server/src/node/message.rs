@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::activity::{Load, Report};
-use onetrip_gateway::{RedisAddress, WatchClaim};
+use onetrip_gateway::{RedisAddress, RefusalMark, WatchClaim};
 use onetrip_protocol::ids::{Index, NodeId, ShardId};
 use onetrip_protocol::node::{BootId, ConfigText, Heartbeat, LostData, Pulse};
 use onetrip_protocol::spare::Spare;
@@ -37,6 +37,7 @@ pub enum NodeMessage {
     /// The sender's links that lose packets.
     LossyLinks(Vec<LossyLink>),
     Pulse(Pulse),
+    RefusalMark(RefusalMark),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Client, ClientSettings, Sent};
-use onetrip_gateway::{Cursors, Directory, Tracking, WatchTurns};
+use onetrip_gateway::{Cursors, Directory, RefusalMarks, Tracking, WatchTurns};
 use onetrip_protocol::geography::Geography;
 use onetrip_protocol::ids::{NodeId, Region};
 use onetrip_protocol::message::Lane;
@@ -49,6 +49,7 @@ pub struct Server {
     pub lossy_links: LossyLinks,
     pub tracking: Arc<Tracking>,
     pub watch_turns: WatchTurns,
+    pub refusal_marks: RefusalMarks,
     pub libraries: Arc<onetrip_gateway::LibrariesCopies>,
     pub scripts: Arc<onetrip_gateway::Scripts>,
     pub polls: Polls,
@@ -104,6 +105,7 @@ impl Server {
             lossy_links: LossyLinks::default(),
             tracking: Arc::default(),
             watch_turns: WatchTurns::default(),
+            refusal_marks: RefusalMarks::default(),
             libraries: Arc::default(),
             scripts: Arc::default(),
             polls,

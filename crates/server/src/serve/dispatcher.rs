@@ -46,6 +46,7 @@ impl Handler for Dispatcher {
             Ok(NodeMessage::LossyLinks(links)) => server.lossy_links.hear(from, links),
             Ok(NodeMessage::Pulse(pulse)) => server.hear_pulse(from, pulse),
             Ok(NodeMessage::WatchClaim(claim)) => _ = server.watch_turns.hear(claim),
+            Ok(NodeMessage::RefusalMark(mark)) => server.refusal_marks.hear(mark),
             Ok(NodeMessage::FeedInUse(left)) => server.shards.feed_use().hear(left),
             Err(error) => tracing::warn!(from, %error, "dropped a node's message"),
         }
