@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>onetrip</groupId>
   <artifactId>onetrip-jedis</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>Jedis for Onetrip, with every write safe to repeat</description>
   <properties>
     <maven.compiler.source>17</maven.compiler.source>

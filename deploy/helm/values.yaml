@@ -5,7 +5,7 @@ region: ""
 # How many nodes it has, if not as many as it began with. Each further one needs `onetrip node add`.
 replicas: null
 
-image: onetrip:0.6.0
+image: onetrip:0.7.0
 imagePullSecrets: []
 # Give each node a machine of its own, and a limit on its memory, by which it sizes its caches.
 resources:

@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	github.com/redis/go-redis/v9 v9.24.0
-	onetrip v0.6.0
+	onetrip v0.7.0
 )
 
 replace onetrip => ../../clients/go

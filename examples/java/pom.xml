@@ -7,7 +7,7 @@
     <dependency>
       <groupId>onetrip</groupId>
       <artifactId>onetrip-jedis</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
   <build>

@@ -20,7 +20,7 @@ const DAMAGED_FILE: &str = "DAMAGED";
 const fn format_of(version: Version) -> u32 {
     match version {
         Version::V0_5 => 14,
-        Version::V0_7 => 15,
+        Version::V0_7 => 16,
     }
 }
 

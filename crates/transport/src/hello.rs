@@ -23,7 +23,7 @@ pub(crate) const MAX_HELLO_BYTES: usize = 4096;
 pub(crate) const fn wire_version(version: Version) -> u8 {
     match version {
         Version::V0_5 => 17,
-        Version::V0_7 => 18,
+        Version::V0_7 => 19,
     }
 }
 

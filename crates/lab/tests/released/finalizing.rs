@@ -12,7 +12,7 @@ use crate::nodes::Nodes;
 
 /// The data format and the node file's version.
 const OF_0_5: (u32, u8) = (14, 7);
-const OF_0_6: (u32, u8) = (15, 8);
+const OF_0_7: (u32, u8) = (16, 9);
 
 fn formats(nodes: &Nodes, name: &str) -> (u32, u8) {
     let folder = nodes.dir().join(name);
@@ -58,7 +58,7 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     assert_says(&nodes, &["upgrade"], true, "active version: 0.5\nfinalizing was interrupted");
     for _ in 0..2 {
         assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
-        names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_6, "{name}"));
+        names.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_7, "{name}"));
     }
 
     // The version outlives a crash of all nodes, and an empty one learns it.
@@ -66,11 +66,20 @@ fn folders_keep_the_old_formats_until_every_node_takes_part_in_finalizing() {
     fs::remove_dir_all(nodes.dir().join(&names[1])).unwrap();
     nodes.kill_and_start();
     nodes.wait_until_whole();
-    assert_eq!(formats(&nodes, &names[1]), OF_0_6);
+    assert_eq!(formats(&nodes, &names[1]), OF_0_7);
     assert_says(&nodes, &["upgrade"], true, "active version: 0.7");
     nodes.session(1).assert_holds(&expected);
     nodes.session(0).assert_takes_writes();
     nodes.assert_replicas_are_alike();
+}
+
+#[test]
+fn a_finalized_cluster_of_0_6_0_shuts_that_release_out_as_it_starts() {
+    let (dir, expected) = unpack("0.6.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    assert_says(&nodes, &["upgrade"], true, "active version: 0.7");
+    expected.members.iter().for_each(|name| assert_eq!(formats(&nodes, name), OF_0_7, "{name}"));
 }
 
 #[test]
@@ -218,7 +227,7 @@ fn a_backup_is_a_way_back_until_finalizing_and_is_then_refused_by_older_clusters
     };
     back_up("before", 7);
     assert_says(&finalized, &["upgrade", "--finalize"], true, "active version: 0.7");
-    let restore = ["restore", "--replace", "--from", &back_up("after", 8)];
+    let restore = ["restore", "--replace", "--from", &back_up("after", 9)];
     assert_says(&older, &restore, false, "no key was changed");
 }
 

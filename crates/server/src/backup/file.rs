@@ -30,8 +30,8 @@ use crate::feed::{Cursor, Place};
 const MAGIC: &[u8] = b"onetrip backup\n";
 /// Covers this layout and that of the cells. Format 1 had no timers and no packs of tokens, and is
 /// read as it is. Format 2 had no place in the feed, format 3 no history ids, and format 4 no
-/// lists, users or settings. Format 6 added [folders](super::folder), and formats 7 and 8 the
-/// cells of versions 0.5 and 0.6.
+/// lists, users or settings. Format 6 added [folders](super::folder), and formats 7 to 9 the
+/// cells of versions 0.5 to 0.7.
 pub const VERSION: u32 = format_of(Version::NEWEST);
 const AGAIN: u32 = u32::MAX;
 pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
@@ -39,7 +39,7 @@ pub(super) const MOST_RECORD_BYTES: usize = 64 << 20;
 const fn format_of(version: Version) -> u32 {
     match version {
         Version::V0_5 => 7,
-        Version::V0_7 => 8,
+        Version::V0_7 => 9,
     }
 }
 

@@ -38,7 +38,7 @@ const MOST_COPIES_ASIDE: usize = 8;
 const fn node_file_version(version: Version) -> u8 {
     match version {
         Version::V0_5 => 7,
-        Version::V0_7 => 8,
+        Version::V0_7 => 9,
     }
 }
 
