@@ -129,6 +129,6 @@ pub async fn stop_replicas(server: &Server) {
     if is_heard {
         server.ask_driver(Event::Stopped).await;
     }
-    // There may have been nothing to write, and a stop on a hung disk must not pass for a clean one.
+    // There may have been nothing to write, and a stop on a hung disk must not pass for clean.
     server.disk.wait_until_it_answers();
 }
