@@ -194,7 +194,7 @@ impl Survey {
             settled_cells: self.cells.0,
             set_apart: self.unsettled,
             flushed_slots,
-            erased_tags: BTreeSet::new(),
+            erased: Erased::default(),
         })
     }
 }
@@ -215,7 +215,22 @@ pub struct Plan {
     set_apart: BTreeSet<Key>,
     /// Those of the shards that had yet to hear that a flush was decided.
     flushed_slots: BTreeSet<u16>,
-    erased_tags: BTreeSet<Vec<u8>>,
+    erased: Erased,
+}
+
+/// What a restore leaves out. The key `ada` and the tag `{ada}` share a shard, but neither stands
+/// for the other.
+#[derive(Default)]
+pub struct Erased {
+    pub tags: BTreeSet<Vec<u8>>,
+    pub untagged_keys: BTreeSet<Vec<u8>>,
+}
+
+impl Erased {
+    fn has(&self, key: &Key) -> bool {
+        let names = if key.is_untagged() { &self.untagged_keys } else { &self.tags };
+        key.user_name().is_some() && names.contains(key.tag())
+    }
 }
 
 impl Plan {
@@ -238,22 +253,23 @@ impl Plan {
         }
     }
 
-    /// Leaves out the users' keys that have one of these tags. Their transactions have been settled
-    /// by now, so the other side of a trade stays as it would have been.
-    pub fn erase(&mut self, tags: BTreeSet<Vec<u8>>) {
-        self.erased_tags = tags;
-        let mut settled = std::mem::take(&mut self.settled_cells);
-        settled.retain(|cell, _| !key_of(cell).is_some_and(|key| self.is_erased(&key)));
-        self.settled_cells = settled;
+    /// Has the keys of transactions that were caught halfway copied as they were, for a reader who
+    /// will get those transactions' changes from the feed.
+    pub fn leave_unsettled(&mut self) {
+        self.set_apart.clear();
+        self.settled_cells.clear();
     }
 
-    fn is_erased(&self, key: &Key) -> bool {
-        key.user_name().is_some() && self.erased_tags.contains(key.tag())
+    /// Leaves out some users' keys. Their transactions have been settled by now, so the other side
+    /// of a trade stays as it would have been.
+    pub fn erase(&mut self, erased: Erased) {
+        self.settled_cells.retain(|cell, _| !key_of(cell).is_some_and(|key| erased.has(&key)));
+        self.erased = erased;
     }
 
     fn leaves_out(&self, key: &Key) -> bool {
         key.is_system()
-            || self.is_erased(key)
+            || self.erased.has(key)
             || self.set_apart.contains(key)
             || key.user_name().is_some() && self.flushed_slots.contains(&slot_of_tag(key.tag()))
     }

@@ -134,6 +134,13 @@ fn regions_move_to_other_places_but_no_majority_to_one() {
     assert_eq!(seats(&cluster), "a-1 a-a a, b-1 a-b b, b-2 a-b b, c-1 a-c c");
     await_survival(|| status(&cluster), 1, 1);
 
+    // Its config names a place that is gone, and with an empty disk it has no map.
+    succeeds(cluster.tool("a-1", "node place c-1 --in c-north"));
+    cluster.kill("c-1");
+    fs::remove_dir_all(cluster.path("c-1/data")).unwrap();
+    cluster.serve("c-1");
+    succeeds(cluster.tool("c-1", "status --wait 120"));
+
     succeeds(tool(&cluster, format!("move a-c --to b {b_3} --insist")));
     await_survival(|| status(&cluster), 1, 0);
     assert!(succeeds(cluster.tool("b-3", "user list")).contains("game"));

@@ -110,7 +110,13 @@ fn a_restore_leaves_erased_players_out() {
         topology: Some("single-node".into()),
         ..options.set("request_timeout_ms", 2000)
     });
-    let kept = ["SET {ana2}:gold 1", "HSET {bo}:profile friend ana", "SET guest:8 1"];
+    let kept = [
+        "SET {ana2}:gold 1",
+        "HSET {bo}:profile friend ana",
+        "SET guest:8 1",
+        "SET ana 1",
+        "SET {guest:7}:bank 1",
+    ];
     let erased =
         ["SET {ana}:gold 1 EX 999", "HSET x{ana} email a", "ZADD {ana}z 1 a", "SET guest:7 1"];
     for line in kept.into_iter().chain(erased) {
@@ -126,9 +132,9 @@ fn a_restore_leaves_erased_players_out() {
     run(&cluster, "restore --from backup --match *:gold --leave-out erased").unwrap();
     let key_of = |line: &str| line.split(' ').nth(1).unwrap().to_owned();
     let count = |lines: &[&str]| Vec::from_iter(lines.iter().map(|it| key_of(it))).join(" ");
-    assert_eq!(call(&cluster, &format!("EXISTS {}", count(&kept))).int(), Some(3));
+    assert_eq!(call(&cluster, &format!("EXISTS {}", count(&kept))).int(), Some(5));
     assert_eq!(call(&cluster, &format!("EXISTS {}", count(&erased))).int(), Some(0));
-    assert_eq!(call(&cluster, "DBSIZE").int(), Some(3));
+    assert_eq!(call(&cluster, "DBSIZE").int(), Some(5));
     assert_eq!(call(&cluster, "ONCE t HSET x{ana} name b").int(), Some(1));
     assert_eq!(call(&cluster, "HLEN x{ana}").int(), Some(1));
 }

@@ -4,7 +4,7 @@
 //! The note lies beside the config, since it corrects what that says. An old copy of it only knows
 //! less, so it may be backed up and copied along with the config.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -31,7 +31,8 @@ impl ClusterNote {
     pub fn open(config: &Config) -> ClusterNote {
         let places = config.places_beside("cluster");
         let (mut lists, mut unreadable) = (Vec::new(), BTreeMap::new());
-        for place in places.iter().filter(|place| place.is_file()) {
+        let found = BTreeSet::from_iter(notes_beside(&config.path).chain(places.clone()));
+        for place in found.iter().filter(|place| place.is_file()) {
             match read(place) {
                 Ok(revoked) => lists.extend(revoked),
                 Err(error) => {
@@ -88,7 +89,40 @@ impl ClusterNote {
     }
 }
 
+/// `CONFIG.cluster`, and each `CONFIG.NODE.cluster` of a config that nodes share. A note that was
+/// copied to a new machine may have any of these names.
+fn notes_beside(config: &Path) -> impl Iterator<Item = PathBuf> {
+    let folder = config.parent().filter(|folder| !folder.as_os_str().is_empty());
+    let files = std::fs::read_dir(folder.unwrap_or(".".as_ref())).into_iter().flatten().flatten();
+    let start = format!("{}.", config.file_name().unwrap_or_default().display());
+    let is_note = move |name: &str| name.starts_with(&start) && name.ends_with(".cluster");
+    let names = files.map(|file| file.file_name());
+    names
+        .filter(move |name| name.to_str().is_some_and(&is_note))
+        .map(|it| config.with_file_name(it))
+}
+
 fn read(place: &Path) -> anyhow::Result<Revoked> {
     // The parser's own message may quote a hash.
     serde_json::from_str(&read_text_file(place)?).ok().context("it is damaged")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_reads_the_notes_that_any_node_has_kept_beside_its_config() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut config = Config::parse("name = 'new-1'\ndata_dir = 'data'").unwrap();
+        config.path = dir.path().join("onetrip.toml");
+        for (name, cluster) in [("onetrip.toml", 1), ("onetrip.toml.old-1", 2), ("other.toml", 3)] {
+            let note = format!(r#"{{"{cluster}": [5, []]}}"#);
+            std::fs::write(dir.path().join(format!("{name}.cluster")), note).unwrap();
+        }
+        assert_eq!(
+            Vec::from_iter(ClusterNote::open(&config).revoked.into_inner().into_keys()),
+            [1, 2]
+        );
+    }
 }

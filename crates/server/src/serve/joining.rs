@@ -82,14 +82,15 @@ pub async fn learn_id(
     Ok((node.id, map))
 }
 
-/// A region with only gateways is in no config's list, so nothing can tell what name it once had.
+/// A region or a place that the cluster has gained is in no config's list, so nothing can tell what
+/// name it once had. Such a name is wrong only if it now is another region's.
 fn is_where_its_config_says(config: &Config, map: &ClusterMap, node: &Member) -> bool {
     let (name, possible) = (config.region_name(), config.possible_regions());
     let places = ClusterConfig::decode(&map.config).unwrap_or_default().places;
     possible.contains(node.region)
         || map.region_named(name) == Some(node.region)
         || places.of(map, node) == name
-        || possible.is_empty() && !map.has_data(node.region)
+        || possible.is_empty() && (!map.has_data(node.region) || map.region_named(name).is_none())
 }
 
 /// By name: those who dial this address may mean a node that had it before.

@@ -69,7 +69,7 @@ pub fn run(args: Args) -> Result<()> {
     signals::tidy_on_signals();
     let erased = leave_out.as_deref().map(erased::read).transpose()?.unwrap_or_default();
     // A restore that broke off can be finished only with the same list.
-    let (erased_count, erased_hash) = (erased.len() as u64, erased::hash(&erased));
+    let (erased_count, erased_hash) = (erased::count(&erased), erased::hash(&erased));
     let wanted = match until {
         Some(until_ms) => Wanted::Until(until_ms),
         None if check || replace || !patterns.is_empty() => Wanted::Last,
@@ -97,7 +97,7 @@ pub fn run(args: Args) -> Result<()> {
         "{} keys{}; {} transactions were under way",
         HumanCount(backup.plan.keys),
         leave_out.map_or(String::new(), |_| format!(
-            ", less those of {} erased tags",
+            ", less those of {} erased tags and keys",
             HumanCount(erased_count)
         )),
         backup.plan.transactions
