@@ -78,11 +78,18 @@ impl BlockingRead {
         self.group.is_none() && self.argv[self.ids_at()..].iter().any(|id| id == "$")
     }
 
+    /// A read that answers as a try which has found nothing, since it has `$` for every stream.
+    pub fn last_ids(&self, moment: Moment) -> Result<Command, Reply> {
+        let mut argv = self.argv.clone();
+        argv[self.ids_at()..].fill(Bytes::from_static(b"$"));
+        self.command(argv, None, true, moment)
+    }
+
     /// Takes the reply of a [waiting](BlockingRead::attempt) try that has found nothing.
     pub fn set_ids(&mut self, reply: &Reply) {
         let (Reply::Array(ids), at) = (reply, self.ids_at()) else { return };
         for (word, id) in self.argv[at..].iter_mut().zip(ids) {
-            if let Reply::Bulk(id) = id {
+            if let (b"$", Reply::Bulk(id)) = (&word[..], id) {
                 *word = Bytes::copy_from_slice(id);
             }
         }
@@ -95,7 +102,17 @@ impl BlockingRead {
         waits: bool,
         moment: Moment,
     ) -> Result<Command, Reply> {
-        let op = Form::Call { spec: self.spec, argv: self.argv.clone() }.into();
+        self.command(self.argv.clone(), once, waits, moment)
+    }
+
+    fn command(
+        &self,
+        argv: Vec<Bytes>,
+        once: Option<&Once>,
+        waits: bool,
+        moment: Moment,
+    ) -> Result<Command, Reply> {
+        let op = Form::Call { spec: self.spec, argv }.into();
         let mut attempt = Command::single(&op, once, moment)?.under(Release::V0_6);
         if waits {
             header::set_option(&mut attempt.program, option::AWAITS_ENTRIES);

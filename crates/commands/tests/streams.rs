@@ -117,3 +117,62 @@ fn a_wrong_subcommand_is_refused_before_it_is_queued() {
     }
     assert!(parse("XGROUP CREATE log all no-id").is_ok());
 }
+
+/// Gives a new stream so many entries with these fields and values, and the group `g`.
+fn backlog(shard: &mut Shard, key: &str, entries: usize, fields: &[&str]) {
+    let add = [&["XADD", key, "*"], fields].concat();
+    (0..entries).for_each(|_| assert!(!shard.call(&add).is_error()));
+    shard.run(&format!("XGROUP CREATE {key} g 0"));
+}
+
+fn entries_in(reply: Reply) -> usize {
+    let Reply::Keyed(streams) = reply else { panic!("{reply:?}") };
+    streams.iter().map(|(_, it)| if let Reply::Array(it) = it { it.len() } else { 0 }).sum()
+}
+
+#[test]
+fn a_backlog_of_wide_entries_is_handed_out_in_parts_that_fit_the_steps() {
+    let mut shard = Shard { now_ms: 1, ..Shard::default() };
+    backlog(&mut shard, "k", 5_000, &["field", "12345678"].repeat(30));
+    let mut delivered = 0;
+    while delivered < 5_000 {
+        delivered += entries_in(shard.run("XREADGROUP GROUP g ana STREAMS k >"));
+    }
+    assert_eq!(shard.run("XREADGROUP GROUP g ana STREAMS k >"), Reply::NilArray);
+    assert!(entries_in(shard.run("XREADGROUP GROUP g ana STREAMS k 0")) > 1_000);
+    let claimed = shard.run("XAUTOCLAIM k g bo 0 0 COUNT 5000");
+    assert!(!claimed.is_error(), "{claimed:?}");
+}
+
+#[test]
+fn backlogs_in_other_shards_are_handed_out_in_parts_that_can_travel() {
+    for (entries, value) in [(4_500, "v".repeat(1_000)), (120, "v".repeat(50_000))] {
+        let mut shard = Shard { now_ms: 1, ..Shard::default() };
+        ["a", "b", "c"].iter().for_each(|key| backlog(&mut shard, key, entries, &["f", &value]));
+        let read = |shard: &mut Shard, id| {
+            let words = ["XREADGROUP", "GROUP", "g", "ana", "STREAMS", "a", "b", "c", id, id, id];
+            let read = Command::parse(&words, shard.moment()).unwrap();
+            entries_in(shard.submit_across(&read, |_| true).0)
+        };
+        let mut delivered = 0;
+        while delivered < 3 * entries {
+            delivered += read(&mut shard, ">");
+        }
+        assert_eq!(delivered, 3 * entries);
+        assert!(read(&mut shard, "0") >= 3);
+    }
+}
+
+#[test]
+fn the_feed_deletes_no_consumer_of_a_group_that_one_block_makes_anew() {
+    let mut shard = Shard { now_ms: 1, ..Shard::default() };
+    backlog(&mut shard, "k", 1, &["f", "v"]);
+    let read = "XREADGROUP GROUP g ana STREAMS k >";
+    shard.run(read);
+    shard.changes.clear();
+    let reset =
+        ops(&["XGROUP DELCONSUMER k g ana", "XGROUP DESTROY k g", "XGROUP CREATE k g 0", read]);
+    shard.submit(&Command::block(&reset, &[], None, shard.moment()).unwrap());
+    let kinds = shard.changes.iter().filter_map(|change| change.split(' ').nth(1));
+    assert_eq!(Vec::from_iter(kinds), ["DestroyGroup", "SetGroup", "SetConsumer", "SetPending"]);
+}

@@ -18,6 +18,7 @@ mod pubsub;
 mod queues;
 mod relay;
 mod services;
+mod sighting;
 mod stale;
 mod streams;
 

@@ -1,5 +1,7 @@
 //! The changes of streams.
 
+use std::collections::BTreeSet;
+
 use super::{Change, Effect};
 use crate::keyspace::Fields;
 use crate::keyspace::stream::cells::Named;
@@ -113,6 +115,17 @@ pub(super) fn read(
 ) {
     let mut changes =
         Vec::from_iter(fields.iter().filter_map(|&(it, value)| StreamChange::of(it, value)));
+    // A destroyed group takes its parts along, and a new one may have parts of the same names.
+    let destroyed = BTreeSet::from_iter(changes.iter().filter_map(|change| match *change {
+        StreamChange::DestroyGroup { group } => Some(group),
+        _ => None,
+    }));
+    changes.retain(|change| match change {
+        StreamChange::DeleteConsumer { group, .. } | StreamChange::DeletePending { group, .. } => {
+            !destroyed.contains(group)
+        }
+        _ => true,
+    });
     // A consumer's pending entries are removed before it is, as in a copy in Redis.
     changes.sort_by_key(|change| matches!(change, StreamChange::DeleteConsumer { .. }));
     if let Some(summary) = summary.filter(|_| is_trimmed) {

@@ -125,8 +125,9 @@ impl Rehearsal {
             if spec.is_for_one_collection() {
                 note(args[0], spec.verb, &args[1..]);
             } else if spec.reads_streams() {
-                for args in Read::parse(spec.verb, args).iter().flat_map(Read::for_each_key) {
-                    note(args[args.len() - 2], spec.verb, &args);
+                for (key, args) in Read::parse(spec.verb, args).iter().flat_map(Read::for_each_key)
+                {
+                    note(key, spec.verb, &args);
                 }
             } else if spec.is_for_streams() {
                 spec.key_indexes(args)

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use onetrip_commands::blocking::BlockingPop;
 use onetrip_commands::stream_reads::BlockingRead;
-use onetrip_commands::{Once, Op, Reply};
+use onetrip_commands::{Key, Once, Op, Reply};
 use onetrip_driver::Error;
 use onetrip_services::{Handover, PopEvent, PopRequest, PopToken, ReadRequest};
 use tokio::sync::{mpsc, oneshot};
@@ -28,6 +28,8 @@ pub(super) struct Popping {
     batch: Option<(Bytes, Arc<AtomicBool>)>,
     /// For a read of streams in a batch: its token there, and [`ReadRequest::ids`].
     ids: Option<(Once, Arc<OnceLock<Reply>>)>,
+    /// Those of a read of streams.
+    read_keys: Vec<Key>,
 }
 
 impl Popping {
@@ -96,6 +98,7 @@ impl Session {
             session.arrived_after = arrived_after;
             let (sent, client) = (session.time_of_sending(!writes)?, session.client_of_user());
             let ids = popping.ids.as_ref().map(|it| it.1.clone()).unwrap_or_default();
+            popping.read_keys = read.keys.clone();
             let request = ReadRequest { read, token, repeats_share, ids, client, sent, batch_age };
             let events = session.shared.services.readers.read(request)?;
             session.popping.insert(popping).is_under_way = true;
@@ -155,6 +158,9 @@ impl Session {
         }
         let reply = self.version.reply_of_shard(reply.encode());
         self.replies.push_for(Purpose::Popped(handover), reply, self.version);
+        if let (Some(caching), Some(popping)) = (&mut self.caching, &self.popping) {
+            caching.note_blocking_read(&popping.read_keys);
+        }
         Ok(())
     }
 

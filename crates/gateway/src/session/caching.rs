@@ -99,6 +99,14 @@ impl Caching {
         }
     }
 
+    /// Call once the reply has its ticket. The change that has ended the wait would end the
+    /// tracking too, so such a read is invalidated at once.
+    pub fn note_blocking_read(&self, keys: &[Key]) {
+        if self.untracked_from.is_none() {
+            self.tracking.invalidate_for(self.id, keys.iter().filter_map(Key::user_name));
+        }
+    }
+
     pub fn drop_all_before(&mut self, ticket: u64) {
         self.written.push_back((ticket, None));
     }

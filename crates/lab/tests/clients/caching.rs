@@ -26,6 +26,16 @@ fn invalidated(push: &Raw) -> &str {
 }
 
 #[test]
+fn a_read_that_may_wait_for_a_stream_is_invalidated_too() {
+    let cluster = Cluster::start("three-regions", |options| options);
+    let (mut writer, mut reader) = (Wire::open(&cluster.node(0).resp), tracking(&cluster, ""));
+    writer.insist(&["ONCE", "1", "XADD", "log", "1-0", "f", "v"]);
+    reader.expect(&[("XREAD BLOCK 0 STREAMS log 0", "%1")]);
+    writer.insist(&["ONCE", "2", "XADD", "log", "2-0", "f", "v"]);
+    assert_eq!(invalidated(&reader.read().unwrap()), "log");
+}
+
+#[test]
 fn each_mode_hears_of_its_own_keys_and_of_no_others() {
     let cluster = Cluster::start("three-regions", |options| options);
     let mut writer = Wire::open(&cluster.node(0).resp);

@@ -41,7 +41,7 @@ fn jobs(cluster: &TestCluster, key: &str) -> String {
     cluster.insist(LEADER, &["LRANGE", key, "0", "-1"]).to_string()
 }
 
-fn outlive_tokens(cluster: &TestCluster, tag: &str) {
+pub fn outlive_tokens(cluster: &TestCluster, tag: &str) {
     cluster.insist(LEADER, &["ONCE", "probe", "SET", &format!("{{{tag}}}:probe"), "1"]);
     eventually("the tokens have gone", || {
         (cluster.insist(LEADER, &["ONCEUSED", "probe", tag]) == Value::Int(0)).then_some(())

@@ -1,13 +1,16 @@
 //! Streams on real nodes: reads that wait, their repeats, and backups.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use onetrip_lab::Fault;
+use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::feed::{Consumer, Copy, read_store};
 use onetrip_lab::resp::{Client, Value};
 
 use crate::backup::pipeline;
-use crate::harness::{TestCluster, eventually, info_number, outcome};
+use crate::harness::{TestCluster, eventually, info_number, is_unsettled, outcome};
 use crate::lost_waiters::{self, FAR, LEADER, WEST, send};
 use crate::queues::{answer, wait_for_blocked};
 use crate::salvage::{restore_what_is_left, salvage};
@@ -105,6 +108,96 @@ fn a_repeat_of_a_read_has_the_entries_that_came_since_its_first_send() {
         let mut again = wait_in(&cluster, node, &Vec::from_iter(repeat.split('|')));
         assert_eq!([(); 2].map(|()| answer(&mut again))[1], expected);
     }
+}
+
+#[test]
+fn a_repeat_of_a_read_with_a_dollar_and_an_id_gets_its_first_reply() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let read = "ONCE t XREAD BLOCK 0 STREAMS {a}new {a}old $ 1-0";
+    let mut lost = wait_in(&cluster, node, &[read]);
+    wait_for_blocked(&cluster, node, 1);
+    write(&cluster, node, "XADD {a}new 1-0 f v");
+    let first = answer(&mut lost);
+    assert_eq!(first, r#"[["{a}new", [["1-0", ["f", "v"]]]]]"#);
+    write(&cluster, node, "XADD {a}old 2-0 f v");
+    assert_eq!(cluster.insist(node, &words(read)).to_string(), first);
+}
+
+#[test]
+fn a_paused_read_takes_nothing_once_its_repeats_token_has_gone() {
+    let cluster = lost_waiters::start();
+    write(&cluster, WEST, "XGROUP CREATE {q}jobs g 0 MKSTREAM");
+    let read = "ONCE take XREADGROUP GROUP g c COUNT 1 NOACK BLOCK 0 STREAMS {q}jobs >";
+    let mut paused = wait_in(&cluster, FAR, &[read]);
+    wait_for_blocked(&cluster, FAR, 1);
+    cluster.apply(Fault::Pause { nodes: vec![FAR.into()] });
+    write(&cluster, WEST, "XADD {q}jobs 1-0 f v");
+    let first = cluster.insist(LEADER, &words(read));
+    assert!(first.to_string().contains("1-0"), "{first}");
+    write(&cluster, WEST, "XADD {q}jobs 2-0 f v");
+    lost_waiters::outlive_tokens(&cluster, "q");
+    cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
+    paused.set_timeout(PATIENCE).unwrap();
+    let late = paused.receive().unwrap();
+    assert!(late.is_error("UNKNOWN") || late == first, "{late}");
+    let next = write(&cluster, WEST, "XREADGROUP GROUP g c STREAMS {q}jobs >");
+    assert!(next.contains("2-0"), "{next}");
+}
+
+#[test]
+fn a_rollback_ends_every_read_also_at_a_paused_node() {
+    let cluster = lost_waiters::start();
+    let tool = |args: &[&str]| outcome(&mut cluster.tool(&[LEADER], args)).unwrap();
+    write(&cluster, WEST, "XGROUP CREATE jobs g 0 MKSTREAM");
+    write(&cluster, WEST, "XADD jobs 1-0 f v");
+    tool(&["backup", "--to", "backup"]);
+    write(&cluster, WEST, "XADD jobs 9-0 f v");
+    write(&cluster, WEST, "XREADGROUP GROUP g c STREAMS jobs >");
+    let reads =
+        ["XREADGROUP GROUP g c NOACK BLOCK 0 STREAMS jobs >", "XREAD BLOCK 0 STREAMS jobs $"];
+    let readers = reads.map(|line| wait_in(&cluster, FAR, &[line]));
+    wait_for_blocked(&cluster, FAR, 2);
+    cluster.apply(Fault::Pause { nodes: vec![FAR.into()] });
+    tool(&["restore", "--from", "backup", "--replace"]);
+    cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
+    for mut reader in readers {
+        let reply = reader.receive().unwrap();
+        assert!(is_unsettled(&reply), "{reply}");
+    }
+    let next = write(&cluster, WEST, "XREADGROUP GROUP g c STREAMS jobs >");
+    assert!(next.contains("1-0"), "{next}");
+}
+
+#[test]
+fn the_feed_from_a_backup_has_each_entry_of_a_trade_once() {
+    let cluster = TestCluster::on("three-regions");
+    let is_backed_up = AtomicBool::new(false);
+    let (add, trades) =
+        ("for n = 1, 3 do redis.call('XADD', KEYS[n], '*', 'f', 1) end", AtomicU32::new(0));
+    std::thread::scope(|scope| {
+        for trader in 0..12 {
+            let (cluster, is_backed_up, trades) = (&cluster, &is_backed_up, &trades);
+            scope.spawn(move || {
+                let [a, b, c] = ["a", "b", "c"].map(|name| format!("{{{name}{trader}}}"));
+                while !is_backed_up.load(Relaxed) {
+                    let token = trades.fetch_add(1, Relaxed).to_string();
+                    cluster.insist(FAR, &["ONCE", &token, "EVAL", add, "3", &a, &b, &c]);
+                }
+            });
+        }
+        eventually("they trade", || (trades.load(Relaxed) > 36).then_some(()));
+        let backup = outcome(&mut cluster.tool(&[LEADER], &["backup", "--to", "backup"]));
+        is_backed_up.store(true, Relaxed);
+        backup.unwrap();
+    });
+    let feed = ["feed", "--backup", "backup"];
+    let wanted = 3 * trades.into_inner() as usize;
+    let added = eventually("every release has come", || {
+        let changes = outcome(&mut cluster.tool(&[LEADER], &feed)).unwrap();
+        Some(changes.matches(r#""xadd""#).count()).filter(|&added| added >= wanted)
+    });
+    assert_eq!(added, wanted);
 }
 
 #[test]

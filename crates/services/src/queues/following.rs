@@ -2,19 +2,18 @@
 
 use std::time::Duration;
 
-use onetrip_commands::restore::{Gate, GateState, Inspection, RESTORING};
-use onetrip_commands::{Command, Reply, blocking};
+use onetrip_commands::{Reply, blocking};
 use onetrip_driver::Uptime;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::waiters::{Call, Interruption, RETRY_AFTER, final_reply};
+use super::waiters::{Call, Interruption};
+use crate::sighting::read;
 
 /// How often a waiter that is in doubt reads its token, at the least.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// A wait that ends sooner than this share of a timeout need not read its shard's gate.
 const FIRST_LOOK_IN_A_TIMEOUT: u32 = 20;
-const MAY_HAVE_MISSED_RESTORE: &str = "this node was out of touch as the wait began";
 
 /// What a pop hears from its place in one key's line.
 pub(super) enum News {
@@ -24,12 +23,6 @@ pub(super) enum News {
     Missed,
     /// The place is lost, and is being taken again.
     Lost,
-}
-
-/// The gate of one of the pop's shards, and a time at which no restore had changed it yet.
-pub(super) struct Sighting {
-    pub gate: Option<GateState>,
-    pub at: Uptime,
 }
 
 impl Call {
@@ -97,7 +90,7 @@ impl Call {
             self.unused_at = Uptime::now();
             return Ok(());
         }
-        let (asked, is_used) = self.read(blocking::is_token_used(&self.attempt)).await;
+        let (asked, is_used) = read(self.client(), blocking::is_token_used(&self.attempt)).await;
         if is_used != Reply::Int(0) {
             return Err(Interruption::Served);
         }
@@ -110,30 +103,7 @@ impl Call {
 
     /// Fails if a restore may have begun since the first try.
     pub(super) async fn look_at_gate(&mut self) -> Result<(), Interruption> {
-        let shards = self.client().map().shards();
-        let gate = Gate::new(self.attempt.keys[0].shard(shards), shards);
-        let (asked, reply) = self.read(gate.state()).await;
-        let gate = Inspection::from_reply(&reply).map(|inspection| inspection.state);
-        let seen = &self.seen;
-        if gate.is_none_or(GateState::is_incomplete) || seen.gate.is_some() && seen.gate != gate {
-            return Err(Interruption::Failed(RESTORING));
-        }
-        let is_late = seen.gate.is_none() && seen.at.elapsed() >= self.client().request_timeout();
-        if is_late && gate != Some(GateState::Unused) {
-            return Err(Interruption::Failed(MAY_HAVE_MISSED_RESTORE));
-        }
-        self.seen = Sighting { gate, at: asked };
-        Ok(())
-    }
-
-    /// Also gives a time before the read.
-    async fn read(&self, command: Command) -> (Uptime, Reply) {
-        loop {
-            let asked = Uptime::now();
-            if let Some(reply) = final_reply(self.client().submit(command.clone()).await) {
-                return (asked, Reply::decode(&reply));
-            }
-            sleep(RETRY_AFTER).await;
-        }
+        let client = self.client().clone();
+        self.seen.renew(&client, &self.attempt.keys[0]).await.map_err(Interruption::Failed)
     }
 }

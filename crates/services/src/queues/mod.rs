@@ -27,5 +27,5 @@ pub use self::caller::{Handover, PopEvent, PopRequest, PopToken};
 pub(crate) use self::insisting::run_relayed;
 pub(crate) use self::unlisted::Queues;
 pub(crate) use self::ushers::Ushers;
-pub(crate) use self::waiters::RETRY_AFTER;
 pub use self::waiters::Waiters;
+pub(crate) use self::waiters::{RETRY_AFTER, final_reply};

@@ -16,10 +16,10 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
-use super::following::Sighting;
 use super::insisting::insist;
 use super::unlisted::Unlisted;
 use crate::node::Node;
+use crate::sighting::Sighting;
 
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The packages take a node that is silent for much longer to be dead.
@@ -36,7 +36,7 @@ pub(super) const OUT_OF_TOUCH: &str = "this node was out of touch as the wait en
 const FORGOTTEN: &str = "this node was out of touch for so long that the pop's token may be gone";
 
 /// The reply of a command that has run. `None` if it may be worth repeating.
-pub(super) fn final_reply(outcome: Outcome) -> Option<Bytes> {
+pub(crate) fn final_reply(outcome: Outcome) -> Option<Bytes> {
     Some(outcome.ok()?.reply).filter(|reply| *reply != Gate::refusal())
 }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use onetrip_commands::stream_reads::{BlockingRead, still_waits};
-use onetrip_commands::{Command, Once, Reply, blocking};
+use onetrip_commands::{Command, Once, Reply, blocking, late};
 use onetrip_driver::{Client, Error, Sent, Uptime, moment};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -12,9 +12,16 @@ use tokio::time::sleep;
 use super::lobby::{Lobby, Place};
 use crate::node::Node;
 use crate::queues::{Caller, PopEvent, RETRY_AFTER, Waiters};
+use crate::sighting::Sighting;
 
 /// What `$` stood for is kept for a read's repeats for no longer than this beyond a token's life.
 const LONGEST_NOTE_MS: u64 = 3_600_000;
+/// A wait that ends sooner need not read its shard's gate.
+const FIRST_LOOK_AFTER: Duration = Duration::from_secs(1);
+/// However short its token's life, a read is tried no more often than this without a signal.
+const SHORTEST_SLEEP: Duration = Duration::from_millis(500);
+const UNANSWERED: &str = "the stream's shard did not answer";
+const FORGOTTEN: &str = "this node was out of touch for longer than the ONCE token is kept";
 
 /// A read as a connection has received it.
 pub struct ReadRequest {
@@ -59,7 +66,9 @@ impl Readers {
         self.waiters.start(|caller| async move {
             let began = Uptime::now();
             let (keys, group) = (request.read.keys.clone(), request.read.group.clone());
-            let mut call = Call { place: lobby.enter(keys, group).await, caller, request, began };
+            let seen = Sighting { gate: None, at: request.sent.time() };
+            let place = lobby.enter(keys, group).await;
+            let mut call = Call { place, caller, request, began, seen };
             let mut answer = call.first_try().await.unwrap_or_else(|error| error);
             if still_waits(&answer) {
                 drop(starting);
@@ -76,6 +85,7 @@ struct Call {
     caller: Caller,
     place: Place,
     began: Uptime,
+    seen: Sighting,
 }
 
 async fn submit(client: &Client, command: Command, sent: Sent) -> Result<Reply, Reply> {
@@ -112,70 +122,112 @@ impl Call {
         if !self.request.read.needs_ids() {
             return self.attempt(token.as_ref(), true, sent).await;
         }
-        let reply = self.attempt(None, true, sent).await?;
-        let Some(shared) = self.request.repeats_share.clone().filter(|_| still_waits(&reply))
-        else {
+        let Some(shared) = self.request.repeats_share.clone() else {
+            let reply = self.attempt(None, true, sent).await?;
             return Ok(self.keep_ids(reply));
         };
         // A repeat must not pass over the entries that have come since the first send.
         let ReadRequest { read, client, .. } = &self.request;
+        let reply = submit(client, read.last_ids(moment())?, sent).await?;
+        if !still_waits(&reply) {
+            return Ok(reply);
+        }
         let wait_ms = read.timeout.map_or(LONGEST_NOTE_MS, |it| it.as_millis() as u64);
         let life_ms = client.longest_once_ttl_ms() + wait_ms.min(LONGEST_NOTE_MS);
         let note =
             blocking::note(&read.attempt(Some(&shared), true, moment())?, "ids", &reply, life_ms);
-        let first = submit(client, note, Sent::own_work()).await?;
+        let first = submit(client, note, sent).await?;
         let first = self.keep_ids(first);
-        if !still_waits(&first) || first == reply && token.is_none() {
+        if !still_waits(&first) {
             return Ok(first);
         }
-        self.attempt(token.as_ref(), true, Sent::own_work()).await
+        self.attempt(token.as_ref(), true, sent).await
     }
 
+    /// The token's life, also if another send has used it under a lower setting.
+    fn token_life(&self) -> Option<Duration> {
+        let kept_ms = self.request.token.as_ref()?.ttl_ms;
+        let life = Duration::from_millis(kept_ms - late::grace_ms(kept_ms));
+        Some(life.min(self.request.client.once_ttl()))
+    }
+
+    /// Ends when the next try is due and may be made.
+    async fn pause(&mut self, has_failed: bool) -> Result<(), &'static str> {
+        let client = self.request.client.clone();
+        if has_failed {
+            sleep(RETRY_AFTER).await;
+        } else {
+            // With its gate known, a wait can outlast an outage in a cluster that was once restored.
+            if self.seen.gate.is_none() && self.began.elapsed() >= FIRST_LOOK_AFTER {
+                self.seen.renew(&client, &self.request.read.keys[0]).await?;
+            }
+            let look_at_token = self.token_life().map(|life| (life / 2).max(SHORTEST_SLEEP));
+            self.place.sleep(self.time_left().min(look_at_token.unwrap_or(Duration::MAX))).await;
+        }
+        // A group must deliver nothing to a caller that is known to have gone.
+        while !self.caller.may_take().await {
+            sleep(RETRY_AFTER).await;
+        }
+        if self.seen.at.elapsed() >= client.request_timeout() / 2 {
+            self.seen.renew(&client, &self.request.read.keys[0]).await?;
+        }
+        Ok(())
+    }
+
+    /// This node may have been held up for any length of time, so each try is bound by what the
+    /// last one has shown: that its token was unused, and that no restore had begun.
     async fn wait(&mut self, waiters: &Waiters) -> Result<Reply, Reply> {
         if self.time_left().is_zero() && self.request.token.is_none() {
             return Ok(Reply::NilArray);
         }
         let (token, caller) = (self.request.token.clone(), self.caller.clone());
+        let (client, is_in_group) =
+            (self.request.client.clone(), self.request.read.group.is_some());
         let interruption = waiters.interruption(&caller, self.request.batch_age.is_some());
         tokio::pin!(interruption);
         // Another send may yet be served.
         let may_be_repeated = token.is_some() || self.request.batch_age.is_some();
         let stopped = if may_be_repeated { Error::Unknown } else { Error::TryAgain };
-        let mut failing_since = None;
+        let longest = self.time_left().saturating_add(client.request_timeout());
+        let answer_by = Uptime::now() + longest;
+        let overdue = sleep(longest);
+        tokio::pin!(overdue);
+        let (mut unused_at, mut has_failed) = (self.request.sent.time(), false);
         loop {
-            let left = self.time_left();
-            let pause = async {
-                match failing_since {
-                    Some(_) => sleep(RETRY_AFTER).await,
-                    None => self.place.sleep(left).await,
-                }
-                // A group must deliver nothing to a caller that is known to have gone.
-                while !caller.may_take().await {
-                    sleep(RETRY_AFTER).await;
-                }
-            };
             tokio::select! {
                 biased;
                 why = &mut interruption => return Err(stopped(why).into()),
-                () = pause => {}
+                () = &mut overdue => return Err(stopped(UNANSWERED).into()),
+                paused = self.pause(has_failed) => paused.map_err(stopped)?,
             }
-            let waits = !self.time_left().is_zero();
-            let error = match self.attempt(token.as_ref(), waits, Sent::own_work()).await {
+            // Its stamp must lie within the life of any use of the token.
+            let (asked, waits) = (Uptime::now(), !self.time_left().is_zero());
+            let stamped = self.token_life().map_or(asked, |life| asked.min(unused_at + life));
+            client.check_deadline(Sent::after(stamped)).map_err(|_| stopped(FORGOTTEN))?;
+            let before_restore = self.seen.at + client.request_timeout();
+            let sent = Sent::after(stamped).until(Some(before_restore.min(answer_by)));
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.attempt(token.as_ref(), waits, sent) => outcome,
+                () = &mut overdue => {
+                    return Err(if is_in_group { Error::Unknown } else { stopped }(UNANSWERED).into());
+                }
+            };
+            has_failed = outcome.is_err();
+            match outcome {
                 Ok(reply) if !still_waits(&reply) => return Ok(reply),
                 Ok(_) => {
-                    failing_since = None;
-                    continue;
+                    unused_at = asked;
+                    // Only a write is kept from running later than that.
+                    if Uptime::now() < before_restore {
+                        self.seen.at = asked;
+                    }
                 }
-                Err(error) => error,
-            };
-            // With no token, a second try could be given other entries than one that has run.
-            let may_have_run =
-                matches!(&error, Reply::Error(text) if !text.starts_with("TRYAGAIN"));
-            let failing_for = failing_since.get_or_insert_with(Uptime::now).elapsed();
-            if may_have_run && self.request.read.group.is_some()
-                || !waits && failing_for >= self.request.client.request_timeout()
-            {
-                return Err(error);
+                // With no token, a second try could be given other entries than one that has run.
+                Err(Reply::Error(text)) if is_in_group && !text.starts_with("TRYAGAIN") => {
+                    return Err(Reply::Error(text));
+                }
+                Err(_) => {}
             }
         }
     }

@@ -1,7 +1,7 @@
 //! XCLAIM and XAUTOCLAIM.
 
 use super::syntax::{self, error};
-use super::{Call, entry_reply, id_reply};
+use super::{Call, entry_reply, id_reply, must_stop};
 use crate::keyspace::stream::{Consumer, Group, Id};
 use crate::meter::Meter;
 use crate::ops::{Answer, Scope};
@@ -134,7 +134,7 @@ pub fn claim_idle(scope: &mut Scope, args: &[&[u8]]) -> Answer {
             Claimed::Gone => gone.push(id_reply(id)),
             Claimed::Not => {}
         }
-        if claimed.len() + gone.len() == most || bytes > CLAIMED_BYTES {
+        if claimed.len() + gone.len() == most || bytes > CLAIMED_BYTES || must_stop(meter) {
             break;
         }
     }

@@ -319,3 +319,9 @@ fn set_id(scope: &mut Scope, args: &[&[u8]]) -> Answer {
     }
     call.stream.save().map(|()| Reply::OK)
 }
+
+/// Whether a command that hands out a group's entries must do with those that it has, so that it
+/// has the steps to save them.
+fn must_stop(meter: &Meter) -> bool {
+    meter.steps() + meter.store_steps() > limits::STEPS / 10 * 9
+}

@@ -2,15 +2,19 @@
 
 use super::groups::no_such_key_or_group;
 use super::syntax::{self, error};
-use super::{Call, entries, entry_reply};
+use super::{Call, entries, entry_reply, must_stop};
 use crate::keyspace::stream::{Group, Id};
 use crate::ops::{Answer, Scope};
 use crate::table::Verb;
 use crate::{Reply, limits, text};
 
-/// A group is given no further new entries once one reply has this much. A greater COUNT, or none,
-/// could otherwise be over a limit every time.
+/// A group is given no further entries of a lone stream once its reply has this much. A greater
+/// COUNT, or none, could otherwise be over a limit every time.
 const DELIVERED_BYTES: usize = limits::REPLY_BYTES / 2;
+/// Several streams have equal shares of this, since their cells may travel between shards.
+const SHARED_BYTES: usize = limits::TRANSACTION_BYTES / 4;
+/// The option by which [`Read::for_each_key`] says how many streams have a share.
+const ONE_OF: &str = "\0oneof";
 
 /// What one of these commands asks for.
 pub struct Read<'w> {
@@ -20,6 +24,9 @@ pub struct Read<'w> {
     pub group: Option<[&'w [u8]; 2]>,
     most: usize,
     needs_ack: bool,
+    /// How many streams the command reads, or did before it was cut down to one.
+    streams: usize,
+    streams_text: String,
     /// The arguments before the keys.
     options: &'w [&'w [u8]],
     pub keys: &'w [&'w [u8]],
@@ -35,7 +42,8 @@ pub fn key_range(args: &[impl AsRef<[u8]>]) -> (usize, usize) {
         if is("STREAMS") {
             return (at + 1, (args.len() - at - 1) / 2);
         }
-        at += if is("GROUP") { 3 } else { 1 + usize::from(is("COUNT") || is("BLOCK")) };
+        at +=
+            if is("GROUP") { 3 } else { 1 + usize::from(is("COUNT") || is("BLOCK") || is(ONE_OF)) };
     }
     (0, 0)
 }
@@ -43,6 +51,7 @@ pub fn key_range(args: &[impl AsRef<[u8]>]) -> (usize, usize) {
 impl<'w> Read<'w> {
     pub fn parse(verb: Verb, args: &'w [&'w [u8]]) -> Result<Read<'w>, Reply> {
         let (mut timeout_ms, mut group, mut most, mut needs_ack) = (None, None, 0, true);
+        let mut one_of = 0;
         let only_in_group = |name| match verb {
             Verb::XReadGroup => Ok(()),
             _ => Err(error(format!(
@@ -62,6 +71,10 @@ impl<'w> Read<'w> {
                 }
                 [count, ..] if is("COUNT") => {
                     most = syntax::count(count)?;
+                    1
+                }
+                [count, ..] if is(ONE_OF) => {
+                    one_of = syntax::count(count)?;
                     1
                 }
                 [name, consumer, ..] if is("GROUP") => {
@@ -87,12 +100,20 @@ impl<'w> Read<'w> {
         let (options, (keys, ids)) =
             (&args[..args.len() - streams.len()], streams.split_at(streams.len() / 2));
         let most = if most == 0 { usize::MAX } else { most };
-        Ok(Read { timeout_ms, group, most, needs_ack, options, keys, ids })
+        let streams = keys.len().max(one_of);
+        let streams_text = streams.to_string();
+        Ok(Read { timeout_ms, group, most, needs_ack, streams, streams_text, options, keys, ids })
     }
 
-    /// For each key, the arguments of the same command on that key alone.
-    pub fn for_each_key(&self) -> impl Iterator<Item = Vec<&'w [u8]>> {
-        self.keys.iter().zip(self.ids).map(|(&key, &id)| [self.options, &[key, id]].concat())
+    /// Each key, with the arguments of a command that reads as much of that key alone.
+    pub fn for_each_key(&self) -> impl Iterator<Item = (&'w [u8], Vec<&[u8]>)> {
+        let one_of = [ONE_OF.as_bytes(), self.streams_text.as_bytes()];
+        let args = move |key, id| [&one_of[..], self.options, &[key, id]].concat();
+        self.keys.iter().zip(self.ids).map(move |(&key, &id)| (key, args(key, id)))
+    }
+
+    fn bytes_of_a_stream(&self) -> usize {
+        if self.streams == 1 { DELIVERED_BYTES } else { (SHARED_BYTES / self.streams).max(1) }
     }
 
     /// The id after which it reads one stream. `None` for a group's new entries.
@@ -127,17 +148,15 @@ fn open<'g, 'c, 'a>(
     Group::open(&mut call.stream, name)?.ok_or_else(missing)
 }
 
-/// What is left of one reply for a group's entries.
+/// What is left for a group's entries.
 struct Room {
+    /// In the whole reply.
     entries: usize,
+    /// In one stream's part of it.
     bytes: usize,
 }
 
 impl Room {
-    fn most(&self, wanted: usize) -> usize {
-        if self.bytes == 0 { 0 } else { self.entries.min(wanted) }
-    }
-
     /// Says whether any is left.
     fn take(&mut self, reply: &Reply) -> bool {
         (self.entries, self.bytes) = (self.entries - 1, self.bytes.saturating_sub(reply.size()));
@@ -148,13 +167,14 @@ impl Room {
 pub fn run(scope: &mut Scope, verb: Verb, args: &[&[u8]]) -> Answer {
     let read = Read::parse(verb, args)?;
     let mut starts = Vec::with_capacity(read.keys.len());
-    for args in read.for_each_key() {
+    for (_, args) in read.for_each_key() {
         scope.meter.charge(args.len())?;
         starts.push(read.start(&mut scope.open_stream(verb, &args, args.len() - 2)?)?);
     }
-    let mut room = Room { entries: limits::ENTRIES_DELIVERED, bytes: DELIVERED_BYTES };
+    let mut room = Room { entries: limits::ENTRIES_DELIVERED, bytes: 0 };
     let mut found = Vec::new();
     for (key, start) in read.keys.iter().zip(starts) {
+        room.bytes = read.bytes_of_a_stream();
         // The call was noted above, so this one stands for no more than a look at the header.
         let mut call = scope.open_stream(Verb::XLen, std::slice::from_ref(key), 0)?;
         let entries = match (read.group, start) {
@@ -180,20 +200,33 @@ fn deliver(
     room: &mut Room,
 ) -> Result<Option<Reply>, Reply> {
     let (meter, mut found, mut ids) = (call.meter, Vec::new(), Vec::new());
-    let Some(first) = open(call, name)?.state.last_delivered_id.next() else { return Ok(None) };
-    call.stream.range(first..=Id::MAX, false, room.most(read.most), &mut |id, entry| {
-        let Ok(reply) = entry_reply(id, Some(entry), meter) else { return false };
-        let has_room = room.take(&reply);
-        ids.push(id);
-        found.push(reply);
-        has_room
-    })?;
+    let mut next = open(call, name)?.state.last_delivered_id.next();
+    // The other half is for noting them as pending.
+    let least_steps = meter.steps_left() / 2;
+    // Neighbours are read together, and a share must not bring far more cells than it has room for.
+    let mut at_once = if read.streams == 1 { usize::MAX } else { 1 };
+    while let Some(first) = next.take() {
+        let most = at_once.min(room.entries).min(read.most - ids.len());
+        let end = ids.len() + most;
+        call.stream.range(first..=Id::MAX, false, most, &mut |id, entry| {
+            let Ok(reply) = entry_reply(id, Some(entry), meter) else { return false };
+            let goes_on = room.take(found.push_mut(reply)) && meter.steps_left() > least_steps;
+            ids.push(id);
+            next = id.next().filter(|_| goes_on && ids.len() == end && most == at_once);
+            goes_on
+        })?;
+        at_once = at_once.saturating_mul(2);
+    }
     if found.is_empty() {
         return meter.running().map(|()| None);
     }
     let (now_ms, summary, mut group) = (call.now_ms(), call.stream.summary, open(call, name)?);
     let consumer = group.see(consumer, now_ms)?;
-    for id in ids {
+    for (delivered, id) in ids.into_iter().enumerate() {
+        if delivered > 0 && must_stop(meter) {
+            found.truncate(delivered);
+            break;
+        }
         summary.advance(&mut group.state, id);
         if read.needs_ack {
             let pending = group.pending(id)?;
@@ -222,7 +255,7 @@ fn history(
             let deliveries = pending.deliveries.wrapping_add(1);
             group.assign((id, Some(&pending)), &consumer, now_ms, deliveries)?;
         }
-        if !room.take(found.push_mut(entry_reply(id, entry, meter)?)) {
+        if !room.take(found.push_mut(entry_reply(id, entry, meter)?)) || must_stop(meter) {
             break;
         }
     }

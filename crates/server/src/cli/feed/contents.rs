@@ -22,12 +22,13 @@ const FLUSH_BYTES: usize = 1 << 20;
 /// Checks a backup, and also gives where the feed goes on after it.
 pub fn open(path: &Path) -> Result<(Checked, Cursor)> {
     let file = Checked::at(path, Wanted::First);
-    let file = file.with_context(|| format!("cannot read {}", path.display()))?;
+    let mut file = file.with_context(|| format!("cannot read {}", path.display()))?;
+    file.plan.leave_unsettled();
     let no_cursor = || format!("{} was salvaged, or is older than the feed", path.display());
     file.summary.cursor().with_context(no_cursor).map(|cursor| (file, cursor))
 }
 
-/// Prints the keys that a restore would write, for the shards of `cursor`.
+/// Prints the keys as they were at the backup's place in the feed, for the shards of `cursor`.
 pub fn print(
     file: &Checked,
     cursor: &Cursor,
