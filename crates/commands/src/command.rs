@@ -4,10 +4,11 @@ use bytes::Bytes;
 
 use crate::header::{self, Release, option};
 use crate::key::Space;
+use crate::keyspace::Slot;
 use crate::op::check_script_size;
 use crate::program::{self, Call, Program, kind};
 use crate::wire::{Put, Reader};
-use crate::{Key, Op, Reply, late, limits, sha1_hex, token};
+use crate::{Cells, Key, Op, Reply, late, limits, sha1_hex, token};
 
 /// One atomic step: a Redis command, a MULTI block or a script, with clocks and seeds resolved.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -164,6 +165,11 @@ impl Command {
     /// Answers the value of one of the cluster's own keys, or nil.
     pub fn system_get(name: &str) -> Command {
         Command::fetch(system_key(name))
+    }
+
+    /// The value that [`Command::system_get`] would find in these cells.
+    pub fn system_value(name: &str, cells: &dyn Cells) -> Option<Bytes> {
+        Slot::load(&system_key(name), cells).hidden_string().ok()?
     }
 
     /// Sets one of the cluster's own keys if its value is `expected`. It answers OK if it did, and

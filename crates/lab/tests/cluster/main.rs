@@ -33,6 +33,7 @@ mod late_commands;
 mod load;
 mod local_reads;
 mod logs;
+mod lost_authors;
 mod lost_waiters;
 mod maintenance;
 mod membership;

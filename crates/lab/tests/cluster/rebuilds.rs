@@ -14,7 +14,7 @@ use crate::membership::{change, get};
 const SHARDS: u64 = 32;
 const VALUE_BYTES: usize = 32 << 10;
 
-fn total(cluster: &TestCluster, node: &str, counter: &str) -> u64 {
+pub fn total(cluster: &TestCluster, node: &str, counter: &str) -> u64 {
     let metrics = get(cluster, node, "/metrics");
     let lines = metrics.lines().filter(|line| line.starts_with(&format!("onetrip_{counter}")));
     lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()).sum()

@@ -156,7 +156,7 @@ fn revoke_as_before(config: &mut ClusterConfig, former: &ClusterConfig) -> anyho
 
 /// The newest values, which this node may not have heard of yet.
 pub async fn read(server: &Server) -> anyhow::Result<ClusterConfig> {
-    let map = super::map::update(server, Sent::own_work(), async |map| Ok(map)).await?;
+    let map = super::map::read(server).await?;
     Ok(seeding::config_so_far(server, &map).await.0)
 }
 
@@ -290,7 +290,7 @@ async fn update(
 ///
 /// A lease needs answers from a majority of regions. Once the nodes that may lack the map are in
 /// too few regions to give each other those, none of them can renew its lease without getting it.
-async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::Result<Vec<String>> {
+pub async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::Result<Vec<String>> {
     let mut silent: Vec<&Member> = map.present().collect();
     let names = |nodes: &[&Member]| Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
     let (began, mut leases_end) = (Instant::now(), None);

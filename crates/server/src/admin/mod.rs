@@ -46,7 +46,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 pub use cluster_config::{Change, ChangeRequest, change_for_node};
-pub use map::{Asked, MAP_HAS_CHANGED, update_as_asked};
+pub use map::{Asked, MAP_HAS_CHANGED, keep_spreading_stored_map, update_as_asked};
 pub use membership::TOO_EARLY;
 use onetrip_commands::Reply;
 use onetrip_commands::activity::Report;
@@ -194,7 +194,7 @@ async fn run(commands: &AdminCommands, args: &[Bytes], sent: Sent) -> anyhow::Re
     let asked = Asked { sent, seen_version };
     let (verb, rest) = words.split_first().unwrap_or((&"", &[]));
     match (&*verb.to_ascii_uppercase(), rest) {
-        ("STATUS", []) => json(&ClusterStatus::gather(server).await?),
+        ("STATUS", []) => json(&upgrade::status(server).await?),
         ("TOP", []) => json(&Top::gather(server).await),
         ("CLEAR-SLOWLOG", []) => {
             server.wait_for_client().await.check_deadline(sent)?;

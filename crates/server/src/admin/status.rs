@@ -29,6 +29,9 @@ pub struct ClusterStatus {
     /// The oldest version that a node may run.
     #[serde(default)]
     pub required_version: Version,
+    /// Every node is upgraded, and the stored map has shown that finalizing has not begun.
+    #[serde(default)]
+    pub can_go_back: bool,
     /// The node that was asked. All the rest is what it knows or could find out.
     pub seen_from: String,
     /// It has heard from a majority of the voting regions, which may include its own.
@@ -298,6 +301,7 @@ impl ClusterStatus {
             map_version: map.version,
             active_version: config.versions.active,
             required_version: config.versions.required,
+            can_go_back: false,
             seen_from: server.config.name.clone(),
             has_majority: map.is_majority(reports.keys().copied()),
             has_newest_map: reports.values().all(|report| report.map_version <= map.version),
@@ -361,14 +365,24 @@ impl ClusterStatus {
         })
     }
 
+    /// Every node is upgraded, and this one has heard of no finalizing.
+    pub fn awaits_finalizing(&self) -> bool {
+        self.required_version != Version::NEWEST
+            && self.nodes.iter().all(|node| node.runs(Version::NEWEST))
+    }
+
     /// What the operator should do next, if an upgrade is under way.
     pub fn next_upgrade_step(&self) -> Option<&'static str> {
         if self.active_version == Version::NEWEST {
             None
         } else if self.required_version == Version::NEWEST {
             Some("finalizing was interrupted; run `onetrip upgrade --finalize` again")
-        } else if self.nodes.iter().all(|node| node.runs(Version::NEWEST)) {
+        } else if self.can_go_back {
             Some("every node is upgraded, and can go back until `onetrip upgrade --finalize`")
+        } else if self.awaits_finalizing() {
+            Some(
+                "every node is upgraded, but it is not known whether finalizing has begun; ask again",
+            )
         } else {
             Some("once every node runs the new program, run `onetrip upgrade --finalize`")
         }

@@ -11,11 +11,30 @@ use onetrip_driver::{Error, Sent};
 use onetrip_protocol::node::{ClusterMap, Member};
 use onetrip_protocol::version::Version;
 
+use super::ClusterStatus;
+use super::cluster_config::wait_until_in_force;
 use crate::config::{ClusterConfig, Versions};
 use crate::node::{Answer, Question, Server, ask_each};
 
 /// A node with a busy disk may take seconds to save the map.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
+
+/// `status` must answer without a majority too.
+const READ_MAP_WITHIN: Duration = Duration::from_secs(3);
+
+/// The cluster's status. Only the stored map tells whether it can go back, since the nodes may have
+/// yet to hear of a finalizing whose author has died.
+pub async fn status(server: &Server) -> anyhow::Result<ClusterStatus> {
+    let status = ClusterStatus::gather(server).await?;
+    if !status.awaits_finalizing() || !status.is_trustworthy() {
+        return Ok(status);
+    }
+    match tokio::time::timeout(READ_MAP_WITHIN, super::map::read(server)).await {
+        Ok(Ok(map)) if map.version > status.map_version => ClusterStatus::gather(server).await,
+        Ok(Ok(_)) => Ok(ClusterStatus { can_go_back: true, ..status }),
+        _ => Ok(status),
+    }
+}
 
 /// If this fails half way, asking again finishes it.
 pub async fn finalize(server: &Server, sent: Sent) -> anyhow::Result<()> {
@@ -29,8 +48,8 @@ pub async fn finalize(server: &Server, sent: Sent) -> anyhow::Result<()> {
         has_taken_a_step = true;
         if ClusterConfig::versions_in(Some(&map)) == Versions::NEWEST {
             tracing::info!(version = %Version::NEWEST, "the upgrade is finalized");
-            // The operator may use a new command next, at any node. One that is down hears later.
-            lasting_obstacles(server, &map).await;
+            // No node may serve by the old version's rules once the operator has the answer.
+            wait_until_in_force(server, &map).await?;
             return Ok(());
         }
     }

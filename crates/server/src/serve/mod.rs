@@ -149,6 +149,7 @@ async fn start(config: Config) -> anyhow::Result<(Arc<Server>, Gateway)> {
     announce::announce(&server);
     server.endpoint.pool().spawn(announce::keep_announcing(server.clone()));
     tokio::spawn(crate::admin::seed_if_lacking(server.clone()));
+    tokio::spawn(crate::admin::keep_spreading_stored_map(server.clone()));
     tokio::spawn(FullDisks::keep_watching(server.clone()));
     tokio::spawn(LossyLinks::keep_watching(server.clone()));
     tokio::spawn(crate::balance::keep_balancing(server.clone()));
