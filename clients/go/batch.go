@@ -22,6 +22,8 @@ const batchBytes, commandBytes = 4 << 20, 256
 // A longer batch may be overdue when it has crossed a slow link, so the node keeps it for a repeat.
 const keepBytes = 16 << 10
 
+const mayBePublished = "-ERR an earlier send of this batch may have published this message\r\n"
+
 var okReply, queuedReply = frame("+OK\r\n"), frame("+QUEUED\r\n")
 
 // A conversation is what a connection remembers from one batch to the next.
@@ -192,6 +194,9 @@ func (b *batch) noteReply(place int, reply frame) {
 			b.lastReply, b.waited, b.pause = time.Now(), b.age(), 0
 		}
 	} else if b.replies[place] == nil {
+		if string(reply) == mayBePublished {
+			reply = inDoubt(reply.Error())
+		}
 		if reply.isDenial() {
 			// The user may have more rights at a repeat.
 			b.commands[place].frame, b.toBeKeptBy = b.commands[place].standIn(), nil

@@ -23,6 +23,8 @@ type conn struct {
 	replies bytes.Buffer
 	// Why some commands got no replies. It lasts, since the library reads on after a failed peek.
 	failure error
+	// Gets the sender at the end.
+	spareSenders spareSenders
 
 	// Guards the rest, and is never held while waiting.
 	mutex                       sync.Mutex
@@ -195,6 +197,10 @@ func (c *conn) Close() error {
 	c.end()
 	c.turn.Lock()
 	defer c.turn.Unlock()
+	if c.sender != (sender{}) {
+		c.spareSenders.put(c.sender)
+		c.sender = sender{}
+	}
 	return nil
 }
 

@@ -58,7 +58,7 @@ func (r request) setting() string {
 		return "READONLY"
 	case r.is("CLIENT") && len(r.words) > 2:
 		switch what := string(bytes.ToUpper(r.words[1])); what {
-		case "SETNAME", "MAINT_NOTIFICATIONS":
+		case "SETNAME", "ORDER", "MAINT_NOTIFICATIONS":
 			return what
 		case "SETINFO":
 			return string(bytes.ToUpper(r.words[2]))

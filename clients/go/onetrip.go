@@ -46,6 +46,7 @@ func NewClientRepeatingFor(options *redis.Options, limit time.Duration) *redis.C
 	}
 	// An address that has never answered is more likely a mistake than an outage.
 	var wasReached atomic.Bool
+	spare := make(spareSenders, 256)
 	own.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
 		// These options have come back from Client.Options, and one batch must not go inside another.
 		if ctx.Value(wantsRealSocket{}) != nil {
@@ -58,6 +59,7 @@ func NewClientRepeatingFor(options *redis.Options, limit time.Duration) *redis.C
 			return nil, err
 		}
 		wasReached.Store(true)
+		c.sender, c.spareSenders = spare.take(), spare
 		return c, nil
 	}
 	// The connections keep the time and repeat, so the library must do neither.

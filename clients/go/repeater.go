@@ -30,6 +30,7 @@ type repeater struct {
 	socket   *socket
 	detach   func() bool
 	greeting greeting
+	sender   sender
 	// The caller's own, for the commands that are being run.
 	deadline time.Time
 }
@@ -171,12 +172,16 @@ func (r *repeater) exchange(b *batch) error {
 	return reasonToLeave
 }
 
-// askClock takes a socket's first reading.
+// askClock takes a socket's first reading, and says whose its messages are.
 func (r *repeater) askClock() error {
 	if r.socket.hasAskedClock {
 		return nil
 	}
-	if err := r.socket.send(command("SENT"), r.deadline); err != nil {
+	if err := r.socket.send(append(r.sender.move(), command("SENT")...), r.deadline); err != nil {
+		return err
+	}
+	// An earlier release refuses it.
+	if _, err := r.receiveSuccess(); err != nil && isOutage(err) {
 		return err
 	}
 	reading, err := r.receiveSuccess()

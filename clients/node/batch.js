@@ -14,6 +14,7 @@ const LEAST_TRIES = 8;
 /** Behind more bytes, a batch may be overdue when it has crossed a slow link. The node then keeps it for a repeat. */
 const KEEP_BYTES = 16 << 10;
 const DENIAL = "NOPERM this user has no permissions to run ";
+const MAY_BE_PUBLISHED = "ERR an earlier send of this batch may have published this message";
 const ENDS_BLOCK = ["exec", "discard", "reset"];
 
 /** The WATCH of a client's connection. */
@@ -42,6 +43,8 @@ class Batch {
   /** @type {Error} */
   problem = new Error("Connection is closed.");
   isHopeless = false;
+  /** It was formed while a key without a tag was ordered only with itself. */
+  isByTag = false;
   /** Ends its pause early. */
   wake = () => {};
 
@@ -139,7 +142,8 @@ class Batch {
       this.isKept = false;
     }
     this.lastReply = performance.now();
-    return outcome;
+    const isInDoubt = outcome.status === "rejected" && outcome.reason.message === MAY_BE_PUBLISHED;
+    return isInDoubt ? { status: "rejected", reason: inDoubt(outcome.reason) } : outcome;
   }
 
   /** Removes and returns the units that are over. A barrier is not, since a repeat may run it again. */
@@ -171,7 +175,7 @@ class Batch {
   /** What the unanswered commands fail with. */
   failure() {
     if (!this.isInDoubt()) return this.problem;
-    return new ReplyError(`UNKNOWN it may or may not have been applied: ${this.problem.message}`);
+    return inDoubt(this.problem);
   }
 
   /**
@@ -191,6 +195,11 @@ class Batch {
  */
 function retryAfterMs(error) {
   return Number(/^TRYAGAIN .*; retry after (\d{1,5}) ms$/.exec(error.message)?.[1] ?? 0);
+}
+
+/** @param {Error} why */
+function inDoubt(why) {
+  return new ReplyError(`UNKNOWN it may or may not have been applied: ${why.message}`);
 }
 
 /** @param {Error} error */

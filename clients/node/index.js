@@ -2,6 +2,7 @@
 // repeated until each has a reply that is final.
 "use strict";
 
+const { randomInt } = require("node:crypto");
 const { Command, Redis: PlainRedis, ReplyError } = require("ioredis");
 const { Batch, ENDS_BLOCK, Watch, isFinal, isOutOfTouch } = require("./batch");
 const { Clock } = require("./clock");
@@ -39,6 +40,10 @@ class Redis extends PlainRedis {
   /** @type {Map<Batch, number>} What the latest send of each batch has taken of the window. */
   #windowShares = new Map();
   #windowBytes = 0;
+  /** The epoch rises with each stream, so that a message which an earlier one's node still holds is dropped. */
+  #sender = { id: randomInt(2 ** 48 - 1), epoch: 0 };
+  /** @type {string[][]} The arguments of the application's own CLIENT ORDER, if any. */
+  #ownOrder = [];
 
   /** @param {any[]} args */
   constructor(...args) {
@@ -135,12 +140,16 @@ class Redis extends PlainRedis {
     const { stream } = this;
     const ask = (/** @type {Command} */ question) =>
       this.#write(Object.assign(new Command("client"), { toWritable: () => question.toWritable(stream) }));
-    const [reading, about] = await Promise.allSettled([ask(new Command("sent")), ask(new Command("info", ["onetrip"]))]);
+    const settings = [["from", this.#sender.id, this.#sender.epoch++], ...this.#ownOrder, ["order"]];
+    const questions = [new Command("sent"), ...settings.map((words) => new Command("client", words))];
+    // An earlier release refuses them.
+    const answers = await Promise.allSettled(questions.map(ask));
     if (stream !== this.stream) return;
-    if (reading.status === "rejected" && !isFinal(reading.reason)) return void stream.end();
+    if (answers.some((it) => it.status === "rejected" && !isFinal(it.reason))) return void stream.end();
+    const [reading, order] = [answers[0], answers[answers.length - 1]];
     const hasClock = reading.status === "fulfilled" && Array.isArray(reading.value);
     this.#clock = hasClock ? new Clock(/** @type {unknown[]} */ (reading.value)) : undefined;
-    this.#lanes.ordersByTag = about.status === "fulfilled" && !/^order:connection/m.test(String(about.value));
+    this.#lanes.ordersByTag = order.status === "fulfilled" && String(order.value) === "tag";
     this.#greetedStream = stream;
     if (this.#isWritable()) this.#batches.forEach((batch) => batch.wake());
   }
@@ -173,11 +182,15 @@ class Redis extends PlainRedis {
   async #run(batch) {
     this.#batches.add(batch);
     this.#takeWindow(batch, batch.bytes);
+    batch.isByTag = this.#lanes.ordersByTag;
     // Another user may have another order.
-    if (batch.calls.some(({ name }) => ["auth", "hello", "reset"].includes(name))) this.#lanes.ordersByTag = false;
+    const changesOrder = (/** @type {Call} */ call) => ["auth", "hello", "reset"].includes(call.name) || setsOrder(call);
+    if (batch.calls.some(changesOrder)) this.#lanes.ordersByTag = false;
     if (batch.calls[0].name === "quit") await this.#quit(batch);
     else await this.#repeat(batch);
     this.#batches.delete(batch);
+    const [oldest] = this.#batches;
+    if (oldest?.isByTag && !this.#lanes.ordersByTag) oldest.wake();
     // As in the other packages, the rest of a long pipeline shares the doubt of its beginning.
     const isRestInDoubt = this.#windowBytes >= WINDOW_BYTES && batch.unanswered.size > 0 && batch.isInDoubt();
     if (isRestInDoubt) this.#lanes.waiting.forEach((unit) => (unit.isInDoubt = true));
@@ -198,7 +211,8 @@ class Redis extends PlainRedis {
   async #repeat(batch) {
     if (this.status === "wait") this.connect().catch(() => {});
     while (this.status !== "end" && !batch.isHopeless) {
-      if (this.#isWritable()) await this.#exchange(batch);
+      if (this.#wouldOvertake(batch)) batch.lastReply = Math.max(batch.lastReply, this.#lastReply);
+      else if (this.#isWritable()) await this.#exchange(batch);
       if (!batch.mayGoOn(this.repeatForMs)) return;
       const pauseMs = batch.nextPauseMs();
       if (pauseMs === 0) continue;
@@ -207,6 +221,15 @@ class Redis extends PlainRedis {
         batch.wake = () => resolve(clearTimeout(timer));
       });
     }
+  }
+
+  /**
+   * The batches from before a change of the order may have calls from after it, so they go one by one.
+   * @param {Batch} batch
+   */
+  #wouldOvertake(batch) {
+    const [oldest] = this.#batches;
+    return batch.isByTag && !this.#lanes.ordersByTag && batch !== oldest;
   }
 
   /** @param {Batch} batch */
@@ -275,6 +298,7 @@ class Redis extends PlainRedis {
     command.setReplyContext(this.condition ?? this.options);
     if (outcome.status === "fulfilled") {
       this.#subscriptions.note(call);
+      if (setsOrder(call) || call.name === "reset") this.#ownOrder = setsOrder(call) ? [command.args.map(String)] : [];
       command.resolve(outcome.value);
     } else {
       const args = Command.redactSensitiveArgs(command.name, command.args);
@@ -303,6 +327,11 @@ class Redis extends PlainRedis {
   #write(command) {
     return /** @type {Promise<unknown>} */ (super.sendCommand(command));
   }
+}
+
+/** @param {Call} call */
+function setsOrder({ name, command: { args } }) {
+  return name === "client" && args.length === 2 && String(args[0]).toLowerCase() === "order";
 }
 
 function notForSubscribers() {

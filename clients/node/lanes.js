@@ -149,7 +149,7 @@ class Lanes {
   /** @type {Unit[]} */
   waiting = [];
   underWay = new Claims();
-  /** The node has said that a key without a tag is ordered only with itself. */
+  /** The node has said that a key without a tag is ordered only with itself. It hangs up when that ends. */
   ordersByTag = false;
 
   /**

@@ -4,6 +4,7 @@ A case with no fault also runs through the plain library on redis-server, and mu
 """
 
 import contextlib
+import socket
 import threading
 import time
 from dataclasses import dataclass
@@ -42,6 +43,7 @@ class Case:
     repeat_for_s: int = 60
     protocol: int = 3
     has_own_user: bool = False
+    order: str = "connection"
 
 
 def case(languages=PACKAGES, *, has_fault=True, **settings):
@@ -229,6 +231,41 @@ def message_goes_out_once(do, stage):
         assert not do("call", "PUBLISH @ third").startswith("-TRYAGAIN")
         stage.ask("PUBLISH @ last")
         assert sorted(heard() for _ in range(4)) == ["first", "last", "second", "third"]
+
+
+@case(ALL)
+def message_that_never_went_out_does_not_answer_0(do, stage):
+    def cut_behind_the_first_message(link, request):
+        mute(link, request[: request.index(b"second")])
+        first.append(heard())
+        link.close()
+
+    with stage.listening("@") as heard:
+        first = []
+        stage.relay.at("SECOND", cut_behind_the_first_message)
+        replies = do("pipeline", "INCR @", "PUBLISH @ first", "PUBLISH @ second", "INCR @").split("\t")
+        stage.ask("PUBLISH @ last")
+        assert replies[0] == "1" and replies[2].startswith(UNKNOWN) and replies[3] == "2"
+        assert [*first, heard()] == ["first", "last"]
+
+
+@case(ALL)
+def message_that_an_earlier_connection_still_holds_never_follows_a_later_one(do, stage):
+    def keep(link, request):
+        held.append((link, request))
+        link.is_mute = True
+        link.near.shutdown(socket.SHUT_RDWR)
+        is_released.wait()
+
+    held, is_released = [], threading.Event()
+    with stage.listening("@") as heard:
+        stage.relay.at("EARLIER", keep)
+        assert do("call", "PUBLISH @ earlier").startswith(UNKNOWN)
+        assert (do("call", "PUBLISH @ later"), heard()) == ("1", "later")
+        [(link, request)] = held
+        forward(link, request + b"BATCH t 1 FROM 1 0\r\nPUBLISH %s last\r\n" % stage.prefix.encode())
+        assert heard() == "last"
+        is_released.set()
 
 
 # Lost connections.
@@ -649,6 +686,29 @@ def command_with_an_untagged_key_keeps_its_place_among_later_calls(do, stage):
         assert do(verb, *(f"INCR {key}" for key in [first, *keys])).split("\t") == ["1"] * 21
         # All the later calls have gone together, once the first needed no repeat. In Rust, some may have gone with it.
         assert overtakers == [0] and len(stage.relay.headers) - batches in {"node": [2], "rust": [1, 2]}[stage.language]
+
+
+@case("node rust", has_own_user=True, order="tag")
+def order_is_kept_as_soon_as_the_operator_has_changed_it(do, stage):
+    def refuse(link, request):
+        time.sleep(1)
+        overtakers.append(stage.ask("EXISTS " + " ".join(keys)))
+        link.near.sendall(b"+OK\r\n" + b"-TRYAGAIN busy\r\n" * int(request.split(b"\r\n")[6]))
+
+    keys, overtakers = [f"@{number}" for number in range(20)], []
+    stage.administer("set", stage.user, "--order", "connection")
+    for _ in range(3):
+        stage.relay.at("FIRST", refuse)
+    verb = "turn_by_turn" if stage.language == "node" else "pipeline"
+    assert do(verb, *(f"INCR {key}" for key in ["@first", *keys])).split("\t") == ["1"] * 21
+    assert overtakers and not any(overtakers)
+
+
+@case(has_own_user=True, order="tag")
+def connections_own_order_outlives_its_socket(do, stage):
+    assert do("call", "CLIENT ORDER CONNECTION") == "OK"
+    stage.relay.at("INCR", cut_before)
+    assert do("pipeline", "INCR @", "CLIENT ORDER") == "1\tconnection"
 
 
 @case("node")

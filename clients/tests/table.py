@@ -78,7 +78,7 @@ def play(case, language, command, kind, port, prefix):
     with contextlib.closing(Stage(port, language, prefix)) as stage, contextlib.ExitStack() as stack:
         if case.has_own_user:
             stage.user = prefix
-            stage.administer("add", prefix, "--access", "read-write", password=PASSWORD)
+            stage.administer("add", prefix, "--access", "read-write", "--order", case.order, password=PASSWORD)
         arguments = [kind, stage.relay.port, stage.user, PASSWORD, case.repeat_for_s, case.protocol]
         with starting:
             caller = stack.enter_context(contextlib.closing(Caller([*command, *arguments], prefix)))

@@ -24,7 +24,7 @@ the repeat if an earlier command fails. A read of one key waits for, and holds b
 ## The cost
 
 A turn is now held while the earlier commands run. If its node dies in that time, the repeat does
-not publish the message, as in 0.4.0.
+not publish the message, as in 0.4.0, and [says that it is in doubt](W7604-publish-answers-0-and-never-goes-out.md).
 
 ## What remains
 

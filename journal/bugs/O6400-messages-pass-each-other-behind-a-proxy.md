@@ -30,9 +30,9 @@ of each new subscription, and gives it only what follows the answer. Every messa
 `a_message_of_an_earlier_epoch_is_dropped_on_whichever_node_it_is_published` and
 `a_subscriber_that_moves_gets_no_message_that_was_on_its_way_before`. A cut link holds the message in the first and the last.
 
-## What remains
+## What remained
 
-A second tester showed two cases on real processes. Neither doubles a message. The Rust client shares the code.
+Both cases below [have since been ended](../order-of-messages.md). A second tester showed two cases on real processes. Neither doubles a message. The Rust client shares the code.
 
 **Two faults.** Both rules are kept by one node, so a subscriber that moves brings no epochs along. Twenty connections
 published 1, 2 and 3. Their node was frozen for 3.8 s with the 1 unanswered, and meanwhile the subscriber's node was killed.
@@ -61,4 +61,4 @@ arguments have the word, and one whose source is unknown. That left none of 10,4
 A script that builds the word from pieces is missed.
 
 The price is that every `FCALL`, and an `EVALSHA` whose source never passed through this proxy or Rust client, takes that hop. A Rust
-client sends all of those to one node. The benchmark now loads its scripts through its proxies too. The test is `a_script_may_publish_unless_its_source_is_known_and_nothing_speaks_of_that`.
+client sends all of those to one node. The benchmark now loads its scripts through its proxies too. 

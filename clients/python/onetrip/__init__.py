@@ -9,7 +9,7 @@ from typing import Any
 import redis
 from redis.retry import Retry
 
-from ._batches import ASK_CLOCK, Batch, Call, next_reply
+from ._batches import Batch, Call, next_reply
 from ._common import Repeating, make_blocking, protect, reset_at_close
 from ._errors import UnknownOutcome
 
@@ -100,8 +100,9 @@ class _Repeating(Repeating):
             self._is_greeting = True
             self.connect_check_health(check_health=False, retry_socket_connect=False)
             reset_at_close(self._sock, True)
-            super().send_packed_command([ASK_CLOCK], check_health=False)
-            self._conversation.note_connected(self._receive())
+            greeting = self._conversation.greeting()
+            super().send_packed_command([b"".join(greeting)], check_health=False)
+            self._conversation.note_connected([self._receive() for _ in greeting])
         except BaseException:
             self._hang_up()
             raise

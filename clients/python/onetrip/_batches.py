@@ -10,8 +10,8 @@ from typing import Any
 from redis.exceptions import ConnectionError, RedisError, ResponseError
 
 from ._clock import Clock
-from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, Command, pack, prefixed, split, stand_in_for
-from ._errors import in_doubt, invites_repeat, is_denial, is_out_of_touch, is_outage, retry_after_s, text_of
+from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, SETS_ORDER, Command, pack, prefixed, split, stand_in_for
+from ._errors import in_doubt, invites_repeat, is_denial, is_out_of_touch, is_outage, may_be_published, retry_after_s, text_of
 
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0
@@ -25,7 +25,6 @@ _BATCH_BYTES = 4 << 20
 _COMMAND_BYTES = 256
 # A longer batch may be overdue when it has crossed a slow link, so the node keeps it for a repeat.
 _KEEP_BYTES = 16 << 10
-ASK_CLOCK = pack("SENT")
 
 # An address that has never answered is more likely a mistake than an outage.
 _reached: set[str] = set()
@@ -45,11 +44,22 @@ class Conversation:
         self.open_block: list[Command] = []
         # That of the connection. A node of 0.5.0 has none.
         self.clock: Clock | None = None
+        # The epoch rises with each socket, so that a message which an earlier one's node still holds is dropped.
+        self.sender_id, self.epoch = secrets.randbits(63), -1
+        # The application's own CLIENT ORDER.
+        self.order: list[bytes] = []
 
-    def note_connected(self, reading: Any) -> None:
-        """Takes the reply to ASK_CLOCK."""
-        if isinstance(reading, Exception) and is_outage(reading):
-            raise reading
+    def greeting(self) -> list[bytes]:
+        """The first commands of a new socket. An earlier release refuses them."""
+        self.epoch += 1
+        return [pack("CLIENT", "FROM", self.sender_id, self.epoch), *self.order, pack("SENT")]
+
+    def note_connected(self, replies: list[Any]) -> None:
+        """Takes those of the greeting."""
+        for reply in replies:
+            if isinstance(reply, Exception) and is_outage(reply):
+                raise reply
+        reading = replies[-1]
         _reached.add(self.address)
         self.has_lost_watch = True
         self.clock = Clock(reading) if isinstance(reading, list) else None
@@ -154,6 +164,8 @@ class Batch:
         elif self.replies[place] is _UNANSWERED:
             if self.commands[place].name in (b"AUTH", b"HELLO"):
                 reply = getattr(reply, "as_plain", reply)
+            if may_be_published(reply):
+                reply = in_doubt(reply)
             if is_denial(reply):
                 # The user may have more rights at a repeat.
                 self.commands[place], self.to_be_kept_by = stand_in_for(self.commands[place]), None
@@ -174,9 +186,13 @@ class Batch:
     def is_answered(self) -> bool:
         return self._answered() == len(self.replies)
 
-    def note_watches(self) -> None:
+    def note_settings(self) -> None:
         conversation = self.conversation
         for command, reply in zip(self.commands, self.replies, strict=True):
+            if command.name == b"RESET":
+                conversation.order = []
+            elif command.name == SETS_ORDER and reply in (b"OK", b"QUEUED"):
+                conversation.order = [command.packed]
             if command.name in ENDS_WATCH:
                 conversation.is_watching = False
             elif command.name == b"WATCH" and reply == b"OK":
@@ -243,7 +259,7 @@ class Call:
             while batch.may_go_on() and not self.is_abandoned:
                 yield batch.next_pause_s()
             self.replies += batch.replies
-            batch.note_watches()
+            batch.note_settings()
             if not batch.is_answered():
                 return
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 ENDS_BLOCK = {b"EXEC", b"DISCARD", b"RESET"}
 ENDS_WATCH = ENDS_BLOCK | {b"UNWATCH"}
 BLOCKING_POPS = set(b"BLPOP BRPOP BLMOVE BRPOPLPUSH BLMPOP BZPOPMIN BZPOPMAX BZMPOP".split())
+SETS_ORDER = b"CLIENT ORDER"
 # As in ONCE token PX ms EXEC.
 _WORDS_UP_TO_NAME = 5
 
@@ -29,6 +30,8 @@ def split(packed: bytes) -> Iterator[Command]:
                 words.append(packed[at : at + min(length, 16)].upper())
             at += length + 2
         is_message = words[0] in (b"PUBLISH", b"SPUBLISH")
+        if words[:2] == [b"CLIENT", b"ORDER"] and len(words) == 3:
+            words = [SETS_ORDER]
         while len(words) > 2 and words[0] in (b"ONCE", b"PX"):
             words = words[2:]
         yield Command(words[0], packed[start:at], is_message)

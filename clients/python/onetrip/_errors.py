@@ -67,6 +67,10 @@ def is_denial(reply: Any) -> bool:
     return text_of(reply).startswith("NOPERM this user has no permissions to run ")
 
 
+def may_be_published(reply: Any) -> bool:
+    return text_of(reply) == "ERR an earlier send of this batch may have published this message"
+
+
 def in_doubt(why: object) -> UnknownOutcome:
     return UnknownOutcome(f"UNKNOWN it may or may not have been applied: {why}")
 

@@ -6,7 +6,7 @@ from typing import Any
 import redis.asyncio
 from redis.asyncio.retry import Retry
 
-from ._batches import ASK_CLOCK, Batch, Call, next_reply
+from ._batches import Batch, Call, next_reply
 from ._common import Repeating, make_blocking, protect, reset_at_close
 from ._errors import UnknownOutcome
 
@@ -104,8 +104,9 @@ class _Repeating(Repeating):
             self._is_greeting = True
             await self.connect_check_health(check_health=False, retry_socket_connect=False)
             reset_at_close(self._writer.get_extra_info("socket"), True)
-            await super().send_packed_command([ASK_CLOCK], check_health=False)
-            self._conversation.note_connected(await self._receive())
+            greeting = self._conversation.greeting()
+            await super().send_packed_command([b"".join(greeting)], check_health=False)
+            self._conversation.note_connected([await self._receive() for _ in greeting])
         except BaseException:
             await self._hang_up()
             raise

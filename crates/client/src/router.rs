@@ -63,7 +63,8 @@ impl Router {
         };
         let route = request.slot().map_or(0, route) as u32;
         let plan = self.plans.entry(pipeline).or_insert_with(|| Plan::new(pipeline, self.patience));
-        plan.push(request, route, view.orders_untagged, now);
+        // Only a node knows the user's setting at this moment.
+        plan.push(request, route, true, now);
         self.touched.push(pipeline);
     }
 

@@ -58,12 +58,13 @@ pub enum Purpose {
     /// The message is to be published, and the number of its receivers answered, unless it is
     /// past its deadline by then.
     Publish(Box<Publication>, Sent),
-    /// A [`Signal`] says OK if a batch's next messages may go out, or else gives their answer.
-    Turn,
-    /// It is one of those messages.
-    PublishInTurn(Box<Publication>),
-    /// It answers a BATCH. The messages behind it are this sender's.
-    From(Sender),
+    /// A [`Signal`] says OK if a batch's next messages may go out under this turn. Otherwise it
+    /// gives their error, or the last place that another send has published.
+    Turn(tokio::sync::oneshot::Receiver<crate::settling::Turn>),
+    /// It is one of those messages, with its place, and whether it ends its batch.
+    PublishInTurn(Box<Publication>, usize, bool),
+    /// It answers a BATCH, which was sent after that time. The messages behind it are this sender's.
+    From(Sender, onetrip_driver::Uptime),
 }
 
 /// Ends the wait of [`Replies::expect_signal`].
@@ -105,7 +106,7 @@ impl Purpose {
                 let names = confirmation.changes.iter().filter_map(|(name, _)| name.as_ref());
                 size_of_val(&confirmation.changes[..]) + names.map(Bytes::len).sum::<usize>()
             }
-            Purpose::Publish(publication, _) | Purpose::PublishInTurn(publication) => {
+            Purpose::Publish(publication, _) | Purpose::PublishInTurn(publication, ..) => {
                 publication.bytes()
             }
             Purpose::Member(published) => published.iter().map(|it| it.publication.bytes()).sum(),
@@ -383,8 +384,10 @@ impl Replies {
     /// Whether the reply that is to be popped next has come from a shard.
     pub fn is_next_of_shard(&self) -> bool {
         self.slots.front().is_some_and(|slot| {
-            let is_signal =
-                matches!(slot.purpose, Purpose::Confirm(_) | Purpose::Withheld(_) | Purpose::Turn);
+            let is_signal = matches!(
+                slot.purpose,
+                Purpose::Confirm(_) | Purpose::Withheld(_) | Purpose::Turn(_)
+            );
             matches!(slot.state, State::Arrived(Ok(_))) && !is_signal
         })
     }
@@ -392,7 +395,7 @@ impl Replies {
     /// Whether it has come, and brings messages to publish.
     pub fn does_next_publish(&self) -> bool {
         self.slots.front().is_some_and(|slot| match (&slot.purpose, &slot.state) {
-            (Purpose::Publish(..) | Purpose::PublishInTurn(_), _) => true,
+            (Purpose::Publish(..) | Purpose::PublishInTurn(..), _) => true,
             (Purpose::Member(published), _) => !published.is_empty(),
             (_, State::Arrived(Ok(completion))) => published::are_in(&completion.reply),
             _ => false,

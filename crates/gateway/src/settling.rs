@@ -19,7 +19,7 @@ use crate::replies::{is_try_again, reply_of};
 /// Leaves room in the request for the token.
 const SETTLED_BYTES: usize = limits::REQUEST_BYTES - 1024;
 /// For how long an effect's reply waits to be settled. That goes on after it has been given.
-const WAIT_FOR_REPORT: Duration = Duration::from_secs(2);
+pub const WAIT_FOR_REPORT: Duration = Duration::from_secs(2);
 const REPORT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// It is settled once any send has got to the end of its command's wait.
 const WAITED: &str = "waited";
@@ -163,6 +163,12 @@ impl Turn {
         self.0 = None;
     }
 
+    /// Fails if the effect may no longer run, since its send is overdue.
+    pub fn check_deadline(&self) -> Result<(), Reply> {
+        let Begun { place, .. } = self.0.as_ref().expect("it has not ended");
+        Ok(place.client.check_deadline(place.sent)?)
+    }
+
     /// As dropping it, but returns only when the next send is likely to get it.
     pub async fn pass_on(self) {
         self.begin().report(&unused()).await;
@@ -187,6 +193,12 @@ impl Begun {
     pub fn report(self, reply: &Reply) -> impl Future<Output = ()> + use<> {
         let reporting = tokio::spawn(self.insist(reply.clone()));
         async { _ = timeout(WAIT_FOR_REPORT, reporting).await }
+    }
+
+    /// The same with one try, for effects so common that their reports could prolong an overload.
+    pub fn try_to_report(self, reply: Reply) {
+        let place = Place { sent: Sent::own_work(), ..self.place };
+        tokio::spawn(async move { place.settle(&report_of(self.holder), reply).await });
     }
 
     async fn insist(self, reply: Reply) {

@@ -307,6 +307,10 @@ fn refusal_of_proxy(words: &[Bytes]) -> Option<&'static str> {
         Some("NOPROTO unsupported protocol version")
     } else if is(0, "sent") || is(0, "giveup") {
         Some("ERR the proxy sends SENT and GIVEUP itself")
+    } else if is(0, "client")
+        && (is(1, "from") || is(1, "moved") || is(1, "order") && words.len() == 2)
+    {
+        Some("ERR this command is for a connection to a node, not to the proxy")
     } else {
         None
     }

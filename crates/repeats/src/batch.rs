@@ -24,6 +24,7 @@ const COMMAND_BYTES: usize = 256;
 /// A longer batch may be overdue once it has crossed a slow link, so the node keeps it.
 const KEEP_BYTES: usize = 16 << 10;
 const STILL_WAITING: &str = "UNKNOWN still waiting";
+const MAY_BE_PUBLISHED: &str = "ERR an earlier send of this batch may have published this message";
 const DENIAL: &str = "NOPERM this user has no permissions to run ";
 
 /// Names a batch among those of all the plans of one repeater.
@@ -59,14 +60,21 @@ impl Form {
     }
 }
 
+/// When a node must keep the order of all of a batch's commands, whatever their tags.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Order {
+    Always,
+    /// If its user's setting says so as it arrives. It has a key with no tag.
+    ByUser,
+}
+
 /// Some requests of one pipeline.
 pub struct Batch {
     pub(crate) key: Key,
     pub(crate) form: Form,
     /// Batches for one node share a link if they have the same lane.
     pub lane: u16,
-    /// The node must keep the order of all its commands, whatever their tags.
-    pub(crate) is_ordered: bool,
+    pub(crate) order: Option<Order>,
     /// That of its first key.
     pub(crate) slot: Option<u16>,
     /// The batches whose reads must not see a later state than its own.
@@ -181,7 +189,7 @@ impl Batch {
             key,
             form,
             lane: 0,
-            is_ordered: false,
+            order: None,
             slot: None,
             trails: SmallVec::new(),
             publishes: false,
@@ -207,7 +215,7 @@ impl Batch {
 
     /// Whether a node would make the later batches of its link wait for it.
     pub fn may_hold_up_its_link(&self) -> bool {
-        self.is_ordered || self.publishes || self.slot.is_none()
+        self.order.is_some() || self.publishes || self.slot.is_none()
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -365,8 +373,10 @@ impl Batch {
         }
         let is_kept = self.tries.kept_by.take() == Some(terms.link);
         if let Some(stamp_ms) = terms.stamp_ms {
-            if self.is_ordered {
-                add(" ORDERED", &[]);
+            match self.order {
+                Some(Order::Always) => add(" ORDERED", &[]),
+                Some(Order::ByUser) => add(" BYUSER", &[]),
+                None => {}
             }
             if let Some(sender) = terms.sender {
                 add(" FROM", &sender);
@@ -401,7 +411,7 @@ impl Batch {
                 let age = self.tries.first.map(|first| freezes.since(first)).unwrap_or_default();
                 (self.tries.waited_ms, self.progress_at) = (age.as_millis() as u64, now);
                 return None;
-            } else if is_unknown && self.form == Form::Messages {
+            } else if is_unknown && self.form == Form::Messages || error == MAY_BE_PUBLISHED {
                 reply = in_doubt(error);
             } else if invites_repeat(error) {
                 // The first tells why the others have failed.

@@ -15,7 +15,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use crate::clock::{Clock, Freezes};
@@ -28,7 +28,7 @@ const CONNECTOR: Connector = Connector { timeout: DIAL_TIMEOUT, expects_burst: f
 const LEAST_BUFFER_BYTES: usize = 4 << 10;
 const MOST_READ_BYTES: usize = 256 << 10;
 
-pub const ASK_INFO: &[u8] = b"*2\r\n$4\r\nINFO\r\n$7\r\nonetrip\r\n";
+const ASK_INFO: &[u8] = b"*2\r\n$4\r\nINFO\r\n$7\r\nonetrip\r\n";
 
 pub type Address = Arc<str>;
 
@@ -64,7 +64,6 @@ pub struct Link {
     pub clock: Option<Clock>,
     /// Unless it has yet to log in.
     pub info: Option<Info>,
-    pub info_asked_at: Instant,
     pub output: Vec<u8>,
     written: usize,
     is_flushed: bool,
@@ -87,8 +86,6 @@ pub struct Info {
     pub shards: u16,
     pub once_ttl: Duration,
     pub request_timeout: Duration,
-    /// This user's commands with a key that has no tag keep their places among all others.
-    pub orders_untagged: bool,
     /// For how long the node has not heard from a majority of regions.
     pub silence: Duration,
 }
@@ -109,7 +106,6 @@ impl Info {
             shards: number("shards")?.try_into().ok().filter(|&shards| shards > 0)?,
             once_ttl: Duration::from_secs(number("once_ttl_s")?),
             request_timeout: Duration::from_millis(number("request_timeout_ms")?),
-            orders_untagged: field("order") == Some("connection"),
             silence: Duration::from_millis(number("majority_heard_ms_ago").unwrap_or(0)),
         })
     }
@@ -169,7 +165,6 @@ impl Link {
             profile,
             clock: None,
             info: None,
-            info_asked_at: Instant::now(),
             output: Vec::new(),
             written: 0,
             is_flushed: true,
@@ -186,7 +181,7 @@ impl Link {
     pub async fn reset(mut self, profile: Arc<Profile>, freezes: &Freezes) -> io::Result<Link> {
         let reset = async {
             self.call(&["RESET"]).await.map_err(io::Error::other)?;
-            Link { profile, info_asked_at: Instant::now(), ..self }.set_up(freezes).await
+            Link { profile, ..self }.set_up(freezes).await
         };
         timeout(DIAL_TIMEOUT, reset).await?
     }

@@ -108,6 +108,10 @@ impl Profile {
         self.0.contains_key(&Setting::Protocol)
     }
 
+    pub(crate) fn orders_by_tag(&self) -> bool {
+        self.0.get(&Setting::Order).is_some_and(|words| is(&words[2], "tag"))
+    }
+
     pub(crate) fn tracks(&self) -> bool {
         self.0.contains_key(&Setting::Tracking)
     }

@@ -10,7 +10,7 @@ use sha1_smol::{DIGEST_LENGTH, Sha1};
 /// Any further script counts as unknown.
 const REMEMBERED: usize = 100_000;
 
-/// The digests of the scripts that have been seen, and do not speak of publishing. Its clones share
+/// The digests of the scripts that have been seen, and cannot publish. Its clones share
 /// them.
 #[derive(Clone, Default)]
 pub struct QuietScripts(Arc<RwLock<HashSet<[u8; DIGEST_LENGTH]>>>);
@@ -18,7 +18,7 @@ pub struct QuietScripts(Arc<RwLock<HashSet<[u8; DIGEST_LENGTH]>>>);
 impl QuietScripts {
     /// Takes note of a script's source, and returns whether it is quiet.
     pub fn learn(&self, source: &[u8]) -> bool {
-        if speaks_of_publishing(source) {
+        if !is_quiet(source) {
             return false;
         }
         let digest = Sha1::from(source).digest().bytes();
@@ -31,37 +31,79 @@ impl QuietScripts {
 
     /// Whether this call of a script or a function may publish. Any whose source is unknown may.
     pub fn may_publish(&self, lower_case_name: &[u8], args: &[Bytes]) -> bool {
-        let Some((script, rest)) = args.split_first() else { return false };
+        let Some(script) = args.first() else { return false };
         let mut digest = [0; DIGEST_LENGTH];
-        let is_quiet = match lower_case_name {
+        !match lower_case_name {
             b"eval" | b"eval_ro" => self.learn(script),
             b"evalsha" | b"evalsha_ro" => {
                 hex::decode_to_slice(script, &mut digest).is_ok() && self.0.read().contains(&digest)
             }
             _ => false,
-        };
-        // A script may be given the names of its commands.
-        !is_quiet || rest.iter().any(|word| speaks_of_publishing(word))
+        }
     }
 }
 
-fn speaks_of_publishing(text: &[u8]) -> bool {
-    text.windows(b"publish".len()).any(|it| it.eq_ignore_ascii_case(b"publish"))
+fn is_letter(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_'
+}
+
+/// The word that `text` begins with, and the rest.
+fn split_word(text: &[u8]) -> (&[u8], &[u8]) {
+    text.split_at(text.iter().position(|&byte| !is_letter(byte)).unwrap_or(text.len()))
+}
+
+/// Whether each of its calls spells out a command that does not publish. Scripts cannot load code,
+/// so they reach `redis.call` only through the globals `redis` and `_G`. Strings and comments are
+/// taken for code, which errs on the safe side.
+fn is_quiet(mut source: &[u8]) -> bool {
+    while let Some(start) = source.iter().position(|&byte| is_letter(byte)) {
+        let word;
+        (word, source) = split_word(&source[start..]);
+        if word == b"_G" || word == b"redis" && is_quiet_use(source) != Some(true) {
+            return false;
+        }
+    }
+    true
+}
+
+/// `text` follows the word `redis`.
+fn is_quiet_use(text: &[u8]) -> Option<bool> {
+    let (member, rest) = split_word(text.strip_prefix(b".")?);
+    if !matches!(member, b"call" | b"pcall") {
+        return Some(!member.is_empty());
+    }
+    let arguments = rest.trim_ascii_start().strip_prefix(b"(")?.trim_ascii_start();
+    let (quote, rest) = arguments.split_first().filter(|it| b"'\"".contains(it.0))?;
+    let (command, rest) = split_word(rest);
+    let is_whole = b",)".contains(rest.strip_prefix(&[*quote])?.trim_ascii_start().first()?);
+    Some(is_whole && !command.to_ascii_lowercase().ends_with(b"publish"))
 }
 
 #[test]
-fn a_script_may_publish_unless_its_source_is_known_and_nothing_speaks_of_that() {
-    let (scripts, quiet, loud) = (QuietScripts::default(), "return 1", "redis.call('sPublish')");
-    let may_publish = |name: &str, script: &str, argument: &str| {
-        let args = [script, "0", argument].map(|it| Bytes::copy_from_slice(it.as_bytes()));
-        scripts.clone().may_publish(name.as_bytes(), &args)
+fn a_script_may_publish_unless_its_source_is_known_and_spells_out_other_commands() {
+    let scripts = QuietScripts::default();
+    let may_publish = |name: &str, script: &str| {
+        scripts.clone().may_publish(name.as_bytes(), &[Bytes::copy_from_slice(script.as_bytes())])
     };
     let digest = |source: &str| Sha1::from(source).digest().to_string();
-    assert!(may_publish("evalsha", &digest(quiet), "gold"), "it has not been seen");
-    assert!(!may_publish("eval", quiet, "gold"));
-    assert!(!may_publish("evalsha", &digest(quiet).to_uppercase(), "gold"));
-    assert!(may_publish("evalsha", &digest(quiet), "PUBLISH"));
-    assert!(may_publish("eval", loud, "gold"));
-    assert!(may_publish("evalsha", &digest(loud), "gold"));
-    assert!(may_publish("fcall", &digest(quiet), "gold"));
+    let quiet =
+        "if redis.pcall( \"GET\" , 'a') then return redis.error_reply(redis.call('TIME')) end";
+    assert!(may_publish("evalsha", &digest(quiet)), "it has not been seen");
+    assert!(!may_publish("eval", quiet));
+    assert!(!may_publish("evalsha", &digest(quiet).to_uppercase()));
+    assert!(may_publish("fcall", &digest(quiet)));
+    for loud in [
+        "redis.call('sPublish', 'a', 'b')",
+        "redis.call(ARGV[1], 'a', 'b')",
+        "redis.call('PUB' .. 'LISH', 'a', 'b')",
+        "redis.call('PUB' --[[,]] .. 'LISH', 'a', 'b')",
+        "redis.call('\\80UBLISH', 'a', 'b')",
+        "redis.call(('HSILBUP'):reverse(), 'a', 'b')",
+        "redis.call('GET', 'a') local run = redis.pcall run(unpack(ARGV))",
+        "redis['call'](unpack(ARGV))",
+        "redis.\ncall(unpack(ARGV))",
+        "_G[ARGV[4]].call(unpack(ARGV))",
+    ] {
+        assert!(may_publish("eval", loud) && may_publish("evalsha", &digest(loud)), "{loud}");
+    }
 }

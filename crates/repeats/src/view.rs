@@ -19,8 +19,6 @@ pub struct View {
     pub regions: Vec<String>,
     /// The cluster's `once_ttl_s`.
     pub once_ttl: Duration,
-    /// Our user's commands with a key that has no tag keep their places among all others.
-    pub orders_untagged: bool,
     /// How the last probe that failed has ended.
     pub problem: Option<Problem>,
     /// The table is there, or no seed would give it to the login that was last tried.

@@ -300,7 +300,7 @@ impl Watcher {
         let view = &mut self.view;
         finding.commands.inspect(|commands| Arc::make_mut(&mut view.table).learn(commands));
         (view.cluster, view.shards, view.regions) = (Some(info.cluster), info.shards, info.regions);
-        (view.once_ttl, view.orders_untagged) = (info.once_ttl, info.orders_untagged);
+        view.once_ttl = info.once_ttl;
         view.request_timeout = view.request_timeout.max(info.request_timeout);
         let node = self.nodes.entry(address.clone()).or_default();
         node.health = if info.silence < CUT_OFF_AFTER { Health::Well } else { Health::Impaired };

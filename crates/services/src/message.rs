@@ -71,8 +71,9 @@ pub enum Message {
     /// stream, until it is withdrawn.
     Follow(u64, Key),
 
-    /// A `Publish` whose publisher may use other nodes too.
-    PublishFrom(Envelope, Sender),
+    /// A `Publish` whose publisher may use other nodes too. Its command was sent at most so many
+    /// microseconds ago.
+    PublishFrom(Envelope, Sender, u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -167,8 +167,9 @@ impl Services {
             Message::Sync(number) => self.pubsub.handle_sync(line, number),
             Message::Synced(number) => self.pubsub.handle_synced(line, number),
             Message::Publish(envelope) => return self.pubsub.handle_envelope(line, envelope, None),
-            Message::PublishFrom(envelope, sender) => {
-                return self.pubsub.handle_envelope(line, envelope, Some(sender));
+            Message::PublishFrom(envelope, sender, age_us) => {
+                let age = std::time::Duration::from_micros(age_us);
+                return self.pubsub.handle_envelope(line, envelope, Some((sender, age)));
             }
             Message::Wait(..) | Message::Through(_) => {}
             Message::Join(number, wait) => self.queues.handle_wait(line, number, wait),

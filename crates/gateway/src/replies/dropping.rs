@@ -86,7 +86,7 @@ impl Slot {
     /// Whether the reads ahead of it may see a later state, if it is dropped with them.
     fn lets_reads_be_repeated(&self, placeholder: &Reply) -> bool {
         match (&self.state, &self.purpose) {
-            (State::Made(reply), Purpose::Answer | Purpose::From(_)) => reply != placeholder,
+            (State::Made(reply), Purpose::Answer | Purpose::From(..)) => reply != placeholder,
             _ => self.read.is_some() && !self.has_token(),
         }
     }

@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 
 use onetrip_commands::Reply;
-use onetrip_commands::published::Published;
 use onetrip_services::Handover;
 
 use super::admission::OUT_OF_TOUCH;
 use super::batch::not_begun;
+use super::publishing::count_in_block;
 use super::state::{SHUTTING_DOWN, Session};
 use crate::replies::{Purpose, invites_repeat};
 use crate::resp;
@@ -91,12 +91,13 @@ impl Session {
                 return self.send_held();
             };
             if let Purpose::Counted(positions) = &purpose {
-                for Published { counted_at, position, .. } in &mut published {
-                    *counted_at = positions.binary_search(position).ok().map(|_| *position);
-                }
+                count_in_block(positions, &mut published, &mut reply);
             }
             if !matches!(purpose, Purpose::Group(_)) {
                 self.publish_all(std::mem::take(&mut published), &mut reply);
+            }
+            if !matches!(purpose, Purpose::PublishInTurn(..)) {
+                self.message_turns.iter_mut().for_each(|it| it.end_row());
             }
             let mut answer = match purpose {
                 Purpose::Answer | Purpose::Counted(_) => Some(reply),
@@ -150,17 +151,16 @@ impl Session {
                 Purpose::Publish(publication, sent) => {
                     Some(self.publish_in_time(*publication, sent))
                 }
-                Purpose::From(sender) => {
-                    self.publisher.sender = Some(sender);
+                Purpose::From(sender, sent_after) => {
+                    self.publisher.sender = Some((sender, sent_after));
                     Some(reply)
                 }
-                Purpose::Turn => {
-                    self.message_turns.get_or_insert_default().note_turn(reply);
+                Purpose::Turn(turn) => {
+                    self.message_turns.get_or_insert_default().begin_row(reply, turn);
                     None
                 }
-                Purpose::PublishInTurn(publication) => {
-                    let refusal = self.message_turns.as_ref().and_then(|it| it.refusal());
-                    Some(refusal.unwrap_or_else(|| self.publish(*publication)))
+                Purpose::PublishInTurn(publication, place, is_last) => {
+                    Some(self.publish_in_row(*publication, place, is_last))
                 }
             };
             if self.put_back_if_unpublished(&mut answer, version) {

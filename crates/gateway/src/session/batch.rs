@@ -22,16 +22,18 @@ use onetrip_services::Sender;
 use super::block::{Watches, lost_watch};
 use super::groups::{Group, Groups};
 use super::missing_code::Refusals;
-use super::publishing::Permission;
+use super::publishing::Row;
+use super::pubsub::parse_sender;
 use super::state::{Handled, Session};
 use super::unsent::{Part, Unsent, Volley};
 use super::verbs::Role;
 use super::waiting::Entry;
 use crate::replies::{Purpose, invites_repeat};
 use crate::settling::Place;
+use crate::users::Order;
 
-const USAGE: &str = "BATCH token count [AGAIN ms answered [WAITED ms]] [LOSTWATCH] [ORDERED] \
-                     [FROM id epoch] [SENT ms] [KEEP|KEPT]";
+const USAGE: &str = "BATCH token count [AGAIN ms answered [WAITED ms]] [LOSTWATCH] \
+                     [ORDERED|BYUSER] [FROM id epoch] [SENT ms] [KEEP|KEPT]";
 /// Leaves room in a group's token for its place.
 const TOKEN_BYTES: usize = limits::TOKEN_BYTES / 2;
 /// Stands for a reply that the client has from an earlier send.
@@ -59,6 +61,8 @@ pub(super) struct Batch {
     /// When this send was made. See [`super::sent`].
     sent_ms: Option<u64>,
     keeping: Option<Keeping>,
+    /// It is ordered if its user's setting says so, whatever its connection's does.
+    goes_by_user: bool,
     sender: Option<Sender>,
     /// The client has the replies up to this place.
     pub answered: usize,
@@ -82,8 +86,8 @@ pub(super) struct Batch {
     pub role: Role,
     /// Of the command that is being handled, if it settles its reply or its turn.
     pub words: Arc<[Bytes]>,
-    /// The place of the last PUBLISH, and whether this send may publish it.
-    pub last_message: Option<(usize, Permission)>,
+    /// The latest row of messages.
+    pub messages: Option<Row>,
     pub refusals: Refusals,
     /// One of its commands so far is a blocking pop.
     pub has_pop: bool,
@@ -118,8 +122,9 @@ impl Batch {
         }
         batch.lost_watch = take("LOSTWATCH", 0).map(|_| watches.round);
         batch.groups.is_ordered = take("ORDERED", 0).is_some();
+        batch.goes_by_user = !batch.groups.is_ordered && take("BYUSER", 0).is_some();
         if let Some([id, epoch]) = take("FROM", 2) {
-            batch.sender = Some(Sender { id: number(id)? as u64, epoch: number(epoch)? as u64 });
+            batch.sender = Some(parse_sender(id, epoch)?);
         }
         if let Some([sent_ms]) = take("SENT", 1) {
             batch.sent_ms = Some(number(sent_ms)? as u64);
@@ -170,6 +175,8 @@ impl Session {
         let (mut batch, age_ms) = Batch::parse(args, &self.watches).ok_or_else(|| {
             Reply::error(format!("ERR use {USAGE}, with a token of at most {TOKEN_BYTES} bytes"))
         })?;
+        batch.groups.is_ordered |=
+            batch.goes_by_user && self.order_given(None) == Order::Connection;
         batch.groups.is_ordered &= self.shared.client.version().has(Version::V0_7);
         self.note_repeats(true);
         batch.sent_ms.into_iter().for_each(|sent_ms| self.note_sent(sent_ms));
@@ -192,7 +199,9 @@ impl Session {
         }
         // This send comes to that WATCH again, which does not guard the blocks ahead of it.
         self.watches.awaited_from.take_if(|token| *token == batch.token);
-        let purpose = batch.sender.map_or(Purpose::Answer, Purpose::From);
+        let sent_after = self.arrived_after.unwrap_or(self.card.since);
+        let sender = batch.sender.or(self.publisher.own_sender);
+        let purpose = sender.map_or(Purpose::Answer, |sender| Purpose::From(sender, sent_after));
         self.batch = Some(Box::new(batch));
         let reply = if is_late {
             Reply::error("ERR it is too late to repeat this batch, since its tokens may have gone")
@@ -308,7 +317,7 @@ impl Session {
         }
         // A repeat would not end the round here, so these groups must not run.
         batch.has_failed = true;
-        batch.is_void |= batch.place == 1 && batch.age.is_none() && batch.last_message.is_some();
+        batch.is_void |= batch.place == 1 && batch.age.is_none() && batch.messages.is_some();
         for _ in batch.groups.take_round().iter().flat_map(|group| &group.ops) {
             self.replies.push(not_begun(), self.version);
         }

@@ -64,6 +64,9 @@ impl Session {
                 }
             }
             (b"KILL", options @ [_, ..]) => self.kill_clients(options).map(Reply::Int),
+            (b"ORDER", []) => Ok(self.tell_order()),
+            (b"FROM", [id, epoch]) => self.set_sender(id, epoch),
+            (b"MOVED", []) => self.note_move(),
             (b"ORDER", [order]) => self.set_order(order),
             (b"CACHING", [answer]) => self.make_exception(answer),
             (b"TRACKINGINFO", []) => Ok(self.tracking_info()),

@@ -155,6 +155,7 @@ impl Session {
         self.update_card();
         self.watches.take();
         (self.subscriber, self.caching, self.own_order) = (None, None, None);
+        self.told_tag_order = None;
         self.read_write();
         // The rest of a batch is still of its send.
         if self.batch.is_none() {

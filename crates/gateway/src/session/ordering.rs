@@ -105,16 +105,41 @@ pub(super) fn submit_chain(intake: &Intake, stream: StreamId, chain: Vec<(Outgoi
 impl Session {
     /// Until the cluster is finalized it behaves as release 0.5.0, where no user can choose.
     pub(super) fn order(&self) -> Order {
+        self.order_given(self.own_order)
+    }
+
+    /// The same, if this were the connection's own choice.
+    pub(super) fn order_given(&self, own: Option<Order>) -> Order {
         let of_user = || self.login.as_ref().map(|login| login.settings().order);
         let is_possible = self.shared.client.version().has(Version::V0_7);
-        self.own_order.or_else(of_user).filter(|_| is_possible).unwrap_or(Order::Tag)
+        own.or_else(of_user).filter(|_| is_possible).unwrap_or(Order::Tag)
+    }
+
+    /// `CLIENT ORDER`. A client that is told `tag` may let its batches overtake each other, so it
+    /// loses its connection as soon as that is no longer true.
+    pub(super) fn tell_order(&mut self) -> Reply {
+        let order = self.order();
+        self.told_tag_order = (order == Order::Tag).then(|| self.user());
+        Reply::bulk(order.name())
+    }
+
+    /// Call before each command.
+    pub(super) fn check_told_order(&mut self) -> Result<(), Reply> {
+        if self.told_tag_order.is_some_and(|user| user == self.user() && self.order() != Order::Tag)
+        {
+            self.closing = true;
+            return Err(
+                Error::TryAgain("this connection's order has changed; connect again").into()
+            );
+        }
+        Ok(())
     }
 
     /// `CLIENT ORDER CONNECTION|TAG`
     pub(super) fn set_order(&mut self, name: &[u8]) -> Result<Reply, Reply> {
         let order = Order::ALL.into_iter().find(|order| is_option(name, order.name()));
         let order = order.ok_or_else(|| Reply::error("ERR use CLIENT ORDER CONNECTION or TAG"))?;
-        self.own_order = Some(order);
+        (self.own_order, self.told_tag_order) = (Some(order), None);
         Ok(Reply::OK)
     }
 
@@ -144,7 +169,7 @@ impl Session {
         it.guards =
             members.and_then(|members| Some((members.guards.clone()?, members.waiting[0].0)));
         it.is_ordered = self.note_keys_to_order(|| it.command.keys.iter().any(Key::is_untagged));
-        it.tolerance = self.tolerance_of(&it.command);
+        it.tolerance = self.tolerance_of(&it.command, it.ticket);
         let batch =
             self.batch.as_ref().map(|batch| batch.ticket).filter(|&first| first <= it.ticket);
         let traits = Traits { ticket: it.ticket, is_ordered: it.is_ordered, span, batch };

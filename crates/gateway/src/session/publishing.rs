@@ -4,24 +4,42 @@
 //! go out twice. So behind another command it is an [effect](crate::settling), and messages in a
 //! row share one turn. Those that begin a batch are published by its first send alone, at no cost.
 //! Only the message waits, and the commands behind it start at once.
+//!
+//! The send that has a turn reports how far it has published. Another answers 0 only by that report.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use onetrip_commands::Reply;
-use onetrip_commands::published::Publication;
+use onetrip_commands::published::{Publication, Published};
 use onetrip_driver::{Error, Sent};
 use tokio::sync::oneshot;
 
 use super::admission::OUT_OF_TOUCH;
-use super::batch::{SKIPPED, not_begun};
+use super::batch::SKIPPED;
 use super::state::{Handled, Session};
 use crate::replies::{Purpose, invites_repeat};
-use crate::settling::Claim;
+use crate::settling::{Claim, Place, Turn, WAIT_FOR_REPORT};
 
-/// Whether this send of a batch may publish a message.
+/// It must not invite a repeat, which would learn no more. Clients turn it into an UNKNOWN.
+const IN_DOUBT: &str = "ERR an earlier send of this batch may have published this message";
+const ASK_FOR_REPORT_EVERY: Duration = Duration::from_millis(100);
+
+/// Messages that follow each other in a batch.
+pub(super) struct Row {
+    /// The place and the words of the first, which name their turn.
+    first: (usize, Arc<[Bytes]>),
+    last_place: usize,
+    /// `None` while the client has all their replies.
+    permission: Option<Permission>,
+}
+
+/// Whether this send of a batch may publish a row.
 #[derive(Clone, Copy)]
-pub(super) enum Permission {
+enum Permission {
     Denied,
     Granted,
     /// The last [`Purpose::Turn`] ahead of the message will tell.
@@ -33,17 +51,36 @@ pub(super) struct MessageTurns {
     /// For each turn, in order: the tickets of its batch's earlier replies, and what tells it that
     /// they have all succeeded. That is dropped if one fails.
     waiting: VecDeque<(Range<u64>, oneshot::Sender<()>)>,
-    /// What the last turn's messages answer, unless they may be published.
-    refusal: Option<Reply>,
+    /// That of the row whose replies are leaving, or else what its signal has said.
+    current: Option<Result<HeldTurn, Reply>>,
+}
+
+/// Dropping it tells the other sends how far it has got, or passes it on if that is nowhere.
+struct HeldTurn {
+    turn: Option<Turn>,
+    published_through: Option<usize>,
+}
+
+impl Drop for HeldTurn {
+    fn drop(&mut self) {
+        if let Some((turn, place)) = self.turn.take().zip(self.published_through) {
+            turn.begin().try_to_report(Reply::Int(place as i64));
+        }
+    }
 }
 
 impl MessageTurns {
-    pub fn note_turn(&mut self, reply: Reply) {
-        self.refusal = Some(reply).filter(|reply| *reply != Reply::OK);
+    pub fn begin_row(&mut self, signal: Reply, mut turn: oneshot::Receiver<Turn>) {
+        self.current = Some(match turn.try_recv() {
+            Ok(turn) if signal == Reply::OK => {
+                Ok(HeldTurn { turn: Some(turn), published_through: None })
+            }
+            _ => Err(signal),
+        });
     }
 
-    pub fn refusal(&self) -> Option<Reply> {
-        self.refusal.clone()
+    pub fn end_row(&mut self) {
+        self.current = None;
     }
 
     /// Call as each of the connection's replies leaves, with what it answers.
@@ -58,6 +95,42 @@ impl MessageTurns {
     }
 }
 
+/// Has the items at these positions of a block's reply count their messages' receivers. A token
+/// keeps the reply without the messages, and nothing says whether an earlier send has published them.
+pub(super) fn count_in_block(positions: &[usize], published: &mut [Published], reply: &mut Reply) {
+    if let ([], Reply::Array(items)) = (&*published, reply) {
+        let is_count = |at: &&usize| items.get(**at) == Some(&Reply::Int(0));
+        for at in Vec::from_iter(positions.iter().filter(is_count)) {
+            items[*at] =
+                Reply::error("UNKNOWN the block has run, but this message may have been lost");
+        }
+    }
+    for Published { counted_at, position, .. } in published {
+        *counted_at = positions.binary_search(position).ok().map(|_| *position);
+    }
+}
+
+/// Also waits a while for the report of a send that has the turn, since that may only have lost its
+/// connection. `None` if an earlier command has failed.
+async fn claim_behind(
+    place: &Place,
+    all_have_succeeded: oneshot::Receiver<()>,
+) -> Option<Result<Claim, Reply>> {
+    let mut claim = place.claim().await;
+    if claim.is_ok() && all_have_succeeded.await.is_err() {
+        if let Ok(Claim::Won(turn)) = claim {
+            turn.pass_on().await;
+        }
+        return None;
+    }
+    let began = Instant::now();
+    while matches!(claim, Ok(Claim::Lost(None))) && began.elapsed() < WAIT_FOR_REPORT {
+        tokio::time::sleep(ASK_FOR_REPORT_EVERY).await;
+        claim = place.claim().await;
+    }
+    Some(claim)
+}
+
 impl Session {
     pub(super) fn publish_in_turn(&mut self, publication: Publication) -> Handled {
         self.send_round();
@@ -65,56 +138,87 @@ impl Session {
         let Some(batch) = &self.batch else {
             return self.queue_without_turn(publication);
         };
-        let permission = match batch.last_message {
-            _ if self.is_answered() => Permission::Denied,
+        let (place, is_last) = (batch.place, !batch.goes_on());
+        let row = batch.messages.as_ref().filter(|row| row.last_place + 1 == place);
+        let first = row.map_or_else(|| (place, batch.words.clone()), |row| row.first.clone());
+        let permission = match row.and_then(|row| row.permission) {
+            _ if self.is_answered() => None,
             // It would overtake a message that has been refused, and that its client sends again.
-            _ if batch.has_failed => return Err(not_begun()),
-            Some((last, permission)) if last + 1 == batch.place => permission,
-            _ if batch.place > 1 => self.claim_messages().map(|()| Permission::ByTurn)?,
-            _ if batch.age.is_none() => Permission::Granted,
-            _ => Permission::Denied,
+            _ if batch.has_failed => return Err(self.refusal_of_batch()),
+            Some(permission) => Some(permission),
+            None if first.0 > 1 => Some(self.claim_row(first.clone())?),
+            None if batch.age.is_none() => Some(Permission::Granted),
+            None => Some(Permission::Denied),
         };
-        self.batch.iter_mut().for_each(|it| it.last_message = Some((it.place, permission)));
+        let row = Row { first, last_place: place, permission };
+        self.batch.as_mut().expect("it was just used").messages = Some(row);
         match permission {
-            Permission::Granted => self.queue_without_turn(publication),
-            Permission::ByTurn => self.queue_message(Purpose::PublishInTurn(publication)),
-            Permission::Denied if self.is_answered() => self.answer(SKIPPED),
-            Permission::Denied => self.answer(Reply::Int(0)),
+            None => self.answer(SKIPPED),
+            Some(Permission::Granted) => self.queue_without_turn(publication),
+            Some(Permission::ByTurn) => {
+                self.queue_message(Purpose::PublishInTurn(publication, place, is_last))
+            }
+            Some(Permission::Denied) => self.answer(Reply::error(IN_DOUBT)),
         }
     }
 
     /// Competes for a turn while the earlier commands run, and passes it on if one of them fails.
-    fn claim_messages(&mut self) -> Handled {
+    fn claim_row(&mut self, (number, words): (usize, Arc<[Bytes]>)) -> Result<Permission, Reply> {
         let batch = self.batch.as_ref().expect("only called in a batch");
         let earlier = batch.ticket..self.replies.next_ticket();
         let sent = self.time_of_sending(false)?;
         // An earlier release has published all of a first send's messages, and taken no turn.
-        let (place, may_have_run) = (self.place(sent), self.may_have_met_earlier_release());
-        let claim =
-            async move { if may_have_run { Ok(Claim::Lost(None)) } else { place.claim().await } };
-        let (tell, all_have_succeeded) = oneshot::channel();
+        if self.may_have_met_earlier_release() {
+            return Ok(Permission::Denied);
+        }
+        let place = Place { number, words, ..self.place(sent) };
+        let ((tell, all_have_succeeded), (give, turn)) = (oneshot::channel(), oneshot::channel());
         match self.replies.is_empty() {
             true => _ = tell.send(()),
             false => self.message_turns.get_or_insert_default().waiting.push_back((earlier, tell)),
         }
-        let signal = self.replies.expect_signal(Purpose::Turn, self.version);
+        let signal = self.replies.expect_signal(Purpose::Turn(turn), self.version);
+        let refusal = self.refusal_of_batch();
         tokio::spawn(async move {
-            signal.give_reply(&match claim.await {
-                Ok(Claim::Won(turn)) => match all_have_succeeded.await {
-                    Ok(()) => {
-                        turn.spend();
-                        Reply::OK
-                    }
-                    Err(_) => {
-                        turn.pass_on().await;
-                        not_begun()
-                    }
-                },
-                Ok(Claim::Lost(_)) => Reply::Int(0),
-                Err(error) => error,
+            signal.give_reply(&match claim_behind(&place, all_have_succeeded).await {
+                Some(Ok(Claim::Won(turn))) => {
+                    _ = give.send(turn);
+                    Reply::OK
+                }
+                Some(Ok(Claim::Lost(report))) => report.unwrap_or(Reply::Int(0)),
+                Some(Err(error)) => error,
+                None => refusal,
             });
         });
-        Ok(())
+        Ok(Permission::ByTurn)
+    }
+
+    /// The answer to a message whose reply has its turn.
+    pub(super) fn publish_in_row(
+        &mut self,
+        message: Publication,
+        place: usize,
+        is_last: bool,
+    ) -> Reply {
+        let current = self.message_turns.as_mut().and_then(|it| it.current.take());
+        let mut current = current.expect("its row has begun");
+        // Once one is out, no repeat could publish the rest, so they go even if they are late.
+        if let Ok(HeldTurn { turn: Some(turn), published_through: None }) = &current
+            && let Err(refusal) = turn.check_deadline()
+        {
+            current = Err(refusal);
+        }
+        let answer = match &mut current {
+            Ok(held) => {
+                held.published_through = Some(place);
+                self.publish(message)
+            }
+            Err(Reply::Int(through)) if place as i64 <= *through => Reply::Int(0),
+            Err(Reply::Int(_)) => Reply::error(IN_DOUBT),
+            Err(error) => error.clone(),
+        };
+        self.message_turns.get_or_insert_default().current = (!is_last).then_some(current);
+        answer
     }
 
     fn queue_without_turn(&mut self, publication: Box<Publication>) -> Handled {

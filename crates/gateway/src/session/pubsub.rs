@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onetrip_commands::published::{Publication, Published};
-use onetrip_commands::{Reply, limits};
+use onetrip_commands::{Reply, limits, parse_integer};
+use onetrip_driver::Uptime;
 use onetrip_services::{Delivery, Mailbox, PUBLISHING_TURN, PubSub, Sender, Topic, TopicKind};
 use onetrip_transport::BoxFuture;
 
@@ -41,8 +42,15 @@ pub(super) struct Publisher {
     pub spent: Duration,
     /// The messages of the reply in hand that this turn has had no time for.
     left: Vec<Published>,
-    /// As of the latest reply.
-    pub sender: Option<Sender>,
+    /// As of the latest reply, with a time before which its batch had not been sent.
+    pub sender: Option<(Sender, Uptime)>,
+    /// Set by `CLIENT FROM`, for the batches that name none.
+    pub own_sender: Option<Sender>,
+}
+
+pub(super) fn parse_sender(id: &[u8], epoch: &[u8]) -> Option<Sender> {
+    let number = |word| u64::try_from(parse_integer(word)?).ok();
+    Some(Sender { id: number(id)?, epoch: number(epoch)? })
 }
 
 /// A connection's subscriptions. They end with it.
@@ -160,6 +168,20 @@ impl Session {
                 leaving: HashMap::new(),
             })
         }))
+    }
+
+    /// `CLIENT FROM id epoch`
+    pub(super) fn set_sender(&mut self, id: &[u8], epoch: &[u8]) -> Result<Reply, Reply> {
+        let sender =
+            parse_sender(id, epoch).ok_or_else(|| Reply::error("ERR expected two numbers"));
+        self.publisher.own_sender = Some(sender?);
+        Ok(Reply::OK)
+    }
+
+    /// `CLIENT MOVED`
+    pub(super) fn note_move(&mut self) -> Result<Reply, Reply> {
+        self.subscriber()?.mailbox.note_move();
+        Ok(Reply::OK)
     }
 
     /// It is confirmed once every node knows, so that no later message passes the subscriber by.

@@ -5,7 +5,7 @@ use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Completion, Sent};
 use onetrip_transport::BoxFuture;
 
-use super::batch::{SKIPPED, not_begun};
+use super::batch::SKIPPED;
 use super::requests::on_outcome;
 use super::state::{Handled, Session};
 use super::verbs::Role;
@@ -29,7 +29,7 @@ impl Session {
             if !matches!(role, Role::Anew | Role::Data) {
                 match batch.unanswered_place() {
                     None => return Ok(Some(SKIPPED)),
-                    Some(_) if batch.has_failed => return Err(not_begun()),
+                    Some(_) if batch.has_failed => return Err(self.refusal_of_batch()),
                     Some(_) if role == Role::Unrepeated && batch.age.is_some() => {
                         return Err(in_doubt());
                     }

@@ -32,6 +32,8 @@ const REMEMBERED_TAGS: usize = 16_384;
 pub(super) struct StaleMode {
     /// Zero once the connection has ended the mode. Its reads may still be under way then.
     max_age: Duration,
+    /// The ticket of the `READONLY` that set it. An earlier read may be sent again later.
+    set_at: u64,
     /// The commands before this ticket may have had any tag.
     first_known: u64,
     /// All of those, and the commands on the tags that are not in `tags`, were answered by then.
@@ -117,7 +119,8 @@ impl Session {
         }
         self.shared.services.stale_reads.expect(max_age);
         let is_new = self.stale_mode.is_none();
-        self.stale_mode.get_or_insert_default().max_age = max_age;
+        let mode = self.stale_mode.get_or_insert_default();
+        (mode.max_age, mode.set_at) = (max_age, self.replies.next_ticket());
         if is_behind || is_new && self.stream.is_some() {
             self.keep_stale_reads_behind();
         }
@@ -139,9 +142,9 @@ impl Session {
         Reply::OK
     }
 
-    /// `None` unless the command that is being handled is a read that may be stale.
-    pub(super) fn tolerance_of(&self, command: &Command) -> Option<Tolerance> {
-        let max_age = self.stale_mode.as_ref()?.max_age;
+    /// `None` unless the command with this ticket is a read that may be stale.
+    pub(super) fn tolerance_of(&self, command: &Command, ticket: u64) -> Option<Tolerance> {
+        let max_age = self.stale_mode.as_ref().filter(|mode| mode.set_at < ticket)?.max_age;
         let may_be_stale = !max_age.is_zero()
             && command.read_only
             && transaction::can_run(command)

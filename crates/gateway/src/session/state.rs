@@ -70,6 +70,8 @@ pub struct Session {
     pub(super) is_gathering: bool,
     /// Set by `CLIENT ORDER`, in place of its user's.
     pub(super) own_order: Option<Order>,
+    /// `CLIENT ORDER` has answered `tag` for this user, and the client goes by that.
+    pub(super) told_tag_order: Option<UserId>,
     pub(super) bulk: Bulk,
     pub(super) version: Version,
     /// `None` until it has logged in.
@@ -145,6 +147,7 @@ impl Session {
             planner: Planner::default(),
             is_gathering: false,
             own_order: None,
+            told_tag_order: None,
             bulk: Bulk::default(),
             version: Version::Resp2,
             has_lease: false,

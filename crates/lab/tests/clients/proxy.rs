@@ -254,6 +254,28 @@ fn a_subscriber_that_moves_gets_no_message_that_was_on_its_way_before() {
     assert_eq!(hear_the_rest(&mut moved, &near), [0; 0]);
 }
 
+/// The old node of its subscriber has given it the message of epoch 1, of which the new one knows nothing.
+#[test]
+fn a_subscriber_that_the_proxy_has_moved_gets_no_message_of_an_earlier_send() {
+    let (cluster, proxy) = three_regions();
+    let mut listener = Wire::open(&proxy.address);
+    listener.expect(&[("SUBSCRIBE news", "*3")]);
+    let nodes = [1, 2].map(|node| cluster.node(node).resp);
+    let mut stalled = nodes.each_ref().map(|node| Wire::open(node));
+    for (id, wire) in stalled.iter_mut().enumerate() {
+        wire.expect(&[(&format!("BATCH t{id} 1 FROM {id} 0"), "+OK")]);
+    }
+    cluster.fault(Fault::kill([EAST])).unwrap();
+    for (wire, node) in stalled.iter_mut().zip(&nodes) {
+        hear_the_rest(&mut listener, node);
+        wire.expect(&[("PUBLISH news 1", ":")]);
+        let publish = || _ = Wire::open(node).pipeline(&["BATCH u 1 FROM 9 0", "PUBLISH news 2"]);
+        let heard = hear_until(&mut listener, publish, |&it| it == 2);
+        let rest = hear_the_rest(&mut listener, node);
+        assert!(!heard.contains(&1) && !rest.contains(&1), "{heard:?} {rest:?}");
+    }
+}
+
 #[test]
 fn a_write_that_a_library_sends_again_after_its_timeout_is_not_applied_twice() {
     let cluster = one_node();

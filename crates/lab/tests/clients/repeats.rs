@@ -2,6 +2,8 @@
 
 use onetrip_commands::sha1_hex;
 use onetrip_lab::Fault;
+use onetrip_lab::check::health::PATIENCE;
+use onetrip_lab::process::wait_for;
 
 use crate::Cluster;
 use crate::common::seeded::fresh_token;
@@ -188,6 +190,30 @@ fn a_message_behind_a_failed_write_is_left_to_the_repeat() {
 }
 
 #[test]
+fn a_repeat_answers_0_only_for_the_messages_that_have_gone_out() {
+    const IN_DOUBT: &str = "-ERR an earlier send of this batch may have published";
+    let (cluster, mut wire) = single_node();
+    let mut subscriber = subscribe(&cluster);
+    let commands = ["INCR n", "PUBLISH news a", "PUBLISH news b", "INCR m"];
+    // The rest of the first send never arrives, and it reports only as its connection ends.
+    let mut first = Wire::open(&cluster.node(0).resp);
+    first.expect(&[("BATCH t 4", "+OK"), (commands[0], ":1"), (commands[1], ":1")]);
+    let mut repeat = |answered: usize| {
+        let header = format!("BATCH t 4 AGAIN 50 {answered}");
+        let replies = wire.pipeline(&[&[&header[..]], &commands[..]].concat());
+        assert!(replies[3].text.starts_with(IN_DOUBT) && replies[4].text == ":1", "{replies:?}");
+        replies[2].text.clone()
+    };
+    assert!(repeat(0).starts_with(IN_DOUBT));
+    drop(first);
+    let is_reported = || Ok((repeat(0) == ":0").then_some(()));
+    assert!(wait_for(PATIENCE, is_reported).unwrap().is_some());
+    assert_eq!(repeat(2), "+SKIPPED");
+    wire.expect(&[("BATCH u 1 AGAIN 50 0", "+OK"), ("PUBLISH news c", IN_DOUBT)]);
+    assert_eq!(heard(&mut subscriber, &mut wire), "a");
+}
+
+#[test]
 fn the_scripts_of_a_batch_publish_in_its_order() {
     let (cluster, mut wire) = single_node();
     let mut subscriber = subscribe(&cluster);
@@ -231,9 +257,9 @@ fn a_block_of_a_batch_counts_the_receivers_of_its_messages() {
     let (cluster, mut wire) = single_node();
     let _subscriber = subscribe(&cluster);
     let script = "EVAL \"redis.call('PUBLISH', 'news', 1) return 7\" 1 n";
-    for (header, count) in [("BATCH t 4", ":1"), ("BATCH t 4 AGAIN 50 0", ":0")] {
+    for (header, count) in [("BATCH t 4", ":1"), ("BATCH t 4 AGAIN 50 0", "-UNKNOWN")] {
         let reply = wire.pipeline(&[header, "MULTI", script, "PUBLISH news 2", "EXEC"]).remove(4);
-        assert_eq!([&reply.items[0].text, &reply.items[1].text], [":7", count]);
+        assert_eq!([0, 1].map(|at| reply.items[at].text.split(' ').next().unwrap()), [":7", count]);
     }
 }
 

@@ -65,6 +65,26 @@ fn a_cluster_without_users_can_refuse_every_write_that_has_no_token() {
 }
 
 #[test]
+fn no_client_goes_by_an_order_that_has_been_changed() {
+    let cluster = TestCluster::on("single-node");
+    let [told, sharing] = &mut [(); 2].map(|()| cluster.client(&cluster.names()[0]));
+    let is_ordered = |client: &mut Client, token: &str| {
+        let before = info_number(client, "onetrip", "commands_in_transactions");
+        say(client, &[&format!("BATCH {token} 4 BYUSER"), "GET a", "GET b", "GET c", "GET d"]);
+        info_number(client, "onetrip", "commands_in_transactions") > before
+    };
+    user(&cluster, "set default --order tag").unwrap();
+    assert_eq!(say(told, &["CLIENT ORDER", "PING"]), ["\"tag\"", "PONG"]);
+    assert_eq!(say(sharing, &["CLIENT ORDER TAG"]), ["OK"]);
+    assert!(!is_ordered(sharing, "before"));
+
+    user(&cluster, "set default --order connection").unwrap();
+    assert!(is_ordered(sharing, "after"));
+    assert!(told.call(&["BATCH", "late", "1"]).unwrap().is_error("TRYAGAIN"));
+    assert!(told.call(&["INCR", "gold"]).is_err());
+}
+
+#[test]
 fn each_user_has_its_own_settings_which_change_under_open_connections() {
     let cluster = TestCluster::with(|options| UpOptions {
         topology: Some("single-node".into()),

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::batch::{Batch, Form, Key};
+use crate::batch::{Batch, Form, Key, Order};
 use crate::request::{Kind, Request};
 
 /// A node runs an ordered batch as one transaction, which is cheap for so few tags.
@@ -71,8 +71,8 @@ struct Entry {
     opening: Option<Opening>,
     tags: Vec<u64>,
     has_step: bool,
-    /// Some of its requests must keep an order that the node's groups would not give cheaply.
-    wants_order: bool,
+    /// Set if some of its requests must keep an order that the node's groups would not give cheaply.
+    order: Option<Order>,
     /// How many older batches it waits for. A barrier or a batch of messages waits for all.
     blockers: usize,
     follows_all: bool,
@@ -148,12 +148,15 @@ impl Plan {
             (Kind::Message, _) => self.place_message(&request, now),
             (Kind::Keyed, _) if !is_ordered && !follows_messages && !request.ends_watch => {
                 let id = self.place_by_tags(&request, route, now);
-                return self.add(id, request, false, now);
+                return self.add(id, request, None, now);
             }
             _ => self.place_barrier(&request, now),
         };
-        let wants_order = is_ordered || request.is_step() || request.tags.len() > 1;
-        self.add(id, request, wants_order, now);
+        let order = match is_ordered {
+            true => Some(Order::ByUser),
+            false => (request.is_step() || request.tags.len() > 1).then_some(Order::Always),
+        };
+        self.add(id, request, order, now);
     }
 
     /// Gives `begin` the batches that may begin.
@@ -165,7 +168,7 @@ impl Plan {
                 self.open.remove(&opening);
             }
             let is_one_group = batch.len() == 1 || entry.tags.len() < 2 && !entry.has_step;
-            batch.is_ordered = entry.wants_order && !is_one_group;
+            batch.order = entry.order.filter(|_| !is_one_group);
             begin(batch);
         }
     }
@@ -249,7 +252,7 @@ impl Plan {
                 && uses.iter().all(|it| it.group == uses[0].group && !it.is_step);
             // Otherwise it takes a round trip more, but keeps a large batch from being ordered.
             if joins_group || entry.is_waiting() || entry.tags.len() <= FEW_TAGS {
-                entry.wants_order |= !joins_group;
+                entry.order = entry.order.max((!joins_group).then_some(Order::Always));
                 return id;
             }
         }
@@ -312,7 +315,7 @@ impl Plan {
         id
     }
 
-    fn add(&mut self, id: Id, request: Request, wants_order: bool, now: Instant) {
+    fn add(&mut self, id: Id, request: Request, order: Option<Order>, now: Instant) {
         let entry = self.entries.get_mut(&id).expect("it was just found");
         let own = |tag| self.tags.get(tag).filter(|it| it.batch == id);
         let group = request.tags.iter().find_map(own).map_or(request.id, |it| it.group);
@@ -327,7 +330,7 @@ impl Plan {
             }
         }
         entry.has_step |= is_step;
-        entry.wants_order |= wants_order;
+        entry.order = entry.order.max(order);
         entry.batch.as_mut().expect("it is open").add(request, now);
     }
 }

@@ -8,12 +8,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use onetrip_resp::encode;
 use tokio::time::Instant;
 
 use super::replies::Owed;
 use super::{Event, Reading, Repeater, State, TICK, Watch};
 use crate::batch::{Batch, Form, Key, Terms};
-use crate::link::{ASK_INFO, Address, Link};
+use crate::link::{Address, Link};
 use crate::request::Kind;
 use crate::view::Health;
 use crate::watcher::Hint;
@@ -22,8 +23,6 @@ use crate::watcher::Hint;
 const UNWRITTEN_BYTES: usize = 64 << 10;
 /// After reading so much, the caller is asked whether it has room for more.
 const BYTES_A_POLL: usize = 256 << 10;
-/// A user's setting for the order may change while a link is open.
-const ASK_INFO_EVERY: Duration = Duration::from_secs(10);
 /// A node answers within its `request_timeout_ms`, and a pop this often. It gets a little longer.
 const POPS_ANSWER_EVERY: Duration = Duration::from_secs(10);
 const GRACE: Duration = Duration::from_secs(5);
@@ -243,6 +242,8 @@ impl Repeater {
         let (link, shared) =
             (lease.link.as_mut().expect("it is dialed"), self.cluster.shared.clone());
         if std::mem::take(&mut lease.lacks_subscriptions) {
+            encode(&mut link.output, &["CLIENT", "MOVED"]);
+            lease.owed.push_back(Owed::Move);
             let commands = self.subscriptions.write(&mut link.output);
             lease.owed.extend((0..commands).map(|_| Owed::Resubscription));
         }
@@ -251,12 +252,6 @@ impl Repeater {
         {
             let is_bare = self.is_only_subscriber();
             let batch = &mut self.flights.get_mut(&key).expect("it is queued").batch;
-            let is_stale = now - link.info_asked_at > ASK_INFO_EVERY || link.info.is_none();
-            if is_stale && !is_bare && batch.settings.is_empty() {
-                link.info_asked_at = now;
-                link.output.extend_from_slice(ASK_INFO);
-                lease.owed.push_back(Owed::Info);
-            }
             let terms = Terms {
                 link: lease.number,
                 stamp_ms: link.clock.map(|clock| clock.reached_by(now).as_millis() as u64),
@@ -298,7 +293,7 @@ impl Repeater {
         }
         let sends = lease.owed.into_iter().filter_map(|owed| match owed {
             Owed::Send { key, send, .. } => Some((key, send)),
-            Owed::Info | Owed::Resubscription => None,
+            Owed::Move | Owed::Resubscription => None,
         });
         for (key, send) in
             sends.chain(lease.queued.into_iter().map(|key| (key, Default::default())))
@@ -320,7 +315,7 @@ impl Repeater {
             self.cluster.hint(Hint::Look(lease.address.clone()));
             let is_prompt = lease.owed.front().is_some_and(|owed| match owed {
                 Owed::Send { key, .. } => !self.flights[key].batch.may_take_long,
-                Owed::Info | Owed::Resubscription => true,
+                Owed::Move | Owed::Resubscription => true,
             });
             // A subscriber stays, since it would lose messages as it moves.
             let may_go_home = !lease.is_busy() && self.watch.is_none() && !self.is_subscribed();

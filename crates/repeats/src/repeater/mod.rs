@@ -87,8 +87,6 @@ pub struct Repeater {
     profile: Arc<Profile>,
     subscriptions: Subscriptions,
     watch: Option<Watch>,
-    /// What a link has last said of this profile's user.
-    orders_untagged: Option<bool>,
     has_written: bool,
     may_repeat: bool,
     flights: HashMap<Key, Flight>,
@@ -143,7 +141,6 @@ impl Repeater {
             profile,
             subscriptions: Subscriptions::default(),
             watch: None,
-            orders_untagged: None,
             has_written: false,
             may_repeat: true,
             flights: HashMap::default(),
@@ -173,9 +170,10 @@ impl Repeater {
         &self.view
     }
 
-    /// Whether this client's commands with a key that has no tag keep their places among all.
+    /// Whether this client's commands with a key that has no tag may have to keep their places among
+    /// all. Its user's setting can change at any moment, so only its own `CLIENT ORDER` counts here.
     pub fn orders_untagged(&self) -> bool {
-        self.orders_untagged.unwrap_or(self.view.orders_untagged || self.view.shards == 0)
+        !self.profile.orders_by_tag()
     }
 
     /// Whether it has subscriptions.

@@ -9,7 +9,7 @@ use super::leases::{Failure, Lease};
 use super::{Event, Repeater, State};
 use crate::batch::{Form, Key, Send};
 use crate::clock::Clock;
-use crate::link::{Info, error_in};
+use crate::link::error_in;
 use crate::subscriptions::{is_confirmation, is_message};
 use crate::watcher::Hint;
 
@@ -25,7 +25,8 @@ pub(super) enum Owed {
         /// A batch that it trails has failed, so its replies must not count.
         is_void: bool,
     },
-    Info,
+    /// `CLIENT MOVED`, which a node of 0.5.0 refuses.
+    Move,
     /// A command that gives a new link some of the client's subscriptions.
     Resubscription,
 }
@@ -42,7 +43,7 @@ impl Repeater {
                 !send.awaits_header && self.flights[key].batch.form == Form::Subscriptions
             }
             Some(Owed::Resubscription) => true,
-            Some(Owed::Info) | None => false,
+            Some(Owed::Move) | None => false,
         };
         let may_be_message = !self.profile.is_resp3() && (is_confirming || self.is_subscribed());
         let is_push = frame[0] == b'>' || may_be_message && is_message(&frame);
@@ -67,10 +68,7 @@ impl Repeater {
         }
         match lease.owed.front_mut() {
             None => return Err(Failure("a node has sent a reply to nothing".into(), true)),
-            Some(Owed::Info) => {
-                let link = lease.link.as_mut().expect("it has received");
-                link.info = Info::read(&frame);
-            }
+            Some(Owed::Move) => {}
             Some(Owed::Resubscription) => {
                 error_in(&frame).map_or(Ok(()), |error| Err(Failure(error.into(), true)))?
             }
@@ -136,9 +134,6 @@ impl Repeater {
             return Ok(());
         }
         lease.owed.pop_front();
-        let link = lease.link.as_mut().expect("it has received");
-        self.orders_untagged =
-            link.info.as_ref().map(|info| info.orders_untagged).or(self.orders_untagged);
         if !batch.is_answered() {
             return self.handle_failed_send(lease, key, now);
         }
@@ -188,8 +183,6 @@ impl Repeater {
         let link = lease.link.as_mut().expect("it has received");
         link.profile = self.profile.clone();
         if self.profile.login() != before.login() {
-            // Order is the safe guess for a user of whom nothing is known yet.
-            (link.info, self.orders_untagged) = (None, Some(true));
             self.cluster.hint(Hint::Login(self.profile.login()));
         }
         match self.has_written && self.profile.allows_stale_reads() && !before.allows_stale_reads()

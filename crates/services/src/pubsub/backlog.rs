@@ -31,6 +31,8 @@ pub struct Arrival {
     pub origin: Origin,
     /// If it was published at another node, that was after this time.
     pub sent_after: Option<Uptime>,
+    /// If it has a [`Sender`], that sent its command after this time.
+    pub commanded_after: Option<Uptime>,
 }
 
 /// Messages with the same origin keep their order.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
+use onetrip_driver::Uptime;
 use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
@@ -48,6 +49,8 @@ struct State {
     /// What has come since the connection last took all that it could.
     untaken_bytes: usize,
     is_cut_off: bool,
+    /// When its client came here from another node.
+    moved_at: Option<Uptime>,
     waker: Option<Waker>,
 }
 
@@ -60,12 +63,21 @@ impl Mailbox {
         Mailbox { connection, thread, all_untaken_bytes, state: Mutex::default() }
     }
 
+    /// Says that its client has had messages from another node. This one may not know their epochs,
+    /// so it withholds what a [`Sender`](crate::Sender) has sent until now. That may be earlier.
+    pub fn note_move(&self) {
+        self.state.lock().moved_at = Some(Uptime::now());
+    }
+
     /// Returns the size of the copy.
     pub(super) fn push(&self, topic: &Topic, arrival: &Arrival) -> usize {
         let (channel, payload) =
             (arrival.publication.channel.clone(), arrival.publication.payload.clone());
         let delivery = Delivery { topic: topic.clone(), channel, payload, origin: arrival.origin };
         let (bytes, mut state) = (delivery.bytes(), self.state.lock());
+        if state.moved_at.zip(arrival.commanded_after).is_some_and(|(moved, sent)| sent < moved) {
+            return 0;
+        }
         state.bytes += bytes;
         state.untaken_bytes += bytes;
         self.all_untaken_bytes.fetch_add(bytes, Relaxed);
@@ -138,8 +150,9 @@ async fn a_mailbox_past_its_limit_keeps_nothing_and_stays_past_it() {
     let topic = Topic { kind: crate::TopicKind::Channel, name: "video".into() };
     let (channel, payload) = (topic.name.clone(), vec![0; 1 << 20].into());
     let publication = super::Publication { is_sharded: false, channel, payload };
+    let (topics, sent_after, commanded_after) = Default::default();
     let arrival =
-        Arrival { publication, topics: Vec::new(), origin: Origin::Node(1), sent_after: None };
+        Arrival { publication, topics, origin: Origin::Node(1), sent_after, commanded_after };
     (0..40).for_each(|_| _ = mailbox.push(&topic, &arrival));
     assert!(mailbox.pop(&Context::from_waker(Waker::noop()), |_| true).is_none());
     assert!(mailbox.held_bytes() > MAX_SUBSCRIBER_BYTES);

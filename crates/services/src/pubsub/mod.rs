@@ -153,9 +153,11 @@ impl PubSub {
         topics.iter().for_each(|topic| state.set_member(topic, mailbox, Membership::Out, now));
     }
 
-    /// Returns the number of subscriptions in the cluster that the message was sent to.
-    pub fn publish(&self, publication: Publication, sender: Option<Sender>) -> usize {
-        let sender = sender.filter(|_| self.node.client.version().has(Version::V0_7));
+    /// Returns the number of subscriptions in the cluster that the message was sent to. A sender
+    /// comes with a time before which it had not sent the message's command.
+    pub fn publish(&self, publication: Publication, from: Option<(Sender, Uptime)>) -> usize {
+        let from = from.filter(|_| self.node.client.version().has(Version::V0_7));
+        let (sender, commanded_after) = from.unzip();
         let state = &mut *self.state.lock();
         let (own, mut receivers, mut to) = (self.node.identity, 0, Vec::new());
         let mut topics = Vec::new();
@@ -170,9 +172,15 @@ impl PubSub {
         let number = state.last_published;
         if sender.is_none_or(|sender| state.senders.admit(sender)) {
             let (publication, origin) = (publication.clone(), Origin::of(own.node, sender));
-            state.backlog.push(Arrival { publication, topics, origin, sent_after: None });
+            state.backlog.push(Arrival {
+                publication,
+                topics,
+                origin,
+                sent_after: None,
+                commanded_after,
+            });
         }
-        state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication }, sender);
+        state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication }, from);
         self.hand_out(state);
         receivers
     }
@@ -355,8 +363,9 @@ impl PubSub {
         &self,
         line: &Line,
         envelope: Envelope,
-        sender: Option<Sender>,
+        from: Option<(Sender, Duration)>,
     ) -> Option<BoxFuture<()>> {
+        let (sender, age) = from.unzip();
         let state = &mut *self.state.lock();
         let Envelope { origin: (origin, boot), number, ref to, ref publication } = envelope;
         let last = state.last_delivered.entry(origin).or_default();
@@ -369,7 +378,14 @@ impl PubSub {
             let (topics, origin) =
                 (wanted.map(|(topic, _)| topic).collect(), Origin::of(origin, sender));
             let (publication, sent_after) = (publication.clone(), Some(line.heard_until()));
-            state.backlog.push(Arrival { publication, topics, origin, sent_after });
+            let commanded_after = sent_after.zip(age).map(|(at, age)| at - age);
+            state.backlog.push(Arrival {
+                publication,
+                topics,
+                origin,
+                sent_after,
+                commanded_after,
+            });
             self.hand_out(state);
         }
         state.backlog.wait_for_room()
@@ -390,12 +406,14 @@ impl State {
     }
 
     /// Sends the envelope to each of the other nodes that it names.
-    fn pass_on(&self, mut envelope: Envelope, sender: Option<Sender>) {
+    fn pass_on(&self, mut envelope: Envelope, from: Option<(Sender, Uptime)>) {
         for node in std::mem::take(&mut envelope.to) {
             if let Some(line) = self.listeners.get(&node) {
                 let envelope = Envelope { to: vec![node], ..envelope.clone() };
-                line.send(&match sender {
-                    Some(sender) => Message::PublishFrom(envelope, sender),
+                line.send(&match from {
+                    Some((sender, at)) => {
+                        Message::PublishFrom(envelope, sender, at.elapsed().as_micros() as u64)
+                    }
                     None => Message::Publish(envelope),
                 });
             }

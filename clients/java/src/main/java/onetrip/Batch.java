@@ -14,6 +14,7 @@ import redis.clients.jedis.exceptions.JedisDataException;
 /** Commands that are sent together, until each has a reply that is final. docs/clients.md describes BATCH. */
 final class Batch {
     private static final Object UNANSWERED = new Object();
+    private static final String MAY_BE_PUBLISHED = "ERR an earlier send of this batch may have published this message";
     private static final long FIRST_PAUSE_MS = 50;
     /** Whatever pause a refusal asks for, there is time for so many. */
     private static final int LEAST_TRIES = 8;
@@ -142,7 +143,8 @@ final class Batch {
                 toRepeat.set(place, Conversation.command(isExec ? "DISCARD" : "NOPERM"));
                 toBeKeptBy = null;
             }
-            replies[place] = reply;
+            boolean isInDoubt = begins(reply, MAY_BE_PUBLISHED);
+            replies[place] = isInDoubt ? inDoubt(MAY_BE_PUBLISHED) : reply;
             lastReplyNs = System.nanoTime();
         }
     }

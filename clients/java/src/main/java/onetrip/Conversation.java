@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import redis.clients.jedis.CommandArguments;
 
 /** What a connection remembers from one batch to the next. */
@@ -24,6 +25,17 @@ final class Conversation {
     boolean hasLostWatch;
     /** That of the link. A node of 0.5.0 has none. */
     Clock clock;
+    /** The epoch rises with each link, so that a message which an earlier one's node still holds is dropped. */
+    private final long senderId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    private long epoch;
+    /** The application's own CLIENT ORDER, if any. */
+    private CommandArguments order;
+
+    /** The first commands of a new link. An earlier release refuses them. */
+    List<CommandArguments> greeting() {
+        var from = command("CLIENT").addObjects("FROM", senderId, epoch++);
+        return order == null ? List.of(from, command("SENT")) : List.of(from, order, command("SENT"));
+    }
 
     /** The commands of each batch that can now be sent. docs/clients.md says where they end. */
     List<List<CommandArguments>> divide(List<CommandArguments> commands) {
@@ -62,6 +74,10 @@ final class Conversation {
 
     void noteEnded(CommandArguments command, boolean hasSucceeded) {
         String name = nameOf(command);
+        if (name.equals("RESET")) order = null;
+        if (name.equals("CLIENT") && command.size() == 3 && wordAt(command, 1).equals("ORDER") && hasSucceeded) {
+            order = command;
+        }
         if (ENDS_BLOCK.contains(name) || name.equals("UNWATCH")) {
             isWatching = false;
         } else if (name.equals("WATCH") && hasSucceeded) {
@@ -86,10 +102,14 @@ final class Conversation {
         return new CommandArguments(() -> name.getBytes(UTF_8));
     }
 
+    private static String wordAt(CommandArguments command, int at) {
+        return new String(command.get(at).getRaw(), UTF_8).toUpperCase(Locale.ROOT);
+    }
+
     /** Of the command itself, if it is under a ONCE of the application's own. */
     static String nameOf(CommandArguments command) {
         for (int at = 0; ; at += 2) {
-            String name = new String(command.get(at).getRaw(), UTF_8).toUpperCase(Locale.ROOT);
+            String name = wordAt(command, at);
             if (!(name.equals("ONCE") || name.equals("PX")) || at + 2 >= command.size()) return name;
         }
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisSocketFactory;
 import redis.clients.jedis.HostAndPort;
@@ -67,11 +68,14 @@ final class Link {
         }
     }
 
-    /** Returns null if the node has none. */
-    Clock askClock() {
-        connection.sendCommand(Conversation.command("SENT"));
-        Object reply = receive();
-        if (reply instanceof RuntimeException error && Batch.isOutage(error)) throw error;
+    /** Returns the clock that the last command asks for, or null if the node has none. */
+    Clock greet(List<CommandArguments> greeting) {
+        greeting.forEach(connection::sendCommand);
+        Object reply = null;
+        for (int place = 0; place < greeting.size(); place++) {
+            reply = receive();
+            if (reply instanceof RuntimeException error && Batch.isOutage(error)) throw error;
+        }
         return reply instanceof List<?> reading ? new Clock(reading) : null;
     }
 

@@ -165,7 +165,7 @@ final class RepeatingConnection extends Connection {
                 // Not when the last one is lost, since a WATCH on that may be noted only afterwards.
                 conversation.hasLostWatch = true;
                 link = new Link(node, config);
-                conversation.clock = link.askClock();
+                conversation.clock = link.greet(conversation.greeting());
             }
             if (isDisconnected) throw new JedisConnectionException("The connection was closed.");
             link.send(batch);
