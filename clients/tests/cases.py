@@ -698,9 +698,9 @@ def order_is_kept_as_soon_as_the_operator_has_changed_it(do, stage):
     keys, overtakers = [f"@{number}" for number in range(20)], []
     stage.administer("set", stage.user, "--order", "connection")
     for _ in range(3):
-        stage.relay.at("FIRST", refuse)
+        stage.relay.at("GIFT", refuse)
     verb = "turn_by_turn" if stage.language == "node" else "pipeline"
-    assert do(verb, *(f"INCR {key}" for key in ["@first", *keys])).split("\t") == ["1"] * 21
+    assert do(verb, *(f"INCR {key}" for key in ["@gift", *keys])).split("\t") == ["1"] * 21
     assert overtakers and not any(overtakers)
 
 

@@ -17,6 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
+use crate::abandoned::Fate;
 use crate::gathering::{Gathering, Piece};
 use crate::replies::error;
 use crate::session::Session;
@@ -41,19 +42,22 @@ const STUCK_FOR: Duration = Duration::from_secs(60);
 /// A subscriber is closed once so much waits for it.
 const MESSAGES_BYTES: usize = 32 << 20;
 /// A client that hangs up this long after its last command has waited for a reply, and may resend.
+/// So may one that has gone on sending behind a write of this age, unless it then takes its replies.
 const HAS_WAITED: Duration = Duration::from_millis(20);
-/// So may one that has gone on sending, while a write was unanswered for this long.
+/// After this long it may in any case, since something between us may swallow replies.
 const HAS_SEEN_AN_OUTAGE: Duration = Duration::from_secs(4);
 /// One that hangs up sooner than this may have closed only its own half, and is still answered.
 const HAS_GIVEN_UP: Duration = Duration::from_millis(500);
 /// The longest wait for the nodes' table of commands, which the first client may have to fetch.
 const TABLE_TIMEOUT: Duration = Duration::from_secs(10);
 const LAST_READ_WITHIN: Duration = Duration::from_secs(1);
+/// A socket that is closed answers what is written to it with a reset.
+const RESET_WITHIN: Duration = Duration::from_millis(250);
 const STOPPED: &str = "UNKNOWN it may or may not have been applied: the connection is ending";
 const PAUSED: &str =
     "TRYAGAIN the proxy was paused as this connection ended, so nothing more was run";
 
-type Wait = Pin<Box<dyn Future<Output = ()> + Send>>;
+pub type Wait = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 enum End {
     /// It has been given all its replies.
@@ -78,6 +82,8 @@ struct Connection {
     /// The input has no further whole command.
     is_starved: bool,
     has_hung_up: bool,
+    /// Set once its writes count as abandoned, with whether it may have closed only its own half.
+    fate: Option<(Fate, bool)>,
     read_at: Instant,
     written_at: Instant,
     table_wait: Option<Wait>,
@@ -105,6 +111,7 @@ pub async fn serve(proxy: Arc<Proxy>, socket: TcpStream, client: IpAddr) {
         next: None,
         is_starved: true,
         has_hung_up: false,
+        fate: None,
         read_at: now,
         written_at: now,
         table_wait: None,
@@ -141,6 +148,9 @@ impl Connection {
             self.look_for_a_pause(now);
             self.take_input(cx, now)?;
             self.hold.take_if(|timer| timer.as_mut().poll(cx).is_ready());
+            if self.hold.is_none() && self.session.release_write(cx, now) {
+                continue;
+            }
             let Session { plan, repeater, .. } = &mut self.session;
             let is_gathering = plan.has_ready() && !self.gathering.is_over(cx);
             if !is_gathering {
@@ -310,15 +320,18 @@ impl Connection {
         // It may have been frozen within this very turn.
         self.look_for_a_pause(Instant::now());
         let replies = &self.session.replies;
-        let has_given_up = replies.owed() > 0 && now - self.read_at >= HAS_GIVEN_UP;
+        let has_given_up = self.is_owed() && now - self.read_at >= HAS_GIVEN_UP
+            || self.session.holds_a_write() && self.may_resend(now);
         if has_given_up || self.has_waited_through_a_pause() {
             // It may have closed only its own half, and must learn why nothing has run.
-            if replies.owed() == 0 && replies.unwritten().is_empty() {
+            if !self.is_owed() && replies.unwritten().is_empty() {
                 _ = self.socket.try_write(&error(PAUSED));
             }
             return Err(ErrorKind::UnexpectedEof.into());
-        } else if self.has_waited_in_vain(now) {
-            self.proxy.abandoned.add(std::mem::take(&mut self.session.recent), now);
+        } else if self.may_resend(now) {
+            self.session.may_hold_writes = false;
+            let (fate, _) = self.fate.insert((Fate::default(), !self.has_waited_in_vain(now)));
+            self.proxy.abandoned.add(std::mem::take(&mut self.session.recent), fate, now);
         }
         self.has_hung_up = true;
         self.session.repeater.stop_repeating();
@@ -328,15 +341,27 @@ impl Connection {
     /// What has only now been read may have been sent long ago.
     fn has_waited_through_a_pause(&self) -> bool {
         let has_input = !self.input.is_empty() || self.next.is_some();
-        self.hold.is_some() && (self.session.replies.owed() > 0 || has_input)
+        self.hold.is_some() && (self.is_owed() || has_input)
+    }
+
+    fn is_owed(&self) -> bool {
+        self.session.replies.owed() > 0 || self.session.holds_a_write()
+    }
+
+    /// Counts only those that are unanswered.
+    fn has_write_as_old_as(&self, age: Duration, now: Instant) -> bool {
+        let Session { replies, recent, .. } = &self.session;
+        recent.oldest_from(replies.first_owed()).is_some_and(|at| now - at >= age)
     }
 
     fn has_waited_in_vain(&self, now: Instant) -> bool {
-        let Session { replies, recent, .. } = &self.session;
-        let oldest = recent.oldest_from(replies.first_owed());
-        replies.owed() > 0 && now - self.read_at >= HAS_WAITED
-            || oldest.is_some_and(|at| now - at >= HAS_SEEN_AN_OUTAGE)
+        self.is_owed() && now - self.read_at >= HAS_WAITED
+            || self.has_write_as_old_as(HAS_SEEN_AN_OUTAGE, now)
             || self.has_waited_through_a_pause()
+    }
+
+    fn may_resend(&self, now: Instant) -> bool {
+        self.has_waited_in_vain(now) || self.has_write_as_old_as(HAS_WAITED, now)
     }
 
     fn take_events(&mut self, now: Instant) {
@@ -429,15 +454,15 @@ impl Connection {
             || self.has_hung_up && self.is_starved
             || self.phase > Phase::Stopping
             || self.phase == Phase::Stopping && is_between_calls;
-        let is_answered = replies.owed() == 0 && replies.unwritten().is_empty();
+        let is_answered = !self.is_owed() && replies.unwritten().is_empty();
         (takes_no_more && is_answered).then_some(End::Answered)
     }
 
     async fn close(mut self, end: End) {
         let now = Instant::now();
-        let has_waited = self.has_waited_in_vain(now);
+        let has_waited = self.may_resend(now);
         let Session { replies, recent, repeater, .. } = &mut self.session;
-        let is_in_doubt = repeater.abandon();
+        let in_doubt_until = repeater.abandon();
         // Its last replies have come so late that it may have given up as they came.
         let was_slow = recent.oldest_from(0).is_some_and(|at| self.written_at - at >= HAS_GIVEN_UP)
             && now - self.written_at < LAST_READ_WITHIN;
@@ -449,20 +474,35 @@ impl Connection {
                 was_slow && self.has_hung_up && !matches!(self.socket.take_error(), Ok(None))
             }
         };
-        if may_resend {
-            recent.retain(|id| is_in_doubt || replies.is_answered(id));
-            self.proxy.abandoned.add(std::mem::take(recent), now);
+        if may_resend || self.fate.is_some() {
+            recent.retain(|id| in_doubt_until.is_some() || replies.is_answered(id));
+            let (fate, may_be_half_closed) = self.fate.get_or_insert_default();
+            self.proxy.abandoned.add(std::mem::take(recent), fate, now);
+            *may_be_half_closed &= !may_resend;
         }
-        let Connection { proxy, mut socket, session, counted_bytes, .. } = self;
+        let Connection { proxy, mut socket, session, counted_bytes, fate, .. } = self;
         let (repeater, must_linger) = (session.repeater, now - self.written_at < LAST_READ_WITHIN);
         drop((session.plan, session.replies, self.input, self.parser));
         proxy.counts.buffer_bytes.fetch_sub(counted_bytes, Relaxed);
         let hang_up = async move {
             // To close with input unread would be a reset, which may destroy the last replies.
-            if matches!(end, End::Answered) && must_linger && socket.shutdown().await.is_ok() {
-                _ = timeout(LAST_READ_WITHIN, tokio::io::copy(&mut socket, &mut tokio::io::sink()))
-                    .await;
-            }
+            let is_shut =
+                matches!(end, End::Answered) && must_linger && socket.shutdown().await.is_ok();
+            let mut sink = tokio::io::sink();
+            let has_ended = is_shut
+                && timeout(LAST_READ_WITHIN, tokio::io::copy(&mut socket, &mut sink)).await.is_ok_and(|it| it.is_ok());
+            let Some((fate, may_be_half_closed)) = fate else { return };
+            tokio::spawn(async move {
+                if has_ended && may_be_half_closed {
+                    sleep(RESET_WITHIN).await;
+                    if matches!(socket.take_error(), Ok(None)) {
+                        fate.note_answered();
+                    }
+                }
+                drop(socket);
+                sleep_until(in_doubt_until.unwrap_or(now)).await;
+                drop(fate);
+            });
         };
         tokio::join!(hang_up, repeater.wind_up());
     }

@@ -43,6 +43,10 @@ impl Replies {
         self.first
     }
 
+    pub fn next_id(&self) -> u64 {
+        self.first + self.slots.len() as u64
+    }
+
     pub fn owed(&self) -> usize {
         self.slots.len()
     }
@@ -65,7 +69,7 @@ impl Replies {
 
     fn add(&mut self, slot: Slot) -> u64 {
         self.slots.push_back(slot);
-        self.first + self.slots.len() as u64 - 1
+        self.next_id() - 1
     }
 
     /// Adds a reply that needs no node.

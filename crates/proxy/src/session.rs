@@ -5,6 +5,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Context;
 
 use bytes::Bytes;
 use onetrip_commands::limits::REQUEST_BYTES;
@@ -13,7 +14,8 @@ use onetrip_repeats::{Kind, Plan, Repeater, Request, View, without_once};
 use tokio::time::Instant;
 
 use crate::Proxy;
-use crate::abandoned::{REFUSAL, Recent};
+use crate::abandoned::{Finding, REFUSAL, Recent};
+use crate::connection::Wait;
 use crate::replies::{Replies, error};
 
 const OK: &str = "+OK\r\n";
@@ -31,6 +33,10 @@ pub struct Session {
     pub recent: Recent,
     /// The size of the requests that have no reply yet.
     pub request_bytes: usize,
+    /// A write that may be a library's repeat, and what it waits for. No later command passes it.
+    held: Option<(Box<Request>, Wait)>,
+    /// It ends once others may wait for this connection, which must then not wait for them.
+    pub may_hold_writes: bool,
     block: Option<Block>,
     watch: Option<Watch>,
     /// No further command may be handled until all before it are finished.
@@ -76,6 +82,8 @@ impl Session {
             replies: Replies::default(),
             recent: Recent::default(),
             request_bytes: 0,
+            held: None,
+            may_hold_writes: true,
             block: None,
             watch: None,
             must_drain: false,
@@ -89,7 +97,23 @@ impl Session {
 
     /// Whether the next command may be handled now.
     pub fn is_ready(&self) -> bool {
-        !self.is_closing && (!self.must_drain || self.plan.is_empty())
+        !self.is_closing && !self.holds_a_write() && (!self.must_drain || self.plan.is_empty())
+    }
+
+    /// Whether the last command has yet to get its place among the replies.
+    pub fn holds_a_write(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// Goes on with that write if it can. True if it has.
+    pub fn release_write(&mut self, cx: &mut Context, now: Instant) -> bool {
+        let mut has_gone_on = false;
+        while let Some((request, _)) = self.held.take_if(|it| it.1.as_mut().poll(cx).is_ready()) {
+            let view = self.repeater.view().clone();
+            self.submit(*request, &view, now);
+            has_gone_on = true;
+        }
+        has_gone_on
     }
 
     /// Whether the client is between a WATCH or a MULTI and its EXEC.
@@ -101,7 +125,12 @@ impl Session {
         let block_bytes =
             if let Some(Block::Open(block)) = &self.block { block.held_bytes() } else { 0 };
         let sends_bytes = self.request_bytes + self.plan.held_bytes() + self.repeater.held_bytes();
-        block_bytes + sends_bytes + self.replies.held_bytes() + self.recent.held_bytes()
+        let write_bytes = self.held.as_ref().map_or(0, |(write, _)| write.held_bytes());
+        block_bytes
+            + write_bytes
+            + sends_bytes
+            + self.replies.held_bytes()
+            + self.recent.held_bytes()
     }
 
     /// Returns false if it must be given the command again, once it [is ready](Self::is_ready).
@@ -261,13 +290,20 @@ impl Session {
         let abandoned = &self.proxy.abandoned;
         let fingerprint = (request.is_unsafe_to_resend())
             .then(|| abandoned.fingerprint(self.client, request.bytes()));
-        if fingerprint.is_some_and(|it| abandoned.take(it, now)) {
-            self.proxy.counts.refused_resends.fetch_add(1, Relaxed);
-            self.watch = self.watch.take().or(request.ends_watch.then_some(Watch::Whole));
-            return match request.ends_watch {
-                true => self.end_unsent(error(REFUSAL), view, now),
-                false => self.replies.answer(error(REFUSAL)),
-            };
+        match fingerprint.map(|it| (it, abandoned.take(it, self.may_hold_writes, now))) {
+            Some((_, Finding::Later(wait))) => return self.held = Some((request.into(), wait)),
+            Some((fingerprint, Finding::Repeat)) => {
+                self.proxy.counts.refused_resends.fetch_add(1, Relaxed);
+                // Its library may give up again before it has read this.
+                let (first_owed, id) = (self.replies.first_owed(), self.replies.next_id());
+                self.recent.push(id, fingerprint, first_owed, now);
+                self.watch = self.watch.take().or(request.ends_watch.then_some(Watch::Whole));
+                return match request.ends_watch {
+                    true => self.end_unsent(error(REFUSAL), view, now),
+                    false => self.replies.answer(error(REFUSAL)),
+                };
+            }
+            Some((_, Finding::New)) | None => {}
         }
         let bytes = request.held_bytes() + REQUEST_OVERHEAD_BYTES;
         (request.id, self.request_bytes) = (self.replies.expect(bytes), self.request_bytes + bytes);

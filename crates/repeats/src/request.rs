@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::clock::Moment;
 use crate::cluster::Cluster;
 use crate::profile::is_setting;
+use crate::scripts::Script;
 use crate::table::{Table, lower_case};
 
 /// The hash slots of Redis Cluster.
@@ -60,6 +61,7 @@ pub struct Request {
     pub(crate) has_untagged_key: bool,
     pub(crate) writes: bool,
     pub(crate) is_script: bool,
+    pub(crate) scripts: SmallVec<[Script; 1]>,
     /// It has a message, or a script that is not known to be quiet.
     pub(crate) publishes: bool,
     pub(crate) has_token: bool,
@@ -102,6 +104,7 @@ impl Request {
             has_untagged_key: false,
             writes: false,
             is_script: false,
+            scripts: SmallVec::new(),
             publishes: false,
             has_token: false,
             has_many_words: false,
@@ -234,7 +237,11 @@ impl Request {
         };
         self.writes |= row.writes || self.has_token;
         self.is_script |= row.is_script;
-        self.publishes |= row.is_script && table.scripts.may_publish(name, &words[1..]);
+        if row.is_script {
+            let script = table.scripts.called_by(name, &words[1..]);
+            self.publishes |= !script.is_some_and(|script| script.is_quiet);
+            self.scripts.extend(script);
+        }
         let earlier_tags = self.tags.len();
         let has_all_keys = row.visit_keys(words, |key| self.add_key(key)).is_some();
         let says_block = || words.iter().any(|word| word.eq_ignore_ascii_case(b"block"));

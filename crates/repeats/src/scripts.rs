@@ -15,30 +15,44 @@ const REMEMBERED: usize = 100_000;
 #[derive(Clone, Default)]
 pub struct QuietScripts(Arc<RwLock<HashSet<[u8; DIGEST_LENGTH]>>>);
 
+/// The script that a command runs.
+#[derive(Clone, Copy)]
+pub(crate) struct Script {
+    pub digest: [u8; DIGEST_LENGTH],
+    /// The command has its source, which the cluster stores before it answers.
+    pub has_source: bool,
+    pub is_quiet: bool,
+}
+
 impl QuietScripts {
-    /// Takes note of a script's source, and returns whether it is quiet.
-    pub fn learn(&self, source: &[u8]) -> bool {
-        if !is_quiet(source) {
-            return false;
-        }
+    /// Takes note of a script's source.
+    pub(crate) fn learn(&self, source: &[u8]) -> Script {
         let digest = Sha1::from(source).digest().bytes();
-        let is_wanted = |known: &HashSet<_>| known.len() < REMEMBERED && !known.contains(&digest);
-        if is_wanted(&self.0.read()) {
+        let (is_known, has_room) = {
+            let known = self.0.read();
+            (known.contains(&digest), known.len() < REMEMBERED)
+        };
+        let is_quiet = is_known || is_quiet(source);
+        if is_quiet && !is_known && has_room {
             self.0.write().insert(digest);
         }
-        true
+        Script { digest, has_source: true, is_quiet }
     }
 
-    /// Whether this call of a script or a function may publish. Any whose source is unknown may.
-    pub fn may_publish(&self, lower_case_name: &[u8], args: &[Bytes]) -> bool {
-        let Some(script) = args.first() else { return false };
-        let mut digest = [0; DIGEST_LENGTH];
-        !match lower_case_name {
-            b"eval" | b"eval_ro" => self.learn(script),
+    /// `None` for the call of a function. A script whose source is unknown is not quiet.
+    pub(crate) fn called_by(&self, lower_case_name: &[u8], args: &[Bytes]) -> Option<Script> {
+        let (script, mut digest) = (args.first()?, [0; DIGEST_LENGTH]);
+        match lower_case_name {
+            b"eval" | b"eval_ro" => Some(self.learn(script)),
             b"evalsha" | b"evalsha_ro" => {
-                hex::decode_to_slice(script, &mut digest).is_ok() && self.0.read().contains(&digest)
+                hex::decode_to_slice(script, &mut digest).ok()?;
+                Some(Script {
+                    digest,
+                    has_source: false,
+                    is_quiet: self.0.read().contains(&digest),
+                })
             }
-            _ => false,
+            _ => None,
         }
     }
 }
@@ -83,7 +97,8 @@ fn is_quiet_use(text: &[u8]) -> Option<bool> {
 fn a_script_may_publish_unless_its_source_is_known_and_spells_out_other_commands() {
     let scripts = QuietScripts::default();
     let may_publish = |name: &str, script: &str| {
-        scripts.clone().may_publish(name.as_bytes(), &[Bytes::copy_from_slice(script.as_bytes())])
+        let args = [Bytes::copy_from_slice(script.as_bytes())];
+        !scripts.clone().called_by(name.as_bytes(), &args).is_some_and(|it| it.is_quiet)
     };
     let digest = |source: &str| Sha1::from(source).digest().to_string();
     let quiet =

@@ -1,8 +1,8 @@
 //! `onetrip proxy`, as a plain client sees it. The fault check has its clients under all faults.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::process::wait_for;
@@ -296,6 +296,60 @@ fn a_write_that_a_library_sends_again_after_its_timeout_is_not_applied_twice() {
     assert!(reply == ":1" || reply == ":2", "{reply}");
 }
 
+/// A proxy that has sent this write to its only node, which is paused.
+fn stuck_write(write: &str) -> (Cluster, Proxy, Wire) {
+    let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 3000));
+    let (proxy, metric) = start_with_metrics(&cluster, &[]);
+    let mut impatient = open_pinned(&proxy);
+    cluster.fault(Fault::pause([cluster.node(0).name])).unwrap();
+    let batches = metric("batches_total");
+    send(&mut impatient, write);
+    eventually("the write has gone to the node", || metric("batches_total") > batches);
+    (cluster, proxy, impatient)
+}
+
+#[test]
+fn a_librarys_repeat_is_refused_each_time_and_only_once_its_first_send_is_over() {
+    let began = Instant::now();
+    let (_cluster, proxy, mut impatient) = stuck_write("INCR gold");
+    for _ in 0..2 {
+        // The library's timeout.
+        std::thread::sleep(Duration::from_secs(1));
+        impatient.finish_writing();
+        assert_eq!(impatient.read(), None);
+        impatient = Wire::open(&proxy.address);
+        send(&mut impatient, "INCR gold|GET gold");
+        assert!(hear(&mut impatient).starts_with("-UNKNOWN a connection has hung up"));
+        assert!(began.elapsed() > Duration::from_secs(3));
+    }
+}
+
+#[test]
+fn a_library_that_sends_until_it_gives_up_has_its_repeat_refused() {
+    let (cluster, proxy, mut busy) = stuck_write("INCR gold");
+    std::thread::sleep(Duration::from_millis(100));
+    send(&mut busy, "GET gems");
+    drop(busy);
+    let mut again = Wire::open(&proxy.address);
+    again.expect(&[("MULTI", "+OK"), ("DISCARD", "+OK")]);
+    send(&mut again, "INCR gold");
+    cluster.fault(Fault::resume([cluster.node(0).name])).unwrap();
+    assert!(hear(&mut again).starts_with("-UNKNOWN a connection has hung up"));
+}
+
+#[test]
+#[should_panic(expected = "it was applied twice")]
+fn a_write_that_is_sent_again_at_once_is_not_applied_twice() {
+    let cluster = one_node();
+    let (proxy, mut direct) = (cluster.proxy(), Wire::open(&cluster.node(0).resp));
+    for player in 0..1000 {
+        let key = format!("gold{player}");
+        send(&mut Wire::open(&proxy.address), &format!("INCR {key}"));
+        Wire::open(&proxy.address).call(&["INCR", &key]);
+        assert!(direct.insist(&["GET", &key]) != "$2", "it was applied twice");
+    }
+}
+
 #[test]
 fn a_write_that_is_sent_again_while_the_proxy_is_frozen_is_applied_once() {
     let cluster = one_node();
@@ -318,6 +372,27 @@ fn a_write_that_is_sent_again_while_the_proxy_is_frozen_is_applied_once() {
         assert_eq!((impatient.read(), hear(again)), (None, ":1".into()));
         again.expect(&[(&format!("GET gold{player}"), "$1")]);
     }
+}
+
+#[test]
+fn reads_that_trail_each_other_get_past_a_refusal() {
+    let cluster = Cluster::start("three-regions", |it| it.set("leader_regions", "'eu'"));
+    let (proxy, metric) = start_with_metrics(&cluster, &[]);
+    let mut socket = TcpStream::connect(&proxy.address).unwrap();
+    let mut replies = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    let refusal = crate::batch::refused().replace("return", "return redis.call('GET', KEYS[1]) or");
+    write!(socket, "GET {{a}}\r\n").unwrap();
+    replies.next();
+    write!(socket, "EVAL_RO {refusal} 1 {{b}}\r\n").unwrap();
+    std::thread::spawn(move || {
+        while write!(socket, "GET {{a}}\r\n").is_ok() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    });
+    eventually("it has been refused", || metric("repeats_total") > 3.0);
+    Wire::open(&cluster.node(0).resp).insist(&["SET", "{b}", "open"]);
+    assert_eq!(Vec::from_iter(replies.by_ref().take(2)), ["$4", "open"]);
+    replies.take(300).for_each(|reply| assert_eq!(reply, "$-1"));
 }
 
 #[test]

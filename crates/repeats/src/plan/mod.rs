@@ -11,12 +11,14 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use sha1_smol::DIGEST_LENGTH;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::batch::{Batch, Form, Key, Order};
 use crate::request::{Kind, Request};
+use crate::scripts::Script;
 
 /// A node runs an ordered batch as one transaction, which is cheap for so few tags.
 const FEW_TAGS: usize = 8;
@@ -35,6 +37,8 @@ pub struct Plan {
     next_id: Id,
     /// The newest use of each tag.
     tags: HashMap<u64, Use>,
+    /// The digests of the scripts whose sources are in a batch. A call by digest must follow that.
+    sources: HashSet<[u8; DIGEST_LENGTH]>,
     barrier: Option<Id>,
     /// The newest batch of messages.
     messages: Option<Id>,
@@ -70,6 +74,8 @@ struct Entry {
     batch: Option<Batch>,
     opening: Option<Opening>,
     tags: Vec<u64>,
+    /// Those that it has added to the plan's.
+    sources: Vec<[u8; DIGEST_LENGTH]>,
     has_step: bool,
     /// Set if some of its requests must keep an order that the node's groups would not give cheaply.
     order: Option<Order>,
@@ -88,7 +94,7 @@ impl Entry {
 impl Plan {
     /// `pipeline` tells its batches from other plans'. `patience` is the repeater's.
     pub fn new(pipeline: u64, patience: Duration) -> Plan {
-        let (entries, tags, open, ready, pushed_at) = Default::default();
+        let (entries, tags, sources, open, ready, pushed_at) = Default::default();
         let (gathers_for, barrier, messages) = (patience / 8, None, None);
         Plan {
             pipeline,
@@ -96,6 +102,7 @@ impl Plan {
             entries,
             next_id: 0,
             tags,
+            sources,
             barrier,
             messages,
             open,
@@ -137,8 +144,10 @@ impl Plan {
     pub fn push(&mut self, request: Request, route: u32, orders_untagged: bool, now: Instant) {
         let is_ordered = request.has_untagged_key && orders_untagged;
         self.pushed_at = Some(now);
-        // A script's source does not tell for sure whether it publishes.
-        let follows_messages = request.is_script && self.messages.is_some();
+        let awaits_source = |it: &Script| !it.has_source && self.sources.contains(&it.digest);
+        let follows_all = request.ends_watch
+            || request.is_script && self.messages.is_some()
+            || request.scripts.iter().any(awaits_source);
         let barrier = self.barrier.filter(|&id| self.may_join(id, &request, now));
         let id = match (request.kind, barrier) {
             (Kind::Free, _) => {
@@ -146,7 +155,7 @@ impl Plan {
             }
             (_, Some(id)) => id,
             (Kind::Message, _) => self.place_message(&request, now),
-            (Kind::Keyed, _) if !is_ordered && !follows_messages && !request.ends_watch => {
+            (Kind::Keyed, _) if !is_ordered && !follows_all => {
                 let id = self.place_by_tags(&request, route, now);
                 return self.add(id, request, None, now);
             }
@@ -177,7 +186,9 @@ impl Plan {
     /// have waited for it does not count against them.
     pub fn finish(&mut self, key: Key, was_answered: bool, now: Instant) {
         let id = key.batch;
-        let Entry { tags, followers, .. } = self.entries.remove(&id).expect("it ends once");
+        let Entry { tags, sources, followers, .. } =
+            self.entries.remove(&id).expect("it ends once");
+        sources.iter().for_each(|digest| _ = self.sources.remove(digest));
         for tag in tags {
             if self.tags.get(&tag).is_some_and(|it| it.batch == id) {
                 self.tags.remove(&tag);
@@ -200,6 +211,7 @@ impl Plan {
         }
         if self.entries.is_empty() {
             self.tags.shrink_to(FEW_TAGS);
+            self.sources.shrink_to(FEW_TAGS);
         }
     }
 
@@ -329,6 +341,8 @@ impl Plan {
                 _ => entry.tags.push(tag),
             }
         }
+        let sources = request.scripts.iter().filter(|it| it.has_source).map(|it| it.digest);
+        entry.sources.extend(sources.filter(|&digest| self.sources.insert(digest)));
         entry.has_step |= is_step;
         entry.order = entry.order.max(order);
         entry.batch.as_mut().expect("it is open").add(request, now);

@@ -139,6 +139,20 @@ fn usual_pipelines_take_few_round_trips() {
 }
 
 #[test]
+fn a_call_by_digest_waits_until_its_source_is_stored() {
+    let mut plan = Plan::new(0, PATIENCE);
+    for (id, has_source) in [(0, true), (1, false)] {
+        let scripts = [Script { digest: [7; DIGEST_LENGTH], has_source, is_quiet: true }].into();
+        let request =
+            Request { id, commands: 1, tags: [id][..].into(), scripts, ..Request::empty() };
+        plan.push(request, id as u32, true, Instant::now());
+        plan.take_ready(|batch| assert!(batch.has(0)));
+    }
+    plan.finish(Key { pipeline: 0, batch: 0 }, true, Instant::now());
+    assert!(plan.has_ready() && plan.sources.is_empty());
+}
+
+#[test]
 fn batches_that_wait_count_as_memory() {
     let mut plan = Plan::new(0, PATIENCE);
     (0..100)

@@ -158,7 +158,7 @@ impl Repeater {
         };
         let only = match (reading, awaited.map(|flight| flight.state)) {
             (Reading::Nothing, _) => Some(None),
-            (_, Some(State::Sent(number))) => Some(Some(number)),
+            (_, Some(State::Sent(number) | State::Void(number))) => Some(Some(number)),
             // Any batch may be one that the request waits for.
             _ => None,
         };
@@ -277,7 +277,7 @@ impl Repeater {
             batch.tries.cluster = self.view.cluster;
             self.has_written |= batch.writes();
             let send = batch.write(terms, &shared.freezes, &mut link.output);
-            lease.owed.push_back(Owed::Send { key, send, is_void: false });
+            lease.owed.push_back(Owed::Send { key, send });
         }
     }
 

@@ -89,6 +89,8 @@ pub struct Repeater {
     watch: Option<Watch>,
     has_written: bool,
     may_repeat: bool,
+    /// A batch that it has given up may take effect until then.
+    given_up_until: Option<Instant>,
     flights: HashMap<Key, Flight>,
     held_bytes: usize,
     /// The batches that are to be sent now.
@@ -125,6 +127,8 @@ enum State {
     Pausing(Instant),
     /// On the lease with this number.
     Sent(u64),
+    /// The same, but a batch that it trails has failed, so its replies must not count.
+    Void(u64),
     /// It was given up, and may take effect until then.
     Outlasting(Instant),
 }
@@ -143,6 +147,7 @@ impl Repeater {
             watch: None,
             has_written: false,
             may_repeat: true,
+            given_up_until: None,
             flights: HashMap::default(),
             held_bytes: 0,
             due: Vec::new(),
@@ -214,9 +219,9 @@ impl Repeater {
         self.may_repeat = false;
     }
 
-    /// Drops all its batches and links, for a client that has gone. Returns whether a write with no
-    /// reply may have been applied. It is idle once a pop's element has been put back.
-    pub fn abandon(&mut self) -> bool {
+    /// Drops all its batches and links, for a client that has gone. If a write with no reply may
+    /// be applied, it returns until when. It is idle once a pop's element has been put back.
+    pub fn abandon(&mut self) -> Option<Instant> {
         let now = Instant::now();
         (self.subscriptions, self.watch) = Default::default();
         self.profile = Arc::new(self.profile.login());
@@ -227,14 +232,19 @@ impl Repeater {
         (self.may_repeat, self.held_bytes) = (true, 0);
         self.due.clear();
         self.events.clear();
-        let is_in_doubt = flights.iter().any(Batch::is_in_doubt);
+        let in_doubt_until = flights.iter().filter_map(|it| self.in_doubt_until(it)).max();
         for batch in flights {
             match batch.form {
                 Form::GivingUp => self.begin(batch),
                 _ => self.put_back(&batch, now),
             }
         }
-        is_in_doubt
+        in_doubt_until.max(self.given_up_until.filter(|&until| now < until))
+    }
+
+    fn in_doubt_until(&self, batch: &Batch) -> Option<Instant> {
+        let last_at = batch.tries.last_at.filter(|_| batch.is_in_doubt())?;
+        Some(last_at + self.view.request_timeout + SLACK)
     }
 
     /// Ends once it is idle. Call it after [`Repeater::abandon`].
@@ -300,12 +310,14 @@ impl Repeater {
                 }
                 State::Pausing(_) => self.set_state(key, State::Due),
                 State::Outlasting(_) => self.finish(key, false),
-                State::Sent(number) if !flight.batch.may_take_long && self.is_late(key, now) => {
+                State::Sent(number) | State::Void(number)
+                    if !flight.batch.may_take_long && self.is_late(key, now) =>
+                {
                     if let Some(lease) = self.take_lease(number) {
                         self.lose(lease, "it was not answered in time", false, now);
                     }
                 }
-                State::Sent(_) | State::Due => {}
+                State::Sent(_) | State::Void(_) | State::Due => {}
             }
         }
         wake_at.into_iter().for_each(|at| self.wake_by(at));
@@ -316,7 +328,7 @@ impl Repeater {
         match state {
             State::Due => self.due.push(key),
             State::Pausing(at) | State::Outlasting(at) => self.wake_by(at),
-            State::Sent(_) => {}
+            State::Sent(_) | State::Void(_) => {}
         }
     }
 
@@ -381,8 +393,8 @@ impl Repeater {
     fn give_up(&mut self, key: Key, rejection: Option<&str>, now: Instant) {
         let mut flight = self.flights.remove(&key).expect("it is not finished");
         let batch = &mut flight.batch;
-        let doubt = self.view.request_timeout + SLACK;
-        let outlasts = batch.tries.last_at.filter(|_| batch.is_in_doubt()).map(|at| at + doubt);
+        let outlasts = self.in_doubt_until(batch);
+        self.given_up_until = self.given_up_until.max(outlasts);
         if batch.form != Form::GivingUp {
             let answer = |id, reply| self.events.push_back(Event::Reply(id, reply));
             batch.give_up(rejection, &self.cluster.shared.counts, answer);

@@ -1,12 +1,13 @@
 //! Gives what a link receives to the batches that wait for it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::leases::{Failure, Lease};
-use super::{Event, Repeater, State};
+use super::{Event, Flight, Repeater, State};
 use crate::batch::{Form, Key, Send};
 use crate::clock::Clock;
 use crate::link::error_in;
@@ -22,8 +23,6 @@ pub(super) enum Owed {
     Send {
         key: Key,
         send: Send,
-        /// A batch that it trails has failed, so its replies must not count.
-        is_void: bool,
     },
     /// `CLIENT MOVED`, which a node of 0.5.0 refuses.
     Move,
@@ -118,13 +117,11 @@ impl Repeater {
         frame: Bytes,
         now: Instant,
     ) -> Result<(), Failure> {
-        let Some(Owed::Send { key, send, is_void }) = lease.owed.front_mut() else {
-            unreachable!()
-        };
+        let Some(Owed::Send { key, send }) = lease.owed.front_mut() else { unreachable!() };
         let key = *key;
-        let batch = &mut self.flights.get_mut(&key).expect("it was sent").batch;
+        let Flight { batch, state } = self.flights.get_mut(&key).expect("it was sent");
         let has_succeeded = frame[0] != b'-' && frame[0] != b'_' && !frame.starts_with(b"*-1");
-        if let Some(place) = send.count(&frame).filter(|_| !*is_void) {
+        if let Some(place) = send.count(&frame).filter(|_| !matches!(state, State::Void(_))) {
             let freezes = &self.cluster.shared.freezes;
             let reply = batch.take_reply(send, (place, frame), freezes, now);
             let reply = reply.filter(|_| batch.form != Form::GivingUp);
@@ -157,14 +154,7 @@ impl Repeater {
         key: Key,
         now: Instant,
     ) -> Result<(), Failure> {
-        let trails = |key: &Key| !self.flights[key].batch.trails.is_empty();
-        for owed in &mut lease.owed {
-            if let Owed::Send { key, is_void, .. } = owed {
-                *is_void |= trails(key);
-            }
-        }
-        let unsent = Vec::from_iter(lease.queued.iter().copied().filter(trails));
-        lease.queued.retain(|key| !unsent.contains(key));
+        let unsent = self.void_those_behind(lease, key);
         let batch = &self.flights[&key].batch;
         let problem = batch.tries.problem.clone().unwrap_or_default();
         let must_leave = REASONS_TO_LEAVE.iter().any(|reason| problem.contains(reason));
@@ -175,6 +165,28 @@ impl Repeater {
             self.cluster.hint(Hint::Look(lease.address.clone()));
         }
         if is_spoiled { Err(Failure(problem, false)) } else { Ok(()) }
+    }
+
+    /// Voids the sends that trail this failed one, directly or not. Returns those that were only
+    /// queued. Each comes behind all that it trails.
+    fn void_those_behind(&mut self, lease: &mut Lease, key: Key) -> Vec<Key> {
+        let (mut failed, mut unsent) = (BTreeSet::from([key]), Vec::new());
+        let mut is_behind = |key: Key, flight: &Flight| {
+            flight.batch.trails.iter().any(|it| failed.contains(it)) && failed.insert(key)
+        };
+        for owed in &lease.owed {
+            if let Owed::Send { key, .. } = owed
+                && let Some(flight) = self.flights.get_mut(key).filter(|it| is_behind(*key, it))
+            {
+                flight.state = State::Void(lease.number);
+            }
+        }
+        lease.queued.retain(|&key| {
+            let is_void = is_behind(key, &self.flights[&key]);
+            unsent.extend(is_void.then_some(key));
+            !is_void
+        });
+        unsent
     }
 
     fn note_settings(&mut self, lease: &mut Lease, settings: &[Vec<Bytes>]) -> Result<(), Failure> {
