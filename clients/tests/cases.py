@@ -708,7 +708,7 @@ def order_is_kept_as_soon_as_the_operator_has_changed_it(do, stage):
 def connections_own_order_outlives_its_socket(do, stage):
     assert do("call", "CLIENT ORDER CONNECTION") == "OK"
     stage.relay.at("INCR", cut_before)
-    assert do("pipeline", "INCR @", "CLIENT ORDER") == "1\tconnection"
+    assert (do("call", "INCR @"), do("call", "CLIENT ORDER")) == ("1", "connection")
 
 
 @case("node")

@@ -30,9 +30,9 @@ of each new subscription, and gives it only what follows the answer. Every messa
 `a_message_of_an_earlier_epoch_is_dropped_on_whichever_node_it_is_published` and
 `a_subscriber_that_moves_gets_no_message_that_was_on_its_way_before`. A cut link holds the message in the first and the last.
 
-## What remained
+## What remains
 
-Both cases below [have since been ended](../order-of-messages.md). A second tester showed two cases on real processes. Neither doubles a message. The Rust client shares the code.
+Nothing does, since both cases below [have been ended](../order-of-messages.md). A second tester showed two cases on real processes. Neither doubles a message. The Rust client shares the code.
 
 **Two faults.** Both rules are kept by one node, so a subscriber that moves brings no epochs along. Twenty connections
 published 1, 2 and 3. Their node was frozen for 3.8 s with the 1 unanswered, and meanwhile the subscriber's node was killed.

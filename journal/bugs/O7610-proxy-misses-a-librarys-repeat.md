@@ -6,7 +6,8 @@
 
 **Cause.** A repeat with no token has the very bytes of a new write. The proxy knows one only by a hang-up that left a write unanswered
 for 20 ms, by its own clock and in its own memory. So it misses a quicker hang-up, one that a pause of under a second makes look quicker,
-and all that came before a crash.
+and all that came before a crash. An outside test also blocked a game's event loop for 5 s. Its library then timed out on a
+reply that had come on time, which looks like any client that closes after its last call.
 
 **What was tried.** [W7606](W7606-proxy-lets-a-librarys-repeat-through.md) took the limit from 4 s to 20 ms for clients that keep sending,
 and tells a half close by the missing reset. With no limit at all, a script that writes `INCR` and closes its socket would have every

@@ -11,7 +11,16 @@ from redis.exceptions import ConnectionError, RedisError, ResponseError
 
 from ._clock import Clock
 from ._commands import BLOCKING_POPS, ENDS_BLOCK, ENDS_WATCH, SETS_ORDER, Command, pack, prefixed, split, stand_in_for
-from ._errors import in_doubt, invites_repeat, is_denial, is_out_of_touch, is_outage, may_be_published, retry_after_s, text_of
+from ._errors import (
+    in_doubt,
+    invites_repeat,
+    is_denial,
+    is_out_of_touch,
+    is_outage,
+    may_be_published,
+    retry_after_s,
+    text_of,
+)
 
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0

@@ -63,7 +63,7 @@ pub enum Purpose {
     Turn(tokio::sync::oneshot::Receiver<crate::settling::Turn>),
     /// It is one of those messages, with its place, and whether it ends its batch.
     PublishInTurn(Box<Publication>, usize, bool),
-    /// It answers a BATCH, which was sent after that time. The messages behind it are this sender's.
+    /// It answers a BATCH that was sent after that time. The messages behind it are this sender's.
     From(Sender, onetrip_driver::Uptime),
 }
 

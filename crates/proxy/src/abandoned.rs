@@ -7,13 +7,14 @@
 //! first can no longer take effect, since that must not land behind the application's next write.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
+use onetrip_repeats::Request;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -74,8 +75,11 @@ pub enum Finding {
 }
 
 impl Abandoned {
-    pub fn fingerprint(&self, client: IpAddr, request: &[u8]) -> u64 {
-        self.hasher.hash_one((client, request))
+    pub fn fingerprint(&self, client: IpAddr, request: &Request) -> u64 {
+        let mut hasher = self.hasher.build_hasher();
+        client.hash(&mut hasher);
+        request.hash_meaning(&mut hasher);
+        hasher.finish()
     }
 
     pub fn add(&self, recent: Recent, fate: &Fate, now: Instant) {
@@ -158,6 +162,10 @@ impl Recent {
     /// Keeps those for which `may_have_run` holds, given their ids.
     pub fn retain(&mut self, may_have_run: impl Fn(u64) -> bool) {
         self.0.retain(|write| may_have_run(write.id));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -42,7 +42,7 @@ const STUCK_FOR: Duration = Duration::from_secs(60);
 /// A subscriber is closed once so much waits for it.
 const MESSAGES_BYTES: usize = 32 << 20;
 /// A client that hangs up this long after its last command has waited for a reply, and may resend.
-/// So may one that has gone on sending behind a write of this age, unless it then takes its replies.
+/// So may one that has gone on sending behind a write of this age, unless it takes its replies.
 const HAS_WAITED: Duration = Duration::from_millis(20);
 /// After this long it may in any case, since something between us may swallow replies.
 const HAS_SEEN_AN_OUTAGE: Duration = Duration::from_secs(4);
@@ -54,6 +54,7 @@ const LAST_READ_WITHIN: Duration = Duration::from_secs(1);
 /// A socket that is closed answers what is written to it with a reset.
 const RESET_WITHIN: Duration = Duration::from_millis(250);
 const STOPPED: &str = "UNKNOWN it may or may not have been applied: the connection is ending";
+const NOT_BEGUN: &str = "TRYAGAIN the proxy is stopping";
 const PAUSED: &str =
     "TRYAGAIN the proxy was paused as this connection ended, so nothing more was run";
 
@@ -161,6 +162,10 @@ impl Connection {
             if self.session.repeater.is_blocked()
                 && (self.has_hung_up || self.phase > Phase::Stopping)
             {
+                // A library that is left without a reply sends its whole pipeline again.
+                if !self.has_hung_up && !self.session.recent.is_empty() {
+                    self.session.replies.answer_all(&error(STOPPED));
+                }
                 self.write(cx, now)?;
                 return Ok(self.session.replies.unwritten().is_empty().then_some(End::Answered));
             }
@@ -270,6 +275,9 @@ impl Connection {
         if self.is_starved {
             return;
         }
+        if self.phase >= Phase::Draining && !self.session.recent.is_empty() {
+            return self.refuse_input();
+        }
         let view = self.session.repeater.view().clone();
         while self.has_room() {
             let next = self.next.take().map(|words| Ok(Some(Parsed::Command(words))));
@@ -294,6 +302,23 @@ impl Connection {
                 Ok(Some(Parsed::Nothing)) => {}
                 Ok(None) => return self.is_starved = true,
                 Err(why) => self.session.close_with(error(&format!("ERR Protocol error: {why}"))),
+            }
+        }
+    }
+
+    /// Answers the rest of a pipeline with writes, which its library would otherwise send again.
+    fn refuse_input(&mut self) {
+        while !self.session.holds_a_write()
+            && !self.session.is_closing
+            && !self.has_too_many_replies()
+        {
+            let next = self.next.take().map(|words| Ok(Some(Parsed::Command(words))));
+            match next.unwrap_or_else(|| self.parser.next(&mut self.input, LIMIT)) {
+                Ok(Some(Parsed::Command(_) | Parsed::TooLarge)) => {
+                    self.session.replies.answer(error(NOT_BEGUN))
+                }
+                Ok(Some(Parsed::SkippedWatch | Parsed::Nothing)) => {}
+                Ok(None) | Err(_) => return self.is_starved = true,
             }
         }
     }
@@ -368,9 +393,7 @@ impl Connection {
         let session = &mut self.session;
         while let Some(event) = session.repeater.next_event() {
             match event {
-                Event::Reply(id, reply) => {
-                    session.request_bytes -= session.replies.receive(id, &reply)
-                }
+                Event::Reply(id, reply) => session.receive(id, &reply),
                 Event::Push(push) => session.replies.push(&push),
                 Event::Finished { key, was_answered } => {
                     session.plan.finish(key, was_answered, now);
@@ -490,7 +513,9 @@ impl Connection {
                 matches!(end, End::Answered) && must_linger && socket.shutdown().await.is_ok();
             let mut sink = tokio::io::sink();
             let has_ended = is_shut
-                && timeout(LAST_READ_WITHIN, tokio::io::copy(&mut socket, &mut sink)).await.is_ok_and(|it| it.is_ok());
+                && timeout(LAST_READ_WITHIN, tokio::io::copy(&mut socket, &mut sink))
+                    .await
+                    .is_ok_and(|it| it.is_ok());
             let Some((fate, may_be_half_closed)) = fate else { return };
             tokio::spawn(async move {
                 if has_ended && may_be_half_closed {

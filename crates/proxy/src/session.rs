@@ -39,6 +39,8 @@ pub struct Session {
     pub may_hold_writes: bool,
     block: Option<Block>,
     watch: Option<Watch>,
+    /// The latest watched block, until it has succeeded or another watch is begun or ended.
+    watched: Option<Watched>,
     /// No further command may be handled until all before it are finished.
     must_drain: bool,
     /// A SUBSCRIBE or one of its kin may be unanswered.
@@ -65,6 +67,13 @@ enum Watch {
     Broken,
 }
 
+/// A client may send a block again after its TRYAGAIN or UNKNOWN, and counts on its watch then too.
+struct Watched {
+    id: u64,
+    tags: Vec<u64>,
+    has_failed: bool,
+}
+
 fn too_large() -> Bytes {
     error(&format!(
         "ERR the request's size in bytes is over the limit of {REQUEST_BYTES}; nothing was changed"
@@ -86,6 +95,7 @@ impl Session {
             may_hold_writes: true,
             block: None,
             watch: None,
+            watched: None,
             must_drain: false,
             changes_subscriptions: false,
             is_resetting: false,
@@ -177,11 +187,21 @@ impl Session {
             _ => {
                 let mut request = Request::single(&view.table, words);
                 request.ends_watch = words.len() == 1 && is("unwatch") && self.watch.take().is_some();
+                self.watched.take_if(|_| is("watch") || is("unwatch"));
                 self.has_own_login |= is("auth") || is("hello") && words.len() > 4;
                 self.submit(request, view, now);
             }
         }
         true
+    }
+
+    /// Takes the reply to the request with this id.
+    pub fn receive(&mut self, id: u64, reply: &[u8]) {
+        if let Some(watched) = self.watched.take_if(|watched| watched.id == id) {
+            let has_failed = reply.starts_with(b"-TRYAGAIN ") || reply.starts_with(b"-UNKNOWN ");
+            self.watched = has_failed.then_some(Watched { has_failed, ..watched });
+        }
+        self.request_bytes -= self.replies.receive(id, reply);
     }
 
     /// Takes a request that was too large to be read.
@@ -214,6 +234,7 @@ impl Session {
             tokio::spawn(old.wind_up());
         }
         (self.block, self.watch, self.has_own_login) = (None, None, false);
+        self.watched = None;
         self.replies.answer("+RESET\r\n");
     }
 
@@ -264,6 +285,11 @@ impl Session {
             }
             Some(Block::Open(mut block)) => {
                 block.end_block(words);
+                let is_same = |it: &Watched| it.tags.iter().any(|tag| block.tags().contains(tag));
+                if self.watched.take_if(|it| it.has_failed).is_some_and(|it| is_same(&it)) {
+                    let aborted = if self.repeater.is_resp3() { "_\r\n" } else { "*-1\r\n" };
+                    return self.replies.answer(aborted);
+                }
                 block.ends_watch = self.watch.take().is_some();
                 return self.submit(*block, view, now);
             }
@@ -288,9 +314,18 @@ impl Session {
 
     fn submit(&mut self, mut request: Request, view: &View, now: Instant) {
         let abandoned = &self.proxy.abandoned;
-        let fingerprint = (request.is_unsafe_to_resend())
-            .then(|| abandoned.fingerprint(self.client, request.bytes()));
-        match fingerprint.map(|it| (it, abandoned.take(it, self.may_hold_writes, now))) {
+        let fingerprint =
+            (request.is_unsafe_to_resend()).then(|| abandoned.fingerprint(self.client, &request));
+        let finding = fingerprint.map(|it| (it, abandoned.take(it, self.may_hold_writes, now)));
+        if request.ends_watch && !request.tags().is_empty() {
+            let has_failed = matches!(finding, Some((_, Finding::Repeat)));
+            self.watched = Some(Watched {
+                id: self.replies.next_id(),
+                tags: request.tags().into(),
+                has_failed,
+            });
+        }
+        match finding {
             Some((_, Finding::Later(wait))) => return self.held = Some((request.into(), wait)),
             Some((fingerprint, Finding::Repeat)) => {
                 self.proxy.counts.refused_resends.fetch_add(1, Relaxed);

@@ -1,6 +1,7 @@
 //! A command or a block, with all that decides where and when it may be sent.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -61,7 +62,8 @@ pub struct Request {
     pub(crate) has_untagged_key: bool,
     pub(crate) writes: bool,
     pub(crate) is_script: bool,
-    pub(crate) scripts: SmallVec<[Script; 1]>,
+    /// Each with the bytes that its command has up to the end of its source or digest.
+    pub(crate) scripts: SmallVec<[(Script, Range<usize>); 1]>,
     /// It has a message, or a script that is not known to be quiet.
     pub(crate) publishes: bool,
     pub(crate) has_token: bool,
@@ -167,6 +169,22 @@ impl Request {
         &self.bytes
     }
 
+    /// Hashes its words, but for whether a script is given by its source or its digest.
+    pub fn hash_meaning(&self, hasher: &mut impl Hasher) {
+        let mut start = 0;
+        for (script, bytes) in &self.scripts {
+            hasher.write(&self.bytes[start..bytes.start]);
+            hasher.write(&script.digest);
+            start = bytes.end;
+        }
+        hasher.write(&self.bytes[start..]);
+    }
+
+    /// The hashes of its keys' tags.
+    pub fn tags(&self) -> &[u64] {
+        &self.tags
+    }
+
     /// About how much memory it takes.
     pub fn held_bytes(&self) -> usize {
         self.bytes.len() + self.tags.len() * size_of::<u64>() + self.settings_bytes
@@ -201,6 +219,7 @@ impl Request {
 
     /// Returns the kind that the command has by itself, and with no token.
     fn add(&mut self, table: &Table, all_words: &[Bytes]) -> Kind {
+        let start = self.bytes.len();
         self.append(all_words);
         let (words, mut buffer) = (without_once(all_words), Default::default());
         self.has_token = words.len() < all_words.len();
@@ -240,7 +259,9 @@ impl Request {
         if row.is_script {
             let script = table.scripts.called_by(name, &words[1..]);
             self.publishes |= !script.is_some_and(|script| script.is_quiet);
-            self.scripts.extend(script);
+            let framed = |word: &Bytes| word.len() + word.len().max(1).ilog10() as usize + 6;
+            let end = self.bytes.len() - words.iter().skip(2).map(framed).sum::<usize>();
+            self.scripts.extend(script.map(|script| (script, start..end)));
         }
         let earlier_tags = self.tags.len();
         let has_all_keys = row.visit_keys(words, |key| self.add_key(key)).is_some();

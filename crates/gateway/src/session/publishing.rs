@@ -5,7 +5,7 @@
 //! row share one turn. Those that begin a batch are published by its first send alone, at no cost.
 //! Only the message waits, and the commands behind it start at once.
 //!
-//! The send that has a turn reports how far it has published. Another answers 0 only by that report.
+//! The send that has a turn reports how far it has published. Others answer 0 only by that.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -96,7 +96,7 @@ impl MessageTurns {
 }
 
 /// Has the items at these positions of a block's reply count their messages' receivers. A token
-/// keeps the reply without the messages, and nothing says whether an earlier send has published them.
+/// keeps the reply without the messages, and nothing says whether an earlier send published them.
 pub(super) fn count_in_block(positions: &[usize], published: &mut [Published], reply: &mut Reply) {
     if let ([], Reply::Array(items)) = (&*published, reply) {
         let is_count = |at: &&usize| items.get(**at) == Some(&Reply::Int(0));

@@ -30,11 +30,15 @@ pub fn close_tag(cluster: &Cluster, tag: &str) {
     set_all(cluster, GateState::TagClosed(ClosedTag::new(tag.as_bytes(), 0, 1)));
 }
 
+pub fn open_tag(cluster: &Cluster) {
+    set_all(cluster, GateState::TagOpened { pass: 1 });
+}
+
 /// The words `ONCE token`, behind which any command gets `TRYAGAIN`, since the token has the pass
 /// of a restore that is over.
 pub fn refused_once(cluster: &Cluster) -> String {
     close_tag(cluster, "closed");
-    set_all(cluster, GateState::TagOpened { pass: 1 });
+    open_tag(cluster);
     let token = ClosedTag::new(b"closed", 0, 1).token(0);
     format!("ONCE \"{}\"", String::from_iter(token.iter().map(|byte| format!("\\x{byte:02x}"))))
 }

@@ -9,6 +9,7 @@ use onetrip_lab::process::wait_for;
 use onetrip_lab::{Fault, Proxy, UpOptions};
 
 use crate::Cluster;
+use crate::gates::{close_tag, open_tag};
 use crate::wire::Wire;
 
 const EAST: &str = "us-east-1";
@@ -254,7 +255,7 @@ fn a_subscriber_that_moves_gets_no_message_that_was_on_its_way_before() {
     assert_eq!(hear_the_rest(&mut moved, &near), [0; 0]);
 }
 
-/// The old node of its subscriber has given it the message of epoch 1, of which the new one knows nothing.
+/// Its old node may have given it later ones, of whose epoch the new one knows nothing.
 #[test]
 fn a_subscriber_that_the_proxy_has_moved_gets_no_message_of_an_earlier_send() {
     let (cluster, proxy) = three_regions();
@@ -380,19 +381,55 @@ fn reads_that_trail_each_other_get_past_a_refusal() {
     let (proxy, metric) = start_with_metrics(&cluster, &[]);
     let mut socket = TcpStream::connect(&proxy.address).unwrap();
     let mut replies = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
-    let refusal = crate::batch::refused().replace("return", "return redis.call('GET', KEYS[1]) or");
     write!(socket, "GET {{a}}\r\n").unwrap();
     replies.next();
-    write!(socket, "EVAL_RO {refusal} 1 {{b}}\r\n").unwrap();
+    close_tag(&cluster, "closed");
+    write!(socket, "GET {{closed}}\r\n").unwrap();
     std::thread::spawn(move || {
         while write!(socket, "GET {{a}}\r\n").is_ok() {
             std::thread::sleep(Duration::from_millis(10));
         }
     });
     eventually("it has been refused", || metric("repeats_total") > 3.0);
-    Wire::open(&cluster.node(0).resp).insist(&["SET", "{b}", "open"]);
-    assert_eq!(Vec::from_iter(replies.by_ref().take(2)), ["$4", "open"]);
+    open_tag(&cluster);
     replies.take(300).for_each(|reply| assert_eq!(reply, "$-1"));
+}
+
+#[test]
+fn a_watched_block_that_has_failed_does_not_run_unwatched_when_it_is_sent_again() {
+    let cluster = one_node();
+    let proxy = start(&cluster, &["--repeat-for", "2"]).unwrap();
+    let mut wire = Wire::open(&proxy.address);
+    let block = |reply| [("MULTI", "+OK"), ("INCR {closed}gold", "+QUEUED"), ("EXEC", reply)];
+    assert_eq!(wire.insist(&["WATCH", "{closed}gold"]), "+OK");
+    close_tag(&cluster, "closed");
+    wire.expect(&block("-"));
+    open_tag(&cluster);
+    wire.expect(&block("*-1"));
+}
+
+#[test]
+fn a_script_that_is_sent_again_with_its_source_is_refused() {
+    let script = "return(redis.call('INCR',KEYS[1]))";
+    let (_cluster, proxy, mut impatient) =
+        stuck_write(&format!("EVALSHA {} 1 n", onetrip_commands::sha1_hex(script.as_bytes())));
+    std::thread::sleep(Duration::from_secs(1));
+    impatient.finish_writing();
+    assert_eq!(impatient.read(), None);
+    let reply = Wire::open(&proxy.address).call(&["EVAL", script, "1", "n"]).text;
+    assert!(reply.starts_with("-UNKNOWN a connection has hung up"), "{reply}");
+}
+
+#[test]
+fn a_stop_answers_all_of_a_pipeline_whose_write_has_run() {
+    let cluster = one_node();
+    let mut proxy = cluster.proxy();
+    let mut wire = Wire::open(&proxy.address);
+    send(&mut wire, "INCR done|BLPOP jobs 0|PING");
+    assert_eq!(hear(&mut wire), ":1");
+    proxy.signal(libc::SIGTERM);
+    assert!(hear(&mut wire).starts_with("-UNKNOWN"));
+    assert!(wire.read().is_some() && wire.read().is_none());
 }
 
 #[test]

@@ -77,7 +77,7 @@ struct Entry {
     /// Those that it has added to the plan's.
     sources: Vec<[u8; DIGEST_LENGTH]>,
     has_step: bool,
-    /// Set if some of its requests must keep an order that the node's groups would not give cheaply.
+    /// Set if its requests must keep an order that the node's groups would not give cheaply.
     order: Option<Order>,
     /// How many older batches it waits for. A barrier or a batch of messages waits for all.
     blockers: usize,
@@ -144,7 +144,8 @@ impl Plan {
     pub fn push(&mut self, request: Request, route: u32, orders_untagged: bool, now: Instant) {
         let is_ordered = request.has_untagged_key && orders_untagged;
         self.pushed_at = Some(now);
-        let awaits_source = |it: &Script| !it.has_source && self.sources.contains(&it.digest);
+        let awaits_source =
+            |(it, _): &(Script, _)| !it.has_source && self.sources.contains(&it.digest);
         let follows_all = request.ends_watch
             || request.is_script && self.messages.is_some()
             || request.scripts.iter().any(awaits_source);
@@ -341,7 +342,7 @@ impl Plan {
                 _ => entry.tags.push(tag),
             }
         }
-        let sources = request.scripts.iter().filter(|it| it.has_source).map(|it| it.digest);
+        let sources = request.scripts.iter().filter(|it| it.0.has_source).map(|it| it.0.digest);
         entry.sources.extend(sources.filter(|&digest| self.sources.insert(digest)));
         entry.has_step |= is_step;
         entry.order = entry.order.max(order);

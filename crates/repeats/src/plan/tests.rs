@@ -142,7 +142,8 @@ fn usual_pipelines_take_few_round_trips() {
 fn a_call_by_digest_waits_until_its_source_is_stored() {
     let mut plan = Plan::new(0, PATIENCE);
     for (id, has_source) in [(0, true), (1, false)] {
-        let scripts = [Script { digest: [7; DIGEST_LENGTH], has_source, is_quiet: true }].into();
+        let scripts =
+            [(Script { digest: [7; DIGEST_LENGTH], has_source, is_quiet: true }, 0..0)].into();
         let request =
             Request { id, commands: 1, tags: [id][..].into(), scripts, ..Request::empty() };
         plan.push(request, id as u32, true, Instant::now());

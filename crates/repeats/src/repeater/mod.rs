@@ -175,8 +175,8 @@ impl Repeater {
         &self.view
     }
 
-    /// Whether this client's commands with a key that has no tag may have to keep their places among
-    /// all. Its user's setting can change at any moment, so only its own `CLIENT ORDER` counts here.
+    /// Whether its commands with a key that has no tag may have to keep their places among all.
+    /// Its user's setting can change at any moment, so only its own `CLIENT ORDER` counts here.
     pub fn orders_untagged(&self) -> bool {
         !self.profile.orders_by_tag()
     }
@@ -189,6 +189,11 @@ impl Repeater {
     /// Whether it is a subscriber in RESP2, which may send few commands.
     pub fn is_only_subscriber(&self) -> bool {
         self.is_subscribed() && !self.profile.is_resp3()
+    }
+
+    /// Whether its replies are in RESP3.
+    pub fn is_resp3(&self) -> bool {
+        self.profile.is_resp3()
     }
 
     /// Whether it has no batch.
