@@ -375,8 +375,7 @@ impl Connection {
 
     /// Counts only those that are unanswered.
     fn has_write_as_old_as(&self, age: Duration, now: Instant) -> bool {
-        let Session { replies, recent, .. } = &self.session;
-        recent.oldest_from(replies.first_owed()).is_some_and(|at| now - at >= age)
+        self.session.oldest_write_at().is_some_and(|at| now - at >= age)
     }
 
     fn has_waited_in_vain(&self, now: Instant) -> bool {

@@ -33,8 +33,8 @@ pub struct Session {
     pub recent: Recent,
     /// The size of the requests that have no reply yet.
     pub request_bytes: usize,
-    /// A write that may be a library's repeat, and what it waits for. No later command passes it.
-    held: Option<(Box<Request>, Wait)>,
+    /// A write that may be a library's repeat, what it waits for, and since when. None passes it.
+    held: Option<(Box<Request>, Wait, Instant)>,
     /// It ends once others may wait for this connection, which must then not wait for them.
     pub may_hold_writes: bool,
     block: Option<Block>,
@@ -115,10 +115,15 @@ impl Session {
         self.held.is_some()
     }
 
+    /// When the oldest write came that has no reply yet.
+    pub fn oldest_write_at(&self) -> Option<Instant> {
+        self.recent.oldest_from(self.replies.first_owed()).or(self.held.as_ref().map(|it| it.2))
+    }
+
     /// Goes on with that write if it can. True if it has.
     pub fn release_write(&mut self, cx: &mut Context, now: Instant) -> bool {
         let mut has_gone_on = false;
-        while let Some((request, _)) = self.held.take_if(|it| it.1.as_mut().poll(cx).is_ready()) {
+        while let Some((request, ..)) = self.held.take_if(|it| it.1.as_mut().poll(cx).is_ready()) {
             let view = self.repeater.view().clone();
             self.submit(*request, &view, now);
             has_gone_on = true;
@@ -135,7 +140,7 @@ impl Session {
         let block_bytes =
             if let Some(Block::Open(block)) = &self.block { block.held_bytes() } else { 0 };
         let sends_bytes = self.request_bytes + self.plan.held_bytes() + self.repeater.held_bytes();
-        let write_bytes = self.held.as_ref().map_or(0, |(write, _)| write.held_bytes());
+        let write_bytes = self.held.as_ref().map_or(0, |(write, ..)| write.held_bytes());
         block_bytes
             + write_bytes
             + sends_bytes
@@ -326,7 +331,9 @@ impl Session {
             });
         }
         match finding {
-            Some((_, Finding::Later(wait))) => return self.held = Some((request.into(), wait)),
+            Some((_, Finding::Later(wait))) => {
+                return self.held = Some((request.into(), wait, now));
+            }
             Some((fingerprint, Finding::Repeat)) => {
                 self.proxy.counts.refused_resends.fetch_add(1, Relaxed);
                 // Its library may give up again before it has read this.

@@ -332,6 +332,7 @@ fn a_library_that_sends_until_it_gives_up_has_its_repeat_refused() {
     send(&mut busy, "GET gems");
     drop(busy);
     let mut again = Wire::open(&proxy.address);
+    // The proxy has seen the hang-up by the time that it has answered this.
     again.expect(&[("MULTI", "+OK"), ("DISCARD", "+OK")]);
     send(&mut again, "INCR gold");
     cluster.fault(Fault::resume([cluster.node(0).name])).unwrap();
