@@ -466,7 +466,7 @@ back in the middle of its cluster tests. `./test` now calls `sync` before them.
 ## A round of erasure that lost a confirmed batch's keys
 
 The storage's `faults` failed one run of six, in `a_round_of_erasure_spares_a_file_whose_last_write_is_not_yet_indexed`. The next
-start found that the log "has lost some of shard 0's entries 1 to 1". **The fault was the product's,** and no release has it.
+start found that the log "has lost some of shard 0's entries 1 to 1". **The fault was the product's,** and [release 0.6.0 has it](bugs/D7351-erasure-and-a-crash-damage-a-sound-log.md).
 
 A round closes the file in use, and has raft-engine copy what is live in it. raft-engine reads each key's value, writes the copy,
 and then marks the key as copied if its newest value lies in that file. A batch could be in the file and not yet in the index. If
@@ -482,7 +482,7 @@ file in use, so it has no such gap. The test is unchanged.
 | 8 copies before, and 12 after | 9 of 240 failed | 0 of 360 |
 | With a sleep of 4 to 60 ms at each of the eraser's readings of the clock | 3 of 16 | 0 of 16 |
 
-No test forces that moment. The test meets it only when its wait of 400 ms ends during the copying.
+That test meets the moment only when its wait of 400 ms ends during the copying. A later one forces it.
 
 ## The fault check on a starved machine
 

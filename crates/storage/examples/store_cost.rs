@@ -41,7 +41,7 @@ fn measure(writes: usize, memory_mb: usize, apply_batch_bytes: usize) -> String 
     let disk =
         Disk::open(dir.path(), DiskSettings::new(memory_mb << 20), Arc::new(|e| panic!("{e}")))
             .unwrap();
-    let views: Vec<_> = (0..SHARDS).map(|_| disk.view(disk.stage().keep())).collect();
+    let views: Vec<_> = (0..SHARDS).map(|_| disk.view(disk.stage().keep().id()).unwrap()).collect();
     let (stored, wait) = mpsc::channel();
     let watcher: Watcher = Arc::new(move |progress| {
         if let Progress::Stored(_) = progress {

@@ -117,8 +117,7 @@ impl Disk {
         }
         let store = Store::open(&dir.join("store"), made, settings, alarm.clone(), space.clone())?;
         let _store_threads = Threads::start(store.clone());
-        let in_use: Vec<CellsId> = log.replicas().iter().map(|(_, record)| record.cells).collect();
-        store.keep_only(&in_use, log.unused_cells())?;
+        store.follow(&log)?;
         folder::sync(dir)?;
         // Nothing above stores anything in a new form, so a crash until now leaves a folder that
         // the earlier program can still use.
@@ -190,7 +189,6 @@ impl Disk {
     /// Makes all of these durable, or none. Their shards must have no replica here. Blocks.
     pub fn create(&self, replicas: &[NewReplica]) -> Result<(), StorageError> {
         let mut staged = Vec::new();
-        let mut changes = Vec::new();
         for replica in replicas {
             let cells = self.stage();
             if let Some(state) = &replica.state {
@@ -198,29 +196,27 @@ impl Disk {
                 cells.write([(STATE_CELL, &state[..])].into_iter().chain(others))?;
                 cells.write_state()?;
             }
-            changes.push(Change::Create {
-                shard: replica.shard,
-                id: replica.id,
-                cells: cells.id(),
-                has_state: replica.state.is_some(),
-            });
             staged.push(cells);
         }
         if replicas.iter().any(|replica| replica.state.is_some()) {
             self.store.flush()?;
         }
         // From here on the log may name them, so only the next start may judge them garbage.
-        for cells in staged {
-            cells.keep();
-        }
-        self.log.commit(changes)
+        let create =
+            |(NewReplica { shard, id, state, .. }, cells): (&NewReplica, Staged)| Change::Create {
+                shard: *shard,
+                id: *id,
+                cells: cells.keep(),
+                has_state: state.is_some(),
+            };
+        self.log.commit(replicas.iter().zip(staged).map(create).collect())
     }
 
     /// Makes loading every replica far quicker. Call it before any of them runs, and then load them
     /// all. Blocks.
     pub fn prefetch(&self) {
         self.log.prefetch(|record| {
-            let view = self.view(record.cells);
+            let view = self.view(record.cells).expect("no replica runs yet");
             view.allow_disk_reads(true);
             // A state that cannot be decoded is reported when its replica opens.
             let index = |state: Bytes| {
@@ -234,7 +230,7 @@ impl Disk {
     /// can be loaded only once. Blocks.
     pub fn load(&self, shard: ShardId) -> Result<Option<SavedReplica>, StorageError> {
         let Some(record) = self.log.replica(shard) else { return Ok(None) };
-        let view = self.view(record.cells);
+        let Some(view) = self.view(record.cells) else { return Ok(None) };
         view.allow_disk_reads(true);
         let raise = |error| self.alarm.raise(error);
         let saved = Saved {
@@ -259,9 +255,8 @@ impl Disk {
     }
 
     /// Deletes a replica that has stopped running, after all its earlier saves. Does not block.
-    pub fn remove(&self, shard: ShardId, cells: CellsId) {
-        let store = self.store.clone();
-        self.log.submit(vec![Change::Remove { shard }], Box::new(move || store.discard(cells)));
+    pub fn remove(&self, shard: ShardId) {
+        self.log.submit_alone(Change::Remove { shard });
     }
 
     /// Appends to the log, after all earlier calls, and calls `synced` on the log's thread. If the
@@ -340,17 +335,21 @@ impl Disk {
         self.log.submit_alone(Change::DropBackfill { cells });
     }
 
-    /// A reader of these cells, for use on one thread.
-    pub fn view(&self, cells: CellsId) -> CellsView {
-        CellsView::new(self.store.clone(), cells)
+    /// A reader of these cells, for use on one thread. `None` once they are given up: when the log
+    /// has replaced or removed them, or their [`Staged`] is dropped. They are deleted after that,
+    /// with their last reader.
+    pub fn view(&self, cells: CellsId) -> Option<CellsView> {
+        self.store.view(cells)
     }
 
-    /// Applies an apply batch on another thread, after all earlier ones for these cells.
+    /// Applies an apply batch on another thread, after all earlier ones for these cells. It is
+    /// dropped if they are given up.
     pub fn apply_batch(&self, cells: CellsId, apply_batch: ApplyBatch, watcher: Watcher) {
         self.store.apply_batch(cells, apply_batch, watcher);
     }
 
-    /// Hands `then` the cells exactly as of the apply batches issued so far. It must not block.
+    /// Hands `then` the cells exactly as of the apply batches issued so far, unless they are given
+    /// up. It must not block.
     pub fn freeze(&self, cells: CellsId, then: impl FnOnce(Frozen) + Send + 'static) {
         self.store.freeze(cells, Box::new(then));
     }
@@ -368,11 +367,6 @@ impl Disk {
     /// The staged cells that an earlier process left, each with its [note](Staged::set_note).
     pub fn take_unfinished(&self) -> Vec<(Staged, Vec<u8>)> {
         self.store.take_unfinished()
-    }
-
-    /// Deletes cells that the synced log no longer names, after their last apply batch.
-    pub fn discard(&self, cells: CellsId) {
-        self.store.discard(cells);
     }
 
     /// Makes every stored apply batch durable. Blocks.
@@ -476,5 +470,10 @@ impl Disk {
         self.log.report(&mut stats);
         self.store.report(&mut stats);
         stats
+    }
+
+    #[cfg(test)]
+    pub(crate) fn store(&self) -> &Store {
+        &self.store
     }
 }

@@ -45,6 +45,6 @@ pub use settings::DiskSettings;
 pub use space::{Capacity, Fullness};
 pub use stats::DiskStats;
 pub use stopped::StoppedDisk;
-pub use store::{CellsId, CellsView, Frozen, Progress, Staged, TrialStore, Watcher};
+pub use store::{CellsId, CellsView, Frozen, Kept, Progress, Staged, TrialStore, Watcher};
 pub use temporary::delete_temporary_dirs_and;
 pub use watchdog::Stopwatch;

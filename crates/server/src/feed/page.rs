@@ -248,7 +248,7 @@ impl DiskBudget {
 
 /// Checks the history of a place that is older than the replica's [`Lineage`].
 fn check_old(disk: &Disk, cells: CellsId, place: Place) -> Result<(), Progress> {
-    let view = disk.view(cells);
+    let view = disk.view(cells).ok_or(Progress::Unable)?;
     view.allow_disk_reads(true);
     let history = lineage::stored_id(place.index, &view).ok_or(Progress::Unable)?;
     if history == place.history { Ok(()) } else { Err(Progress::OtherHistory) }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onetrip_commands::restore::GateState;
 use onetrip_protocol::replica::Store;
+use onetrip_storage::CellsView;
 
 use super::server::Server;
 use super::{Answer, Question, ask_all};
@@ -28,11 +29,11 @@ impl Server {
     pub async fn is_restoring(&self) -> Option<bool> {
         let (disk, replicas) = (self.disk.clone(), self.shards.statuses());
         let read = tokio::task::spawn_blocking(move || {
-            replicas.iter().any(|replica| {
-                let view = disk.view(replica.cells);
+            let is_shut = |view: CellsView| {
                 view.allow_disk_reads(true);
                 GateState::of(&view).is_shut()
-            })
+            };
+            replicas.iter().filter_map(|replica| disk.view(replica.cells)).any(is_shut)
         });
         tokio::time::timeout(READ_WITHIN, read).await.ok()?.ok()
     }

@@ -111,8 +111,6 @@ pub struct SyncedSave {
     pub shard: ShardId,
     pub id: ReplicaId,
     pub number: u64,
-    /// The cells that this save's snapshot replaced.
-    pub replaced: Option<CellsId>,
 }
 
 pub enum Done {

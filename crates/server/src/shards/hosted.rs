@@ -42,7 +42,7 @@ impl HostedReplica {
         HostedReplica {
             shard,
             id,
-            cells: host.disk.view(cells),
+            cells: host.disk.view(cells).expect("only its worker removes a replica"),
             watcher: watcher(host, shard, id, cells),
             durable: None,
             offered: None,
@@ -63,12 +63,14 @@ impl HostedReplica {
     }
 
     pub fn start(&mut self, task: Task, host: &Arc<Host>, outgoing: &mut Outgoing) {
-        let (shard, id, cells) = (self.shard, self.id, self.cells.id());
+        let (shard, id) = (self.shard, self.id);
         match task {
             Task::Save(save) => self.save(save, host, outgoing),
             Task::ApplyBatch(apply_batch) => self.apply_batch(apply_batch, host),
             Task::Announce(body) => outgoing.announce(shard, &ToClient { from: id, body }),
-            Task::Warm(warm) => outgoing.warm(WarmJob { shard, id, cells, warm }),
+            Task::Warm(warm) => {
+                outgoing.warm(WarmJob { shard, id, view: self.cells.another(), warm })
+            }
             Task::SaveHotCells(names) => host.warmers.save(host.disk.clone(), shard, names),
             Task::SendSnapshot { to, term } => {
                 self.transfers.set_leading(Some(term));
@@ -83,7 +85,7 @@ impl HostedReplica {
             Task::Report(term, milestone) => milestones::log(shard, term, milestone),
             Task::Retire => {
                 tracing::info!(shard, replica = ?id, "deleting a replica that is no longer a member");
-                outgoing.remove(shard, cells);
+                outgoing.remove(shard);
             }
             Task::DiskIsStale => (host.on_stop)(Stop::DiskIsStale),
             Task::Diverged(index) => (host.on_stop)(Stop::Diverged { shard, index }),
@@ -99,13 +101,10 @@ impl HostedReplica {
         let snapshot_cells = save.install_snapshot.map(|_| {
             let (cells, backfill) = self.offered.take().expect("it was just accepted");
             backfill.into_iter().for_each(Backfill::keep);
+            (self.cells, self.watcher) = (cells.view(), watcher(host, shard, id, cells.id()));
             cells.keep()
         });
-        let replaced = snapshot_cells.map(|cells| {
-            self.watcher = watcher(host, shard, id, cells);
-            std::mem::replace(&mut self.cells, host.disk.view(cells)).id()
-        });
-        let synced = SyncedSave { shard, id, number: save.number, replaced };
+        let synced = SyncedSave { shard, id, number: save.number };
         outgoing.save(ShardSave { shard, save, snapshot_cells }, synced);
     }
 

@@ -12,7 +12,7 @@ use onetrip_protocol::ids::{ClientId, NodeId, ShardId};
 use onetrip_protocol::memory::{Held, Part};
 use onetrip_protocol::message::{Lane, PeerMessage, ToClient, ToReplica};
 use onetrip_protocol::replica::RecordStream;
-use onetrip_storage::{CellsId, ShardSave};
+use onetrip_storage::ShardSave;
 use onetrip_transport::{Batch, Endpoint, stripe};
 
 use super::event::{Event, SyncedSave};
@@ -39,7 +39,7 @@ pub struct Outgoing {
     saves: Vec<ShardSave>,
     once_synced: Vec<SyncedSave>,
     records: RecordStream,
-    removals: Vec<(ShardId, CellsId)>,
+    removals: Vec<ShardId>,
     warms: Vec<WarmJob>,
 }
 
@@ -137,8 +137,8 @@ impl Outgoing {
         records.add_to(&mut self.records);
     }
 
-    pub fn remove(&mut self, shard: ShardId, cells: CellsId) {
-        self.removals.push((shard, cells));
+    pub fn remove(&mut self, shard: ShardId) {
+        self.removals.push(shard);
     }
 
     pub fn warm(&mut self, job: WarmJob) {
@@ -158,11 +158,11 @@ impl Outgoing {
         self.to_peers.send(|(node, lane, _), batch| self.endpoint.send(node, lane, batch));
         self.hand_to_log(host);
         // After the replica's last save.
-        for (shard, cells) in self.removals.drain(..) {
-            host.disk.remove(shard, cells);
+        for shard in self.removals.drain(..) {
+            host.disk.remove(shard);
         }
         for job in self.warms.drain(..) {
-            host.warmers.start(host.disk.clone(), host.inbox(job.shard).clone(), job);
+            host.warmers.start(host.inbox(job.shard).clone(), job);
         }
     }
 

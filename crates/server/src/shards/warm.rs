@@ -5,8 +5,7 @@ use std::sync::Arc;
 use onetrip_commands::Executor;
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::{CellNames, Store, Warm};
-use onetrip_storage::CellsId;
-use onetrip_storage::Disk;
+use onetrip_storage::{CellsView, Disk};
 
 use super::event::{Done, Event};
 use super::inbox::Inbox;
@@ -19,7 +18,7 @@ const MOST_UNSAVED_LISTS: usize = 16;
 pub struct WarmJob {
     pub shard: ShardId,
     pub id: ReplicaId,
-    pub cells: CellsId,
+    pub view: CellsView,
     pub warm: Warm,
 }
 
@@ -48,11 +47,10 @@ impl Warmers {
         }
     }
 
-    pub fn start(&self, disk: Arc<Disk>, inbox: Arc<Inbox>, job: WarmJob) {
-        let WarmJob { shard, id, cells, warm } = job;
+    pub fn start(&self, inbox: Arc<Inbox>, job: WarmJob) {
+        let WarmJob { shard, id, view, warm } = job;
         let pool = if warm.is_awaited() { &self.awaited } else { &self.ahead };
         pool.run(move |executor| {
-            let view = disk.view(cells);
             view.allow_disk_reads(true);
             let warmed = match warm.wants_neighbours() {
                 true => view.with_neighbours(|| warm.run(executor, &view)),

@@ -337,7 +337,6 @@ fn handle_event(
         Event::Feed { shard, query } => answer_feed(machine, round, shard, query),
         Event::Synced(saves) => {
             for save in saves {
-                save.replaced.inspect(|&cells| round.host.disk.discard(cells));
                 if round.with_id(save.shard, save.id).is_some() {
                     machine.step(round, save.shard, |it, cx| it.handle_synced(cx, save.number));
                 }

@@ -12,6 +12,8 @@ use crate::StorageError;
 /// deletes files.
 const STEP_OF_CLOSING: u64 = 1;
 const STEP_OF_COPYING: u64 = 2;
+/// However little is live, a round begins two files, and each grows in steps of megabytes.
+const NEW_FILES_BYTES: u64 = 6 << 20;
 
 /// Remembers how far the log had got at the last round, or at the start.
 pub struct Eraser {
@@ -27,7 +29,8 @@ impl Eraser {
     /// files long ago. False if there is no room for that now. No purge may run meanwhile.
     pub fn run(&mut self, shared: &Shared, live_bytes: u64) -> Result<bool, StorageError> {
         let Shared { engine, space, disk_space, .. } = shared;
-        let Some(_room) = disk_space.try_reserve(2 * live_bytes.min(space.used_bytes())) else {
+        let needed_bytes = 2 * live_bytes.min(space.used_bytes()) + NEW_FILES_BYTES;
+        let Some(_room) = disk_space.try_reserve(needed_bytes) else {
             return Ok(false);
         };
         // These panic on an error: see `StorageError::of_panic`.

@@ -11,6 +11,7 @@
 //! - [`stream`]: divides the witness records among the replicas, at a start.
 //! - [`purging`]: frees old files.
 //! - [`erasing`]: frees them by their age.
+//! - [`inherited`]: how much both have to copy after a restart.
 //! - [`space`]: counts the bytes of the files, and keeps spare ones.
 //! - [`engine`]: reading from raft-engine.
 //! - [`files`]: raft-engine's way to the disk, through [`direct`].
@@ -25,6 +26,7 @@ mod erasing;
 mod files;
 mod format;
 mod history;
+mod inherited;
 mod prefetch;
 mod purging;
 mod reader;
@@ -52,15 +54,17 @@ use self::catalog::{Catalog, ReplicaRecord, STREAM_GROUP};
 use self::engine::{Engine, read};
 use self::files::Files;
 pub use self::history::{Holds, LogPage};
+use self::inherited::Inherited;
 use self::prefetch::Prefetched;
 use self::reader::{Fetchers, Reader};
 use self::segments::Span;
 pub(crate) use self::shared::Change;
 pub use self::shared::ShardSave;
-use self::shared::{Shared, Synced};
+use self::shared::{OnForgotten, Shared, Synced};
 use self::space::Space;
 use self::stream::FoundStream;
 use self::watermarks::LsnWatermark;
+pub(crate) use self::writer::Forgotten;
 use self::writer::Writer;
 use crate::alarm::Alarm;
 use crate::background::BackgroundThread;
@@ -136,6 +140,7 @@ impl Log {
         // Only now is it certain that the gap is no damage.
         ignored.iter().try_for_each(|path| space.retire(path)).map_err(raft_engine::Error::Io)?;
 
+        let inherited = Inherited::new(&engine);
         let unused_cells = catalog.unused_cells();
         let found_stream = FoundStream::new(catalog.stream, catalog.replica_ids()).into();
         let shared = Arc::new(Shared {
@@ -153,6 +158,7 @@ impl Log {
             totals: purging::Totals::default(),
             stopwatch: Stopwatch::default(),
             alarm,
+            on_forgotten: Default::default(),
         });
         let writer = Arc::new(Mutex::new(Writer::new(shared.clone(), catalog, watermark)));
         let (purged, written) = (shared.clone(), (shared.clone(), writer.clone()));
@@ -161,7 +167,7 @@ impl Log {
         let thread = Some(thread.expect("the system can start a thread"));
         let settings = settings.clone();
         let _purging = BackgroundThread::start("log-purge", move |sleeper| {
-            purging::run(&purged, &settings, sleeper)
+            purging::run(&purged, &settings, inherited, sleeper)
         });
         let (fetchers, prefetched) = (Fetchers::start(&shared), Mutex::default());
         Ok(Log {
@@ -175,6 +181,10 @@ impl Log {
             thread,
             _purging,
         })
+    }
+
+    pub fn on_forgotten(&self, tell: OnForgotten) {
+        assert!(self.shared.on_forgotten.set(tell).is_ok(), "a log has one store");
     }
 
     pub fn hold_writes(&self, is_held: bool) {

@@ -20,18 +20,11 @@ pub type Prefetched = BTreeMap<u64, VecDeque<Entry>>;
 /// Reads these indexes of each group, on every core. It gives nothing if any cannot be read, and
 /// leaves that for the replica's own read to report.
 pub fn prefetch(engine: &Engine, wanted: Vec<(u64, Range<u64>)>) -> Prefetched {
-    let get = |group, index| engine.get_entry::<RaftEntry>(group, index).ok().flatten();
-    let entries =
-        wanted.into_iter().flat_map(|(group, indexes)| indexes.map(move |index| (group, index)));
-    let mut located: Vec<_> = entries
-        .map(|(group, index)| (files::locate(|| drop(get(group, index))), group, index))
-        .collect();
-    located.sort_unstable();
-
+    let located = in_file_order(engine, wanted);
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let read: Option<Vec<Vec<(u64, Entry)>>> = thread::scope(|scope| {
-        let read_all = |share: &[(_, u64, u64)]| {
-            share.iter().map(|&(_, group, index)| Some((group, get(group, index)?))).collect()
+        let read_all = |share: &[(u64, u64)]| {
+            share.iter().map(|&(group, index)| Some((group, get(engine, group, index)?))).collect()
         };
         let shares = located.chunks(located.len().div_ceil(threads).max(1));
         let threads: Vec<_> = shares.map(|share| scope.spawn(move || read_all(share))).collect();
@@ -46,4 +39,22 @@ pub fn prefetch(engine: &Engine, wanted: Vec<(u64, Range<u64>)>) -> Prefetched {
         entries.make_contiguous().sort_unstable_by_key(|entry| entry.index);
     }
     prefetched
+}
+
+/// Each of these indexes with its group, in the order in which they are quickest to read.
+pub fn in_file_order(
+    engine: &Engine,
+    wanted: impl IntoIterator<Item = (u64, Range<u64>)>,
+) -> Vec<(u64, u64)> {
+    let entries =
+        wanted.into_iter().flat_map(|(group, indexes)| indexes.map(move |index| (group, index)));
+    let mut located: Vec<_> = entries
+        .map(|(group, index)| (files::locate(|| drop(get(engine, group, index))), group, index))
+        .collect();
+    located.sort_unstable();
+    located.into_iter().map(|(_, group, index)| (group, index)).collect()
+}
+
+pub fn get(engine: &Engine, group: u64, index: u64) -> Option<Entry> {
+    engine.get_entry::<RaftEntry>(group, index).ok().flatten()
 }

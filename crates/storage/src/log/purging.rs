@@ -17,6 +17,7 @@ use foldhash::HashMap;
 use onetrip_protocol::replica::raft::Entry;
 
 use super::erasing::Eraser;
+use super::inherited::Inherited;
 use super::shared::Shared;
 use crate::background::Sleeper;
 use crate::{DiskSettings, StorageError};
@@ -24,13 +25,10 @@ use crate::{DiskSettings, StorageError};
 /// The bound is this many files.
 pub const FILES: u64 = 32;
 
-/// Bytes of entries and witness batches since the log was opened. Older ones count as nothing,
-/// which only makes purges come sooner, unless they are held.
+/// Bytes of entries and witness batches since the log was opened. Older ones are [`Inherited`].
 #[derive(Default)]
 pub struct Totals {
     appended_bytes: AtomicU64,
-    /// Of held entries from before the log was opened.
-    inherited_bytes: AtomicU64,
     released_bytes: AtomicU64,
     /// The part of that which can have freed no file, since held entries lie beside it.
     released_in_vain_bytes: AtomicU64,
@@ -43,7 +41,7 @@ impl Totals {
 
     fn live_bytes(&self) -> u64 {
         let released_bytes = self.released_bytes.load(Relaxed);
-        (self.appended_bytes() + self.inherited_bytes.load(Relaxed)).saturating_sub(released_bytes)
+        self.appended_bytes().saturating_sub(released_bytes)
     }
 }
 
@@ -56,16 +54,6 @@ impl GroupSizes {
         let sizes = entries.iter().map(|entry| entry.data.len() as u32);
         totals.appended_bytes.fetch_add(sizes.clone().map(u64::from).sum(), Relaxed);
         self.0.entry(group).or_default().extend(sizes);
-    }
-
-    /// Shares `bytes` out among groups that were found on opening, each listed with its number of
-    /// entries.
-    pub fn inherit(&mut self, totals: &Totals, groups: &[(u64, u64)], bytes: u64) {
-        let entry_bytes = bytes / groups.iter().map(|(_, entries)| entries).sum::<u64>().max(1);
-        for &(group, entries) in groups {
-            self.0.insert(group, vec![entry_bytes as u32; entries as usize].into());
-            totals.inherited_bytes.fetch_add(entries * entry_bytes, Relaxed);
-        }
     }
 
     /// Only the newest `kept` entries of `group` remain.
@@ -114,7 +102,12 @@ impl Copies {
 }
 
 /// Purges while the log is over its bound. That can take long, so it has a thread of its own.
-pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Option<()> {
+pub fn run(
+    shared: &Shared,
+    settings: &DiskSettings,
+    mut inherited: Inherited,
+    sleeper: &Sleeper,
+) -> Option<()> {
     let Shared { engine, space, totals, alarm, disk_space, .. } = shared;
     let (mut released_by_last_purge, mut copies) = (0, Copies::default());
     let mut eraser = Eraser::new(shared);
@@ -129,17 +122,19 @@ pub fn run(shared: &Shared, settings: &DiskSettings, sleeper: &Sleeper) -> Optio
         trim_spares()?;
         sleeper.sleep(settings.purge_every)?;
         if shared.is_erasure_due.swap(false, Relaxed) {
-            let is_done = eraser.run(shared, totals.live_bytes()).map_err(|it| alarm.raise(it));
+            let live = inherited.look(engine).live + totals.live_bytes();
+            let is_done = eraser.run(shared, live).map_err(|it| alarm.raise(it));
             shared.is_erasure_due.fetch_or(!is_done.ok()?, Relaxed);
         }
         let (used_bytes, most_bytes) = (space.used_bytes(), disk_space.most_log_bytes());
         if used_bytes <= most_bytes {
             continue;
         }
+        let earlier = inherited.look(engine);
         let (in_vain, released) =
             (totals.released_in_vain_bytes.load(Relaxed), totals.released_bytes.load(Relaxed));
-        let live = totals.live_bytes();
-        let released = released.saturating_sub(in_vain);
+        let live = earlier.live + totals.live_bytes();
+        let released = earlier.released + released.saturating_sub(in_vain);
         let is_mostly_dead = live <= used_bytes / 5;
         // raft-engine copies a group that it has found in the oldest fifth of the files nine times
         // in a row. Giving up a quarter takes every busy group out of that fifth.

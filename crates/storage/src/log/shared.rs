@@ -1,8 +1,8 @@
 //! What the log's threads share: the engine, and the queue of changes that wait for the writer.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use onetrip_protocol::ids::{ReplicaId, ShardId};
 use onetrip_protocol::replica::raft::Entry;
@@ -13,13 +13,16 @@ use super::engine::Engine;
 use super::history::Holds;
 use super::purging;
 use super::space::Space;
-use crate::CellsId;
+use super::writer::Forgotten;
 use crate::alarm::Alarm;
 use crate::space::Purpose;
 use crate::stats::SyncCounters;
 use crate::watchdog::Stopwatch;
+use crate::{CellsId, Kept};
 
 pub type Synced = Box<dyn FnOnce() + Send>;
+/// Called by the writer. It must not block.
+pub type OnForgotten = Box<dyn Fn(Forgotten) + Send + Sync>;
 
 /// What one replica asks to have made durable. All of it is saved, or none.
 pub struct ShardSave {
@@ -28,13 +31,13 @@ pub struct ShardSave {
     /// Its entries, vote and witness records, and what it no longer needs.
     pub save: Save,
     /// The flushed cells that `save.install_snapshot` switches to.
-    pub snapshot_cells: Option<CellsId>,
+    pub snapshot_cells: Option<Kept>,
 }
 
 pub(crate) enum Change {
     Save(ShardSave),
     Records(StreamBatch),
-    Create { shard: ShardId, id: ReplicaId, cells: CellsId, has_state: bool },
+    Create { shard: ShardId, id: ReplicaId, cells: Kept, has_state: bool },
     Remove { shard: ShardId },
     Put { key: String, value: Vec<u8> },
     Hold(Holds),
@@ -115,6 +118,7 @@ pub struct Shared {
     /// Times each batch.
     pub stopwatch: Stopwatch,
     pub alarm: Arc<Alarm>,
+    pub on_forgotten: OnceLock<OnForgotten>,
 }
 
 impl Shared {

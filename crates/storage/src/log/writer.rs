@@ -46,6 +46,15 @@ fn clean(group: u64) -> Deletion {
     (group, Command::Clean)
 }
 
+/// A set of cells that the log named, and has durably ceased to. Only the writer can make one.
+pub struct Forgotten(CellsId);
+
+impl Forgotten {
+    pub fn id(&self) -> CellsId {
+        self.0
+    }
+}
+
 /// What the log's own thread does.
 pub fn run(shared: &Shared, writer: &Mutex<Writer>) {
     // However it ends, nobody is left waiting for it.
@@ -94,6 +103,8 @@ pub struct Writer {
     stream: StreamIndex,
     /// One of the changes that are being written removes a replica.
     has_removal: bool,
+    /// The cells that `batch` takes from their replicas.
+    forgetting: Vec<CellsId>,
 }
 
 impl Writer {
@@ -115,6 +126,7 @@ impl Writer {
             history,
             stream,
             has_removal: false,
+            forgetting: Vec::new(),
         }
     }
 
@@ -222,6 +234,9 @@ impl Writer {
             previous + 1,
             "peers take an LSN that falls for a disk that is an old copy"
         );
+        for cells in self.forgetting.drain(..) {
+            self.shared.on_forgotten.get().inspect(|tell| tell(Forgotten(cells)));
+        }
         Ok(())
     }
 
@@ -239,7 +254,7 @@ impl Writer {
                 self.catalog.set_replica(
                     &mut self.batch,
                     shard,
-                    Some(ReplicaRecord::new(id, cells, has_state)),
+                    Some(ReplicaRecord::new(id, cells.id(), has_state)),
                 );
             }
             Change::Nothing => {}
@@ -255,6 +270,7 @@ impl Writer {
                 self.history.needless_below.remove(&shard);
                 self.stream.remove_replica(shard);
                 let record = self.catalog.replica(shard);
+                self.forgetting.extend(record.as_ref().map(|it| it.cells));
                 let groups = record.iter().flat_map(ReplicaRecord::groups);
                 self.set_replica(shard, None, groups.map(|(group, _)| clean(group)));
             }
@@ -270,7 +286,8 @@ impl Writer {
         let mut deletions = Vec::new();
         if let Some(index) = save.install_snapshot {
             deletions.extend(record.entries.iter().map(|(group, _)| clean(group)));
-            record.cells = snapshot_cells.expect("a snapshot is staged before it is installed");
+            let cells = snapshot_cells.expect("a snapshot is staged before it is installed");
+            self.forgetting.push(mem::replace(&mut record.cells, cells.id()));
             record.has_state = true;
             let backfill = self.history.backfills.remove(&record.cells).unwrap_or_default();
             assert!(backfill.is_empty() || backfill.next == index + 1, "a gap after the backfill");
@@ -392,16 +409,6 @@ impl Writer {
     }
 
     fn hold(&mut self, holds: Holds) {
-        // These are the holds from before a restart, on entries that would otherwise count as
-        // nothing.
-        if self.shared.totals.appended_bytes() == 0 && self.history.holds.is_empty() {
-            let records = holds.keys().filter_map(|&shard| self.catalog.replica(shard));
-            let groups: Vec<_> = records
-                .flat_map(|record| record.entries.iter().collect::<Vec<_>>())
-                .map(|(group, span)| (group, span.next - span.first))
-                .collect();
-            self.sizes.inherit(&self.shared.totals, &groups, self.shared.space.used_bytes());
-        }
         self.history.holds = holds;
         for shard in self.history.needless_below.keys().copied().collect::<Vec<_>>() {
             let mut record = self.catalog.replica(shard).expect("a removed one is not listed");
@@ -465,7 +472,7 @@ mod tests {
         let create = Change::Create {
             shard: 0,
             id: ReplicaId::new(1, 0, 0),
-            cells: CellsId::default().next(),
+            cells: crate::Kept::forge(CellsId::default().next()),
             has_state: false,
         };
         let entries = (1..=ENTRIES).map(|index| Entry { index, ..Entry::default() }).collect();

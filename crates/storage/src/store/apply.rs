@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use onetrip_commands::TAGS;
-use onetrip_protocol::ids::Index;
+use onetrip_protocol::state::STATE_CELL;
 use rust_rocksdb::WriteBatch;
 
 use super::Store;
@@ -28,30 +28,36 @@ fn apply_jobs(store: &Arc<Store>, queue: &Queue) -> Result<(), StorageError> {
         if jobs.is_empty() {
             return Ok(());
         }
-        for (cells, job) in jobs {
+        for job in jobs {
             batch.clear();
             match job {
-                Job::ApplyBatch(apply_batch, watcher) => {
+                Job::ApplyBatch(set, apply_batch, watcher) => {
+                    let cells = set.id;
                     // Overwritten values count too: what matters is how much log waits for the
                     // flush.
                     let logged: usize = apply_batch.entries.iter().map(|it| it.len()).sum();
                     fill(&mut batch, store, cells, sorter.newest_in_order(apply_batch.writes()));
                     queue.stopwatch.time(|| {
                         wait_for_room(store, queue, batch.size_in_bytes());
+                        set.check(&store.db)?;
                         store.db.write(&batch)
                     })?;
+                    set.guard.expect(Some(STATE_CELL));
                     store.db.space.note_applied(cells, apply_batch.index);
                     watcher(Progress::Stored(apply_batch.index));
                     let bytes = logged.max(batch.size_in_bytes());
                     store.flusher.note(&store.db, bytes, Some((cells, apply_batch.index, watcher)));
                 }
-                Job::Freeze(then) => then(Frozen::new(store.db.clone(), cells)),
-                Job::Discard => {
-                    store.db.space.note_applied(cells, Index::MAX);
-                    queue.stopwatch.time(|| store.db.delete_cells(cells))?;
+                Job::Freeze(set, then) => {
+                    let frozen = Frozen::new(store.db.clone(), set.clone());
+                    set.check(&store.db)?;
+                    then(frozen);
+                }
+                Job::Delete(dead) => {
+                    store.deletions.forget(dead.id());
+                    let deleted = queue.stopwatch.time(|| dead.delete(&store.db))?;
                     store.flusher.note(&store.db, 1, None);
-                    store.deletions.forget(cells);
-                    store.reclaimer.note(&store.db, cells, cells.next());
+                    store.reclaimer.note(&store.db, deleted);
                 }
             }
         }
@@ -105,19 +111,19 @@ impl Threads {
             thread.spawn(move || run(&store)).expect("the system can start a thread")
         };
         let applier = |at: usize| {
-            spawn("store-apply", Box::new(move |store| apply_jobs(store, &store.queues[at])))
+            spawn("store-apply", Box::new(move |store| apply_jobs(store, &store.queues.0[at])))
         };
         let flusher =
             spawn("store-flush", Box::new(|store| store.flusher.run(&store.db, &store.collector)));
         let reclaimer = spawn("store-reclaim", Box::new(|store| store.reclaimer.run(store)));
-        let handles = (0..store.queues.len()).map(applier).chain([flusher, reclaimer]).collect();
+        let handles = (0..store.queues.0.len()).map(applier).chain([flusher, reclaimer]).collect();
         Threads { store, handles }
     }
 }
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.store.queues.iter().for_each(Queue::close);
+        self.store.queues.0.iter().for_each(Queue::close);
         self.store.flusher.close();
         self.store.reclaimer.close(&self.store.db);
         for handle in self.handles.drain(..) {

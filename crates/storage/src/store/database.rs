@@ -10,6 +10,8 @@ use super::compression::Compression;
 use super::headroom::Headroom;
 use super::id::CellsId;
 use super::io_priority::IoPriority;
+use super::loss::Removals;
+use super::sets::Dead;
 use super::write_limit::WriteLimit;
 use crate::StorageError;
 use crate::alarm::Alarm;
@@ -42,6 +44,7 @@ pub struct Database {
     pub compression: Compression,
     pub open_buffer: OpenBuffer,
     pub headroom: Headroom,
+    pub removals: Removals,
 }
 
 impl Database {
@@ -95,11 +98,11 @@ impl Database {
         self.rocks.get_approximate_sizes_with_options(&options, &range).map_or(0, |sizes| sizes[0])
     }
 
-    /// Writes one tombstone for all of them.
-    pub fn delete_cells(&self, cells: CellsId) -> Result<(), StorageError> {
+    /// One for all its cells.
+    pub fn write_tombstone(&self, dead: &Dead) -> Result<(), StorageError> {
         let mut batch = WriteBatch::default();
-        batch.delete_range(cells.prefix(), cells.next().prefix());
-        self.write(&batch)
+        batch.delete_range(dead.id().prefix(), dead.id().next().prefix());
+        self.removals.count(|| self.write(&batch))
     }
 
     pub fn write(&self, batch: &WriteBatch) -> Result<(), StorageError> {

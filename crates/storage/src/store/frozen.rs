@@ -11,6 +11,7 @@ use rust_rocksdb::{ReadOptions, Snapshot};
 use super::database::Database;
 use super::id::{CellsId, PREFIX_BYTES};
 use super::read_ahead::ReadAhead;
+use super::sets::Lease;
 use crate::StorageError;
 
 /// One set of cells as of one moment. It holds on to disk space, but not to memory.
@@ -20,15 +21,17 @@ pub struct Frozen {
     db: Arc<Database>,
     cells: CellsId,
     read_ahead: Mutex<ReadAhead>,
+    /// A snapshot of RocksDB does not keep tables from being deleted.
+    _lease: Lease,
 }
 
 impl Frozen {
-    pub(super) fn new(db: Arc<Database>, cells: CellsId) -> Frozen {
+    pub(super) fn new(db: Arc<Database>, lease: Lease) -> Frozen {
         // SAFETY: the database lives behind the `Arc` kept beside the snapshot, so it neither moves
         // nor closes first, and the snapshot is never handed out.
         let snapshot =
             unsafe { mem::transmute::<Snapshot<'_>, Snapshot<'static>>(db.rocks.snapshot()) };
-        Frozen { snapshot, db, cells, read_ahead: Mutex::default() }
+        Frozen { snapshot, db, cells: lease.id, read_ahead: Mutex::default(), _lease: lease }
     }
 
     /// Takes the place of an `earlier` moment of the same cells in the middle of a walk.

@@ -4,6 +4,8 @@
 //! writing, so after a crash each replica's cells are exactly as of one of its apply batches.
 //!
 //! - [`database`]: RocksDB itself.
+//! - [`sets`]: which sets of cells are alive, and who may delete one.
+//! - [`loss`]: noticing one that is gone all the same.
 //! - [`apply`]: the threads that write apply batches, which they take from a [`queue`].
 //! - [`flush`]: making those durable.
 //! - [`debt`]: keeping compactions from falling behind.
@@ -42,6 +44,7 @@ mod headroom;
 pub(crate) mod hot_cells;
 mod id;
 mod io_priority;
+mod loss;
 mod manifest;
 mod memory;
 mod open_files;
@@ -51,6 +54,7 @@ mod read_ahead;
 mod read_only;
 mod reclaim;
 mod resumable;
+mod sets;
 mod sorting;
 mod staged;
 mod tables;
@@ -64,16 +68,16 @@ mod view;
 mod whole_tag;
 mod write_limit;
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
+use onetrip_protocol::ids::Index;
 use onetrip_protocol::replica::ApplyBatch;
 use parking_lot::Mutex;
-use rust_rocksdb::{Cache, DB, ReadOptions, WriteBatch};
+use rust_rocksdb::{Cache, DB, WriteBatch};
 
 pub(crate) use self::apply::Threads;
 use self::compression::Compression;
@@ -88,32 +92,34 @@ pub use self::id::CellsId;
 use self::io_priority::IoPriority;
 use self::memory::Memory;
 use self::page_cache::PageCache;
-use self::queue::{Job, Queue};
+use self::queue::{Job, Queue, Queues};
 pub(crate) use self::read_only::ReadOnlyStore;
 use self::reclaim::Reclaimer;
+pub use self::sets::Kept;
+use self::sets::{Sets, Stock, Unnamed};
 pub use self::staged::Staged;
 use self::tables::Tables;
 pub use self::trial::TrialStore;
 pub use self::view::CellsView;
 use self::write_limit::WriteLimit;
 use crate::alarm::Alarm;
+use crate::log::Log;
 use crate::space::Space;
 use crate::{DiskSettings, DiskStats, StorageError};
 
 pub(crate) struct Store {
     db: Arc<Database>,
     page_cache: PageCache,
-    /// One for each applying thread.
-    queues: Vec<Queue>,
+    queues: Arc<Queues>,
+    sets: Sets,
     flusher: Flusher,
     reclaimer: Reclaimer,
     collector: Collector,
     deletions: Deletions,
     memory: Memory,
     tables: Option<Tables>,
-    unused: AtomicU64,
     /// The staged cells that an earlier process left, with their notes.
-    unfinished: Mutex<Vec<(CellsId, Vec<u8>)>>,
+    unfinished: Mutex<Vec<(Unnamed, Vec<u8>)>>,
     bytes_written: Arc<AtomicU64>,
 }
 
@@ -158,8 +164,11 @@ impl Store {
             compression,
             open_buffer,
             headroom,
+            removals: Default::default(),
         };
         open_files::limit(&db, settings)?;
+        let queues = (0..settings.store_threads).map(|_| Queue::default());
+        let queues = Arc::new(Queues(queues.collect()));
         Ok(Arc::new(Store {
             collector: Collector::new(&db, settings),
             db: Arc::new(db),
@@ -167,42 +176,32 @@ impl Store {
                 true => PageCache::probe(&dir.join("CURRENT")),
                 false => PageCache::Unusable,
             },
-            queues: (0..settings.store_threads).map(|_| Queue::default()).collect(),
+            sets: Sets::new(queues.clone()),
+            queues,
             flusher: Flusher::new(settings),
             reclaimer: Reclaimer::new(settings),
             deletions: Deletions::default(),
             memory: Memory { cache: cache.into(), most_bytes: settings.memory_bytes },
             tables,
-            unused: AtomicU64::new(0),
             unfinished: Mutex::default(),
             bytes_written,
         }))
     }
 
-    /// Deletes what a crash left of removed replicas, and of staged cells that have no note.
-    pub fn keep_only(&self, in_use: &[CellsId], mut unused: CellsId) -> Result<(), StorageError> {
-        let mut cursor = self.db.rocks.raw_iterator_opt(ReadOptions::default());
-        cursor.seek_to_first();
-        while let Some(cells) = cursor.key().and_then(CellsId::of_key) {
-            if !in_use.contains(&cells) {
-                match self.db.rocks.get(cells.key(staged::NOTE_CELL))? {
-                    Some(note) => self.unfinished.lock().push((cells, note)),
-                    None => self.discard(cells),
-                }
+    /// Keeps the sets that `log` names, for as long as it does. Of the others, it keeps the staged
+    /// ones that have a note.
+    pub fn follow(self: &Arc<Store>, log: &Log) -> Result<(), StorageError> {
+        let Stock { unnamed, deleted } = self.sets.take_stock(&self.db, log)?;
+        for (set, note) in unnamed {
+            match note {
+                Some(note) => self.unfinished.lock().push((set, note)),
+                None => self.give_up(set),
             }
-            unused = unused.max(cells.next());
-            cursor.seek(cells.next().prefix());
         }
-        self.unused.store(unused.0, Ordering::Relaxed);
-        // The last process may have stopped between discarding some cells and reclaiming them.
-        let mut from = CellsId::default();
-        for until in in_use.iter().copied().chain([unused]).collect::<BTreeSet<_>>() {
-            if from < until {
-                self.reclaimer.note(&self.db, from, until);
-            }
-            from = until.next();
-        }
-        Ok(cursor.status()?)
+        deleted.into_iter().for_each(|sets| self.reclaimer.note(&self.db, sets));
+        let store = self.clone();
+        log.on_forgotten(Box::new(move |set| store.give_up(set.into())));
+        Ok(())
     }
 
     pub fn take_unfinished(self: &Arc<Store>) -> Vec<(Staged, Vec<u8>)> {
@@ -210,26 +209,34 @@ impl Store {
         self.unfinished.lock().drain(..).map(reopen).collect()
     }
 
+    pub fn view(self: &Arc<Store>, cells: CellsId) -> Option<CellsView> {
+        Some(CellsView::new(self.clone(), self.sets.lease(cells)?))
+    }
+
     pub fn apply_batch(&self, cells: CellsId, apply_batch: ApplyBatch, watcher: Watcher) {
-        self.enqueue(cells, Job::ApplyBatch(apply_batch, watcher));
+        if let Some(set) = self.sets.lease(cells) {
+            self.queues.push(cells, Job::ApplyBatch(set, apply_batch, watcher));
+        }
     }
 
     pub fn freeze(&self, cells: CellsId, then: Box<dyn FnOnce(Frozen) + Send>) {
-        self.enqueue(cells, Job::Freeze(then));
+        if let Some(set) = self.sets.lease(cells) {
+            self.queues.push(cells, Job::Freeze(set, then));
+        }
     }
 
     pub fn approximate_bytes(&self, cells: CellsId) -> u64 {
         self.db.approximate_bytes(cells, cells.next())
     }
 
-    pub fn discard(&self, cells: CellsId) {
-        self.enqueue(cells, Job::Discard);
+    fn give_up(&self, set: Unnamed) {
+        self.db.space.note_applied(set.id(), Index::MAX);
+        self.sets.give_up(set);
     }
 
     /// Has the whole store compacted.
     pub fn compact(&self) {
-        let until = CellsId(self.unused.load(Ordering::Relaxed));
-        self.reclaimer.note_deleted_cells(Vec::new(), until.prefix().into());
+        self.reclaimer.note_deleted_cells(Vec::new(), self.sets.unused().prefix().into());
     }
 
     /// The store's part in a [round of erasure](crate::Disk::erase). RocksDB sees to the tables by
@@ -264,7 +271,7 @@ impl Store {
     /// After a bulk load, a write may wait for seconds on flushes that are advancing. That does not
     /// count: no request waits for the store, and every other replica has the same backlog.
     pub fn stuck_for(&self) -> Duration {
-        let waits = self.queues.iter().map(|queue| queue.stopwatch.running_for());
+        let waits = self.queues.0.iter().map(|queue| queue.stopwatch.running_for());
         waits.max().unwrap_or_default().min(self.db.write_limit.idle_for())
     }
 
@@ -292,15 +299,6 @@ impl Store {
         stats.store_bytes =
             number("rocksdb.total-sst-files-size") + number("rocksdb.total-blob-file-size");
         stats.store_bytes_written = self.bytes_written.load(Ordering::Relaxed);
-    }
-
-    /// Jobs for the same cells go to the same thread, which keeps them in order.
-    fn enqueue(&self, cells: CellsId, job: Job) {
-        self.queues[cells.0 as usize % self.queues.len()].push(cells, job);
-    }
-
-    fn allocate(&self) -> CellsId {
-        CellsId(self.unused.fetch_add(1, Ordering::Relaxed))
     }
 }
 

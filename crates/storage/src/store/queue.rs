@@ -8,12 +8,23 @@ use parking_lot::{Condvar, Mutex};
 use super::flush::Watcher;
 use super::frozen::Frozen;
 use super::id::CellsId;
+use super::sets::{Dead, Lease};
 use crate::watchdog::Stopwatch;
 
 pub enum Job {
-    ApplyBatch(ApplyBatch, Watcher),
-    Freeze(Box<dyn FnOnce(Frozen) + Send>),
-    Discard,
+    ApplyBatch(Lease, ApplyBatch, Watcher),
+    Freeze(Lease, Box<dyn FnOnce(Frozen) + Send>),
+    Delete(Dead),
+}
+
+/// One for each applying thread.
+pub struct Queues(pub Vec<Queue>);
+
+impl Queues {
+    /// Jobs for the same cells go to the same thread, which keeps them in order.
+    pub fn push(&self, cells: CellsId, job: Job) {
+        self.0[cells.0 as usize % self.0.len()].push(job);
+    }
 }
 
 /// Bounded by the replicas: each stops taking entries while its tail, which includes these, is
@@ -28,15 +39,15 @@ pub struct Queue {
 
 #[derive(Default)]
 struct QueueState {
-    jobs: Vec<(CellsId, Job)>,
+    jobs: Vec<Job>,
     closed: bool,
 }
 
 impl Queue {
-    pub fn push(&self, cells: CellsId, job: Job) {
+    fn push(&self, job: Job) {
         let mut state = self.state.lock();
         if !state.closed {
-            state.jobs.push((cells, job));
+            state.jobs.push(job);
             drop(state);
             self.changed.notify_one();
         }
@@ -53,7 +64,7 @@ impl Queue {
     }
 
     /// Waits for jobs, and takes them all. Empty once closed and drained.
-    pub fn take(&self) -> Vec<(CellsId, Job)> {
+    pub fn take(&self) -> Vec<Job> {
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |state| state.jobs.is_empty() && !state.closed);
         mem::take(&mut state.jobs)

@@ -16,7 +16,7 @@ use rust_rocksdb::{BottommostLevelCompaction, CompactOptions};
 
 use super::database::Database;
 use super::deletions::Range;
-use super::id::CellsId;
+use super::sets::Deleted;
 use super::tuning::MERGED_NEW_FILES;
 use super::{Store, garbage, tight};
 use crate::{DiskSettings, StorageError};
@@ -46,10 +46,8 @@ struct State {
     closed: bool,
 }
 
-#[derive(Clone, Copy)]
 struct Discarded {
-    from: CellsId,
-    until: CellsId,
+    sets: Deleted,
     /// RocksDB keeps the cells for as long as any copy is frozen from before this.
     sequence: u64,
 }
@@ -65,17 +63,12 @@ impl Reclaimer {
         }
     }
 
-    /// Call once the tombstones of all these cells are written.
-    pub fn note(&self, db: &Database, from: CellsId, until: CellsId) {
+    pub fn note(&self, db: &Database, mut sets: Deleted) {
         let sequence = db.rocks.latest_sequence_number();
         let waiting = &mut self.state.lock().waiting;
         // Neighbours are merged, so there are never more ranges than gaps between the cells in use.
-        let mut merged = Discarded { from, until, sequence };
-        for other in waiting.extract_if(.., |other| other.from <= until && from <= other.until) {
-            (merged.from, merged.until) =
-                (merged.from.min(other.from), merged.until.max(other.until));
-        }
-        waiting.push(merged);
+        waiting.retain(|other| !sets.absorb(&other.sets));
+        waiting.push(Discarded { sets, sequence });
         self.changed.notify_one();
     }
 
@@ -133,17 +126,18 @@ impl Reclaimer {
     /// False if some remain for lack of room.
     fn reclaim_discarded(&self, store: &Store, is_tight: bool) -> Result<bool, StorageError> {
         let (db, mut is_done) = (&*store.db, true);
-        for Discarded { from, until, .. } in self.take_discarded(db) {
+        for Discarded { sets, .. } in self.take_discarded(db) {
+            let (from, until) = (sets.ids().start, sets.ids().end);
             if is_tight {
                 store.flusher.flush(db)?;
                 tight::merge_some_flushed_files(db, self.file_bytes);
-                if tight::delete_tables_of(db, from..until)? {
+                if tight::delete_tables_of(db, &sets)? {
                     store.collector.sweep_all(db);
                 }
             }
             compact(db, &[(from.prefix().into(), until.prefix().into())]);
             if db.approximate_bytes(from, until) >= self.least_bytes / 8 {
-                self.note(db, from, until);
+                self.note(db, sets);
                 is_done = false;
             }
         }
@@ -156,7 +150,8 @@ impl Reclaimer {
         let frozen_at = db.property("rocksdb.oldest-snapshot-sequence");
         let is_free = |it: &Discarded| frozen_at == 0 || it.sequence <= frozen_at;
         let free = waiting.iter().filter(|it| is_free(it));
-        let bytes: u64 = free.map(|it| db.approximate_bytes(it.from, it.until)).sum();
+        let bytes: u64 =
+            free.map(|it| it.sets.ids()).map(|it| db.approximate_bytes(it.start, it.end)).sum();
         waiting.extract_if(.., |it| bytes >= self.least_bytes && is_free(it)).collect()
     }
 }
@@ -194,7 +189,8 @@ mod tests {
         let alarm = Arc::new(Alarm::new(dir.path().into(), Arc::new(|error| panic!("{error}"))));
         let space = Space::new(dir.path(), &settings);
         let store = Store::open(dir.path(), false, &settings, alarm, space).unwrap();
-        let (db, sets) = (&store.db, [1, 2, 3, 4].map(CellsId));
+        let owners = [(); 4].map(|()| store.sets.allocate());
+        let (db, sets) = (&store.db, owners.each_ref().map(|it| it.id()));
         let cell = |number: u32| {
             (number * 7919 % 1000)
                 .to_be_bytes()
@@ -226,7 +222,7 @@ mod tests {
         let (full_bytes, began) = (store_bytes(), Instant::now());
         db.space.pretend_free(db.space.reserve_bytes());
         let _threads = Threads::start(store.clone());
-        [0, 1, 3].into_iter().for_each(|at| store.discard(sets[at]));
+        owners.into_iter().filter(|it| it.id() != sets[2]).for_each(|it| store.give_up(it));
         while store_bytes() > full_bytes / 3 {
             assert!(began.elapsed().as_secs() < 120, "{} bytes are left", store_bytes());
             db.headroom.set(Some((FREE_BYTES + full_bytes).saturating_sub(store_bytes())));

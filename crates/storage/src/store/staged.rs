@@ -12,8 +12,10 @@ use rust_rocksdb::WriteBatch;
 
 use super::Store;
 use super::id::CellsId;
+use super::sets::{Kept, Lease, Unnamed};
 use super::tables::Table;
 use super::tuning::MIN_BLOB_BYTES;
+use super::view::CellsView;
 use crate::StorageError;
 
 /// The filler's note, which sorts before every real cell. Only unfinished cells have one.
@@ -23,11 +25,13 @@ pub(super) const NOTE_CELL: &[u8] = b"";
 pub struct Staged {
     store: Arc<Store>,
     cells: CellsId,
+    lease: Lease,
+    /// `None` once they are kept.
+    unnamed: Option<Unnamed>,
     /// The state cell, until all others are written. RocksDB flushes in the order of writing, so a
     /// store that has lost any of them has lost this one, which every start looks for.
     state: Mutex<Option<Vec<u8>>>,
     writing: Mutex<Writing>,
-    kept: bool,
 }
 
 /// What has yet to reach the store.
@@ -37,6 +41,8 @@ struct Writing {
     /// Other writes wait here while a table is open, since they may change its cells or vouch for
     /// them.
     batch: WriteBatch,
+    /// What the cells are [known by](super::loss) once `batch` is written, if that sets it.
+    landmark: Option<&'static [u8]>,
     appended_bytes: usize,
     /// A table was lost, so the cells will never be whole.
     is_broken: bool,
@@ -44,12 +50,19 @@ struct Writing {
 
 impl Staged {
     pub(crate) fn new(store: Arc<Store>) -> Staged {
-        Staged::reopen(store.allocate(), store)
+        Staged::reopen(store.sets.allocate(), store)
     }
 
-    pub(super) fn reopen(cells: CellsId, store: Arc<Store>) -> Staged {
+    pub(super) fn reopen(unnamed: Unnamed, store: Arc<Store>) -> Staged {
         store.db.write_limit.note_filling(1);
-        Staged { cells, store, state: Mutex::default(), writing: Mutex::default(), kept: false }
+        let lease = store.sets.lease(unnamed.id()).expect("only its owner gives a set up");
+        let (state, writing) = Default::default();
+        Staged { cells: lease.id, lease, unnamed: Some(unnamed), store, state, writing }
+    }
+
+    /// It sees what is [settled](Staged::settle).
+    pub fn view(&self) -> CellsView {
+        CellsView::new(self.store.clone(), self.lease.clone())
     }
 
     /// The name that the cells will keep if a replica installs them.
@@ -157,7 +170,11 @@ impl Staged {
     /// them. They then have all that was written before the note which it returns, and perhaps
     /// more.
     pub fn set_note(&self, note: &[u8]) -> Result<(), StorageError> {
-        self.write([(NOTE_CELL, note)])
+        self.change(|Writing { batch, landmark, .. }| {
+            batch.put(self.cells.key(NOTE_CELL), note);
+            *landmark = Some(NOTE_CELL);
+            Ok(())
+        })
     }
 
     /// Call once all cells are written. Blocks until they would survive a power loss. The note is
@@ -171,9 +188,10 @@ impl Staged {
     pub(crate) fn write_state(&self) -> Result<(), StorageError> {
         self.settle()?;
         let Some(state) = self.state.lock().take() else { return Ok(()) };
-        self.change(|Writing { batch, .. }| {
+        self.change(|Writing { batch, landmark, .. }| {
             batch.delete(self.cells.key(NOTE_CELL));
             batch.put(self.cells.key(STATE_CELL), state);
+            *landmark = Some(STATE_CELL);
             Ok(())
         })
     }
@@ -195,7 +213,13 @@ impl Staged {
             self.close_table(writing)?;
         }
         if writing.table.is_none() && !writing.batch.is_empty() {
+            let landmark = writing.landmark.take();
+            if landmark.is_some() {
+                self.lease.check(&self.store.db)?;
+                self.lease.guard.expect(None);
+            }
             self.store.db.write(&std::mem::take(&mut writing.batch))?;
+            landmark.inspect(|cell| self.lease.guard.expect(Some(cell)));
             // No log waits for these cells, so their size must not make a flush urgent.
             self.store.flusher.note(&self.store.db, 1, None);
         }
@@ -211,17 +235,14 @@ impl Staged {
     }
 
     /// Call when the log is about to name these cells.
-    pub fn keep(mut self) -> CellsId {
-        self.kept = true;
-        self.cells
+    pub fn keep(mut self) -> Kept {
+        self.unnamed.take().expect("this is the only taker").keep()
     }
 }
 
 impl Drop for Staged {
     fn drop(&mut self) {
         self.store.db.write_limit.note_filling(-1);
-        if !self.kept {
-            self.store.discard(self.cells);
-        }
+        self.unnamed.take().into_iter().for_each(|it| self.store.give_up(it));
     }
 }

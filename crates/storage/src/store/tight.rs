@@ -7,6 +7,7 @@ use rust_rocksdb::compaction::CompactionOptions;
 
 use super::database::Database;
 use super::id::CellsId;
+use super::sets::{Dead, Deleted};
 use crate::StorageError;
 
 /// Merges as many of the oldest flushed files as there is room for, unless RocksDB is at work
@@ -35,25 +36,23 @@ pub fn merge_some_flushed_files(db: &Database, file_bytes: u64) -> bool {
 /// Deletes the tables that hold only cells of one of these sets, which takes no room. Says whether
 /// there were any. RocksDB does not count their values in blob files as garbage.
 ///
-/// The sets' tombstones must be durable, and no frozen copy may be older than those.
-pub fn delete_tables_of(
-    db: &Database,
-    discarded: std::ops::Range<CellsId>,
-) -> Result<bool, StorageError> {
+/// The sets' tombstones must be flushed.
+pub fn delete_tables_of(db: &Database, deleted: &Deleted) -> Result<bool, StorageError> {
     let tables = db.rocks.live_files()?.into_iter().filter(|file| file.level > 0);
     let mut sets = Vec::from_iter(tables.filter_map(|file| {
         let (first, last) = (file.start_key?, file.end_key?);
-        let cells = CellsId::of_key(&first).filter(|cells| discarded.contains(cells))?;
+        let cells = CellsId::of_key(&first)?;
         let (from, to) = inner_keys(cells);
-        (from <= first && last <= to).then_some(cells)
+        (from <= first && last <= to).then(|| deleted.proof_for(cells))?
     }));
-    sets.sort_unstable();
-    sets.dedup();
-    for &cells in &sets {
-        let (from, to) = inner_keys(cells);
-        db.rocks.delete_file_in_range(from, to).map_err(|error| db.alarm.raise(error))?;
+    sets.sort_unstable_by_key(Dead::id);
+    sets.dedup_by_key(|dead| dead.id());
+    for dead in &sets {
+        let (from, to) = inner_keys(dead.id());
+        let outcome = db.removals.count(|| db.rocks.delete_file_in_range(from, to));
+        outcome.map_err(|error| db.alarm.raise(error))?;
         // A part of the tombstone may have gone with those tables, and cells that it hid remained.
-        db.delete_cells(cells)?;
+        db.write_tombstone(dead)?;
     }
     Ok(!sets.is_empty())
 }

@@ -10,18 +10,22 @@ use rust_rocksdb::{Error, ErrorKind, ReadOptions, ReadTier};
 
 use super::Store;
 use super::id::{CellsId, PREFIX_BYTES, is_within_a_tag};
+use super::loss;
 use super::page_cache::{self, PageCache};
 use super::resumable::{self, Stopped};
+use super::sets::Lease;
 use super::whole_tag::WholeTag;
 use crate::StorageError;
 
 /// A walk that passes this many in a row, which takes a few milliseconds, has its range compacted.
 const MANY_DELETED_CELLS: u64 = 16_384;
 
-/// The newest stored cells. Disk reads are off until they are allowed.
+/// The newest stored cells, which stay for as long as this does. Disk reads are off until they are
+/// allowed.
 pub struct CellsView {
     store: Arc<Store>,
     cells: CellsId,
+    lease: Lease,
     from_disk: ReadOptions,
     from_memory: ReadOptions,
     disk_allowed: Cell<bool>,
@@ -33,11 +37,12 @@ pub struct CellsView {
 }
 
 impl CellsView {
-    pub(crate) fn new(store: Arc<Store>, cells: CellsId) -> CellsView {
+    pub(super) fn new(store: Arc<Store>, lease: Lease) -> CellsView {
         CellsView {
             refusals: Cell::new(0),
             store,
-            cells,
+            cells: lease.id,
+            lease,
             from_disk: read_options(true),
             from_memory: read_options(false),
             disk_allowed: Cell::new(false),
@@ -52,6 +57,11 @@ impl CellsView {
         self.cells
     }
 
+    /// A new view of the same cells, for another thread.
+    pub fn another(&self) -> CellsView {
+        CellsView::new(self.store.clone(), self.lease.clone())
+    }
+
     /// Runs `read`, in which a block that must come from the disk brings its neighbours along. A
     /// player's cells lie in a few blocks, and the others will probably be wanted next.
     pub fn with_neighbours<T>(&self, read: impl FnOnce() -> T) -> T {
@@ -61,6 +71,11 @@ impl CellsView {
     /// Calls `read` with whether RocksDB may read its files. Unless disk reads are allowed, that is
     /// a miss as soon as it would wait, whatever RocksDB then makes of the failure.
     fn read<T>(&self, read: impl FnOnce(bool) -> T) -> T {
+        let read = |from_files| {
+            let result = read(from_files);
+            self.check_for_loss(from_files);
+            result
+        };
         if self.disk_allowed.get() {
             return read(true);
         }
@@ -70,6 +85,24 @@ impl CellsView {
         self.missed.set(self.missed.get() || page_cache::refusals() != before);
         self.refusals.set(outer);
         result
+    }
+
+    /// Only a read that may wait is sure enough of a [loss] to halt. Any other counts as a miss.
+    fn check_for_loss(&self, from_files: bool) {
+        let db = &self.store.db;
+        let finds = |cell: &[u8]| {
+            let found = db.rocks.get_pinned_opt(self.cells.key(cell), self.options(from_files));
+            found.map_err(|error| self.note_failure(error)).is_ok_and(|value| value.is_some())
+        };
+        match self.lease.guard.vouches(&db.removals, finds) {
+            true => {}
+            false if self.disk_allowed.get() => db.alarm.halt(loss::lost()),
+            false => self.missed.set(true),
+        }
+    }
+
+    fn options(&self, from_files: bool) -> &ReadOptions {
+        if from_files { &self.from_disk } else { &self.from_memory }
     }
 
     fn was_refused(&self) -> bool {
@@ -149,8 +182,9 @@ impl Cells for CellsView {
             if let Some(known) = whole_tag.get(rocks, key, || read_options(from_files)) {
                 return known;
             }
-            let options = if from_files { &self.from_disk } else { &self.from_memory };
-            let found = rocks.get_pinned_opt(key, options).map_err(|it| self.note_failure(it));
+            let found = rocks
+                .get_pinned_opt(key, self.options(from_files))
+                .map_err(|it| self.note_failure(it));
             found.ok()?.map(|value| Bytes::copy_from_slice(&value))
         })
     }

@@ -26,7 +26,7 @@ fn percent_stored(disk: &Disk, count: u32, length: usize, value: Values) -> u64 
         staged.write([(&number.to_be_bytes()[..], &value(number, length)[..])]).unwrap();
     }
     staged.make_durable().unwrap();
-    let view = disk.view(staged.keep());
+    let view = staged.view();
     view.allow_disk_reads(true);
     for number in (0..count).step_by(97) {
         assert_eq!(view.get(&number.to_be_bytes()).unwrap(), value(number, length));

@@ -78,7 +78,8 @@ fn read_back_with(dir: &Path, cells: Vec<Contents>) -> Result<(), StorageError> 
         let entries = replica.log.entries(1, BATCHES + 1, u64::MAX);
         assert!(entries.into_iter().eq((1..=BATCHES).map(|at| entry(at, at))));
         for (shard, cells) in (1..).zip(cells) {
-            let view = disk.view(disk.load(shard)?.expect("the replica was forgotten").cells);
+            let view =
+                disk.view(disk.load(shard)?.expect("the replica was forgotten").cells).unwrap();
             view.allow_disk_reads(true);
             cells
                 .iter()

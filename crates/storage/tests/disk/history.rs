@@ -55,12 +55,12 @@ fn a_backfill_begins_the_log_only_once_its_snapshot_is_installed() {
     let staged = disk.stage();
     staged.write([(onetrip_protocol::state::STATE_CELL, &b"as of 9"[..])]).unwrap();
     staged.make_durable().unwrap();
-    let cells = staged.keep();
+    let cells = staged.id();
     assert_ne!(cells, abandoned);
     disk.backfill_log(cells, entries(5..=9, 2)).unwrap();
     assert_eq!(read(&disk, cells, 5, 10), LogPage::Absent);
     let save = Save { install_snapshot: Some(9), entries: entries(10..=11, 2), ..Save::default() };
-    save_all(&disk, vec![ShardSave { shard: 0, save, snapshot_cells: Some(cells) }]);
+    save_all(&disk, vec![ShardSave { shard: 0, save, snapshot_cells: Some(staged.keep()) }]);
     drop(disk);
 
     let disk = open(dir.path());

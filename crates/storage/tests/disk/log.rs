@@ -95,13 +95,13 @@ fn a_witness_that_holds_nothing_may_number_its_batches_afresh() {
 fn a_removed_replica_leaves_nothing_for_the_next() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());
-    let cells = found(&disk, 0);
+    found(&disk, 0);
     save(
         &disk,
         0,
         Save { entries: entries(1..=3, 1), records: Some((1, "a".into())), ..Save::default() },
     );
-    disk.remove(0, cells);
+    disk.remove(0);
     disk.create(&[NewReplica::empty(0, ReplicaId::new(1, 0, 99))]).unwrap();
     drop(disk);
     let saved = open(dir.path()).load(0).unwrap().unwrap().saved;
@@ -259,11 +259,11 @@ fn after_a_restart_the_replicas_fetch_the_batches_that_they_share_only_once() {
 fn a_removal_gets_through_a_log_that_is_held() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());
-    let cells = found(&disk, 0);
+    found(&disk, 0);
     disk.hold_writes(true);
     let save = Save { entries: entries(1..=3, 1), ..Save::default() };
     disk.save(vec![ShardSave { shard: 0, save, snapshot_cells: None }], || {});
-    disk.remove(0, cells);
+    disk.remove(0);
     let began = Instant::now();
     while !disk.replicas().is_empty() && began.elapsed() < Duration::from_secs(60) {
         std::thread::sleep(Duration::from_millis(10));

@@ -49,7 +49,7 @@ fn all_data_is_read_back_through_few_open_files() {
     }
     let check = |disk: Arc<Disk>| {
         drop_page_cache(&path);
-        let view = disk.view(cells);
+        let view = disk.view(cells).unwrap();
         for round in 1..=ROUNDS {
             view.allow_disk_reads(false);
             let hasty = view.get(&name(round));

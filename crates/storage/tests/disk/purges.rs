@@ -43,9 +43,9 @@ fn a_replica_that_left_does_not_come_back_from_a_purges_copy() {
     let open = || open_with_bound(dir.path(), 4 << 20).unwrap();
     let disk = open();
     found(&disk, BUSY);
-    let cells = found(&disk, QUIET);
+    found(&disk, QUIET);
     turn_the_log_over(&disk, dir.path());
-    disk.remove(QUIET, cells);
+    disk.remove(QUIET);
     save(&disk, BUSY, Save::default());
     turn_the_log_over(&disk, dir.path());
     drop(disk);

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use onetrip_commands::{Cells, Key, header_cell};
 use onetrip_protocol::replica::{ApplyBatch, CellNames, Store};
 use onetrip_protocol::state::STATE_CELL;
-use onetrip_storage::{Frozen, Progress, Staged, Watcher};
+use onetrip_storage::{Frozen, Progress, Staged, StoppedDisk, Watcher};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -37,6 +37,19 @@ fn count(disk: &Disk, cells: CellsId) -> usize {
         from = frozen.read(&cell, 10_000, |_, _| count += 1).unwrap();
     }
     count
+}
+
+/// A set that is given up can be read only from a copy of the folder.
+fn wait_until_deleted(disk: &Disk, dir: &Path, cells: CellsId) {
+    assert!(disk.view(cells).is_none());
+    let (began, mut is_there) = (Instant::now(), true);
+    while std::mem::take(&mut is_there) {
+        assert!(began.elapsed().as_secs() < 120, "the cells are still there");
+        disk.flush().unwrap();
+        let copy = copy_folder(dir);
+        let visit = &mut |_: &[u8], _: &[u8]| std::mem::replace(&mut is_there, true);
+        StoppedDisk::open(copy.path()).unwrap().scan(cells, (&[], &[0xff]), visit).unwrap();
+    }
 }
 
 /// Its value does not compress, so the files are as large as these tests mean them to be.
@@ -93,10 +106,28 @@ fn frozen_cells_ignore_later_apply_batches() {
     let cells = found(&disk, 0);
     let before = freeze(&disk, cells);
     disk.apply_batch(cells, apply_batch(1), watch().0);
-    disk.discard(cells);
-    assert_eq!(count(&disk, cells), 0);
+    drop(freeze(&disk, cells));
     disk.flush().unwrap();
     assert_eq!(before.get(STATE_CELL).unwrap().unwrap(), b"founded");
+}
+
+#[test]
+fn the_cells_of_a_removed_replica_stay_until_their_last_reader_goes() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let cells = found(&disk, 0);
+    let (frozen, view) = (freeze(&disk, cells), disk.view(cells).unwrap());
+    disk.remove(0);
+    save_all(&disk, Vec::new());
+    assert!(disk.view(cells).is_none());
+    // A deletion would have come before this.
+    drop(freeze(&disk, found(&disk, 1)));
+    assert_eq!(frozen.get(STATE_CELL).unwrap().unwrap(), b"founded");
+    drop(frozen);
+    view.allow_disk_reads(true);
+    assert_eq!(view.get(STATE_CELL).unwrap(), "founded");
+    drop(view);
+    wait_until_deleted(&disk, dir.path(), cells);
 }
 
 #[test]
@@ -109,16 +140,18 @@ fn a_crash_leaves_either_the_old_cells_or_the_snapshot_and_no_garbage() {
         0,
         Save { entries: entries(1..=30, 1), records: Some((1, "kept".into())), ..Save::default() },
     );
-    let new = stage(&disk, 100).keep();
+    let kept = stage(&disk, 100).keep();
+    let new = kept.id();
 
     let copy = copy_folder(dir.path());
     let before = open(copy.path());
     assert_eq!(before.load(0).unwrap().unwrap().saved.log, Some((1, 30)));
-    assert_eq!((count(&before, old), count(&before, new)), (1, 0));
+    wait_until_deleted(&before, copy.path(), new);
+    assert_eq!(count(&before, old), 1);
     assert!(before.stage().id() > new);
 
     let save = Save { install_snapshot: Some(20), entries: entries(21..=22, 2), ..Save::default() };
-    save_all(&disk, vec![ShardSave { shard: 0, save, snapshot_cells: Some(new) }]);
+    save_all(&disk, vec![ShardSave { shard: 0, save, snapshot_cells: Some(kept) }]);
     let copy = copy_folder(dir.path());
     let after = open(copy.path());
     let replica = after.load(0).unwrap().unwrap();
@@ -128,7 +161,8 @@ fn a_crash_leaves_either_the_old_cells_or_the_snapshot_and_no_garbage() {
         (Some((21, 22)), vec![(1, "kept".into())])
     );
     assert_eq!(replica.log.entries(21, 23, u64::MAX), entries(21..=22, 2));
-    assert_eq!((count(&after, old), count(&after, new)), (0, 101));
+    wait_until_deleted(&after, copy.path(), old);
+    assert_eq!(count(&after, new), 101);
 }
 
 #[test]
@@ -136,7 +170,7 @@ fn an_abandoned_snapshot_is_deleted() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());
     let cells = stage(&disk, 100).id();
-    assert_eq!(count(&disk, cells), 0);
+    wait_until_deleted(&disk, dir.path(), cells);
 }
 
 /// Four sets of cells that share their files, as those of a node's replicas do.
@@ -231,8 +265,8 @@ fn space_that_had_not_come_back_does_so_after_a_restart() {
     let disk = open_with(1 << 30);
     let ids = stage_four(&disk).map(|set| set.id());
     let full = disk.stats().store_bytes;
-    assert_eq!(ids.map(|cells| count(&disk, cells)), [0; 4]);
-    found(&disk, 0);
+    // With no replica made after them, the log knows nothing of their ids.
+    ids.into_iter().for_each(|cells| wait_until_deleted(&disk, dir.path(), cells));
     drop(disk);
     // RocksDB may have rewritten the table without its sequence numbers, which saves 0.4%.
     let left: u64 = ["sst", "blob"].iter().flat_map(|kind| file_sizes(dir.path(), kind)).sum();
@@ -317,7 +351,7 @@ fn count_misses(tries_page_cache: bool) -> u32 {
     let settings = DiskSettings { tries_page_cache, ..settings() };
     let disk = Disk::open(dir.path(), settings, Arc::new(|error| panic!("{error}"))).unwrap();
     let staged = stage(&disk, CELLS);
-    let view = disk.view(staged.id());
+    let view = staged.view();
     drop_page_cache(dir.path());
     let mut misses = 0;
     for number in (0..CELLS - 3).step_by(7) {
@@ -362,7 +396,7 @@ fn a_walk_past_many_deleted_cells_misses_nothing_and_has_them_removed() {
     disk.apply_batch(cells, ApplyBatch { packs, ..apply_batch(1) }, watch().0);
     drop(freeze(&disk, cells));
 
-    let view = disk.view(cells);
+    let view = disk.view(cells).unwrap();
     view.allow_disk_reads(true);
     let has_pauses = || {
         let mut has_paused = false;
@@ -398,7 +432,7 @@ fn staged_cells_outlive_a_restart_only_while_they_have_a_note() {
     noted.set_note(b"so far").unwrap();
     finished.set_note(b"all").unwrap();
     finished.make_durable().unwrap();
-    let [id, ..] = [noted, unnoted, finished].map(|cells| cells.keep());
+    let [id, ..] = [noted, unnoted, finished].map(|cells| cells.keep().id());
     drop(disk);
 
     let disk = open(dir.path());
@@ -406,7 +440,7 @@ fn staged_cells_outlive_a_restart_only_while_they_have_a_note() {
     assert_eq!((cells.id(), &note[..]), (id, &b"so far"[..]));
     cells.retain(b"b"..b"e").unwrap();
     cells.delete([&b"c"[..]]).unwrap();
-    let (view, mut names) = (disk.view(id), Vec::new());
+    let (view, mut names) = (cells.view(), Vec::new());
     view.allow_disk_reads(true);
     view.scan_names(b"\0", b"z", &mut |name| {
         names.extend_from_slice(name);
@@ -446,7 +480,7 @@ fn reads_within_a_tag_agree_with_what_was_written_however_it_lies_in_the_files()
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());
     let (cells, mut rng) = (found(&disk, 0), SmallRng::seed_from_u64(1));
-    let (view, mut newest) = (disk.view(cells), BTreeMap::new());
+    let (view, mut newest) = (disk.view(cells).unwrap(), BTreeMap::new());
     let name =
         |tag: u32, key: u32| header_cell(&Key::user(format!("{{{tag}}}{key:03}").as_bytes()));
     // Some tags have more cells than one walk takes.

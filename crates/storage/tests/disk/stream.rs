@@ -77,10 +77,10 @@ fn after_a_restart_one_shard_cannot_give_up_the_records_of_another() {
 fn a_removed_replicas_records_neither_stay_nor_go_to_its_successor() {
     let dir = tempfile::tempdir().unwrap();
     let disk = open(dir.path());
-    let [cells, _] = [0, 1].map(|shard| found(&disk, shard));
+    [0, 1].into_iter().for_each(|shard| _ = found(&disk, shard));
     [10, 20].into_iter().for_each(|made_us| append(&disk, batch(made_us, &[0, 1])));
     need(&disk, 1, Some(20));
-    disk.remove(0, cells);
+    disk.remove(0);
     save_all(&disk, Vec::new());
     disk.create(&[NewReplica::empty(0, id(99))]).unwrap();
     assert_eq!(disk.load(0).unwrap().unwrap().saved.streamed, []);

@@ -25,6 +25,10 @@ pub fn unwatched<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+pub fn is_unwatched() -> bool {
+    IS_UNWATCHED.get()
+}
+
 fn named(path: *const c_char) -> Option<PathBuf> {
     // SAFETY: the caller of the C function promised a string.
     (!path.is_null()).then(|| OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes()).into())
@@ -100,6 +104,20 @@ extern "C" fn fsync(fd: c_int) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(fd: c_int) -> c_int {
     fsync(fd)
+}
+
+/// A machine's disk may be smaller than the real one.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fstatvfs(fd: c_int, facts: *mut libc::statvfs) -> c_int {
+    // SAFETY: it is the same call by another name, and has filled `facts` if it succeeds.
+    unsafe {
+        let outcome = libc::fstatvfs64(fd, facts.cast());
+        let free = || Machine::holding(&opened(fd)?)?.free_bytes();
+        if let Some(free) = unwatched(free).filter(|_| outcome == 0) {
+            (*facts).f_bavail = free / (*facts).f_frsize;
+        }
+        outcome
+    }
 }
 
 watched! {

@@ -22,11 +22,11 @@ const DOOMED: ShardId = 1;
 /// Each of the others has one entry that fills a batch. Their copies take three files.
 const SHARDS: ShardId = 12;
 
-fn entry(index: Index, bytes: usize) -> Entry {
+pub fn entry(index: Index, bytes: usize) -> Entry {
     Entry { index, data: vec![7; bytes].into(), ..Entry::default() }
 }
 
-fn save(disk: &Disk, shard: ShardId, entries: Vec<Entry>, compact_log_below: Option<Index>) {
+pub fn save(disk: &Disk, shard: ShardId, entries: Vec<Entry>, compact_log_below: Option<Index>) {
     let (save, (synced, wait)) =
         (Save { entries, compact_log_below, ..Save::default() }, mpsc::channel());
     disk.save(vec![ShardSave { shard, save, snapshot_cells: None }], move || _ = synced.send(()));

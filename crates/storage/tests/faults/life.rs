@@ -11,7 +11,8 @@ use rand::rngs::SmallRng;
 use crate::machine::Machine;
 use crate::model::{self, Wrong};
 use crate::stream::Stream;
-use crate::workload::{Expected, Workload};
+use crate::unfinished::Unfinished;
+use crate::workload::{Expected, TIGHT, Workload, small_disk};
 
 #[derive(Clone, Copy)]
 pub struct Life {
@@ -22,6 +23,10 @@ pub struct Life {
     pub steps: u32,
     /// Rounds of erasure come among them.
     pub erases: bool,
+    /// So do large copies, backups, compactions and spells of a tight disk.
+    pub is_strained: bool,
+    /// After its steps, it erases all that is needless.
+    pub leaves_no_trace: bool,
     pub is_damaged: bool,
     /// The last batch may be lost unnoticed: see `Run::damage`.
     pub may_lose_last_batch: bool,
@@ -64,11 +69,18 @@ impl Life {
             _ = tell.send(Err(error.into()));
             panic::resume_unwind(Box::new(()))
         };
+        let store = match self.is_strained {
+            // Tables move down once they are a second old.
+            true => DiskSettings { erase_within: Duration::from_secs(8), ..small_disk() },
+            false => DiskSettings::new(8 << 20),
+        };
+        let purges = self.steps > 0 || self.leaves_no_trace;
         let settings = DiskSettings {
             log_bytes: self.log_bytes,
-            purge_every: Duration::from_millis(if self.steps > 0 { 1 } else { 1_000_000 }),
-            ..DiskSettings::new(8 << 20)
+            purge_every: Duration::from_millis(if purges { 1 } else { 1_000_000 }),
+            ..store
         };
+        machine.set_room((self.is_strained && self.seed.is_multiple_of(2)).then_some(TIGHT));
         let disk = Disk::open(machine.root(), settings, Arc::new(on_failure))?;
         let (found, stores) = model::read(&disk)?;
         if self.fails_only_at_start {
@@ -76,6 +88,7 @@ impl Life {
         }
         let is_allowed = found == expected.confirmed
             || expected.unconfirmed.as_ref() == Some(&found)
+            || expected.waiting.as_ref() == Some(&found)
             || self.may_lose_last_batch && found == expected.earlier;
         if !is_allowed {
             let (found, confirmed) = (found.outline(), expected.confirmed.outline());
@@ -96,6 +109,7 @@ impl Life {
                 return Err(Wrong::Silently(why));
             }
         }
+        let copies = Unfinished::resume_all(&disk, expected)?;
         if machine.is_dead() {
             return Ok(());
         }
@@ -103,7 +117,8 @@ impl Life {
         if found != expected.confirmed {
             expected.earlier = std::mem::replace(&mut expected.confirmed, found);
         }
-        expected.unconfirmed = None;
+        (expected.unconfirmed, expected.waiting) = (None, None);
+        expected.resumed += copies.len();
         let (random, log_bytes) = (SmallRng::seed_from_u64(self.seed), self.log_bytes as usize);
         let mut workload = Workload {
             disk: &disk,
@@ -111,16 +126,28 @@ impl Life {
             random,
             log_bytes,
             large_share: self.large_share,
+            may_lack_room: self.is_strained,
             stream: Stream::new(self.seed, &expected.confirmed),
             expected,
             stores,
+            applied: Default::default(),
+            copies,
+            backup: None,
         };
-        (0..self.steps).try_for_each(|step| {
-            if self.erases && step % 10 == 0 {
-                disk.erase(step.into()).ok()?;
+        for step in 0..self.steps {
+            let is_alive = (!self.erases || step % 10 != 0 || disk.erase(step.into()).is_ok())
+                && workload.step().is_some()
+                && (!self.is_strained || step % 4 != 0 || workload.strain().is_some());
+            if !is_alive {
+                break;
             }
-            workload.step()
-        });
+            if step % 50 == 49 {
+                workload.check()?;
+            }
+        }
+        if self.leaves_no_trace {
+            workload.erase_all()?;
+        }
         // Before the disk is closed, which a node never does.
         machine.kill();
         Ok(())

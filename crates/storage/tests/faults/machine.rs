@@ -27,6 +27,7 @@ pub enum Call {
     Stat,
     Read,
     Write,
+    AskForRoom,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +49,18 @@ pub struct Plan {
     pub file: &'static str,
     pub after: u32,
 }
+
+/// How much of the disk is free.
+#[derive(Clone, Copy)]
+pub enum Room {
+    /// Other programs take whatever the node gives back, and give way to it.
+    Always(u64),
+    /// What the node's files leave of so many bytes. Once that is nothing, writes fail.
+    Within(u64),
+}
+
+/// Called before each call, on its thread.
+type Spy = Arc<dyn Fn(Call, &Path) + Send + Sync>;
 
 static MACHINES: Mutex<Vec<(PathBuf, Weak<Machine>)>> = Mutex::new(Vec::new());
 
@@ -77,6 +90,8 @@ struct State {
     /// By inode. The handles keep the numbers from being reused, and deleted files readable.
     open: BTreeMap<u64, (FileId, File)>,
     plan: Option<Plan>,
+    room: Option<Room>,
+    spy: Option<Spy>,
     has_struck: bool,
     is_dead: bool,
     exited_with: Option<StorageError>,
@@ -129,6 +144,35 @@ impl Machine {
         self.state.lock().plan = None;
     }
 
+    /// With `None`, it is the real disk's.
+    pub fn set_room(&self, room: Option<Room>) {
+        self.state.lock().room = room;
+    }
+
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.tell_spy(Call::AskForRoom, &self.root);
+        let room = self.state.lock().room?;
+        Some(match room {
+            Room::Always(bytes) => bytes,
+            Room::Within(bytes) => bytes.saturating_sub(self.used_bytes()),
+        })
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        let files = |folder| fs::read_dir(self.root.join(folder)).into_iter().flatten().flatten();
+        let sizes = FOLDERS.into_iter().flat_map(files).flat_map(|file| file.metadata());
+        unwatched(|| sizes.map(|facts| facts.len()).sum())
+    }
+
+    pub fn spy(&self, spy: impl Fn(Call, &Path) + Send + Sync + 'static) {
+        self.state.lock().spy = Some(Arc::new(spy));
+    }
+
+    fn tell_spy(&self, call: Call, path: &Path) {
+        let spy = self.state.lock().spy.clone();
+        spy.inspect(|spy| spy(call, path));
+    }
+
     /// Returns what the process left, also if it was dead already.
     pub fn kill(&self) -> Image {
         let mut state = self.state.lock();
@@ -143,7 +187,13 @@ impl Machine {
         path: &Path,
         real: impl FnOnce() -> T,
     ) -> Result<T, i32> {
+        self.tell_spy(call, path);
         let mut state = self.state.lock();
+        if let (Call::Write, Some(Room::Within(bytes))) = (call, state.room)
+            && self.used_bytes() > bytes
+        {
+            return Err(libc::ENOSPC);
+        }
         match state.strike(call, path) {
             Some(Fault::Error { errno, .. }) => {
                 FAILED_BY.set(Arc::downgrade(self));

@@ -9,7 +9,10 @@
 //! - [`image`] says what a power cut or damage leaves.
 //! - [`life`] is one start, which checks the [`model`] and then runs the [`workload`].
 //! - [`stream`] adds witness records to the workload's saves.
-//! - [`copies`], [`erasing`] and [`tables`] aim at moments that the workload seldom meets.
+//! - [`unfinished`] adds copies of shards that outlast a life.
+//! - [`traces`] searches the files for what was erased.
+//! - [`copies`], [`erasing`], [`room`] and [`tables`] aim at moments that the workload seldom
+//!   meets.
 
 #![cfg(target_env = "gnu")]
 
@@ -20,8 +23,11 @@ mod image;
 mod life;
 mod machine;
 mod model;
+mod room;
 mod stream;
 mod tables;
+mod traces;
+mod unfinished;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -83,6 +89,7 @@ struct Run {
     log_bytes: u64,
     large_share: f64,
     erases: bool,
+    is_strained: bool,
     image: Image,
     expected: Expected,
     /// The note of how far the log had got is never synced, so a power cut may leave an old one.
@@ -103,6 +110,7 @@ impl Run {
             log_bytes,
             large_share,
             erases: false,
+            is_strained: false,
             image,
             expected,
             stamp_may_lag: false,
@@ -121,6 +129,8 @@ impl Run {
             large_share: self.large_share,
             steps,
             erases: self.erases,
+            is_strained: self.is_strained,
+            leaves_no_trace: false,
             is_damaged: false,
             may_lose_last_batch: false,
             fails_only_at_start: false,
@@ -235,11 +245,15 @@ fn run(seeds: Range<u64>, story: fn(&mut Run) -> Result<(), String>) -> Tally {
     tally
 }
 
+fn seeds(usual: u64) -> Range<u64> {
+    let seeds = std::env::var("FAULT_SEEDS").unwrap_or(usual.to_string());
+    let (from, until) = seeds.split_once("..").unwrap_or(("0", &seeds));
+    from.parse().unwrap()..until.parse().unwrap()
+}
+
 #[test]
 fn a_sound_disk_is_never_condemned_and_a_damaged_one_is_noticed_or_harmless() {
-    let seeds = std::env::var("FAULT_SEEDS").unwrap_or("12".into());
-    let (from, until) = seeds.split_once("..").unwrap_or(("0", &seeds));
-    let tally = run(from.parse().unwrap()..until.parse().unwrap(), |run| {
+    let tally = run(seeds(12), |run| {
         for _ in 0..LIVES {
             let plan = match run.random.random_range(0..8) {
                 0 => run.plan(Fault::FailedSync, &[MOMENTS[0], MOMENTS[1], MOMENTS[4]]),
@@ -324,6 +338,29 @@ fn a_power_cut_in_a_round_of_erasure_is_no_damage() {
 }
 
 #[test]
+fn resumed_copies_tight_disks_and_erasure_lose_no_cell_and_leave_no_trace() {
+    let tally = run(seeds(6), |run| {
+        // The busy shard stores nothing, so the disk keeps room for all that it has logged.
+        (run.erases, run.is_strained, run.log_bytes) = (true, true, run.log_bytes.min(512 << 10));
+        for _ in 0..8 {
+            let plan = run.plan(Fault::Death, &MOMENTS);
+            let plan = run.random.random::<bool>().then_some(plan);
+            run.work(plan, STEPS / 2)?;
+            if run.random.random() {
+                run.cut_power();
+            }
+        }
+        (0..run.expected.resumed).for_each(|_| run.count("Resumed copy".into()));
+        let (life, machine) = (run.life(0), Machine::boot(run.image.clone(), None));
+        let life = Life { leaves_no_trace: true, ..life };
+        run.expected = life.live(&machine, run.expected.clone()).map_err(|it| it.to_string())?;
+        run.image = machine.kill();
+        Ok(())
+    });
+    assert!(tally.contains_key("Resumed copy"));
+}
+
+#[test]
 fn a_power_cut_while_the_manifest_is_written_is_no_damage() {
     run(0..6, |run| cut_power_at(run, (Call::Sync, "/MANIFEST", 8)));
 }
@@ -366,7 +403,7 @@ fn a_failed_fsync_of_the_logs_folder_is_a_failure_of_the_disk() {
             let on_failure = Arc::new(|error| panic!("{error}"));
             let disk = Disk::open(machine.root(), DiskSettings::new(8 << 20), on_failure).unwrap();
             let entry = Entry { index: 1, data: vec![7; 100_000].into(), ..Entry::default() };
-            disk.backfill_log(disk.stage().keep(), vec![entry]).unwrap();
+            disk.backfill_log(disk.stage().keep().id(), vec![entry]).unwrap();
             run.image = machine.kill();
             // The first two are ours.
             let fault = Fault::Error { errno: libc::EIO, lasts };

@@ -9,10 +9,18 @@ use onetrip_protocol::ids::{Index, ReplicaId, ShardId};
 use onetrip_protocol::replica::Store;
 use onetrip_protocol::replica::raft::{Entry, HardState};
 use onetrip_protocol::state::{STATE_CELL, State};
-use onetrip_storage::{CellsId, Disk, StorageError};
+use onetrip_storage::{CellsId, CellsView, Disk, StorageError};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+
+use crate::traces::Trace;
 
 /// Each entry overwrites one of this many cells.
 const CHANGING_CELLS: Index = 5;
+/// A snapshot with so many cells has tables of its own, and is worth reclaiming.
+pub const LARGE_COPY: u32 = 320;
+
+pub type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// What the log holds after some batch.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -64,11 +72,30 @@ pub fn state(index: Index, base: Index, snapshot_cells: u32) -> Bytes {
 /// Every second one is large enough for a blob file.
 fn value(number: u64) -> Vec<u8> {
     let words = if number % 2 == 1 { 4200 } else { 1 + number as usize * 37 % 150 };
-    number.to_le_bytes().repeat(words)
+    let mut value = number.to_le_bytes().repeat(words);
+    let traced = value.len().min(size_of::<Trace>());
+    SmallRng::seed_from_u64(number).fill_bytes(&mut value[..traced]);
+    value
 }
 
-pub fn snapshot_cell(base: Index, number: u32) -> (Vec<u8>, Vec<u8>) {
-    (format!("s{number:04}").into(), value(base + u64::from(number)))
+/// It does not compress, and every sixteenth goes to a blob file.
+fn bulky_value(number: u64) -> Vec<u8> {
+    let mut value = vec![0; if number.is_multiple_of(16) { 33_000 } else { 4000 }];
+    SmallRng::seed_from_u64(!number).fill_bytes(&mut value);
+    value
+}
+
+pub fn snapshot_name(number: u32) -> Vec<u8> {
+    format!("s{number:04}").into()
+}
+
+/// One of a snapshot that has `count` of them.
+pub fn snapshot_cell(base: Index, count: u32, number: u32) -> (Vec<u8>, Vec<u8>) {
+    let value = match count {
+        LARGE_COPY => bulky_value(base << 16 | u64::from(number)),
+        _ => value(base + u64::from(number)),
+    };
+    (snapshot_name(number), value)
 }
 
 pub fn changed_cells(base: Index, index: Index) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
@@ -102,24 +129,35 @@ pub fn read(disk: &Disk) -> Result<(Model, Stores), Wrong> {
     Ok((model, stores))
 }
 
+/// A store holds exactly what its state cell says.
 fn read_store(disk: &Disk, cells: CellsId, state: &[u8]) -> Result<Stored, Wrong> {
     let State { index, term, .. } = codec::decode(state).unwrap();
-    let (base, snapshot_cells) = (term >> 16, u32::from(term as u16));
-    let snapshot = (0..snapshot_cells).map(|number| snapshot_cell(base, number));
-    let mut expected: BTreeMap<_, _> = snapshot.chain(changed_cells(base, index)).collect();
-    expected.insert(STATE_CELL.to_vec(), state.to_vec());
-    let (view, mut found) = (disk.view(cells), BTreeMap::new());
+    let stored =
+        Stored { base: term >> 16, snapshot_cells: u32::from(term as u16), durable: index };
+    compare(&disk.view(cells).unwrap(), &[], stored.contents(index)).map(|()| stored)
+}
+
+/// These must be all the cells from that name on.
+pub fn compare(view: &CellsView, from: &[u8], expected: Contents) -> Result<(), Wrong> {
+    let mut found = Contents::new();
     view.allow_disk_reads(true);
-    view.scan(&[], &[0xff], &mut |cell, value| {
+    view.scan(from, &[0xff], &mut |cell, value| {
         found.insert(cell.to_vec(), value.to_vec()).is_none()
     });
     if found != expected {
         let (found, expected) = (found.len(), expected.len());
-        return Err(Wrong::Silently(format!(
-            "{found} cells differ from the {expected} at {index}"
-        )));
+        return Err(Wrong::Silently(format!("{found} cells differ from the {expected}")));
     }
-    Ok(Stored { base, snapshot_cells, durable: index })
+    Ok(())
+}
+
+impl Stored {
+    pub fn contents(&self, index: Index) -> Contents {
+        let Stored { base, snapshot_cells: count, .. } = *self;
+        let snapshot = (0..count).map(|number| snapshot_cell(base, count, number));
+        let state = (STATE_CELL.to_vec(), state(index, base, count).to_vec());
+        snapshot.chain(changed_cells(base, index)).chain([state]).collect()
+    }
 }
 
 impl Model {

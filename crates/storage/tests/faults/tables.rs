@@ -49,13 +49,13 @@ fn copy(disk: &Disk, staged: &Staged, from: u8) -> Result<(), StorageError> {
     staged.settle()
 }
 
-fn assert_is_whole(disk: &Disk, staged: &Staged) {
+fn assert_is_whole(staged: &Staged) {
     let mut expected = BTreeMap::from_iter((0..PIECES).flat_map(cells_of));
     for piece in 0..PIECES - 1 {
         expected.insert(vec![b'k', piece, 1], b"changed".into());
         expected.remove(&vec![b'k', piece, 2]);
     }
-    let (view, mut found) = (disk.view(staged.id()), BTreeMap::new());
+    let (view, mut found) = (staged.view(), BTreeMap::new());
     view.allow_disk_reads(true);
     view.scan(b"k", b"l", &mut |cell, value| found.insert(cell.into(), value.into()).is_none());
     assert!(found == expected, "{} cells differ from the {}", found.len(), expected.len());
@@ -86,7 +86,7 @@ fn a_copy_that_loses_power_resumes_from_its_note_and_lacks_nothing() {
         if let Some((staged, note)) = disk.take_unfinished().pop() {
             staged.retain(b"k"..&[b'k', note[0]]).unwrap();
             copy(&disk, &staged, note[0]).unwrap();
-            assert_is_whole(&disk, &staged);
+            assert_is_whole(&staged);
             resumed_from.push(note[0]);
         }
     }
@@ -107,5 +107,5 @@ fn cells_that_have_lost_a_table_are_never_made_durable() {
 
     let staged = disk.stage();
     copy(&disk, &staged, 0).unwrap();
-    assert_is_whole(&disk, &staged);
+    assert_is_whole(&staged);
 }

@@ -232,7 +232,7 @@ impl Receiver {
         };
         let mut filling = self.filling.take().context("it has no beginning")?;
         ensure!(hash == hasher.digest(), "its hash is wrong");
-        let ((state, tokens), index) = (filling.finish(&self.host.disk)?, filling.position().index);
+        let ((state, tokens), index) = (filling.finish()?, filling.position().index);
         self.turn = None;
         // From here on it cannot be resumed, since the log takes a backfill only once.
         let cells = filling.cells;

@@ -150,7 +150,7 @@ impl Filling {
     }
 
     /// Call after the last part. Returns the state cell, and the tokens among the cells.
-    pub fn finish(&mut self, disk: &Disk) -> Result<(Bytes, SavedTokens)> {
+    pub fn finish(&mut self) -> Result<(Bytes, SavedTokens)> {
         let state = self.state.take().context("it has no state cell")?;
         let index = codec::decode::<State>(&state)?.index;
         ensure!(
@@ -158,7 +158,7 @@ impl Filling {
             "its cells are not all of one moment"
         );
         self.cells.settle()?;
-        let view = disk.view(self.cells.id());
+        let view = self.cells.view();
         view.allow_disk_reads(true);
         let tokens = SavedTokens::read_beside(Some(&state), &view, rand::random());
         Ok((state, tokens))

@@ -109,7 +109,7 @@ impl Moment {
             let cells = cells.context("no such replica runs here")?;
             let (tell, frozen) = oneshot::channel();
             host.disk.freeze(cells, |frozen| drop(tell.send(frozen)));
-            let frozen = frozen.await?;
+            let frozen = frozen.await.context("this replica has given up its cells")?;
             let state = frozen.get(STATE_CELL)?.context("this replica has no cells")?;
             let State { index, members, lineage, tokens, .. } = codec::decode(&state)?;
             if index >= request.least_index && members.contains(request.to) {
