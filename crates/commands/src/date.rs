@@ -4,6 +4,10 @@
 //! is never later than the one by which a fast write ran. So whatever the date changes in an
 //! outcome is noted here, and such a request completes by the ordered path only.
 //!
+//! A *span*, which is a time to live that counts from now, should count from that date too. But a
+//! write can be fast only if it counts from the time in its request, as a replay would. So that may
+//! take a little off a span. If it would take more, the leader runs the write again by the date.
+//!
 //! TIME answers that date too, since a request from a nearer region may overtake one with an
 //! earlier time in it. But the next leader's date may be behind, and so may another shard's. So a
 //! key's shard keeps the last time that was told to a request on it, whatever became of the key.
@@ -19,8 +23,12 @@ use crate::{Cells, Effects, Key, transaction};
 
 /// A time that was told and is further ahead than this came from a wrong date, and must not stick.
 const MAX_AHEAD_MS: u64 = 600_000;
-/// A time to live counts from no earlier than this before the leader's date.
+/// A request goes by no time that is further behind the date than this, even in a replay.
 const MAX_BEHIND_MS: u64 = 2_000;
+/// A span may lose one part in so many on the way to its leader,
+const PARTS_OF_A_SPAN: u64 = 8;
+/// and no more than the longest way takes.
+const LONGEST_WAY_MS: u64 = 250;
 
 /// How far apart two nodes' dates can be while a majority's clocks are right.
 const MAX_APART_MS: u64 = 4_000;
@@ -32,17 +40,25 @@ pub fn expiry_date_ms(now_ms: u64, expired_by_ms: u64) -> u64 {
     if expired_by_ms.abs_diff(now_ms) <= MAX_APART_MS { now_ms.max(expired_by_ms) } else { now_ms }
 }
 
+/// Whether any span would lose too much at `now_ms` by counting from `sent_ms`.
+pub fn is_late_for_all_spans(sent_ms: u64, now_ms: u64) -> bool {
+    now_ms.saturating_sub(sent_ms) > LONGEST_WAY_MS
+}
+
 /// The date of one run of a command.
 pub struct Date<'a> {
     pub now_ms: u64,
     /// The latest date by which the shard has expired a key, unless other shards are not to be
     /// told of such dates.
     pub expired_by_ms: Option<u64>,
+    /// The leader has spans count from no earlier than this.
+    pub spans_from_ms: u64,
     ended_by_ms: Cell<u64>,
     /// The shard, unless the date is not its leader's.
     cells: Option<&'a dyn Cells>,
     has_mattered: Cell<bool>,
     has_unannounced_span: Cell<bool>,
+    has_late_span: Cell<bool>,
     /// What the command has told so far, by cell.
     told_ms: RefCell<BTreeMap<[u8; 3], u64>>,
 }
@@ -54,6 +70,8 @@ pub struct Dating {
     pub has_mattered: bool,
     /// It gave a span that it did not [announce](crate::spans).
     pub has_unannounced_span: bool,
+    /// It gave a span that would lose too much by counting from the request's own time.
+    pub has_late_span: bool,
     /// The effects that keep what TIME has answered.
     pub told_time: Effects,
     /// The latest deadline that had passed when it was given, so that its key was deleted, or zero.
@@ -74,6 +92,8 @@ impl<'a> Date<'a> {
         Date {
             now_ms,
             expired_by_ms,
+            spans_from_ms: 0,
+            has_late_span: Cell::new(false),
             ended_by_ms,
             cells,
             has_mattered,
@@ -91,6 +111,7 @@ impl<'a> Date<'a> {
         Dating {
             has_mattered: self.has_mattered.get(),
             has_unannounced_span: self.has_unannounced_span.get(),
+            has_late_span: self.has_late_span.get(),
             told_time: self.take_told_time(),
             ended_by_ms: self.ended_by_ms.get(),
         }
@@ -121,19 +142,33 @@ impl<'a> Date<'a> {
         at_ms <= sent_ms || has_come_since
     }
 
-    /// From when a time to live counts, in a command that was sent at `sent_ms`.
+    /// The time that a command which was sent at `sent_ms` may store as the present.
     ///
     /// One that seems to have been long on its way may come from a machine that was frozen, and has
-    /// yet to learn the date. It takes effect only now, so to count from later is never wrong.
-    /// Counting from the limit, and not from now, keeps a pipeline's deadlines in their order.
-    pub fn start_of_span_ms(&self, sent_ms: u64) -> u64 {
+    /// yet to learn the date. It takes effect only now, so to go by a later time is never wrong.
+    /// Going by the limit, and not by the date, keeps a pipeline's times in their order.
+    pub fn recent_ms(&self, sent_ms: u64) -> u64 {
         let is_old = sent_ms.saturating_add(MAX_BEHIND_MS) < self.now_ms;
         if is_old { self.go_by() - MAX_BEHIND_MS } else { sent_ms }
     }
 
-    /// A time that can stand for `sent_ms` in several tries, and from which spans count as it is.
+    /// From when a span counts, in a command that was sent at `sent_ms`. If that time
+    /// [is steady](Date::steady_start_ms), it is kept for all but short spans.
+    pub fn start_of_span_ms(&self, sent_ms: u64, span_ms: u64, is_steady: bool) -> u64 {
+        let (own_ms, from_ms) = (self.recent_ms(sent_ms), self.spans_from_ms.min(self.now_ms));
+        let most_ms = if is_steady { MAX_BEHIND_MS } else { LONGEST_WAY_MS };
+        let is_late = self.now_ms.saturating_sub(own_ms) > most_ms.min(span_ms / PARTS_OF_A_SPAN);
+        self.has_late_span.update(|before| before || is_late);
+        if from_ms <= own_ms || is_steady && !is_late {
+            return own_ms;
+        }
+        self.go_by();
+        from_ms
+    }
+
+    /// A time that can stand for `sent_ms` in several tries, and that is [recent](Date::recent_ms).
     pub fn steady_start_ms(&self, sent_ms: u64) -> u64 {
-        let start_ms = self.start_of_span_ms(sent_ms);
+        let start_ms = self.recent_ms(sent_ms);
         if start_ms > sent_ms { start_ms.next_multiple_of(MAX_BEHIND_MS) } else { sent_ms }
     }
 

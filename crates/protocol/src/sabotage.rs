@@ -302,6 +302,8 @@ breaks! {
     LateAnswerProvesRead,
     /// A write with a time to live goes to the witness on its own machine at once.
     OwnWitnessRecordsAtOnce,
+    /// A time to live counts from the time in its request, though that has waited for longer.
+    SpanCountsFromSend,
     /// A script that gives a time to live without naming one may complete by the fast path.
     UnannouncedSpanIsFast,
     /// A new leader replays such a script, by the date in its request.

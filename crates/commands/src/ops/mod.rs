@@ -89,6 +89,8 @@ struct Call<'s, 'a> {
     args: &'s [&'s [u8]],
     meter: &'s Meter,
     now_ms: u64,
+    /// The request has a [fixed time](Scope::fixed_time_ms).
+    is_time_fixed: bool,
     date: &'s Date<'s>,
     /// The request cannot go on to look at the key.
     is_alone: bool,
@@ -406,8 +408,8 @@ impl<'s, 'a> Scope<'s, 'a> {
             self.moment.seed = fastrand::Rng::with_seed(!seed).u64(..);
         }
         let (date, is_alone, slot) = (self.date, self.is_one_command, &mut self.slots[index]);
-        let spans = &mut self.spans;
-        run(Call { spec, slot, args: &args[1..], meter, now_ms, date, is_alone, spans, seed })
+        let (spans, args, is_time_fixed) = (&mut self.spans, &args[1..], self.fixed_time_ms.is_some());
+        run(Call { spec, slot, args, meter, now_ms, is_time_fixed, date, is_alone, spans, seed })
     }
 }
 
@@ -447,7 +449,8 @@ impl Clock {
 impl Call<'_, '_> {
     fn resolve(&mut self, time: i64, clock: Clock) -> Result<i64, Reply> {
         if !clock.since_epoch && time > 0 {
-            self.now_ms = self.date.start_of_span_ms(self.now_ms);
+            let span_ms = time.saturating_mul(clock.unit_ms) as u64;
+            self.now_ms = self.date.start_of_span_ms(self.now_ms, span_ms, self.is_time_fixed);
         }
         let at_ms = time
             .checked_mul(clock.unit_ms)
@@ -460,8 +463,8 @@ impl Call<'_, '_> {
     }
 
     /// A time already past deletes the key. A date is past if it is so by the leader, who has
-    /// expired the request's other keys. A span that has run out on the way leaves the key for the
-    /// rest of the request, which expects to find what it has just written.
+    /// expired the request's other keys. A span that has run out before a replay leaves the key for
+    /// the rest of the request, which expects to find what it has just written.
     fn expire_at(&mut self, (at_ms, clock): (i64, Clock)) -> Result<(), Reply> {
         if at_ms <= self.now_ms as i64
             || clock.since_epoch

@@ -55,7 +55,7 @@ impl Call<'_, '_> {
     /// The time for a write to store. A request that was long on its way, or comes from a machine
     /// that was frozen, must not make an entry look as if it had been idle all that while.
     fn now_ms(&self) -> u64 {
-        self.date.start_of_span_ms(self.sent_ms)
+        self.date.recent_ms(self.sent_ms)
     }
 
     fn require_key(&self) -> Result<(), Reply> {

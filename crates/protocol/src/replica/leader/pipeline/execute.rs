@@ -6,7 +6,7 @@
 
 use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Beneath, Step, StepReply};
-use onetrip_commands::{Cells, Command, Executor, Key, Outcome, Postponed, Scan};
+use onetrip_commands::{Cells, Command, Executor, Key, Outcome, Postponed, Scan, is_late_for_all_spans};
 
 use super::Pipeline;
 use crate::ids::RequestId;
@@ -71,8 +71,22 @@ impl Pipeline<'_, '_> {
         let own_ms = if broken(Break::DatedByRequest) { command.clock_ms() } else { now.wall_ms };
         let mut passable = self.transactions.passable_locks(command);
         let mut depends_on_our_clock = false;
+        // Only a fast write gains by counting spans from its own time, and few steps are fast.
+        let exact_ms = if broken(Break::SpanCountsFromSend) { 0 } else { own_ms };
+        let sent_ms = command.clock_ms();
+        let mut spans_from_ms = match Step::is_step(command) || is_late_for_all_spans(sent_ms, own_ms) {
+            true => exact_ms,
+            false => self.shard.late_spans.floor_ms(&command.keys, sent_ms),
+        };
         loop {
-            let overdue = match self.execute_once(command, writer, now_ms, &passable, mode)? {
+            let dates_ms = (now_ms, spans_from_ms);
+            let overdue = match self.execute_once(command, writer, dates_ms, &passable, mode)? {
+                Outcome::Done { .. }
+                    if self.cx.executor.gave_late_span() && spans_from_ms < exact_ms =>
+                {
+                    spans_from_ms = exact_ms;
+                    continue;
+                }
                 // The later date only tells whether a replay would agree, and may be a wrong one.
                 Outcome::Done { .. } if self.cx.executor.went_by_date() && now_ms > own_ms => {
                     (depends_on_our_clock, now_ms) = (true, own_ms);
@@ -93,6 +107,9 @@ impl Pipeline<'_, '_> {
                             Some((key, _)) => Blocker::Lock(key),
                             None => self.shard.begin_job(self.cx, job, writer),
                         });
+                    }
+                    if self.cx.executor.gave_late_span() {
+                        self.shard.late_spans.note(&command.keys, spans_from_ms);
                     }
                     depends_on_our_clock |= self.cx.executor.went_by_date()
                         && !broken(Break::DatedWriteIsFast)
@@ -146,6 +163,8 @@ impl Pipeline<'_, '_> {
             } else if command.keys.len() > FEW_KEYS {
                 return Err(Blocker::Heavy);
             }
+            // A new life must not begin before the old one has ended.
+            spans_from_ms = exact_ms;
             self.cx.store.allow_disk_reads(mode.may_read_disk);
         }
     }
@@ -188,7 +207,7 @@ impl Pipeline<'_, '_> {
         &mut self,
         command: &Command,
         writer: Option<RequestId>,
-        now_ms: u64,
+        (now_ms, spans_from_ms): (u64, u64),
         passable: &[(Key, AttemptId)],
         mode: ExecutionMode,
     ) -> Result<Outcome, Blocker> {
@@ -197,13 +216,14 @@ impl Pipeline<'_, '_> {
             let shard = tokens::unpacked(self.core, &self.shard.tail, self.cx.store);
             let beneath = Beneath::new(&shard, passable);
             let cells: &dyn Cells = if passable.is_empty() { &shard } else { &beneath };
-            let run = |executor: &mut Executor| match mode.is_long {
+            let run_once = |executor: &mut Executor| match mode.is_long {
                 true => {
                     let outcome = executor.execute(command, version, now_ms, cells);
                     if executor.was_held_up() { Err(Postponed::Long) } else { Ok(outcome) }
                 }
                 false => executor.execute_briefly(command, version, now_ms, cells),
             };
+            let run = |executor: &mut Executor| executor.with_spans_from(spans_from_ms, run_once);
             let expired_by_ms = self.shard.tail.told_expiry_ms();
             let own_job = self.shard.job.as_ref().filter(|it| Some(it.writer) == writer);
             if own_job.is_some() {

@@ -11,6 +11,7 @@ mod gate;
 mod homes;
 mod jobs;
 mod lasting_locks;
+mod late_spans;
 mod peeked;
 mod pins;
 mod readers;
@@ -31,6 +32,7 @@ use self::homes::Homes;
 pub use self::homes::{HomeSet, Tags, Written};
 use self::jobs::RunningJob;
 pub use self::lasting_locks::LastingLocks;
+use self::late_spans::LateSpans;
 use self::peeked::Peeked;
 use self::pins::Pins;
 use self::readers::LateReads;
@@ -63,6 +65,7 @@ pub struct Shard {
     pub job: Option<Box<RunningJob>>,
     pub lasting_locks: LastingLocks,
     pub late_reads: LateReads,
+    pub late_spans: LateSpans,
     pub lock: LockState,
     pub peeked: Peeked,
     pub pins: Pins,
@@ -123,6 +126,7 @@ impl Shard {
             job: None,
             lasting_locks: LastingLocks::default(),
             late_reads: LateReads::new(),
+            late_spans: LateSpans::default(),
             lock: LockState::default(),
             peeked: Peeked::default(),
             pins: Pins::default(),
