@@ -119,6 +119,11 @@ impl Key {
         self.as_bytes().first() == Some(&(Space::Token as u8))
     }
 
+    /// Whether a script's text is kept under it.
+    pub fn is_script(&self) -> bool {
+        self.space() == Some(Space::Script)
+    }
+
     /// `None` for bytes that are no key of any space, or are beyond the limits. The names of cells
     /// keep only other keys apart.
     pub(crate) fn space(&self) -> Option<Space> {

@@ -48,20 +48,29 @@ pub(crate) fn answer(slot: &Slot, cells: &dyn Cells) -> Reply {
     let (header, count) = (layout::header_cell(slot.key), count(&slot.header.value));
     let (mut seen, mut bytes) = (0, 0);
     if slot.header.value.has_cells() {
-        let reading = layout::Reading::NamesAndValues;
-        layout::scan_fields(
-            cells,
-            &header,
-            slot.header.generation,
-            reading,
-            &mut |field, value| {
-                (seen, bytes) = (seen + 1, bytes + header.len() + field.len() + value.len());
-                seen < SAMPLED_CELLS
-                    && count.is_none_or(|count| seen < count && bytes < SAMPLED_BYTES)
-            },
-        );
+        visit_cells(slot, cells, &mut |field, value| {
+            (seen, bytes) = (seen + 1, bytes + header.len() + field.len() + value.len());
+            seen < SAMPLED_CELLS && count.is_none_or(|count| seen < count && bytes < SAMPLED_BYTES)
+        });
     }
     let in_fields = bytes * count.unwrap_or(seen) / seen.max(1);
     let in_header = header.len() + slot.header.encode().map_or(0, |encoded| encoded.len());
     Reply::Int((in_header + in_fields) as i64)
+}
+
+/// Visits the key's field cells in order, as they will be once its edits are made.
+fn visit_cells(slot: &Slot, cells: &dyn Cells, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+    let (mut edits, mut goes_on) = (slot.edits.iter().peekable(), true);
+    let (header, generation) = (layout::header_cell(slot.key), slot.header.generation);
+    if slot.stored().value.has_cells() && slot.stored().generation == generation {
+        let reading = layout::Reading::NamesAndValues;
+        layout::scan_fields(cells, &header, generation, reading, &mut |field, value| {
+            while goes_on && let Some((name, edit)) = edits.next_if(|it| it.0[..] <= *field) {
+                goes_on = edit.as_ref().is_none_or(|value| visit(name, value));
+            }
+            goes_on = goes_on && (slot.edits.contains_key(field) || visit(field, value));
+            goes_on
+        });
+    }
+    _ = goes_on && edits.all(|(name, edit)| edit.as_ref().is_none_or(|value| visit(name, value)));
 }

@@ -81,6 +81,11 @@ impl Client {
         self.shards.full.spare([shard])
     }
 
+    /// Whether its reply may take room that is short. Only a plain command's leader can tell.
+    pub fn needs_leaders_consent(&self, command: &Command) -> bool {
+        self.shards.full.may_lack_room_for_reply(command, self.shards.count())
+    }
+
     /// Takes the room to store so much with this key for a while, if its shard can spare it.
     pub fn claim_room(&self, key: &onetrip_commands::Key, bytes: usize) -> bool {
         let spare = self.spare(key.shard(self.shards.count()));

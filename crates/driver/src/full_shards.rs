@@ -48,6 +48,12 @@ impl FullShards {
         bytes <= FEW_BYTES || self.spender.lock().spend(now_us, bytes as u64, spare.bytes, 1)
     }
 
+    /// Whether its token may store a copy of values in a full shard.
+    pub fn may_lack_room_for_reply(&self, command: &Command, shard_count: u16) -> bool {
+        self.spare(command.keys.iter().map(|key| key.shard(shard_count))).is_some()
+            && growth::copies_values(command)
+    }
+
     /// Why the command is refused, if it is.
     pub fn refusal(&self, command: &Command, shard_count: u16) -> Option<&'static str> {
         let spare = self.spare(command.keys.iter().map(|key| key.shard(shard_count)))?;

@@ -178,6 +178,16 @@ impl<'a> Slot<'a> {
         }
     }
 
+    /// As [`Slot::flush`], for a transaction that has expired keys by `gone_by_ms`.
+    pub fn flush_or_expire(mut self, gone_by_ms: u64, effects: &mut Effects) {
+        if self.exists() || self.stored.expire_at_ms.is_none_or(|at_ms| at_ms >= gone_by_ms) {
+            return self.flush(effects);
+        }
+        self.header.settle_loan();
+        self.header.settle_line(&self.stored.line);
+        self.flush_expired(effects);
+    }
+
     /// As [`Slot::flush`], for a key that was removed because its time was over.
     pub(super) fn flush_expired(mut self, effects: &mut Effects) {
         let note = self.note().map(|_| Note::Expired);

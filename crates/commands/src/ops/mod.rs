@@ -408,7 +408,8 @@ impl<'s, 'a> Scope<'s, 'a> {
             self.moment.seed = fastrand::Rng::with_seed(!seed).u64(..);
         }
         let (date, is_alone, slot) = (self.date, self.is_one_command, &mut self.slots[index]);
-        let (spans, args, is_time_fixed) = (&mut self.spans, &args[1..], self.fixed_time_ms.is_some());
+        let (spans, args, is_time_fixed) =
+            (&mut self.spans, &args[1..], self.fixed_time_ms.is_some());
         run(Call { spec, slot, args, meter, now_ms, is_time_fixed, date, is_alone, spans, seed })
     }
 }

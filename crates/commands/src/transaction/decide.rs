@@ -117,7 +117,7 @@ impl<'a> Run<'a> {
         if let Some(slot) = slots.iter().find(|slot| self.has_expired(slot, self.date.now_ms)) {
             return Err(Stop::Overdue(slot.key.clone()));
         }
-        if let Some((0, key)) = Run::first_behind_expiry(requests, &slots, self.date.now_ms) {
+        if let Some((0, key)) = Run::first_behind_expiry(requests, slots.iter(), self.date.now_ms) {
             return Err(Stop::Overdue(key));
         }
         let (mut blocker, mut claimed_bytes) = (None, 0);
@@ -144,11 +144,18 @@ impl<'a> Run<'a> {
         // Every key must be seen as of now. One that was gone when it was locked still is, but
         // its leader's date may be ahead of ours.
         let expiries_ms = carried.iter().filter_map(|it| it.gone_by_ms);
+        let expires_keys = id.is_for_pipelines() && !id.only_reads();
+        // To expire a key is to go by the date, and then the leader gives us its own, even if an
+        // earlier leader's was ahead. A replay is given the later one.
+        let last_expiry_ms = self.awaited.and(self.date.expired_by_ms).filter(|_| expires_keys);
         let now_ms = self.date.now_ms;
-        let date_ms =
-            expiries_ms.map(|ms| crate::expiry_date_ms(now_ms, ms)).fold(now_ms, u64::max);
-        let end = Run::first_behind_expiry(requests, &slots, date_ms).map(|(end, _)| end);
-        if end == Some(0) || slots.iter().any(|slot| self.has_expired(slot, date_ms)) {
+        let dates_ms =
+            expiries_ms.chain(last_expiry_ms).map(|ms| crate::expiry_date_ms(now_ms, ms));
+        let date_ms = dates_ms.fold(now_ms, u64::max);
+        self.expires_by_ms = expires_keys.then_some(date_ms);
+        let unexpired = || slots.iter().filter(|slot| !self.is_ours_to_expire(slot));
+        let end = Run::first_behind_expiry(requests, unexpired(), date_ms).map(|(end, _)| end);
+        if end == Some(0) && !expires_keys || unexpired().any(|it| self.has_expired(it, date_ms)) {
             return Err(Stop::Lapsed);
         }
         slots.sort_by_key(|slot| slot.key);
@@ -225,26 +232,28 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// `None` if it asks for the size of a value whose cells are not at hand as they now are.
+    /// `None` if it asks for the size of a value whose cells are not all at hand.
     fn answer_question(&self, slot: &Slot, stand_in: Option<&StandIn>) -> Option<Reply> {
         if slot.key.is_token() {
             return Some(Reply::Int(token::is_spent(slot).into()));
         }
-        let has_cells = !slot.changed && stand_in.is_none_or(|it| it.carried.whole);
+        let has_cells = stand_in.is_none_or(|it| it.carried.whole);
         let cells = stand_in.map_or(self.cells, |stand_in| stand_in);
         (has_cells || !slot.header.value.has_cells()).then(|| usage::answer(slot, cells))
     }
 
-    /// Deletes a short string whose life, given in this decision, has run out on the way here, as
-    /// a past date would. Otherwise a pipeline would take a round trip for each. Gives the steps.
-    fn expire_if_just_written(&self, slot: &mut Slot) -> Result<usize, Stop> {
-        let meter = Meter::default();
-        if let Some(at_ms) = slot.expire_at_ms()
-            && slot.changed
+    fn is_ours_to_expire(&self, slot: &Slot) -> bool {
+        slot.exists()
             && slot.key.user_name().is_some()
-            && !slot.header.value.has_cells()
-            && slot.header.is_overdue(self.date.now_ms)
-        {
+            && self.expires_by_ms.is_some_and(|date_ms| self.has_expired(slot, date_ms))
+    }
+
+    /// Deletes a key that is past its time, as a past date would. Among a pipeline's many keys,
+    /// another might end during each attempt. The key's own leader is told of the date with the
+    /// change. Gives the steps.
+    fn expire_if_over(&self, slot: &mut Slot) -> Result<usize, Stop> {
+        let meter = Meter::default();
+        if let Some(at_ms) = slot.expire_at_ms().filter(|_| self.is_ours_to_expire(slot)) {
             self.date.go_by();
             self.date.note_ended(at_ms + 1, self.now_ms);
             require(slot.delete(&meter).is_ok())?;
@@ -282,6 +291,9 @@ impl<'a> Run<'a> {
                 replies.push(self.change_all_shards(request, slots, decision)?.encode());
                 continue;
             }
+            for &index in &indexes {
+                steps += self.expire_if_over(&mut slots[index])?;
+            }
             if let (true, Some(id), &[index]) = (is_watch(request), decision, &indexes[..]) {
                 let (client, seq) = (hash(id.0.as_bytes()), replies.len() as u64);
                 let writer = Version { client, born_ms: id.born_ms(), seq };
@@ -307,9 +319,6 @@ impl<'a> Run<'a> {
             // A read without locks has peeked at its functions.
             if decision.is_some() && program.functions().next().is_some() {
                 lua.functions.load(self.cells);
-            }
-            for &index in indexes.iter().filter(|_| is_for_pipelines) {
-                steps += self.expire_if_just_written(&mut slots[index])?;
             }
             // An earlier request may have left another value that is already past its time. Only
             // its leader can expire it, so the rest must wait for another attempt.
@@ -358,6 +367,8 @@ impl<'a> Run<'a> {
                     replies.push(blocking::DEFERRED.encode());
                     continue;
                 }
+                // As a plain command it waits for them, and holds no lock meanwhile.
+                Some(_) if is_for_pipelines => break,
                 Some(whom) => {
                     let (sent_ms, now_ms) = (program.moment.now_ms, self.date.now_ms);
                     let held = indexes.iter().filter(|&&index| {

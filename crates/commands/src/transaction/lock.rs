@@ -100,9 +100,8 @@ impl Run<'_> {
     ) -> Result<StepReply, Stop> {
         let told = changes.iter().filter_map(|change| Some((change.key.clone(), change.told_ms?)));
         let times_ms: BTreeMap<_, _> = told.collect();
-        if let Some(gone_by_ms) = changes.iter().filter_map(|change| change.gone_by_ms).max() {
-            self.date.note_ended(gone_by_ms, gone_by_ms);
-        }
+        let gone_by_ms = changes.iter().filter_map(|change| change.gone_by_ms).max().unwrap_or(0);
+        self.date.note_ended(gone_by_ms, gone_by_ms);
         let named = changes.into_iter().filter(|it| self.keys.binary_search(&it.key).is_ok());
         let mut updates: BTreeMap<_, _> =
             named.filter_map(|change| Some((change.key, change.update?))).collect();
@@ -152,7 +151,7 @@ impl Run<'_> {
                     self.date.keep([key], self.date.floor_ms([(key, told_ms)]));
                 }
             }
-            slot.flush(&mut self.effects);
+            slot.flush_or_expire(gone_by_ms, &mut self.effects);
         }
         self.strike_keys(id, &given_up);
         self.effects.extend(self.date.take_told_time());

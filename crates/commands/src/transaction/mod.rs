@@ -117,7 +117,8 @@ impl AttemptId {
 
     /// The id to use instead if the requests are together only to keep a connection's order. Their
     /// decision then stops before one that could do more as a plain command. If one lacks data, it
-    /// also finds out what the later ones lack. It needs version 0.6.
+    /// also finds out what the later ones lack. It expires the keys that have reached their time
+    /// since they were locked. It needs version 0.7.
     pub fn for_pipelines(&self) -> AttemptId {
         self.with(FOR_PIPELINES)
     }
@@ -304,6 +305,11 @@ pub enum StepReply {
     Verified(bool),
     /// A request whose token is in this shard is [late](crate::late). Nothing was changed.
     Late,
+    /// A step [for pipelines](AttemptId::for_pipelines) has a key at which a plain command would
+    /// wait, for a job or for the key's waiters. Nothing was changed.
+    Obstructed(Key),
+    /// Such a step has a key whose tag a restore has closed. Nothing was changed.
+    Closed(Key),
 }
 
 /// What a decision has done.
@@ -413,6 +419,8 @@ struct Run<'a> {
     carried_waiters: BTreeMap<Key, usize>,
     /// Whom a flush, or a decision's first request, gets ahead of.
     overtaken: Cell<Option<Overtaken>>,
+    /// The date by which it expires keys itself, if it is a decision for pipelines.
+    expires_by_ms: Option<u64>,
 }
 
 /// Why a step has no reply.
@@ -443,6 +451,7 @@ pub(crate) fn execute<'a>(
         awaited,
         carried_waiters: BTreeMap::new(),
         overtaken: Cell::new(None),
+        expires_by_ms: None,
     };
     let reply = match Step::decode(step.0)? {
         Step::Lock { stamp_ms, .. } if late::refuses(stamp_ms, cells, &mut lua.allowance) => {

@@ -36,12 +36,12 @@ impl Run<'_> {
 
     /// The first of the `requests` that must wait until one of the `slots` has expired, with its
     /// key. Only its waiters' tries may have a key that is kept.
-    pub(super) fn first_behind_expiry(
+    pub(super) fn first_behind_expiry<'s>(
         requests: &[Command],
-        slots: &[Slot],
+        slots: impl Iterator<Item = &'s Slot<'s>>,
         date_ms: u64,
     ) -> Option<(usize, Key)> {
-        let kept = slots.iter().filter(|slot| slot.header.is_overdue(date_ms));
+        let kept = slots.filter(|slot| slot.header.is_overdue(date_ms));
         let first_for = |slot: &Slot| {
             let is_behind = |request: &Command| {
                 request.keys.binary_search(slot.key).is_ok()

@@ -31,6 +31,10 @@ pub struct Traits {
     /// The ticket at which its batch begins. An ordered command must not run once an earlier one
     /// of its batch has failed, since that one's repeat would come behind it.
     pub batch: Option<u64>,
+    /// It is a read that may be stale. Only a chain of such reads is answered as of one instant.
+    pub may_be_stale: bool,
+    /// It must be in no chain.
+    pub goes_alone: bool,
 }
 
 /// Commands that are to be sent together.
@@ -113,6 +117,7 @@ impl<T: Planned> Planner<T> {
                     return Some(command);
                 }
             } else if traits.batch.is_none()
+                && !(traits.is_ordered && traits.may_be_stale)
                 && self.common_tag.as_ref().is_some_and(|key| has_only_tag_of(key, &command))
             {
                 if traits.is_ordered {
@@ -175,7 +180,8 @@ impl<T: Planned> Planner<T> {
             let count = self.count_while(|it, _| it.batch == first.batch);
             return Some(Run::Refused(self.take(count).map(|it| it.1).collect()));
         }
-        let linkable = self.count_while(|it, command| it.span.is_none() && command.is_ready());
+        let linkable = self
+            .count_while(|it, command| it.span.is_none() && !it.goes_alone && command.is_ready());
         // The commands behind the last ordered one stay independent of each other.
         let count = match self.held.range(..linkable).rposition(|it| it.0.is_ordered) {
             Some(last) => last + 1,
@@ -189,7 +195,8 @@ impl<T: Planned> Planner<T> {
         let (key, run) = (&command.keys()[0], || self.held.range(..count));
         let has_one_tag = run().all(|(_, command)| has_only_tag_of(key, command));
         let has_batch = run().any(|(it, _)| it.batch.is_some());
-        self.common_tag = (has_one_tag && !has_batch && first.span.is_none()).then(|| key.clone());
+        let goes_by_tag = has_one_tag && !has_batch && !run().all(|(it, _)| it.may_be_stale);
+        self.common_tag = (goes_by_tag && first.span.is_none()).then(|| key.clone());
         self.ordered_end = self.held[count - 1].0.ticket + first.span.unwrap_or(0) + 1;
         if count == 1 || self.common_tag.is_some() {
             return self.release_by_tag(count);

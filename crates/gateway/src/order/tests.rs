@@ -23,7 +23,8 @@ struct Connection {
     planner: Planner<Command>,
     next_ticket: u64,
     first_unanswered: u64,
-    batch: Option<u64>,
+    /// Those of the next commands, but for their tickets, keys and spans.
+    traits: Traits,
 }
 
 impl Connection {
@@ -36,7 +37,7 @@ impl Connection {
         let keys = Vec::from_iter(keys.split('+').map(|name| Key::user(name.as_bytes())));
         let (ticket, is_ordered) = (self.next_ticket, keys.iter().any(Key::is_untagged));
         self.next_ticket += 1 + span.unwrap_or(0);
-        let traits = Traits { ticket, is_ordered, span, batch: self.batch };
+        let traits = Traits { ticket, is_ordered, span, ..self.traits };
         let command = Command { ticket, keys, is_ready };
         self.planner.admit(traits, command, self.first_unanswered).map(|it| it.ticket)
     }
@@ -126,13 +127,14 @@ fn a_command_that_is_not_ready_holds_up_those_behind_it() {
 
 #[test]
 fn a_failure_stops_the_rest_of_its_batch_and_nothing_else() {
-    let mut connection = Connection { batch: Some(0), ..Connection::default() };
+    let mut connection = Connection::default();
+    connection.traits.batch = Some(0);
     connection.send("a a");
     assert_eq!(connection.run_at(0), "chain 0 1!");
     connection.send("b c");
-    connection.batch = Some(4);
+    connection.traits.batch = Some(4);
     connection.send("d e");
-    connection.batch = None;
+    connection.traits.batch = None;
     connection.send("f g");
     connection.planner.note_failure(1);
     assert_eq!(connection.run_at(2), "refused 2 3");
@@ -193,6 +195,28 @@ fn no_command_is_under_way_beside_one_that_it_could_overtake() {
         }
         assert_eq!(sent, 5, "{kinds:?}");
     }
+}
+
+#[test]
+fn stale_reads_of_one_key_go_as_a_chain() {
+    let mut connection = Connection::default();
+    connection.traits.may_be_stale = true;
+    connection.send("a");
+    assert!(connection.run_at(0).ends_with(" 0"));
+    assert!(connection.send("a a a").is_empty());
+    assert_eq!(connection.run_at(1), "chain 1 2 3");
+}
+
+#[test]
+fn a_command_that_goes_alone_parts_a_chain() {
+    let mut connection = Connection::default();
+    for (keys, goes_alone) in [("a b", false), ("c", true), ("d e", false)] {
+        connection.traits.goes_alone = goes_alone;
+        connection.send(keys);
+    }
+    assert_eq!(connection.run_at(0), "chain 0 1");
+    assert!(connection.run_at(2).ends_with(" 2"));
+    assert_eq!(connection.run_at(3), "chain 3 4");
 }
 
 #[test]

@@ -159,8 +159,11 @@ impl Session {
 
     pub(super) fn send_in_turn(&mut self, mut it: Outgoing) {
         let members = self.replies.members_at(it.ticket);
-        // Whatever must stay behind a group waits for all its parts.
-        if it.command.keys.is_empty() || members.is_some_and(|members| members.is_divided) {
+        // Whatever must stay behind a group waits for all its parts. Nothing need stay behind a
+        // SCRIPT LOAD, since this node knows the script at once.
+        if it.command.keys.iter().all(Key::is_script)
+            || members.is_some_and(|members| members.is_divided)
+        {
             return self.send_by_tag(it);
         }
         let places = members.map(|members| (members.waiting[0].0, members.waiting.back()));
@@ -172,7 +175,14 @@ impl Session {
         it.tolerance = self.tolerance_of(&it.command, it.ticket);
         let batch =
             self.batch.as_ref().map(|batch| batch.ticket).filter(|&first| first <= it.ticket);
-        let traits = Traits { ticket: it.ticket, is_ordered: it.is_ordered, span, batch };
+        let traits = Traits {
+            ticket: it.ticket,
+            is_ordered: it.is_ordered,
+            span,
+            batch,
+            may_be_stale: it.tolerance.is_some(),
+            goes_alone: self.shared.client.needs_leaders_consent(&it.command),
+        };
         self.note_token(&it.command);
         match self.planner.admit(traits, it, self.replies.first_ticket()) {
             Some(it) => self.send_by_tag(it),

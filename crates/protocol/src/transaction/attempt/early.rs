@@ -19,8 +19,6 @@ const MAX_UNASSISTED: u8 = 3;
 /// A step that waits in the leader is run again whenever one of its keys changes, so it must be
 /// cheap.
 const MAX_KEYS: usize = 64;
-/// So many of a chain's jobs rather take their steps one by one.
-const FEWEST_TO_SHORTEN: usize = 6;
 
 impl<T> Coordinator<T> {
     pub(super) fn may_decide_early(&self, serial: Serial) -> bool {
@@ -46,6 +44,13 @@ impl<T> Coordinator<T> {
             && attempt.is_first_try
             && attempt.jobs.last().is_some_and(|&last| !self.is_followed_in_chain(last))
             && attempt.parts.values().flat_map(|part| &part.keys).all(is_cool)
+    }
+
+    /// Has the attempt's jobs, and the rest of their chains, ask the leaders to assist again.
+    pub(super) fn trust_leaders_again(&mut self, serial: Serial) {
+        let jobs = self.attempts[&serial].jobs.clone();
+        self.set_unassisted_in_chains(&jobs, 0);
+        jobs.into_iter().for_each(|job| self.queue[job].unassisted = 0);
     }
 
     /// The home shard hears of the locks from their own shards, so we only note why one failed.
@@ -79,19 +84,21 @@ impl<T> Coordinator<T> {
         let attempt = &self.attempts[&serial];
         assert!(matches!(attempt.phase, Phase::Locking));
         if let Some(failure) = attempt.lock_failure {
-            return self.fail_for_lock(cx, serial, failure);
+            return self.fail_for_shard(cx, serial, failure);
         }
         // It has only followed a part of its chain that stopped short.
-        if *reply == StepReply::OutOfOrder && attempt.id.is_for_pipelines() {
+        if *reply == StepReply::OutOfOrder && attempt.is_shared() {
             return self.withdraw(cx, serial);
         }
         // A home that hears nothing of a lock suspects a failure, but ours may only have been
         // waiting for its turn. Taking the steps one by one would then hold up everybody else for a
         // second.
         let is_unassisted = *reply == StepReply::Unassisted && !attempt.is_behind_own;
-        // They do not say whether that was for its size, and a smaller attempt does little harm.
         let jobs = attempt.jobs.clone();
-        if is_unassisted && jobs.len() > FEWEST_TO_SHORTEN && self.shorten_chains(&jobs) {
+        // They do not say whether that was for its size, a cut link or a change of leader. Its
+        // steps one by one find out, and a chain's later attempts would wait as long in vain.
+        if is_unassisted && attempt.is_shared() {
+            self.set_unassisted_in_chains(&jobs, MAX_UNASSISTED);
             return self.withdraw(cx, serial);
         }
         for job in jobs {

@@ -15,6 +15,7 @@ mod staged;
 use std::collections::BTreeMap;
 
 use onetrip_commands::limits::TRANSACTION_BYTES;
+use onetrip_commands::restore::RESTORING;
 use onetrip_commands::transaction::{
     self, AttemptId, Carried, Commit, ShardLock, Step, StepReply, Wanted,
 };
@@ -22,7 +23,7 @@ use onetrip_commands::{Key, late};
 
 use self::reading::Reading;
 use self::staged::{LockEnd, Staged};
-use super::queue::JobId;
+use super::queue::{Job, JobId};
 use super::{Context, Coordinator, Purpose, Serial};
 use crate::client::{Completion, FIRST_READERS_STREAM, Failure, Path, is_readers};
 use crate::deadline::NEVER_US;
@@ -171,6 +172,11 @@ impl Attempt {
         self.is_first_try && self.is_early && self.parts.len() == 2
     }
 
+    /// Whether its jobs are together only since they are in [chains](super::chain).
+    fn is_shared(&self) -> bool {
+        self.id.is_for_pipelines()
+    }
+
     pub fn is_deciding(&self) -> bool {
         matches!(self.phase, Phase::Deciding { .. })
     }
@@ -204,7 +210,7 @@ impl Attempt {
     }
 
     fn purpose(&self, serial: Serial) -> Purpose {
-        if self.id.is_for_pipelines() { Purpose::Chain(serial) } else { Purpose::Attempt(serial) }
+        if self.is_shared() { Purpose::Chain(serial) } else { Purpose::Attempt(serial) }
     }
 
     fn send_lock<T>(&mut self, cx: &mut Context<T>, serial: Serial, shard: ShardId) {
@@ -244,7 +250,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn begin(&mut self, cx: &mut Context<T>, serial: Serial, mut attempt: Attempt) {
         attempt.stream = self.stream_for(&attempt.jobs);
-        if attempt.jobs.iter().all(|&job| self.queue[job].command.read_only) {
+        // A shared attempt expires keys, though its jobs only read.
+        if attempt.jobs.iter().all(|&job| self.queue[job].command.read_only) && !attempt.is_shared()
+        {
             attempt.id = attempt.id.for_reading();
         }
         if ShardLock::is_needed_by(&self.queue[attempt.jobs[0]].command) {
@@ -366,14 +374,7 @@ impl<T> Coordinator<T> {
         shard: ShardId,
         answer: Answer,
     ) {
-        if let Ok((StepReply::Busy(key), _)) = &answer {
-            self.hot_keys.note_busy(key);
-        }
-        // The refusal is committed, so the step has not run and never will.
-        let answer = match answer {
-            Ok((StepReply::Late, _)) => Err(Failure::TryAgain(late::REFUSAL)),
-            answer => answer,
-        };
+        let answer = answer.and_then(|(reply, path)| Ok((self.heed(serial, shard, reply)?, path)));
         match self.attempts.get(&serial) {
             Some(Attempt { phase: Phase::Reading(_), .. }) => {
                 self.handle_reading(cx, serial, answer)
@@ -396,6 +397,43 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// Takes note of what a reply says about keys and jobs, even if its attempt has ended. Gives
+    /// what is left for the attempt to act on.
+    fn heed(
+        &mut self,
+        serial: Serial,
+        shard: ShardId,
+        reply: StepReply,
+    ) -> Result<StepReply, Failure> {
+        match &reply {
+            StepReply::Busy(key) => self.hot_keys.note_busy(key),
+            StepReply::Obstructed(key) => self.note_obstacle(key),
+            StepReply::Closed(key) => {
+                let has_tag =
+                    |job: &Job<T>| job.command.keys.iter().any(|it| it.tag() == key.tag());
+                self.note_refusal(has_tag, RESTORING);
+            }
+            // The refusal is committed, so the step has not run and never will.
+            StepReply::Late => match self.attempts.get(&serial).filter(|it| it.is_shared()) {
+                None => return Err(Failure::TryAgain(late::REFUSAL)),
+                Some(attempt) => {
+                    let (stamp_ms, shards) = (attempt.parts[&shard].stamp_ms, self.shards);
+                    let is_here = |token: &Key| token.shard(shards) == shard;
+                    let is_late = |job: &Job<T>| {
+                        job.attempt == Some(serial)
+                            && job.command.stamp_ms() == stamp_ms
+                            && job.command.keys.last().is_some_and(is_here)
+                    };
+                    self.note_refusal(is_late, late::REFUSAL);
+                }
+            },
+            _ => {}
+        }
+        let is_about_jobs =
+            matches!(reply, StepReply::Obstructed(_) | StepReply::Closed(_) | StepReply::Late);
+        Ok(if is_about_jobs { StepReply::GaveWay } else { reply })
+    }
+
     fn handle_lock(&mut self, cx: &mut Context<T>, serial: Serial, shard: ShardId, answer: Answer) {
         let part = self.attempt(serial).part(shard);
         match answer.map(|(reply, _)| reply) {
@@ -411,19 +449,30 @@ impl<T> Coordinator<T> {
                 part.is_touched = part.times_blocked > 0 || matches!(failure, Failure::Unknown(_));
                 // Whatever became of the lock, no decision was sent.
                 let (Failure::TryAgain(why) | Failure::Unknown(why)) = failure;
-                self.fail_for_lock(cx, serial, (shard, why));
+                self.fail_for_shard(cx, serial, (shard, why));
             }
         }
     }
 
-    /// Ends an attempt whose lock in `shard` has failed. Only the jobs that need it fail too.
-    fn fail_for_lock(
+    /// Ends an attempt whose step in `shard` has failed, so that it has not committed.
+    fn fail_for_shard(
         &mut self,
         cx: &mut Context<T>,
         serial: Serial,
+        failure: (ShardId, &'static str),
+    ) {
+        let jobs = self.release(cx, serial);
+        self.fail_those_that_need(cx, &jobs, failure);
+    }
+
+    /// The others start again, and then do without that shard.
+    fn fail_those_that_need(
+        &mut self,
+        cx: &mut Context<T>,
+        jobs: &[JobId],
         (shard, why): (ShardId, &'static str),
     ) {
-        for job in self.release(cx, serial) {
+        for &job in jobs {
             match self.needs(job, shard) {
                 true => self.finish(cx, job, Err(Failure::TryAgain(why))),
                 false => self.requeue(cx, &[job]),
@@ -436,6 +485,7 @@ impl<T> Coordinator<T> {
         let Commit { replies, missing, write_back, traffic } = commit;
         traffic.iter().for_each(|(key, count)| self.hot_keys.note_traffic(key, *count));
         let attempt = self.dissolve(serial);
+        let is_shared = attempt.is_shared();
         // The releases are sent before any caller is answered, so that its next command does not
         // meet the locks.
         self.cleanup.complete(cx, attempt.id, write_back);
@@ -446,13 +496,15 @@ impl<T> Coordinator<T> {
         for (&job, reply) in ran.iter().zip(replies) {
             self.finish(cx, job, Ok(Completion { reply, path }));
         }
-        let has_learned = self.learn_from_stop(ran.len(), rest, missing.as_ref());
+        if is_shared {
+            self.learn_from_stop(ran.len(), rest, missing.as_ref());
+        }
         if let (Some(later), Some(missing)) = (rest.get(1..), &missing) {
             later.iter().for_each(|&job| self.queue[job].wanted.share_times(missing));
         }
         match (rest, missing) {
             (_, Some(missing)) if self.learn_built_keys(rest, &missing) => self.requeue(cx, rest),
-            _ if has_learned => self.requeue(cx, rest),
+            _ if is_shared => self.requeue(cx, rest),
             ([job, later @ ..], Some(missing)) if !self.widen(cx, *job, &missing) => {
                 self.refuse(cx, *job, &transaction::too_large());
                 self.requeue(cx, later);
@@ -511,6 +563,9 @@ impl<T> Coordinator<T> {
             }
             // Its other jobs may have time left.
             Err(Failure::OVERDUE) => self.withdraw(cx, serial),
+            Err(Failure::TryAgain(why)) if self.attempts[&serial].is_shared() => {
+                self.fail_for_shard(cx, serial, (home, why))
+            }
             Err(failure) => {
                 let jobs = match failure {
                     Failure::TryAgain(_) => self.release(cx, serial),

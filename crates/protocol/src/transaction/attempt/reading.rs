@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use onetrip_commands::Key;
 use onetrip_commands::limits::REQUEST_KEYS;
+use onetrip_commands::restore::RESTORING;
 use onetrip_commands::transaction::{AttemptId, LastPeek, Step, StepReply, can_run};
 
 use super::{Answer, Attempt, Phase};
@@ -82,7 +83,7 @@ impl<T> Coordinator<T> {
                 job.attempt.is_none()
                     && self.reads_without_locks(id)
                     && !job.is_refused
-                    && !(job.chained.is_some() && self.needs_silent_shard(id))
+                    && (job.chained.is_none() || self.can_share(cx, id))
             };
             if (id == first || fits && may_join())
                 && let Some(serials) = self.reads_to_follow(cx, id, serial, busiest)
@@ -233,7 +234,8 @@ impl<T> Coordinator<T> {
             }
         }
 
-        let Attempt { jobs, began_us, .. } = self.dissolve(serial);
+        let Attempt { jobs, began_us, home, .. } = self.dissolve(serial);
+        let is_chain = self.queue[jobs[0]].chained.is_some();
         match answer {
             Ok((StepReply::Evaluated { replies, missing, .. }, path)) => {
                 let (ran, rest) = jobs.split_at(replies.len().min(jobs.len()));
@@ -266,11 +268,18 @@ impl<T> Coordinator<T> {
                                 < job.arrived_us + self.settings.give_up_after_us / 5 * 3;
                         job.failed_reads = if is_patient { 1 } else { job.failed_reads + 1 };
                     }
-                    _ if reply == StepReply::Unassisted && self.shorten_reads(&jobs) => {}
-                    _ if reply == StepReply::TooLarge && self.resize_reads(&jobs) => {}
+                    _ if reply == StepReply::TooLarge && is_chain => self.resize_reads(&jobs),
                     _ => self.lock_pipeline(jobs.clone()),
                 }
                 self.requeue(cx, &jobs);
+            }
+            // Only one of their tags may be closed, and a lock finds out which.
+            Err(Failure::TryAgain(RESTORING)) if is_chain => {
+                self.lock_pipeline(jobs.clone());
+                self.requeue(cx, &jobs);
+            }
+            Err(Failure::TryAgain(why) | Failure::Unknown(why)) if is_chain => {
+                self.fail_those_that_need(cx, &jobs, (home, why))
             }
             Err(Failure::TryAgain(why) | Failure::Unknown(why)) => {
                 jobs.into_iter().for_each(|job| self.finish(cx, job, Err(Failure::TryAgain(why))));

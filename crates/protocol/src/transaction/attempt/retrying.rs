@@ -74,9 +74,7 @@ impl<T> Coordinator<T> {
         if gives_way || is_abandoned || cx.now.mono_us >= attempt.began_us + RENEW_AFTER_US {
             // The leaders may have failed it only because one of them was replaced. These steps
             // queue nowhere, and every job that shared an attempt with it would take them too.
-            for &job in &self.attempts[&serial].jobs {
-                self.queue[job].unassisted = 0;
-            }
+            self.trust_leaders_again(serial);
             self.withdraw(cx, serial);
         } else if !attempt.locks(shard) {
             self.proceed_if_locked(cx, serial);
@@ -183,8 +181,9 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn split_or_refuse(&mut self, cx: &mut Context<T>, serial: Serial) {
-        let jobs = self.release(cx, serial);
-        if self.shorten_chains(&jobs) {
+        let (is_shared, jobs) = (self.attempts[&serial].is_shared(), self.release(cx, serial));
+        if is_shared {
+            self.set_back(&jobs);
             return self.requeue(cx, &jobs);
         }
         if let [job] = jobs[..] {

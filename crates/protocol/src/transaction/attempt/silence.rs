@@ -39,7 +39,7 @@ impl<T> Coordinator<T> {
                 continue;
             }
             // It was that shard's leader which could not assist.
-            self.attempts[&serial].jobs.iter().for_each(|&job| self.queue[job].unassisted = 0);
+            self.trust_leaders_again(serial);
             self.withdraw(cx, serial);
         }
     }
@@ -67,10 +67,10 @@ impl<T> Coordinator<T> {
         self.queue[id].command.keys.iter().any(|key| key.shard(self.shards) == shard)
     }
 
-    /// Whether the job needs a silent shard, and shares a key with another job. It then joins no
-    /// attempt, and keeps no other job waiting.
+    /// Whether the job shares a key with another, and needs a silent shard or is behind a job that
+    /// goes alone. It then joins no attempt, and keeps no other job waiting.
     pub(in crate::transaction) fn stands_aside(&self, id: JobId) -> bool {
-        self.needs_silent_shard(id)
+        (self.needs_silent_shard(id) || self.is_behind_lone_job(id))
             && self.queue[id].command.keys.iter().any(|key| self.queue.usage(key).jobs > 1)
     }
 }

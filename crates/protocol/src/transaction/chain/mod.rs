@@ -11,12 +11,16 @@
 //!
 //! Chains that want each other's keys would cut one another into attempts of a few jobs each. So a
 //! chain waits until all its keys are free, and then takes along the others that wait for them.
+//!
+//! Sharing is only a shortcut, and fails no job. [`setbacks`] says what becomes of an attempt that
+//! does not run them all.
+
+mod setbacks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use onetrip_commands::Key;
 use onetrip_commands::limits::REQUEST_KEYS;
-use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{
     AttemptId, STEP_REQUESTS, STEP_WORK, Wanted, can_run, is_question, is_watch,
 };
@@ -34,20 +38,14 @@ use crate::sabotage::{Break, broken};
 const WORK_A_KEY: usize = 350;
 /// A chain has at most so many attempts under way, since all fail with the first.
 const MOST_ATTEMPTS: usize = 8;
-/// A job that has lacked data more often goes alone.
-const MOST_LACKS: u8 = 3;
-/// One costly command must not make all later attempts tiny.
-const FEWEST_JOBS: usize = 8;
 /// An attempt ends up to so many jobs sooner, so as not to share a key with the next.
 const MOST_LEFT_OVER: usize = 16;
 /// After this long a chain goes as far as its keys are free, since their holder may be stuck.
 const LONGEST_HOLD_US: u64 = 3_000_000;
-const SHORT_REPLIES_BYTES: usize = 64 << 10;
 /// Reads without locks are tried again as a whole.
 const MOST_READS: usize = STEP_REQUESTS / 2;
-const STOPPED: Failure = Failure::TryAgain("a command that it must follow has failed");
 
-/// How a command is tied to the one that was submitted just before it. It needs version 0.6.
+/// How a command is tied to the one that was submitted just before it. It needs version 0.7.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Link {
     /// It begins a chain.
@@ -64,8 +62,6 @@ pub struct Chained {
     /// The number of the chain's first job. Its jobs are numbered in a row.
     pub chain: JobId,
     is_dependent: bool,
-    /// A job that it depends on has failed.
-    is_stopped: bool,
     /// How often a decision has stopped before it for want of data.
     times_lacked: u8,
 }
@@ -76,9 +72,12 @@ struct Chain {
     passed_on: Option<JobId>,
     /// How many of its jobs one step is expected to run.
     most_jobs: usize,
-    /// The same for as long as their values seem too large for more, with locks and without.
-    most_carried: usize,
-    most_reads: usize,
+    /// The same for as long as larger attempts come to nothing.
+    window: usize,
+    /// The jobs that are to fail as soon as they are in no attempt.
+    stopped: BTreeMap<JobId, Failure>,
+    /// Since when it has tried to share an attempt, with no job ending.
+    stalled_since_us: Option<u64>,
     /// Since when it has waited for keys.
     held_since_us: Option<u64>,
     /// What its jobs have turned out to need.
@@ -143,13 +142,14 @@ impl<T> Coordinator<T> {
         let ahead = id.checked_sub(1).filter(|_| link != Link::First);
         let chain = ahead.and_then(|it| self.queue.get(it)?.chained).map_or(id, |it| it.chain);
         let is_dependent = link == Link::Dependent;
-        self.queue.chain(id, Chained { chain, is_dependent, is_stopped: false, times_lacked: 0 });
+        self.queue.chain(id, Chained { chain, is_dependent, times_lacked: 0 });
         let new = Chain {
             stream: self.queue[id].stream,
             passed_on: None,
             most_jobs: STEP_REQUESTS,
-            most_carried: STEP_REQUESTS,
-            most_reads: MOST_READS,
+            window: STEP_REQUESTS,
+            stopped: BTreeMap::new(),
+            stalled_since_us: None,
             held_since_us: None,
             lacked: None,
         };
@@ -158,7 +158,8 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn is_stopped(&self, id: JobId) -> bool {
-        self.queue[id].chained.is_some_and(|it| it.is_stopped)
+        let stopped = |it: Chained| &self.chains.by_first_job[&it.chain].stopped;
+        self.queue[id].chained.is_some_and(|it| stopped(it).contains_key(&id))
     }
 
     pub(super) fn has_dependent(&self, id: JobId) -> bool {
@@ -172,7 +173,11 @@ impl<T> Coordinator<T> {
 
     pub(super) fn most_reads_of(&self, chain: JobId) -> usize {
         let chain = &self.chains.by_first_job[&chain];
-        chain.most_jobs.min(chain.most_reads).min(self.read_sizes.most_reads(chain.stream))
+        chain
+            .most_jobs
+            .min(chain.window)
+            .min(MOST_READS)
+            .min(self.read_sizes.most_reads(chain.stream))
     }
 
     /// Call once a job of the chain has its result, and has left the queue.
@@ -182,93 +187,19 @@ impl<T> Coordinator<T> {
         (id, read_only): (JobId, bool),
         result: &Result<Completion, Failure>,
     ) {
-        let is_refusal =
-            |done: &Completion| done.reply.starts_with(b"-") && done.reply == Gate::refusal();
-        if result.as_ref().map_or(true, is_refusal) && !broken(Break::ChainGoesOnAfterFailure) {
-            for next in id + 1.. {
-                match self.queue.get_mut(next).and_then(|job| job.chained.as_mut()) {
-                    Some(it) if it.chain == chain && it.is_dependent && !it.is_stopped => {
-                        it.is_stopped = true
-                    }
-                    _ => break,
-                }
-            }
-        }
+        self.stop_dependents(chain, id, result);
         let Some(state) = self.chains.by_first_job.get_mut(&chain) else { return };
         if let Some(done) = result.as_ref().ok().filter(|_| read_only) {
             self.read_sizes.note(state.stream, done.reply.len());
         }
+        state.stopped.remove(&id);
+        state.stalled_since_us = None;
         state.passed_on.take_if(|passed_on| *passed_on == id);
         if state.passed_on.is_none() && self.queue.in_chain(chain, chain).next().is_none() {
             self.chains.by_first_job.remove(&chain);
         } else {
             self.chains.woken.insert(chain);
         }
-    }
-
-    /// Takes note of a step that has run so many jobs, and not the `rest`. True if they may go on
-    /// together, with what they were `missing`.
-    pub(super) fn learn_from_stop(
-        &mut self,
-        ran: usize,
-        rest: &[JobId],
-        missing: Option<&Wanted>,
-    ) -> bool {
-        let Some(job) = rest.first().and_then(|&id| self.queue.get_mut(id)) else { return false };
-        let Some(chained) = &mut job.chained else { return false };
-        let Some(missing) = missing.filter(|it| it.keys_built_by(0).is_empty()) else {
-            // It needs what only a plain command can do, or else the step had done enough.
-            job.is_misfit |= ran == 0;
-            if ran > 0 && missing.is_none() {
-                let most_jobs = &mut self.chains.get(chained.chain).most_jobs;
-                *most_jobs = (ran - ran / 8).max(FEWEST_JOBS).min(*most_jobs);
-            }
-            return false;
-        };
-        chained.times_lacked = chained.times_lacked.saturating_add(1);
-        let may_go_on = rest.len() > 1 && chained.times_lacked <= MOST_LACKS;
-        for chain in self.chains_of(rest) {
-            let lacked = self.chains.get(chain).lacked.get_or_insert_default();
-            lacked.add(missing);
-            // Hundreds of values would be too large to travel whole.
-            lacked.narrow();
-        }
-        may_go_on
-    }
-
-    /// Has the chains among these jobs, which were too much for one attempt, send far fewer.
-    /// False if there are none, or if it was a single job.
-    pub(super) fn shorten_chains(&mut self, jobs: &[JobId]) -> bool {
-        let chains = if jobs.len() > 1 { self.chains_of(jobs) } else { BTreeSet::new() };
-        for &chain in &chains {
-            let chain = self.chains.get(chain);
-            chain.most_carried = chain.most_carried.min(jobs.len().div_ceil(4));
-        }
-        self.queue[jobs[0]].chained.is_some() && !chains.is_empty()
-    }
-
-    /// Takes note that these jobs have all run, with so many bytes of replies. If those are few, a
-    /// shorter attempt may have been needed only for a change of leader.
-    pub(super) fn lengthen_chains(&mut self, jobs: &[JobId], reply_bytes: usize) {
-        for chain in self.chains_of(jobs).into_iter().filter(|_| reply_bytes < SHORT_REPLIES_BYTES)
-        {
-            let chain = self.chains.get(chain);
-            chain.most_carried = chain.most_carried.max(2 * jobs.len());
-        }
-    }
-
-    /// Has a chain whose reads have failed together try far fewer, since their values may only have
-    /// been too large. False if they are no chain's, or should take locks.
-    pub(super) fn shorten_reads(&mut self, jobs: &[JobId]) -> bool {
-        let chained = self.queue[jobs[0]].chained.filter(|_| jobs.len() > 2 * FEWEST_JOBS);
-        chained.map(|it| self.chains.get(it.chain).most_reads = jobs.len() / FEWEST_JOBS).is_some()
-    }
-
-    /// Has a chain whose reads were too large together find out how many fit. False if they are no
-    /// chain's.
-    pub(super) fn resize_reads(&mut self, jobs: &[JobId]) -> bool {
-        let job = &self.queue[jobs[0]];
-        job.chained.inspect(|_| self.read_sizes.start_again(job.stream)).is_some()
     }
 
     fn chains_of(&self, jobs: &[JobId]) -> BTreeSet<JobId> {
@@ -278,24 +209,20 @@ impl<T> Coordinator<T> {
     /// Starts the chain's next jobs, if it may.
     pub(super) fn advance_chain(&mut self, cx: &mut Context<T>, chain: JobId) {
         self.refuse_for_silence(cx, chain);
+        self.fail_stopped(cx, chain);
         let Some(first) = self.next_of(chain).filter(|&it| !self.needs_silent_shard(it)) else {
             return;
         };
-        if self.is_stopped(first) {
-            let waiting = self.queue.in_chain(chain, first).filter(|it| it.1.attempt.is_none());
-            let stopped = Vec::from_iter(waiting.map(|it| it.0).filter(|&id| self.is_stopped(id)));
-            return stopped.into_iter().for_each(|id| self.finish(cx, id, Err(STOPPED)));
-        }
         let ahead = self.queue.ahead_in_chain(first).and_then(|id| self.queue[id].attempt);
-        let Chain { stream, most_jobs, most_carried, .. } = *self.chains.get(chain);
-        let mut room = Room::of(most_jobs.min(most_carried));
+        let Chain { stream, most_jobs, window, .. } = *self.chains.get(chain);
+        let mut room = Room::of(most_jobs.min(window));
         // All its decisions wait in one leader, which has about as much room as one shard's client.
         let under_way = self.queue.in_chain(chain, chain).take_while(|it| it.0 < first);
         let sent_bytes: usize = under_way.map(|(_, job)| job.command.program.len()).sum();
         room.bytes = room.bytes.min(self.settings.max_pending_bytes.saturating_sub(sent_bytes));
         room.reads = self.read_sizes.most_reads(stream);
         let jobs = self.plan(cx, first, &mut room);
-        if jobs.len() < 2 {
+        if jobs.len() < 2 || ahead.is_none() && self.stops_waiting_to_share(cx.now, &jobs) {
             if ahead.is_none() {
                 self.try_start(cx, first);
             }
@@ -343,12 +270,12 @@ impl<T> Coordinator<T> {
     fn plan(&mut self, cx: &mut Context<T>, first: JobId, room: &mut Room) -> Vec<JobId> {
         let chain = self.queue[first].chained.expect("it is in a chain").chain;
         let mut jobs = Vec::new();
-        for id in first.. {
-            let is_own = |job: &&Job<T>| job.chained.is_some_and(|it| it.chain == chain);
-            if self.queue.get(id).filter(is_own).is_none_or(|job| job.attempt.is_some())
-                || !self.stamp_job(cx, id)
-                || !self.can_share(cx, id)
-            {
+        let mut from = first;
+        loop {
+            let next = self.queue.in_chain(chain, from).next().filter(|it| it.1.attempt.is_none());
+            let Some((id, _)) = next else { break };
+            from = id + 1;
+            if !self.stamp_job(cx, id) || !self.can_share(cx, id) {
                 break;
             }
             let Some(left) = room.after(&self.queue[id]) else {
@@ -366,7 +293,7 @@ impl<T> Coordinator<T> {
         jobs
     }
 
-    fn can_share(&self, cx: &Context<T>, id: JobId) -> bool {
+    pub(super) fn can_share(&self, cx: &Context<T>, id: JobId) -> bool {
         let job = &self.queue[id];
         (can_run(&job.command) || is_watch(&job.command) || is_question(&job.command))
             && !(job.is_misfit || job.is_refused || self.is_stopped(id) || self.is_too_late(cx, id))
@@ -394,13 +321,17 @@ impl<T> Coordinator<T> {
         let born_ms = self.queue[first].born.wall_ms.max(self.earliest_birth_ms);
         let id = AttemptId::new(&tag, born_ms, self.client, serial).for_pipelines();
         let batch = Batch { serial, home: id.key().shard(self.shards), first };
+        let is_long = |since_us| cx.now.mono_us >= since_us + LONGEST_HOLD_US;
         if !self.are_keys_free(&jobs, batch) {
             let since_us = *self.chains.get(chain).held_since_us.get_or_insert(cx.now.mono_us);
-            if ahead.is_some() || cx.now.mono_us < since_us + LONGEST_HOLD_US {
+            if ahead.is_some() || !is_long(since_us) {
                 return;
             }
         }
         if !self.may_join(cx, first, batch) {
+            if ahead.is_none() && self.chains.get(chain).held_since_us.is_some_and(is_long) {
+                self.try_start(cx, first);
+            }
             return;
         }
         self.next_serial += 1;

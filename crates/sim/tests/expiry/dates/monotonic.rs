@@ -65,7 +65,7 @@ fn times_to_live_with_an_old_date_count_from_the_leaders() {
             let end_ms = (world.gateway_date_ms(0) + 100_000) as i64;
             send(world, 2, 0, line);
             assert_eq!(answer(world, 0).1, Path::Ordered, "{line}");
-            let ends_ms = end_ms - 2_000..=end_ms;
+            let ends_ms = end_ms..=(world.gateway_date_ms(0) + 100_000) as i64;
             let end = call(world, 0, "PEXPIRETIME x");
             assert!(matches!(end, Reply::Int(ms) if ends_ms.contains(&ms)), "{line}: {end:?}");
         });

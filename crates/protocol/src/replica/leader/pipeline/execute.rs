@@ -4,9 +4,10 @@
 //! may log is the removal of keys that should be gone before the command sees them: those that are
 //! past their time to live, and those that a FLUSHDB has not reached yet.
 
-use onetrip_commands::restore::Gate;
 use onetrip_commands::transaction::{AttemptId, Beneath, Step, StepReply};
-use onetrip_commands::{Cells, Command, Executor, Key, Outcome, Postponed, Scan, is_late_for_all_spans};
+use onetrip_commands::{
+    Cells, Command, Executor, Key, Outcome, Postponed, Scan, is_late_for_all_spans,
+};
 
 use super::Pipeline;
 use crate::ids::RequestId;
@@ -40,7 +41,7 @@ impl Pipeline<'_, '_> {
     ) -> Result<Output, Blocker> {
         self.cx.store.allow_disk_reads(mode.may_read_disk);
         if self.shard.gate.turns_away(command) {
-            return Ok(Output::reply_only(Gate::refusal()));
+            return Ok(Output::reply_only(self.shard.gate.refusal(command)));
         }
         if let Some(key) = self.shard.lock.in_the_way_of(command)
             && !broken(Break::ShardLockIgnored)
@@ -74,10 +75,11 @@ impl Pipeline<'_, '_> {
         // Only a fast write gains by counting spans from its own time, and few steps are fast.
         let exact_ms = if broken(Break::SpanCountsFromSend) { 0 } else { own_ms };
         let sent_ms = command.clock_ms();
-        let mut spans_from_ms = match Step::is_step(command) || is_late_for_all_spans(sent_ms, own_ms) {
-            true => exact_ms,
-            false => self.shard.late_spans.floor_ms(&command.keys, sent_ms),
-        };
+        let mut spans_from_ms =
+            match Step::is_step(command) || is_late_for_all_spans(sent_ms, own_ms) {
+                true => exact_ms,
+                false => self.shard.late_spans.floor_ms(&command.keys, sent_ms),
+            };
         loop {
             let dates_ms = (now_ms, spans_from_ms);
             let overdue = match self.execute_once(command, writer, dates_ms, &passable, mode)? {
@@ -140,8 +142,7 @@ impl Pipeline<'_, '_> {
                 Outcome::Overdue(key) => key,
             };
             if self.is_kept_for_waiters(&overdue, now_ms)? {
-                let refusal = give_way_or_wait(command, Blocker::Waiters)?;
-                return Ok(Output { depends_on_our_clock: true, ..refusal });
+                return give_way_at(command, &overdue).ok_or(Blocker::Waiters);
             }
             let expiry = self.cx.executor.expire(&overdue, &self.shard.tail.over(self.cx.store));
             self.shard.warming.check(self.cx)?;
@@ -191,15 +192,10 @@ impl Pipeline<'_, '_> {
         if running.writer == writer {
             return if running.job.is_done() { Ok(None) } else { Err(Blocker::OwnJob) };
         }
-        if command.read_only || !command.keys.iter().any(|key| running.has(key)) {
-            return Ok(None);
+        match command.keys.iter().find(|key| running.has(key)).filter(|_| !command.read_only) {
+            Some(_) if !Step::is_step(command) => Err(Blocker::OtherJob),
+            key => Ok(key.and_then(|key| give_way_at(command, key))),
         }
-        if !Step::is_step(command) {
-            return Err(Blocker::OtherJob);
-        }
-        // A successor has no job, so its replay would not give way.
-        let refusal = Output::reply_only(StepReply::GaveWay.encode());
-        Ok(Step::heading(command).map(|_| Output { depends_on_our_clock: true, ..refusal }))
     }
 
     /// One call of the executor, in which the `passable` locks are not seen.
@@ -252,4 +248,14 @@ impl Pipeline<'_, '_> {
 /// Refuses a transaction's lock or decision, and has any other command wait for `blocker`.
 fn give_way_or_wait(command: &Command, blocker: Blocker) -> Result<Output, Blocker> {
     Step::heading(command).map(|_| Output::reply_only(StepReply::GaveWay.encode())).ok_or(blocker)
+}
+
+/// The refusal of a transaction's lock or decision, at a key that a plain command would wait for. A
+/// successor may know nothing of the cause, so its replay might not give way.
+fn give_way_at(command: &Command, key: &Key) -> Option<Output> {
+    let reply = match Step::heading(command)?.id.is_for_pipelines() {
+        true => StepReply::Obstructed(key.clone()),
+        false => StepReply::GaveWay,
+    };
+    Some(Output { depends_on_our_clock: true, ..Output::reply_only(reply.encode()) })
 }

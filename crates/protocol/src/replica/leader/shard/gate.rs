@@ -9,8 +9,10 @@
 //! - A new leader runs the gate's commands only once the whole backlog is replayed. So a write that
 //!   completed before the gate was shut is there to be found by the restore.
 
+use bytes::Bytes;
 use onetrip_commands::Command;
-use onetrip_commands::restore::GateState;
+use onetrip_commands::restore::{Gate, GateState};
+use onetrip_commands::transaction::{Step, StepReply};
 
 use crate::ids::Index;
 use crate::replica::leader::tail::Tail;
@@ -41,6 +43,19 @@ impl Gatekeeper {
     /// Whether `command` must be refused.
     pub fn turns_away(&self, command: &Command) -> bool {
         self.state.turns_away(command)
+    }
+
+    /// The reply to such a command. A chain's step is told which tag is the cause.
+    pub fn refusal(&self, command: &Command) -> Bytes {
+        match self.state {
+            GateState::TagClosed(tag)
+                if Step::heading(command).is_some_and(|it| it.id.is_for_pipelines())
+                    && let Some(key) = command.keys.iter().find(|key| tag.is(key.tag())) =>
+            {
+                StepReply::Closed(key.clone()).encode()
+            }
+            _ => Gate::refusal(),
+        }
     }
 
     /// Whether the gate is open, and will be for any later leader too.
