@@ -8,7 +8,7 @@ use bytes::Bytes;
 use onetrip_commands::blocking::BlockingPop;
 use onetrip_commands::stream_reads::BlockingRead;
 use onetrip_commands::{Key, Once, Op, Reply};
-use onetrip_driver::Error;
+use onetrip_driver::{Error, Uptime};
 use onetrip_services::{Handover, PopEvent, PopRequest, PopToken, ReadRequest};
 use tokio::sync::{mpsc, oneshot};
 
@@ -26,10 +26,18 @@ pub(super) struct Popping {
     ending: Option<oneshot::Sender<&'static str>>,
     /// The token of its batch, and the flag that says that the client has given that batch up.
     batch: Option<(Bytes, Arc<AtomicBool>)>,
-    /// For a read of streams in a batch: its token there, and [`ReadRequest::ids`].
-    ids: Option<(Once, Arc<OnceLock<Reply>>)>,
+    read: Option<ReadOfBatch>,
     /// Those of a read of streams.
     read_keys: Vec<Key>,
+}
+
+/// What a connection keeps for the repeat of a batch's read of streams.
+struct ReadOfBatch {
+    token: Bytes,
+    /// See [`ReadRequest::ids`].
+    ids: Arc<OnceLock<Reply>>,
+    /// When this connection first began it.
+    began: OnceLock<Uptime>,
 }
 
 impl Popping {
@@ -47,10 +55,14 @@ fn has_element(reply: &Reply) -> bool {
 }
 
 impl Session {
+    /// Says whether its batch has an earlier command that may wait.
+    fn note_wait(&mut self) -> bool {
+        self.batch.as_mut().is_some_and(|batch| std::mem::replace(&mut batch.has_pop, true))
+    }
+
     pub(super) fn pop_or_wait(&mut self, op: Op, once: Option<Once>) -> Handled {
         self.send_round();
-        let follows_a_pop =
-            self.batch.as_mut().is_some_and(|batch| std::mem::replace(&mut batch.has_pop, true));
+        let follows_a_pop = self.note_wait();
         let mut popping = Box::<Popping>::default();
         let mut token = once.map_or(PopToken::Drawn, PopToken::OfApplication);
         if let Some(batch) = &self.batch {
@@ -75,29 +87,36 @@ impl Session {
 
     pub(super) fn read_or_wait(&mut self, op: Op, once: Option<Once>) -> Handled {
         self.send_round();
+        let follows_a_wait = self.note_wait();
         let (mut token, mut repeats_share) = (once.clone(), once);
         let mut popping = Box::<Popping>::default();
         if let Some(batch) = &self.batch {
             let Some(place) = batch.unanswered_place() else { return self.answer(SKIPPED) };
             token = token.or_else(|| self.token_for(std::slice::from_ref(&op), place));
             let own = self.once_at(&batch.token, place);
-            repeats_share = token.clone().or(self.may_write().then(|| own.clone()));
-            let earlier = self
-                .popping
-                .as_mut()
-                .and_then(|it| it.ids.take())
-                .filter(|it| it.0.token == own.token);
-            popping.ids = earlier.or(Some((own, Arc::default())));
+            // A read-only user must not be able to leave a note under a writer's token.
+            let of_reader = || self.once_at(&[b"\0reader", &batch.token[..]].concat(), place);
+            let shared = if self.may_write() { own.clone() } else { of_reader() };
+            repeats_share = token.clone().or(Some(shared));
+            let earlier = self.popping.as_mut().and_then(|it| it.read.take());
+            let (ids, began) = Default::default();
+            let new = ReadOfBatch { token: own.token, ids, began };
+            popping.read = Some(earlier.filter(|it| it.token == new.token).unwrap_or(new));
         }
         let (writes, arrived_after) = (op.writes() || token.is_some(), self.arrived_after);
         self.check_token(token.is_some() || !writes)?;
         self.writes_outside_stream = true;
-        let batch_age = self.batch.as_ref().map(|batch| batch.age.unwrap_or_default());
+        let age = self.batch.as_ref().and_then(|batch| batch.age);
         let read = BlockingRead::new(op)?;
+        let ids = popping.read.as_ref().map(|it| it.ids.clone()).unwrap_or_default();
         self.after_earlier(async {}, move |session, ()| {
             session.arrived_after = arrived_after;
             let (sent, client) = (session.time_of_sending(!writes)?, session.client_of_user());
-            let ids = popping.ids.as_ref().map(|it| it.1.clone()).unwrap_or_default();
+            // An earlier command may have waited for most of the batch's age.
+            let batch_age = popping.read.as_ref().map(|it| match follows_a_wait {
+                true => it.began.get_or_init(Uptime::now).elapsed(),
+                false => age.unwrap_or_default(),
+            });
             popping.read_keys = read.keys.clone();
             let request = ReadRequest { read, token, repeats_share, ids, client, sent, batch_age };
             let events = session.shared.services.readers.read(request)?;

@@ -549,3 +549,19 @@ fn reads_by_a_large_library_on_one_tag_come_before_the_next_write() {
     let replies = wire.pipeline(&[&["BATCH t 900"], &reads[..], &["SET gold 1"]].concat());
     assert_eq!(replies[1..901].iter().find(|it| it.text != ":0").map(|it| &it.text), None);
 }
+
+#[test]
+fn a_read_only_users_repeat_has_the_entries_that_came_since_its_first_send() {
+    let cluster = Cluster::start("single-node", crate::buffers::with_readers);
+    let open = |login: &str| {
+        let mut wire = Wire::open(&cluster.node(0).resp);
+        wire.expect(&[(login, "+OK")]);
+        wire
+    };
+    let (mut lost, mut writer) = (open("AUTH reader reads"), open("AUTH secret"));
+    lost.write(b"BATCH t 1\r\nXREAD BLOCK 0 STREAMS log $\r\n").unwrap();
+    writer.until(&["INFO", "clients"], |info| info.contains("blocked_clients:1"));
+    writer.insist(&["ONCE", "add", "XADD", "log", "1-0", "f", "v"]);
+    let repeat = [("BATCH t 1 AGAIN 9 0", "+OK"), ("XREAD BLOCK 0 STREAMS log $", "*1")];
+    open("AUTH reader reads").expect(&repeat);
+}

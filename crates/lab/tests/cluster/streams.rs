@@ -111,6 +111,17 @@ fn a_repeat_of_a_read_has_the_entries_that_came_since_its_first_send() {
 }
 
 #[test]
+fn the_second_read_of_a_batch_has_its_own_wait() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    let reads = ["XREAD BLOCK 9000 STREAMS a 0", "XREAD BLOCK 60000 STREAMS b 0"];
+    let mut reader = wait_in(&cluster, node, &["BATCH t 2 AGAIN 70000 1", reads[0], reads[1]]);
+    wait_for_blocked(&cluster, node, 1);
+    write(&cluster, node, "XADD b 1-0 f v");
+    assert_eq!([(); 3].map(|()| answer(&mut reader))[2], r#"[["b", [["1-0", ["f", "v"]]]]]"#);
+}
+
+#[test]
 fn a_repeat_of_a_read_with_a_dollar_and_an_id_gets_its_first_reply() {
     let cluster = TestCluster::on("single-node");
     let node = &cluster.names()[0];

@@ -79,3 +79,14 @@ pub fn allocated_bytes() -> usize {
     };
     figures.and_then(|it| it["allocated"]["current"].as_u64()).unwrap_or(0) as usize
 }
+
+#[test]
+fn a_large_block_shows_among_the_allocated_bytes() {
+    const BYTES: usize = 64 << 20;
+    // SAFETY: the block is never used, and is freed once.
+    unsafe {
+        let block = mi::mi_malloc(BYTES);
+        assert!(allocated_bytes() >= BYTES);
+        mi::mi_free(block);
+    }
+}

@@ -29,7 +29,7 @@ pub struct ReadRequest {
     pub read: BlockingRead,
     /// What its tries run under.
     pub token: Option<Once>,
-    /// What all its sends have in common, if it may be repeated and its user may write.
+    /// What all its sends have in common, if it may be repeated.
     pub repeats_share: Option<Once>,
     /// What its `$` stands for, once a send on this connection has found that out.
     pub ids: Arc<OnceLock<Reply>>,
@@ -37,7 +37,7 @@ pub struct ReadRequest {
     pub client: Client,
     /// Its first try's deadline counts from this.
     pub sent: Sent,
-    /// As [`PopRequest::batch_age`](crate::PopRequest::batch_age).
+    /// In a batch: how long its earlier sends have waited.
     pub batch_age: Option<Duration>,
 }
 
@@ -157,7 +157,7 @@ impl Call {
         if has_failed {
             sleep(RETRY_AFTER).await;
         } else {
-            // With its gate known, a wait can outlast an outage in a cluster that was once restored.
+            // With its gate known, a wait can outlast an outage even if there was once a restore.
             if self.seen.gate.is_none() && self.began.elapsed() >= FIRST_LOOK_AFTER {
                 self.seen.renew(&client, &self.request.read.keys[0]).await?;
             }
@@ -210,7 +210,8 @@ impl Call {
                 biased;
                 outcome = self.attempt(token.as_ref(), waits, sent) => outcome,
                 () = &mut overdue => {
-                    return Err(if is_in_group { Error::Unknown } else { stopped }(UNANSWERED).into());
+                    let stopped = if is_in_group { Error::Unknown } else { stopped };
+                    return Err(stopped(UNANSWERED).into());
                 }
             };
             has_failed = outcome.is_err();
