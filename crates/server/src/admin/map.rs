@@ -45,11 +45,11 @@ pub async fn keep_spreading_stored_map(server: Arc<Server>) {
         let Some(replica) = replica.filter(|it| it.status.committed > 0) else { continue };
         let disk = server.disk.clone();
         let read = tokio::task::spawn_blocking(move || {
-            let view = disk.view(replica.cells);
+            let view = disk.view(replica.cells)?;
             view.allow_disk_reads(true);
-            Command::system_value(MAP_KEY, &view)
+            Some(Command::system_value(MAP_KEY, &view))
         });
-        let Ok(stored) = read.await else { continue };
+        let Ok(Some(stored)) = read.await else { continue };
         if stored != seen
             && let Ok(map) = current_map(&server, stored.as_deref(), known)
         {
