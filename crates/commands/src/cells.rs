@@ -6,7 +6,6 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::keyspace::layout::TAGS;
-use crate::keyspace::{Header, Value};
 
 /// The name of one stored value. Names that start with a zero byte belong to the protocol.
 pub type Cell = Vec<u8>;
@@ -93,20 +92,6 @@ pub fn tag_of_cell(cell: &[u8]) -> Option<&[u8]> {
 /// The key that a cell is a part of, if it is part of one.
 pub fn key_of_cell(cell: &[u8]) -> Option<crate::Key> {
     crate::keyspace::layout::owner_of(cell).map(|(key, _)| key)
-}
-
-/// The end of a cell's value that a user has given: a header's string, or else all of it. It is
-/// empty for a header that has no string, or that is unusually long.
-pub fn given_bytes<'a>(cell: &[u8], value: &'a [u8]) -> &'a [u8] {
-    const USUAL_HEADER_BYTES: usize = 128;
-    if !crate::restore::is_header(cell) {
-        return value;
-    }
-    let start = Bytes::copy_from_slice(&value[..value.len().min(USUAL_HEADER_BYTES)]);
-    match Header::decode(&start).map(|header| header.value) {
-        Some(Value::String(string)) => &value[start.len() - string.len()..],
-        _ => &[],
-    }
 }
 
 /// Whether the effects remove all that is left of some key, as opposed to a field or its expiry.

@@ -191,6 +191,8 @@ pub struct Builder {
     sessions: Vec<RequestId>,
     ops: Vec<u8>,
     kept: Kept,
+    /// That token is an earlier write's, so no reply is compared with it.
+    is_kept_by_another: bool,
     marks: Marks,
     effects: Vec<u8>,
 }
@@ -218,8 +220,15 @@ impl Builder {
         }
     }
 
+    /// Says that another request's token and reply follow. The entry's size must not tell whether
+    /// two clients have had the same reply.
+    pub fn begin_write(&mut self) {
+        self.is_kept_by_another = true;
+    }
+
     /// Adds an operation. Replicas apply them in this order.
     pub fn push_op(&mut self, op: &Op) {
+        self.is_kept_by_another &= !matches!(op, Op::Token(TokenOp::Keep { .. }));
         let (id, completed_below, reply) = match op {
             Op::Write { id, completed_below, reply } => (id, completed_below, reply),
             Op::Token(TokenOp::Keep { id, header }) if LastHeader::has_short_form(header) => {
@@ -252,7 +261,7 @@ impl Builder {
         };
         put_varint(&mut self.ops, id.seq.wrapping_sub(last_seq));
         put_varint(&mut self.ops, id.seq.wrapping_sub(*completed_below));
-        let is_kept = self.kept.bytes(&self.ops).ends_with(reply);
+        let is_kept = !self.is_kept_by_another && self.kept.bytes(&self.ops).ends_with(reply);
         put_varint(&mut self.ops, (reply.len() as u64) << 1 | u64::from(is_kept));
         if !is_kept {
             self.ops.extend_from_slice(reply);

@@ -103,8 +103,8 @@ pub struct ReplicaSettings {
     pub local_reads: LocalReads,
     /// Where leaders should be. Empty means wherever clients are served best.
     pub leader_regions: Regions,
-    /// Whether the sizes of messages must not tell how much of a guess is right. It costs bytes, so
-    /// it is for encrypted links. See `journal/packed-json.md`.
+    /// Whether the sizes of messages must not tell whether any of a guess is right. It costs bytes,
+    /// so it is for encrypted links. See `journal/safe-sizes.md`.
     pub hides_contents: bool,
     /// The unit of Raft's timeouts: about how long a follower does without its leader.
     pub election_timeout_us: u64,

@@ -1,11 +1,15 @@
 //! The short form in which an [entry](crate::entry) has the header of a ONCE token.
 //!
-//! Headers begin with a life and a time, which hardly differ from one write to the next.
+//! Headers begin with their flags, a life and a time, which hardly differ from one write to the
+//! next. Only those are ever compared. A hash of the request and its reply follow, and a size must
+//! not tell how much of them is like another client's.
 //!
 //! ```text
-//! length | a bit for each of its first 16 bytes that differs from the last header's | those bytes
+//! length | a bit for each of its first 16 bytes that may differ from the last's | those bytes
 //!        | the bytes beyond those 16
 //! ```
+
+use crate::codec::take_varint;
 
 const COMPARED: usize = 16;
 const MAX_BYTES: usize = 64;
@@ -34,7 +38,8 @@ impl LastHeader {
     /// Adds the short form of `header` to `ops`, and makes it the last.
     pub fn put(&mut self, header: &[u8], ops: &mut Vec<u8>) {
         let first: &[u8; COMPARED] = header.first_chunk().expect("it has the short form");
-        let differs = |at: usize| u16::from(first[at] != self.bytes[at]) << at;
+        let compared = times_end(header).min(times_end(self.get()));
+        let differs = |at: usize| u16::from(at >= compared || first[at] != self.bytes[at]) << at;
         let mut mask = (0..COMPARED).fold(0, |mask, at| mask | differs(at));
         ops.extend([header.len() as u8, mask as u8, (mask >> 8) as u8]);
         while mask != 0 {
@@ -60,4 +65,10 @@ impl LastHeader {
         *ops = rest;
         Some(self.get())
     }
+}
+
+/// Where the flags and the two numbers behind them end.
+fn times_end(header: &[u8]) -> usize {
+    let mut rest = header.get(1..).unwrap_or_default();
+    take_varint(&mut rest).and(take_varint(&mut rest)).map_or(0, |_| header.len() - rest.len())
 }

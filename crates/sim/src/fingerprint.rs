@@ -23,6 +23,8 @@ pub struct Fingerprint {
     /// The encoded bytes of every message, log entry and witness record, and the contents of every
     /// store. A new encoding of the same facts changes this hash alone.
     bytes: DefaultHasher,
+    /// The length of each message, in the order in which they were sent.
+    pub message_sizes: Vec<usize>,
 }
 
 impl Fingerprint {
@@ -39,6 +41,7 @@ impl Fingerprint {
             Message::Answer(_, client, answer) => encode(&(client, answer)),
             Message::Forwarding(_, client, message) => encode(&(client, message)),
         };
+        self.message_sizes.push(encoded.len());
         encoded.hash(&mut self.bytes);
     }
 

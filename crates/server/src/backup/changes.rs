@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::frames;
 use crate::feed::{self, Feed, Place};
 
 /// Names the first effect of each entry, whose value is its encoded [`PackOps`]. Like
@@ -93,6 +94,7 @@ pub async fn read(
         Reply::Error(text) => anyhow!(text),
         other => anyhow!("{other:?}"),
     })?;
-    let frame = Bytes::from(spawn_blocking(move || zstd::bulk::compress(&changes, 1)).await??);
+    let hides_contents = feed.hides_contents();
+    let frame = spawn_blocking(move || frames::make(&changes, hides_contents)).await??;
     Ok(ChangesPage { checksum: xxh3_64(&frame), frame, reached })
 }

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::file::{MOST_RECORD_BYTES, Summary, VERSION};
+use super::frames;
 use super::objects::Objects;
 pub use super::objects::{REQUESTS_AT_ONCE, as_url};
 use super::points::CHANGES;
@@ -181,6 +182,11 @@ impl Folder {
     pub fn open(path: &Path) -> Result<Folder> {
         let name = format!("{}/", path.to_string_lossy().trim_end_matches('/'));
         Ok(Folder { name, objects: Objects::open(path)? })
+    }
+
+    /// The form in which it stores a [frame](frames) that a node has sent.
+    pub fn form_of(&self, frame: Bytes) -> Result<Bytes> {
+        Ok(if self.objects.is_on_disk() { frames::compressed(frame)? } else { frame })
     }
 
     /// See [`Objects::may_recover_from`].

@@ -36,6 +36,7 @@ pub mod changes;
 pub mod contents;
 pub mod file;
 pub mod folder;
+pub mod frames;
 pub mod last_commit;
 mod load;
 mod moments;

@@ -150,6 +150,10 @@ impl Objects {
         Objects::new(store, on_disk)
     }
 
+    pub fn is_on_disk(&self) -> bool {
+        self.on_disk.is_some()
+    }
+
     fn new(store: Box<dyn ObjectStore>, on_disk: Option<PathBuf>) -> Result<Objects> {
         let (served_rights, turns) = (0.into(), Semaphore::new(REQUESTS_AT_ONCE));
         Ok(Objects { store, on_disk, served_rights, turns, runtime: Runtime::new()? })

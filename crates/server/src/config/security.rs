@@ -30,6 +30,10 @@ impl Config {
     }
 
     /// The sizes of compressed packets tell of their contents, which TLS is there to hide.
+    pub fn hides_contents(&self) -> bool {
+        self.tls_ca.is_some() && self.compression() != Compression::ByContent
+    }
+
     fn compression(&self) -> Compression {
         match self.compress_links {
             None if self.tls_ca.is_some() => Compression::ByShape,

@@ -31,7 +31,7 @@ impl Config {
 
     pub fn replica_settings(&self, resources: &Resources) -> ReplicaSettings {
         let mut settings = ReplicaSettings {
-            hides_contents: self.tls_ca.is_some() && self.compress_links != Some(true),
+            hides_contents: self.hides_contents(),
             election_timeout_us: self.election_timeout_ms * 1000,
             entry_gap_us: entry_gap_us(resources.own_shards),
             // Under load the size decides. This only keeps an idle shard from holding entries for

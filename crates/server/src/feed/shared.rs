@@ -38,6 +38,10 @@ pub struct Feed {
 }
 
 impl Feed {
+    pub fn hides_contents(&self) -> bool {
+        self.server.config.hides_contents()
+    }
+
     /// Call before any replica runs, so that the log is held as it was before the restart.
     pub fn start(server: Arc<Server>) -> std::io::Result<Arc<Feed>> {
         Ok(Arc::new(Feed {

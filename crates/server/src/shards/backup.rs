@@ -18,12 +18,12 @@ use super::Shards;
 use super::chunks::Chunk;
 use super::event::Event;
 use crate::backup::contents::{PERIODS_CELL, without_flushed};
+use crate::backup::frames;
 use crate::feed::Place;
 
 const PAGE_BYTES: usize = 2 << 20;
 /// How many pages a node reads at once.
 pub const READS_A_NODE: usize = 4;
-const ZSTD_LEVEL: i32 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct Page {
@@ -175,6 +175,7 @@ impl Shards {
             self.host.backups.confirmed(id).into_iter().find(|&(confirmed, ..)| confirmed == shard);
         let (.., cells) =
             found.with_context(|| format!("the node that kept shard {shard} no longer does"))?;
+        let hides_contents = self.host.settings.replica.hides_contents;
         let read = move || {
             let mut chunk = Chunk::default();
             if from == FIRST_CELL {
@@ -192,7 +193,7 @@ impl Shards {
                 })?;
                 failure.map_or(Ok(next), Err)?
             };
-            let frame = Bytes::from(zstd::bulk::compress(&chunk.bytes, ZSTD_LEVEL)?);
+            let frame = frames::make(&chunk.bytes, hides_contents)?;
             let (checksum, cell_bytes) = (xxh3_64(&frame), chunk.bytes.len() as u64);
             let disk_bytes_left =
                 next.as_ref().map_or(0, |next| cells.approximate_bytes_from(next));

@@ -22,8 +22,9 @@
 //! abridging an entry only when it has just closed it. Every later copy is whole.
 //!
 //! An abridged entry's size tells how much has matched. Whoever can send a guess and watch a link
-//! could so find a value's end, or another user's key, a byte at a time. So a leader that
-//! [hides contents](crate::settings::ReplicaSettings::hides_contents) matches only wholes.
+//! could so find a value's end, or another user's key. So a leader that
+//! [hides contents](crate::settings::ReplicaSettings::hides_contents) searches for nothing. It
+//! spells all names out, and refers only to an argument that the command is known to store.
 
 mod held;
 mod names;
@@ -31,7 +32,7 @@ mod names;
 use std::ops::Range;
 
 use bytes::BufMut;
-use onetrip_commands::given_bytes;
+use onetrip_commands::StoredArguments;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -78,7 +79,7 @@ pub struct Recorded<'a> {
 /// What the leader needs in order to abridge the entries that it has yet to send.
 #[derive(Default)]
 pub struct References {
-    matches_only_wholes: bool,
+    hides_contents: bool,
     /// In the order of the log.
     list: Vec<Reference>,
     sent: Index,
@@ -103,13 +104,13 @@ struct OutlinedEffect {
 }
 
 impl Outline {
-    fn of(index: Index, whole: &[u8], matches_only_wholes: bool) -> Outline {
+    fn of(index: Index, whole: &[u8], hides_contents: bool) -> Outline {
         let (all, mut halves) = (entry::effect_bytes(whole), Names::default());
         let mut names = Vec::with_capacity(32 + all.len().min(1 << 16) / 8);
         let (mut effects, mut rest) = (Vec::with_capacity(names.capacity() / 16), all);
         while !rest.is_empty() {
             let ((name, value), before) = (entry::take_effect(&mut rest), names.len());
-            halves.put(whole, name, matches_only_wholes, &mut names);
+            halves.put(whole, name, hides_contents, &mut names);
             let end = all.len() - rest.len();
             effects.push(OutlinedEffect {
                 name_bytes: names.len() - before,
@@ -122,27 +123,27 @@ impl Outline {
 }
 
 impl References {
-    pub fn new(matches_only_wholes: bool) -> References {
-        References { matches_only_wholes, ..References::default() }
+    pub fn new(hides_contents: bool) -> References {
+        References { hides_contents, ..References::default() }
     }
 
     /// Looks for the write's values in its request. Its effects begin at `offset` among those of
     /// its entry. Only a run of `least_bytes` or more is worth a reference.
     pub fn note(&mut self, write: Recorded, effects: &[u8], offset: usize, least_bytes: usize) {
         let Recorded { index, id, witnesses, program } = write;
-        let (mut rest, mut sought) = (&effects[offset..], 0);
+        let (mut rest, mut sought, mut stored) = (&effects[offset..], 0, None);
         while !rest.is_empty() && sought < SOUGHT_VALUES {
             let (name, value) = entry::take_effect(&mut rest);
             let Some(value) = value.filter(|value| value.len() >= least_bytes) else { continue };
             sought += 1;
-            let (value, least_bytes) = match self.matches_only_wholes {
-                true => {
-                    let given = given_bytes(name, value);
-                    (given, least_bytes.max(given.len()))
-                }
-                false => (value, least_bytes),
+            let found = match self.hides_contents {
+                true => (stored.get_or_insert_with(|| StoredArguments::of(program)).for_cell(name))
+                    // The cell may be the header of a value that has a cell of its own.
+                    .filter(|given| given.len() >= least_bytes && value.ends_with(given))
+                    .map(|given| place_in(program, given)),
+                false => find_end_of(value, program, least_bytes),
             };
-            if let Some(found) = find_end_of(value, program, least_bytes) {
+            if let Some(found) = found {
                 let end = effects.len() - rest.len();
                 let (in_effects, program_offset) = (end - found.len()..end, found.start);
                 self.list.push(Reference { index, id, witnesses, in_effects, program_offset });
@@ -159,15 +160,14 @@ impl References {
         let of_entry = self.list[first..].iter().take_while(|it| it.index == entry.index);
         let mut references = of_entry.filter(|it| it.witnesses.contains(region)).peekable();
         let whole = entry::data_of(entry);
-        let has_many_names = entry::effects(whole).nth(1 + whole.len() / BYTES_A_NAME).is_some();
+        let has_many_names = !self.hides_contents
+            && entry::effects(whole).nth(1 + whole.len() / BYTES_A_NAME).is_some();
         if references.peek().is_none() && !has_many_names {
             return;
         }
         let outline = match self.outlines.iter().rposition(|it| it.index == entry.index) {
             Some(position) => &self.outlines[position],
-            None => {
-                self.outlines.push_mut(Outline::of(entry.index, whole, self.matches_only_wholes))
-            }
+            None => self.outlines.push_mut(Outline::of(entry.index, whole, self.hides_contents)),
         };
         let effects_at = whole.len() - entry::effect_bytes(whole).len();
         let referred: usize = references.clone().map(|it| it.in_effects.len()).sum();
@@ -247,6 +247,12 @@ fn take_size(bytes: &mut &[u8]) -> Option<usize> {
     usize::try_from(take_varint(bytes)?).ok().filter(|&size| size <= MAX_ENTRY_BYTES)
 }
 
+/// Where `part`, which is borrowed from `whole`, lies in it.
+fn place_in(whole: &[u8], part: &[u8]) -> Range<usize> {
+    let start = part.as_ptr().addr() - whole.as_ptr().addr();
+    start..start + part.len()
+}
+
 /// Where `program` has the end of `value`. A cell's value ends with what the user gave, and that is
 /// usually the command's last long argument, so the search goes backwards.
 fn find_end_of(value: &[u8], program: &[u8], least_bytes: usize) -> Option<Range<usize>> {
@@ -310,7 +316,7 @@ fn restore<'a>(
 mod tests {
     use std::collections::BTreeMap;
 
-    use onetrip_commands::{Command, Key, header_cell};
+    use onetrip_commands::Command;
 
     use super::*;
     use crate::entry::{Builder, Op};
@@ -318,8 +324,6 @@ mod tests {
     use crate::message::Request;
 
     const VALUE_BYTES: usize = 300;
-    /// The header of a string that has no time to live.
-    const PLAIN_STRING: u8 = 1;
 
     fn request(id: RequestId, program: Vec<u8>) -> Vec<u8> {
         let command =
@@ -376,59 +380,6 @@ mod tests {
                 let of_names = whole.data.len() - entry.data.len() - writes * 2 * VALUE_BYTES;
                 assert!((240 * 215..240 * 235).contains(&of_names), "{of_names}");
                 assert_eq!(restore(&entry, |id| Some(&requests[&id])).unwrap(), whole.data);
-            }
-        }
-    }
-
-    /// The size of an abridged entry, in which each of these programs has set a key to a string.
-    fn size_of_sets(matches_only_wholes: bool, sets: &[(&str, &str, &str)]) -> usize {
-        let (mut builder, mut references) =
-            (Builder::default(), References::new(matches_only_wholes));
-        let mut requests = BTreeMap::new();
-        for (seq, &(program, key, value)) in (1..).zip(sets) {
-            let header = [&[PLAIN_STRING], value.as_bytes()].concat();
-            let effects = [(header_cell(&Key::user(key.as_bytes())), Some(header.into()))].into();
-            let id = RequestId { session: SessionId { client: 1, born_ms: 1 }, seq };
-            let offset = builder.effects().len();
-            builder.push_effects(&effects);
-            let (witnesses, program) = (Regions::from_iter([1]), program.as_bytes());
-            references.note(
-                Recorded { index: 7, id, witnesses, program },
-                builder.effects(),
-                offset,
-                32,
-            );
-            requests.insert(id, request(id, program.into()));
-        }
-        let whole = Entry { index: 7, data: builder.finish().into(), ..Entry::default() };
-        let mut entry = whole.clone();
-        references.abridge(&mut entry, 1);
-        if is_abridged(&entry) {
-            assert_eq!(restore(&entry, |id| Some(&requests[&id])).unwrap(), whole.data);
-        }
-        entry.data.len() + entry.context.len()
-    }
-
-    #[test]
-    fn a_guess_at_the_end_of_a_value_changes_no_size_if_only_wholes_match() {
-        let value = r#"{"name":"Eve","pin":"4711","region":"eu-west-1","level":30}"#;
-        let size = |only_wholes, guess: &str| size_of_sets(only_wholes, &[(guess, "a", value)]);
-        let (wrong, right) = (value.replace("4711", "0000"), value.replace("4711", "0001"));
-        assert!(size(false, &right) < size(false, &wrong));
-        assert_eq!(size(true, &right), size(true, &wrong));
-        assert!(size(true, value) < size(true, &wrong) - value.len() / 2);
-    }
-
-    #[test]
-    fn a_guess_at_the_start_of_a_name_changes_no_size_if_only_wholes_match() {
-        for form in ["session:NAME", "{session:NAME}:a", "{shop}:coupon:NAME"] {
-            let size = |only_wholes, guess: &str| {
-                let [secret, guess] = ["c0ffee", guess].map(|it| form.replace("NAME", it));
-                size_of_sets(only_wholes, &[("", &secret, "1"), ("", &guess, "1")])
-            };
-            assert!(size(false, "c0f000") < size(false, "c00000"), "{form}");
-            for guess in ["c00000", "c0f000", "c0ffe0", "c0f:00"] {
-                assert_eq!(size(true, guess), size(true, "000000"), "{form} {guess}");
             }
         }
     }

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use onetrip_commands::tag_of_cell;
 
-use super::take_size;
+use super::{place_in, take_size};
 use crate::codec::put_varint;
 
 const RECENT: usize = 4;
@@ -38,18 +38,14 @@ impl Halves {
 }
 
 impl Names {
-    /// Adds to `data` the short form of `name`, which is a part of `whole`. With
-    /// `only_wholes`, a half that is new shares no more than its words up to a colon.
-    pub fn put(&mut self, whole: &[u8], name: &[u8], only_wholes: bool, data: &mut Vec<u8>) {
-        let end_of = |part: &[u8]| part.as_ptr_range().end.addr() - whole.as_ptr().addr();
-        let (start, end) = (end_of(name) - name.len(), end_of(name));
-        let middle = tag_of_cell(name).map_or(start, end_of);
+    /// Adds to `data` the short form of `name`, which is a part of `whole`.
+    pub fn put(&mut self, whole: &[u8], name: &[u8], shares_nothing: bool, data: &mut Vec<u8>) {
+        let Range { start, end } = place_in(whole, name);
+        let middle = tag_of_cell(name).map_or(start, |tag| place_in(whole, tag).end);
         for (halves, half) in self.0.iter_mut().zip([start..middle, middle..end]) {
             let bytes = &whole[half.clone()];
-            let shares = halves.recent.iter().map(|it| match common_prefix(whole, &half, it) {
-                shared if !only_wholes || shared == half.len() && shared == it.len() => shared,
-                shared => bytes[..shared].iter().rposition(|&it| it == b':').map_or(0, |at| at + 1),
-            });
+            let recent = if shares_nothing { &[][..] } else { &halves.recent };
+            let shares = recent.iter().map(|it| common_prefix(whole, &half, it));
             let best = shares.enumerate().fold(0, |best, (at, it)| best.max(RECENT * it + at));
             let shared = best / RECENT;
             put_varint(data, best as u64);

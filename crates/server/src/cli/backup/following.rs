@@ -152,9 +152,10 @@ impl Reader<'_> {
                 let owner = owners[usize::from(shard)].as_deref();
                 let page = keep_trying(self.may_go_on, || self.read(owner, shard, after, end))?;
                 after = page.reached;
+                let frame = points.folder.form_of(page.frame)?;
                 let mut packing = packing.lock();
-                packing.bytes += page.frame.len();
-                packing.frames.push((shard, page.frame));
+                packing.bytes += frame.len();
+                packing.frames.push((shard, frame));
                 let closed = packing.close(PART_BYTES);
                 drop(packing);
                 put(closed)?;

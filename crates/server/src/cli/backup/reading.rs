@@ -42,6 +42,11 @@ impl std::error::Error for MomentLost {}
 
 /// Where the parts go.
 pub trait Sink: Sync {
+    /// What a part is to hold of a frame that a node has sent.
+    fn form_of(&self, frame: Bytes) -> Result<Bytes> {
+        Ok(frame)
+    }
+
     /// One shard's parts come in order, and one at a time.
     fn store(&self, shard: ShardId, number: usize, part: Part, frames: Vec<u8>) -> Result<()>;
 
@@ -70,7 +75,7 @@ pub fn read(target: &Target, backup: &mut Unfinished, sink: &dyn Sink) -> Result
             return Ok(goes_on);
         };
         drop(locked);
-        let read = task.read(target, &direct, id);
+        let read = task.read(target, &direct, id, sink);
         schedule.lock().end_read(&task, read.as_ref().err());
         changed.notify_one();
         let Ok((part, frames, unread)) = read else { return Ok(true) };
@@ -113,6 +118,7 @@ impl Task {
         target: &Target,
         direct: &Direct,
         backup: u64,
+        sink: &dyn Sink,
     ) -> Result<(Part, Vec<u8>, Option<Unread>)> {
         let (began, mut from) = (Instant::now(), self.from.clone());
         let (mut frames, mut cell_bytes) = (Vec::new(), 0);
@@ -124,7 +130,7 @@ impl Task {
                 None => target.ask(|node| node.backup(&request))?,
             };
             ensure!(xxh3_64(&page.frame) == page.checksum, "a page was damaged on its way");
-            frames.push(page.frame);
+            frames.push(sink.form_of(page.frame)?);
             cell_bytes += page.cell_bytes;
             match page.next {
                 Some(next) if cell_bytes < PART_BYTES && began.elapsed() < PART_TIME => from = next,

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use indicatif::HumanBytes;
 use onetrip_protocol::ids::ShardId;
 use onetrip_storage::durable::sync_dir;
@@ -144,6 +145,10 @@ fn write(target: &Target, backup: &mut Unfinished, folder: &Folder) -> Result<()
 }
 
 impl Sink for Folder {
+    fn form_of(&self, frame: Bytes) -> Result<Bytes> {
+        Folder::form_of(self, frame)
+    }
+
     fn store(&self, shard: ShardId, number: usize, part: Part, frames: Vec<u8>) -> Result<()> {
         self.put(&part.name(shard, number), frames)
     }

@@ -295,6 +295,7 @@ impl Tail {
     /// Does what a command's effects ask of the leader before they are logged: it packs their ONCE
     /// tokens, and starts their timers.
     pub fn log_timers_and_tokens(&mut self, core: &mut Core, now: Now, effects: &mut Effects) {
+        self.open.begin_write();
         tokens::pack_all(core, now, self, effects);
         if start_timers(effects, self.age_ms(now)) {
             self.log_age(core, now);
