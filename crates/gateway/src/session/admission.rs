@@ -122,7 +122,13 @@ impl Session {
 
     /// Whether data that is at hand may be given to the client.
     pub(super) fn may_get_data(&self) -> bool {
-        self.shared.lease.holds_at(Uptime::now()) && !self.is_revoked()
+        self.has_right_at(Uptime::now())
+    }
+
+    /// Whether its password is known not to have been revoked by then. A command that has waited
+    /// must ask again before it starts.
+    pub(super) fn has_right_at(&self, now: Uptime) -> bool {
+        self.shared.lease.holds_at(now) && !self.is_revoked()
     }
 
     pub(super) fn check_may_get_data(&self) -> Result<(), Reply> {

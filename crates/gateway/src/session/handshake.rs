@@ -1,5 +1,6 @@
 //! What clients send as they connect.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use super::describe::REDIS_VERSION;
 use super::state::{Handled, Session};
 use super::verbs::wrong_arity;
 use crate::resp::Version;
-use crate::users::{REPAIR_USER, UNKNOWN_LOGIN};
+use crate::users::{Login, REPAIR_USER, UNKNOWN_LOGIN};
 
 /// Slows down guessing.
 const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(100);
@@ -69,7 +70,9 @@ impl Session {
             }
             login
         };
-        self.after(check, move |session, login| {
+        // What is held must start under the login that it was given under, or not at all.
+        let after = if self.holds_commands() { Session::after_earlier } else { Session::after };
+        after(self, check, move |session: &mut Session, login: Option<Arc<Login>>| {
             let login = login.ok_or_else(|| match can_tell {
                 true => {
                     Reply::error("WRONGPASS invalid username-password pair or user is disabled.")

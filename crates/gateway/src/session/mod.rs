@@ -87,15 +87,13 @@ impl Session {
                     return;
                 }
                 suspended.behind_earlier = false;
-                if let Some(batch) = &mut self.batch {
-                    batch.groups.note_all_answered();
-                    if batch.has_failed {
-                        if self.suspended.take().is_some_and(|it| it.ends_watch) {
-                            self.watches.take();
-                        }
-                        return self.finish(Err(self.refusal_of_batch()));
+                if let Err(refusal) = self.check_may_begin() {
+                    if self.suspended.take().is_some_and(|it| it.ends_watch) {
+                        self.watches.take();
                     }
+                    return self.finish(Err(refusal));
                 }
+                continue;
             }
             let Poll::Ready(continuation) = suspended.work.as_mut().poll(cx) else { return };
             self.suspended = None;
@@ -103,6 +101,18 @@ impl Session {
             let handled = continuation(self);
             self.finish(handled);
         }
+    }
+
+    /// For a command that has waited until all before it were answered.
+    fn check_may_begin(&mut self) -> Result<(), Reply> {
+        if let Some(batch) = &mut self.batch {
+            batch.groups.note_all_answered();
+            if batch.has_failed {
+                return Err(self.refusal_of_batch());
+            }
+        }
+        // One that was admitted without the lease needs none.
+        if self.has_lease { self.check_may_get_data() } else { Ok(()) }
     }
 
     pub fn handle(&mut self, request: Parsed) {
@@ -302,6 +312,12 @@ impl Session {
             Verb::Multi => self.multi(),
             Verb::Discard => self.discard(),
             Verb::Unwatch => self.unwatch(),
+            Verb::Reset if self.holds_commands() => {
+                return self.after_earlier(async {}, |session, ()| {
+                    let reply = session.reset();
+                    session.answer(reply)
+                });
+            }
             Verb::Reset => self.reset(),
             Verb::Quit => {
                 self.closing = true;

@@ -6,6 +6,7 @@ use onetrip_commands::{Command, Key, Reply, is_option};
 use onetrip_driver::{Completion, Error, Intake, Link, Path, Recipient, Sent, StreamId};
 use onetrip_protocol::version::Version;
 
+use super::admission::OUT_OF_TOUCH;
 use super::batch::BATCH_HAS_FAILED;
 use super::stale_reads::Tolerance;
 use super::state::Session;
@@ -201,7 +202,20 @@ impl Session {
         }
     }
 
-    fn send_run(&mut self, run: Run<Outgoing>) {
+    /// Whether some commands have yet to start under the present login.
+    pub(super) fn holds_commands(&self) -> bool {
+        self.planner.first_held().is_some()
+    }
+
+    fn send_run(&mut self, mut run: Run<Outgoing>) {
+        if !self.may_get_data() {
+            let withdraw = |it: &mut Outgoing| it.sent = Err(Error::TryAgain(OUT_OF_TOUCH));
+            match &mut run {
+                Run::ByTag(it) => withdraw(it),
+                Run::Chain(chain) => chain.iter_mut().for_each(|(it, _)| withdraw(it)),
+                Run::Refused(_) => {}
+            }
+        }
         match run {
             Run::ByTag(it) => self.send_by_tag(it),
             Run::Refused(run) => run.iter().for_each(|it| it.refuse(BATCH_HAS_FAILED)),

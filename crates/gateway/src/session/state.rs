@@ -325,6 +325,8 @@ impl Session {
         if self.shared.draining.load(Relaxed) {
             return Err(Error::TryAgain(SHUTTING_DOWN));
         }
+        // It may have waited since it was admitted.
+        self.has_lease &= self.has_right_at(self.now);
         if !self.has_lease {
             self.shared.client.note_refused(1);
             return Err(Error::TryAgain(OUT_OF_TOUCH));

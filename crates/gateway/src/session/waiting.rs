@@ -155,7 +155,7 @@ impl Session {
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
         self.after(call, |session, _| {
-            session.has_lease &= session.shared.lease.holds_at(session.now);
+            session.has_lease &= session.has_right_at(session.now);
             (session.doorway.turn_left, session.doorway.is_beyond_share) = (TURN_COMMANDS, false);
             then(session)
         })

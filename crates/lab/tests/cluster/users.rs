@@ -10,7 +10,7 @@ use onetrip_lab::resp::{Client, Value};
 use onetrip_lab::{Fault, UpOptions};
 
 use crate::deployment::{fails, run_with_input, succeeds};
-use crate::harness::{TestCluster, eventually};
+use crate::harness::{TestCluster, eventually, info_number};
 use crate::load::under_load;
 use crate::queues::wait_for_blocked;
 
@@ -401,4 +401,33 @@ fn a_removed_admin_that_does_not_read_is_not_spared() {
     succeeds(admin(&cluster, "eu-1", "user remove game", ""));
     cluster.insist("eu-1", &["GET", "k"]);
     assert!(!is_listed());
+}
+
+/// Writes of keys with no tag wait in their node for the reply before them.
+#[test]
+fn writes_that_were_held_back_do_not_start_once_their_password_is_revoked() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        password: Some(ADMINS_PASSWORD.into()),
+        ..options.set("request_timeout_ms", 60_000)
+    });
+    succeeds(admin(&cluster, "us-east-1", "user add game --access read-write", "leaked"));
+    let mut watcher = cluster.client("eu-1");
+    let mut pending = || info_number(&mut watcher, "onetrip", "pending_commands");
+    let mut client = log_in(&cluster, "eu-1", "leaked").unwrap();
+    cluster.insist("eu-1", &["SET", "{a}", "0"]);
+
+    cluster.apply(Fault::cut(["eu"], false));
+    for key in ["{a}", "b", "c"] {
+        client.send(&["SET", key, "1"]);
+    }
+    client.flush().unwrap();
+    succeeds(admin(&cluster, "us-east-1", "user remove game", ""));
+    cluster.apply(Fault::Heal);
+    while client.receive().is_ok() {}
+    // A held write would be sent as the one before it ends, and so be ahead of the next of these.
+    for _ in 0..2 {
+        eventually("the node has nothing under way", || (pending() == 0).then_some(()));
+        assert_eq!(cluster.insist("eu-1", &["EXISTS", "b", "c"]), Value::Int(0));
+    }
 }
