@@ -5,6 +5,7 @@
 //! asks anew, but goes by the last answer while the name servers are slow or cannot be reached.
 
 use std::collections::BTreeMap;
+use std::ffi::{CString, c_char, c_int, c_void};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -28,22 +29,24 @@ struct Name {
     under_way: Option<watch::Sender<()>>,
 }
 
+enum Answer {
+    Found(Vec<IpAddr>),
+    /// The name is gone, and its addresses may be somebody else's by now.
+    Denied(io::Error),
+    Unanswered(io::Error),
+}
+
 impl Name {
-    fn note(&mut self, answer: Result<Vec<IpAddr>, LookupError>) {
+    fn note(&mut self, answer: Answer) {
         match answer {
-            Ok(mut found) => {
+            Answer::Found(mut found) => {
                 // What was learned by dialing outlasts the look-up.
                 let place = |ip: &IpAddr| self.addresses.iter().position(|known| known == ip);
                 found.sort_by_key(|ip| place(ip).unwrap_or(usize::MAX));
                 self.addresses = found;
             }
-            Err(error) => {
-                // Otherwise the name is gone, and its addresses may be somebody else's by now.
-                if !matches!(error.kind(), LookupErrorKind::Again | LookupErrorKind::System) {
-                    self.addresses.clear();
-                }
-                self.failure = error.to_string();
-            }
+            Answer::Denied(error) => (self.addresses, self.failure) = (vec![], error.to_string()),
+            Answer::Unanswered(error) => self.failure = error.to_string(),
         }
         self.under_way = None;
     }
@@ -61,10 +64,13 @@ pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     let (mut ended, is_known) = {
         let mut names = NAMES.lock();
         let name = names.entry(address.into()).or_default();
-        if name.under_way.is_none() {
-            start_look_up(address.into(), host.into())?;
+        let is_under_way = name.under_way.is_some();
+        let ended = name.under_way.get_or_insert_default().subscribe();
+        let is_known = !name.addresses.is_empty();
+        if !is_under_way && let Err(error) = start_look_up(address.into(), host.into(), is_known) {
+            name.note(Answer::Unanswered(error));
         }
-        (name.under_way.get_or_insert_default().subscribe(), !name.addresses.is_empty())
+        (ended, is_known)
     };
     let patience = if is_known { WAIT_FOR_NEWER } else { Duration::MAX };
     _ = tokio::time::timeout(patience, ended.changed()).await;
@@ -76,12 +82,46 @@ pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
 }
 
 /// The thread is not the runtime's, which would wait for it when it is dropped.
-fn start_look_up(address: String, host: String) -> io::Result<()> {
+fn start_look_up(address: String, host: String, is_known: bool) -> io::Result<()> {
     let look_up = move || {
-        let answer = dns_lookup::lookup_host(&host).map(Vec::from_iter);
+        let may_be_denial = |error: &LookupError| {
+            !matches!(error.kind(), LookupErrorKind::Again | LookupErrorKind::System)
+        };
+        let answer = match dns_lookup::lookup_host(&host) {
+            Ok(found) => Answer::Found(found.collect()),
+            Err(error) if is_known && may_be_denial(&error) && is_denied_by_a_server(&host) => {
+                Answer::Denied(error.into())
+            }
+            Err(error) => Answer::Unanswered(error.into()),
+        };
         NAMES.lock().entry(address).or_default().note(answer);
     };
     std::thread::Builder::new().name("look-up".into()).spawn(look_up).map(drop)
+}
+
+/// A look-up fails as its last source in nsswitch.conf did. If one follows `dns`, a dead name server
+/// looks like a name that is gone. So only a name server's own word counts.
+fn is_denied_by_a_server(host: &str) -> bool {
+    type Search = unsafe extern "C" fn(*const c_char, c_int, c_int, *mut u8, c_int) -> c_int;
+    const INTERNET: c_int = 1;
+    const ADDRESS: c_int = 1;
+    let (Ok(host), mut reply) = (CString::new(host), [0; 512]) else { return false };
+    // SAFETY: that is the function's type. It reads the name, and writes within the given length.
+    // It is looked for as the program runs, since C libraries differ in where they have it.
+    unsafe {
+        let search = libc::dlsym(libc::RTLD_DEFAULT, c"res_search".as_ptr());
+        if let Some(search) = std::mem::transmute::<*mut c_void, Option<Search>>(search) {
+            search(host.as_ptr(), INTERNET, ADDRESS, reply.as_mut_ptr(), reply.len() as c_int);
+        }
+    }
+    is_denial(&reply)
+}
+
+/// Whether a name server's message says that there is no such name, or that it has no address.
+fn is_denial(&[_, _, flags, code, _, _, high, low, ..]: &[u8; 512]) -> bool {
+    const IS_REPLY: u8 = 0x80;
+    const NO_SUCH_NAME: u8 = 3;
+    flags & IS_REPLY != 0 && matches!((code & 0xf, [high, low]), (NO_SUCH_NAME, _) | (0, [0, 0]))
 }
 
 /// Has later dials of `address` try `ip` first if it `has_worked`, and otherwise last.
@@ -99,12 +139,12 @@ mod tests {
     fn an_answer_outlasts_a_dead_name_server_but_not_its_name() {
         let [one, two, three] = [1, 2, 3].map(|last| IpAddr::from([127, 0, 0, last]));
         let mut name = Name { addresses: vec![two, one], ..Name::default() };
-        name.note(Ok(vec![three, one, two]));
-        name.note(Err(LookupError::new(libc::EAI_AGAIN)));
+        name.note(Answer::Found(vec![three, one, two]));
+        name.note(Answer::Unanswered(LookupError::new(libc::EAI_AGAIN).into()));
         assert_eq!(name.addresses, [two, one, three]);
-        name.note(Ok(vec![three]));
+        name.note(Answer::Found(vec![three]));
         assert_eq!(name.addresses, [three]);
-        name.note(Err(LookupError::new(libc::EAI_NONAME)));
+        name.note(Answer::Denied(LookupError::new(libc::EAI_NONAME).into()));
         assert!(name.addresses.is_empty());
     }
 }

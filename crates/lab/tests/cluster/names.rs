@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 
 use crate::deployment::{Deployment, FIRST_NODES, succeeds, unused_host};
-use crate::harness::preload;
+use crate::harness::{eventually, preload};
 
 /// Longer than a dial gives any one address.
 const SLOW_MS: u32 = 3500;
@@ -55,6 +55,22 @@ fn nodes_that_reach_no_name_server_go_by_its_last_answer() {
     cluster.kill("c-1");
     cluster.serve("c-1");
     succeeds(cluster.tool("c-1", "status --wait 120"));
+}
+
+#[test]
+fn only_a_name_servers_own_word_makes_nodes_forget_a_name() {
+    let mut cluster = start_by_name();
+    answer(&cluster, "c-1", 0, &["hidden"]);
+    cluster.kill("c-1");
+    cluster.serve("c-1");
+    succeeds(cluster.tool("c-1", "status --wait 120"));
+    assert_eq!(cluster.logged("a-1", "cannot look up"), 0);
+
+    answer(&cluster, "c-1", 0, &["gone"]);
+    cluster.kill("c-1");
+    eventually("the name is forgotten", || {
+        (cluster.logged("a-1", "cannot look up") > 0).then_some(())
+    });
 }
 
 #[test]

@@ -215,6 +215,8 @@ pub(super) fn group_limit_bytes(
 ) -> Option<usize> {
     let versions = [
         ("0::/", "/sys/fs/cgroup", "memory.max"),
+        // Beyond this one nothing is killed, but the group's threads are put to sleep.
+        ("0::/", "/sys/fs/cgroup", "memory.high"),
         (":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
     ];
     let files = versions.into_iter().flat_map(|(marker, root, name)| {

@@ -129,6 +129,8 @@ fn the_lowest_memory_limit_above_the_process_counts() {
     assert_eq!(limit("0::/pod/node", &in_a_pod), Some(5));
     assert_eq!(limit("0::/as/the/host/sees/it", &in_a_pod), Some(9));
     assert_eq!(limit("0::/pod/node", &in_a_pod[..1]), None);
+    let throttled = [("node/memory.max", "9"), ("node/memory.high", "4")];
+    assert_eq!(limit("0::/node", &throttled), Some(4));
     let first_version = [("memory/slice/memory.limit_in_bytes", "7")];
     assert_eq!(limit("5:cpu:/other\n4:memory:/slice/node", &first_version), Some(7));
 }
