@@ -99,8 +99,8 @@ fn start_look_up(address: String, host: String, is_known: bool) -> io::Result<()
     std::thread::Builder::new().name("look-up".into()).spawn(look_up).map(drop)
 }
 
-/// A look-up fails as its last source in nsswitch.conf did. If one follows `dns`, a dead name server
-/// looks like a name that is gone. So only a name server's own word counts.
+/// A look-up fails as its last source in nsswitch.conf did. If one follows `dns`, a dead name
+/// server looks like a name that is gone. So only a name server's own word counts.
 fn is_denied_by_a_server(host: &str) -> bool {
     type Search = unsafe extern "C" fn(*const c_char, c_int, c_int, *mut u8, c_int) -> c_int;
     const INTERNET: c_int = 1;

@@ -6,18 +6,10 @@
 //! latest time at which it is known not to have been there.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_driver::{Client, Uptime};
-use onetrip_transport::IoThread;
-use parking_lot::Mutex;
 
-/// What is not known of an arrival comes off the write's time, so it must be a small part of that.
-const BEATS_IN_A_TIMEOUT: u32 = 100;
-const LONGEST_BEAT: Duration = Duration::from_millis(100);
-/// A thread looks at its sockets before each beat, but sees only so many of them at a look.
-const BEATS_TO_SEE_ALL: usize = 4;
 /// The kernel is asked for a better bound on a busy connection's input once the last is older
 /// than this fraction of a long wait.
 const MARKS_IN_A_LONG_WAIT: u32 = 20;
@@ -27,31 +19,6 @@ const SURELY_FITS_BYTES: u64 = 8 << 10;
 /// Input that has waited for longer may cost its connection. See [`Arrival::begin_turn`].
 pub fn long_wait(client: &Client) -> Duration {
     Duration::from_millis(client.grace_ms() / 2).min(client.request_timeout())
-}
-
-/// The last beats of one network thread, oldest first. They stop while it does.
-pub struct Pulse(Mutex<[Uptime; BEATS_TO_SEE_ALL]>);
-
-impl Pulse {
-    pub fn start(thread: &IoThread, client: Client) -> Arc<Pulse> {
-        let pulse = Arc::new(Pulse(Mutex::new([Uptime::now(); _])));
-        let weak = Arc::downgrade(&pulse);
-        thread.spawn(async move {
-            while let Some(pulse) = weak.upgrade() {
-                let timeout = client.request_timeout();
-                tokio::time::sleep(LONGEST_BEAT.min(timeout / BEATS_IN_A_TIMEOUT)).await;
-                let mut beats = pulse.0.lock();
-                beats[0] = Uptime::now();
-                beats.rotate_left(1);
-            }
-        });
-        pulse
-    }
-
-    /// Input that arrived before this time has woken its connection, if that had been accepted.
-    pub fn seen_until(&self) -> Uptime {
-        self.0.lock()[0]
-    }
 }
 
 /// What is known of one connection's input.
@@ -89,14 +56,16 @@ impl Arrival {
     /// Begins a turn, and returns a time before which none of its commands had arrived. There is
     /// none if the socket may have been full for long. What comes later may then have waited just
     /// as long in the sender's kernel, which goes on sending even if the application has hung up.
-    pub fn begin_turn(&mut self, seen_until: impl FnOnce() -> Uptime) -> Option<Uptime> {
+    ///
+    /// `empty_until` is the socket's [`Watch::empty_until`](crate::pulse::Watch::empty_until).
+    pub fn begin_turn(&mut self, empty_until: Option<Uptime>) -> Option<Uptime> {
         if self.stale_bytes > SURELY_FITS_BYTES {
             return None;
         }
         while let Some((_, at)) = self.marks.pop_front_if(|(end, _)| self.parsed_bytes >= *end) {
             self.after = self.after.max(at);
         }
-        if let Some(seen) = self.is_starved.then(seen_until).filter(|&seen| seen >= self.accepted) {
+        if let Some(seen) = empty_until.filter(|&seen| self.is_starved && seen >= self.accepted) {
             self.after = self.after.max(seen);
             self.marks.clear();
         }
@@ -147,15 +116,15 @@ mod tests {
     fn input_is_as_old_as_the_last_time_that_it_was_known_to_be_absent() {
         let (mut arrival, at) = start();
         arrival.end_turn(at(0), (0, 0), true, || 0);
-        assert_eq!(arrival.begin_turn(|| at(100)), Some(at(100)));
+        assert_eq!(arrival.begin_turn(Some(at(100))), Some(at(100)));
 
         // It waits for its replies, with 500 bytes unread, and so does not notice new input.
         arrival.end_turn(at(102), (1_000, 1_000), false, || 500);
-        assert_eq!(arrival.begin_turn(|| at(110)), Some(at(100)));
+        assert_eq!(arrival.begin_turn(Some(at(110))), Some(at(100)));
         arrival.end_turn(at(110), (1_400, 1_400), false, || 9_000);
-        assert_eq!(arrival.begin_turn(|| at(111)), Some(at(100)));
+        assert_eq!(arrival.begin_turn(Some(at(111))), Some(at(100)));
         arrival.end_turn(at(111), (1_500, 1_500), false, || 9_000);
-        assert_eq!(arrival.begin_turn(|| at(112)), Some(at(102)));
+        assert_eq!(arrival.begin_turn(Some(at(112))), Some(at(102)));
     }
 
     #[test]
@@ -163,9 +132,9 @@ mod tests {
         let (mut arrival, at) = start();
         arrival.end_turn(at(2), (100, 100), false, || 20_000);
         arrival.end_turn(at(3), (200, 200), false, || 100);
-        assert_eq!(arrival.begin_turn(|| at(4)), Some(at(0)));
+        assert_eq!(arrival.begin_turn(Some(at(4))), Some(at(0)));
         arrival.end_turn(at(4), (300, 300), false, || 20_000);
-        assert_eq!(arrival.begin_turn(|| at(5)), Some(at(3)));
+        assert_eq!(arrival.begin_turn(Some(at(5))), Some(at(3)));
     }
 
     #[test]
@@ -173,7 +142,9 @@ mod tests {
         let (mut arrival, at) = start();
         for now in 1..100 {
             arrival.end_turn(at(now), (100 * now, 100 * now), false, || 1_000);
-            assert!(at(now) - arrival.begin_turn(|| at(now)).unwrap() <= Duration::from_secs(12));
+            assert!(
+                at(now) - arrival.begin_turn(Some(at(now))).unwrap() <= Duration::from_secs(12)
+            );
         }
     }
 
@@ -181,21 +152,21 @@ mod tests {
     fn input_that_waited_to_be_accepted_is_old_though_the_first_read_misses_it() {
         let (_, at) = start();
         let mut arrival = Arrival::new(at(0), at(700), Duration::from_secs(30));
-        assert_eq!(arrival.begin_turn(|| at(699)), Some(at(0)));
+        assert_eq!(arrival.begin_turn(Some(at(699))), Some(at(0)));
         arrival.end_turn(at(700), (0, 0), true, || 100);
-        assert_eq!(arrival.begin_turn(|| at(699)), Some(at(0)));
+        assert_eq!(arrival.begin_turn(Some(at(699))), Some(at(0)));
         arrival.end_turn(at(700), (100, 100), true, || 0);
-        assert_eq!(arrival.begin_turn(|| at(701)), Some(at(701)));
+        assert_eq!(arrival.begin_turn(Some(at(701))), Some(at(701)));
     }
 
     #[test]
     fn nothing_is_known_of_what_follows_much_stale_input() {
         for (bytes, is_known) in [(100, true), (100_000, false)] {
             let (mut arrival, at) = start();
-            assert_eq!(arrival.begin_turn(|| at(0)), Some(at(0)));
+            assert_eq!(arrival.begin_turn(Some(at(0))), Some(at(0)));
             arrival.end_turn(at(700), (bytes, bytes), true, || 0);
             for now in [701, 702] {
-                assert_eq!(arrival.begin_turn(|| at(now)), is_known.then(|| at(now)));
+                assert_eq!(arrival.begin_turn(Some(at(now))), is_known.then(|| at(now)));
                 arrival.end_turn(at(now), (bytes, bytes), true, || 0);
             }
         }

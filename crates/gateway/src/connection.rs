@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use onetrip_driver::Uptime;
 use onetrip_services::{Handover, MAX_SUBSCRIBER_BYTES};
-use onetrip_transport::{BoxFuture, Socket, Ticket, UnauthenticatedPermit, commands_in};
+use onetrip_transport::{
+    BoxFuture, FairnessLimiter, Socket, Ticket, UnauthenticatedPermit, commands_in,
+};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Sleep, sleep, timeout};
 
@@ -20,7 +22,8 @@ use crate::arrival::{Arrival, long_wait};
 use crate::budget::Permit;
 use crate::door::Backlog;
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
-use crate::limiters::{Limiter, Limiters};
+use crate::limiters::Limiters;
+use crate::pulse::Watch;
 use crate::resp::{Parsed, Parser};
 use crate::session::Session;
 use crate::shared::Shared;
@@ -63,8 +66,8 @@ pub struct Connection {
     shared: Arc<Shared>,
     socket: Socket,
     /// The strangers' until it has logged in, and then `users_limiter`.
-    limiter: Arc<Limiter>,
-    users_limiter: Arc<Limiter>,
+    limiter: Arc<FairnessLimiter>,
+    users_limiter: Arc<FairnessLimiter>,
     ticket: Ticket,
     input: Input,
     /// How much the next read asks for. It follows the traffic of those who have logged in.
@@ -72,6 +75,7 @@ pub struct Connection {
     input_ended: bool,
     received_bytes: u64,
     backlog: Backlog,
+    watch: Watch,
     arrival: Arrival,
     /// What `arrival` says of this turn's commands.
     arrived_after: Option<Uptime>,
@@ -107,6 +111,7 @@ impl Connection {
         let session = Session::new(shared.clone(), address, &limiters);
         Connection {
             arrival: Arrival::new(connected, Uptime::now(), long_wait(&shared.client)),
+            watch: Watch::new(limiters.pulse),
             arrived_after: None,
             limiter: if session.is_logged_in() {
                 limiters.users.clone()
@@ -177,12 +182,12 @@ impl Connection {
     async fn linger(&mut self) -> io::Result<()> {
         self.socket.shutdown().await?;
         poll_fn(|cx| {
-            while self.limiter.turns.enter(&mut self.ticket, cx.waker()) > 0 {
+            while self.limiter.enter(&mut self.ticket, cx.waker()) > 0 {
                 self.input.bytes.clear();
                 if !self.read(cx)? {
                     break;
                 }
-                self.limiter.turns.note_started(1 + self.input.bytes.len() / BYTES_A_STEP);
+                self.limiter.note_started(1 + self.input.bytes.len() / BYTES_A_STEP);
             }
             self.input = Input::default();
             if self.input_ended { Poll::Ready(Ok(())) } else { Poll::Pending }
@@ -201,9 +206,9 @@ impl Connection {
             return Poll::Ready(Ok(()));
         }
         let was_bulk_load = self.session.is_bulk_load();
-        let allowed = self.limiter.turns.enter(&mut self.ticket, cx.waker());
+        let allowed = self.limiter.enter(&mut self.ticket, cx.waker());
         self.session.now = Uptime::now();
-        self.arrived_after = self.arrival.begin_turn(|| self.limiter.pulse.seen_until());
+        self.arrived_after = self.arrival.begin_turn(self.watch.empty_until());
         self.session.note_turn(self.received_bytes);
         let mut starved = self.take_commands(cx, allowed, false)?;
         if !starved && self.has_stale_input() {
@@ -368,7 +373,7 @@ impl Connection {
             steps = steps.max(commands_in(self.session.now - began));
         }
         if steps > 0 {
-            self.limiter.turns.note_started(steps);
+            self.limiter.note_started(steps);
         }
         Ok(starved)
     }
@@ -382,7 +387,7 @@ impl Connection {
             self.input.borrow(self.read_bytes);
         }
         self.input.reserve(self.read_bytes);
-        let read = match pin!(self.socket.read_buf(&mut self.input.bytes)).poll(cx) {
+        let read = match self.watch.poll(cx, self.socket.read_buf(&mut self.input.bytes)) {
             Poll::Pending => return Ok(false),
             // Few TLS clients say goodbye.
             Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => 0,

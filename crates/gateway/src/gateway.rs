@@ -98,7 +98,9 @@ impl Gateway {
     pub fn serve(&self, listener: std::net::TcpListener, pool: &IoPool) -> io::Result<()> {
         onetrip_transport::prepare_listener(&listener)?;
         pool.spawn(crate::pasted::move_once_finalized(Arc::downgrade(&self.0)));
-        pool.spawn(accept_all(self.0.clone(), listener, pool.clone()));
+        let start = |it| Limiters::start(it, &self.0.client, self.0.command_counts.add_thread());
+        let limiters = pool.threads().iter().map(start).collect::<io::Result<_>>()?;
+        pool.spawn(accept_all(self.0.clone(), listener, limiters));
         Ok(())
     }
 
@@ -131,13 +133,8 @@ impl Gateway {
     }
 }
 
-async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, pool: IoPool) {
+async fn accept_all(shared: Arc<Shared>, listener: std::net::TcpListener, limiters: Vec<Limiters>) {
     let listener = TcpListener::from_std(listener).expect("the listener is non-blocking");
-    let limiters: Vec<_> = pool
-        .threads()
-        .iter()
-        .map(|it| Limiters::start(it, &shared.client, shared.command_counts.add_thread()))
-        .collect();
     let sockets = SocketLimits::of_this_process();
     let max_connections = shared.limits.places;
     if max_connections < shared.limits.max_connections {
@@ -187,7 +184,7 @@ async fn serve_one(
     limiters: Limiters,
 ) -> io::Result<()> {
     // It may have waited to be accepted, with its commands in it.
-    let connected = Uptime::now() - onetrip_transport::time_since_connected(&tcp)?;
+    let connected = onetrip_transport::connected_after(&tcp)?;
     let tcp = TcpStream::from_std(tcp)?;
     let socket = match &shared.tls {
         Some(tls) => {
@@ -195,7 +192,7 @@ async fn serve_one(
             // Boxed, or every plain connection's task would be as large as a handshake.
             let handshake = Box::pin(permit.unless_evicted(timeout(
                 TLS_TIMEOUT,
-                limiters.strangers.turns.in_turns(tls.accept_redis_client(tcp)),
+                limiters.strangers.in_turns(tls.accept_redis_client(tcp)),
             )));
             handshake.await.ok_or(io::ErrorKind::ConnectionAborted)???
         }

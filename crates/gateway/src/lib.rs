@@ -47,6 +47,7 @@ mod limiters;
 mod members;
 mod order;
 mod pasted;
+mod pulse;
 mod refusal;
 mod refusal_marks;
 mod replies;

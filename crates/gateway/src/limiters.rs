@@ -1,13 +1,14 @@
 //! The turns that Redis connections take on one network thread.
 
+use std::io;
 use std::sync::Arc;
 
 use onetrip_driver::{Client, Intake};
 use onetrip_transport::{FairnessLimiter, IoThread};
 
-use crate::arrival::Pulse;
 use crate::command_counts::ThreadCounts;
 use crate::door::Door;
+use crate::pulse::Pulse;
 
 /// Connections that have not logged in queue among themselves, so however many they are, they take
 /// one allowance in each pass and make no user's input stale.
@@ -17,30 +18,26 @@ pub struct Limiters {
     pub intake: Arc<Intake>,
     pub door: Arc<Door>,
     pub command_counts: ThreadCounts,
-    pub users: Arc<Limiter>,
-    pub strangers: Arc<Limiter>,
+    pub pulse: Arc<Pulse>,
+    pub users: Arc<FairnessLimiter>,
+    pub strangers: Arc<FairnessLimiter>,
 }
 
 impl Limiters {
-    pub fn start(thread: &IoThread, client: &Client, command_counts: ThreadCounts) -> Limiters {
-        let start = || {
-            let (pulse, turns) =
-                (Pulse::start(thread, client.clone()), FairnessLimiter::start(thread));
-            Arc::new(Limiter { turns, pulse })
-        };
-        let intake = client.intake(thread);
-        Limiters {
+    pub fn start(
+        thread: &IoThread,
+        client: &Client,
+        command_counts: ThreadCounts,
+    ) -> io::Result<Limiters> {
+        let (intake, timed) = (client.intake(thread), client.clone());
+        Ok(Limiters {
             thread: thread.clone(),
+            pulse: Pulse::start(thread, move || timed.request_timeout())?,
             door: Door::start(thread, client.clone(), intake.clone()),
             intake,
             command_counts,
-            users: start(),
-            strangers: start(),
-        }
+            users: FairnessLimiter::start(thread),
+            strangers: FairnessLimiter::start(thread),
+        })
     }
-}
-
-pub struct Limiter {
-    pub turns: Arc<FairnessLimiter>,
-    pub pulse: Arc<Pulse>,
 }

@@ -44,8 +44,7 @@ pub async fn refuse(
         _ = tcp.write(format!("-{PORT_IS_FULL}\r\n").as_bytes());
         return;
     };
-    let (mut permit, turns) =
-        (refusals.admit(address.ip()).await, limiters.strangers.turns.clone());
+    let (mut permit, turns) = (refusals.admit(address.ip()).await, limiters.strangers.clone());
     limiters.thread.spawn(async move {
         permit.unless_evicted(timeout(TELL_WITHIN, turns.in_turns(tell(tls, tcp)))).await
     });

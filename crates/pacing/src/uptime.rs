@@ -18,6 +18,8 @@ const JITTER_NS: i64 = 1_000_000;
 
 /// How far `CLOCK_BOOTTIME` is ahead of `CLOCK_MONOTONIC`. A daemon slews both alike.
 static SUSPENDED_NS: AtomicI64 = AtomicI64::new(i64::MIN);
+/// The [`time_awake`] at which that last rose.
+static WOKEN_NS: AtomicI64 = AtomicI64::new(0);
 /// What [`Uptime::catch_up`] has added.
 static FROZEN_NS: AtomicI64 = AtomicI64::new(0);
 
@@ -41,6 +43,7 @@ fn suspended_ns() -> i64 {
     // In this order, a thread that is held up between the two finds too little, and never too much.
     let ahead_ns = read_ns(ClockId::CLOCK_BOOTTIME) - read_ns(ClockId::CLOCK_MONOTONIC);
     if ahead_ns - JITTER_NS > SUSPENDED_NS.load(SeqCst) {
+        WOKEN_NS.fetch_max(nanos(time_awake()), SeqCst);
         SUSPENDED_NS.fetch_max(ahead_ns, SeqCst);
     }
     SUSPENDED_NS.load(SeqCst)
@@ -66,6 +69,15 @@ impl Uptime {
     pub fn with_time_awake() -> (Uptime, Duration) {
         let awake = time_awake();
         (Uptime { ns: suspended_ns() + FROZEN_NS.load(SeqCst) } + awake, awake)
+    }
+
+    /// The earliest that this clock can have shown when [`time_awake`] showed `awake`.
+    pub fn earliest_at(awake: Duration) -> Uptime {
+        let suspended_ns = suspended_ns();
+        // Otherwise any of the machine's sleep may have come later.
+        let is_after_sleep = nanos(awake) > WOKEN_NS.load(SeqCst);
+        let slept_ns = if is_after_sleep { suspended_ns } else { suspended_ns.min(0) };
+        Uptime { ns: slept_ns + FROZEN_NS.load(SeqCst) } + awake
     }
 
     /// Sets the whole process's clock forward to this time, if it is behind. No clock of a machine

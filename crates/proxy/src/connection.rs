@@ -19,6 +19,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::abandoned::Fate;
 use crate::gathering::{Gathering, Piece};
+use crate::pauses::Reader;
 use crate::replies::error;
 use crate::session::Session;
 use crate::{Phase, Proxy};
@@ -89,8 +90,8 @@ struct Connection {
     written_at: Instant,
     table_wait: Option<Wait>,
     gathering: Gathering,
-    /// Runs while it takes no commands, after [a pause](crate::pauses).
-    hold: Option<Pin<Box<Sleep>>>,
+    /// It takes no commands, after [a pause](crate::pauses).
+    is_held: bool,
     /// Runs while it holds much, and waits for its client.
     stuck: Option<Pin<Box<Sleep>>>,
     /// Its part of [`Counts::buffer_bytes`](crate::Counts::buffer_bytes).
@@ -98,7 +99,7 @@ struct Connection {
     phase: Phase,
 }
 
-pub async fn serve(proxy: Arc<Proxy>, socket: TcpStream, client: IpAddr) {
+pub async fn serve(proxy: Arc<Proxy>, socket: TcpStream, client: IpAddr, mut reader: Reader) {
     proxy.counts.connections.fetch_add(1, Relaxed);
     let (mut phases, now) = (proxy.phase.subscribe(), Instant::now());
     let mut connection = Connection {
@@ -117,7 +118,7 @@ pub async fn serve(proxy: Arc<Proxy>, socket: TcpStream, client: IpAddr) {
         written_at: now,
         table_wait: None,
         gathering: Gathering::default(),
-        hold: None,
+        is_held: false,
         stuck: None,
         counted_bytes: 0,
         phase: Phase::Serving,
@@ -126,11 +127,11 @@ pub async fn serve(proxy: Arc<Proxy>, socket: TcpStream, client: IpAddr) {
         connection.phase = *phases.borrow_and_update();
         tokio::select! {
             biased;
-            end = std::future::poll_fn(|cx| connection.poll(cx)) => break end,
+            end = reader.run(std::future::poll_fn(|cx| connection.poll(cx))) => break end,
             _ = phases.changed() => {}
         }
     };
-    connection.close(end).await;
+    connection.close(end, reader).await;
     proxy.counts.connections.fetch_sub(1, Relaxed);
 }
 
@@ -146,10 +147,9 @@ impl Connection {
     fn turn(&mut self, cx: &mut Context) -> io::Result<Option<End>> {
         loop {
             let now = Instant::now();
-            self.look_for_a_pause(now);
+            self.is_held = self.proxy.pauses.holds(now);
             self.take_input(cx, now)?;
-            self.hold.take_if(|timer| timer.as_mut().poll(cx).is_ready());
-            if self.hold.is_none() && self.session.release_write(cx, now) {
+            if !self.is_held && self.session.release_write(cx, now) {
                 continue;
             }
             let Session { plan, repeater, .. } = &mut self.session;
@@ -192,12 +192,6 @@ impl Connection {
         }
     }
 
-    fn look_for_a_pause(&mut self, now: Instant) {
-        if let Some(until) = self.proxy.pauses.held_until(now) {
-            self.hold = Some(Box::pin(sleep_until(until)));
-        }
-    }
-
     fn is_memory_short(&self) -> bool {
         self.proxy.counts.buffer_bytes.load(Relaxed) > self.proxy.settings.memory_bytes / 2
     }
@@ -211,7 +205,7 @@ impl Connection {
         let Session { request_bytes, replies, plan, .. } = &self.session;
         let request_bytes = request_bytes + plan.held_bytes();
         self.session.is_ready()
-            && self.hold.is_none()
+            && !self.is_held
             && self.phase < Phase::Draining
             && replies.owed() < OWED_REPLIES
             && request_bytes < REQUESTS_BYTES
@@ -233,7 +227,7 @@ impl Connection {
         loop {
             self.handle_input(cx, &mut piece, now);
             // A little is read even when it must wait, so as to see the client hang up.
-            let reads_far = self.hold.is_some() && !self.is_memory_short();
+            let reads_far = self.is_held && !self.is_memory_short();
             let most_bytes = if reads_far { REQUESTS_BYTES } else { MOST_READ_BYTES };
             if self.has_hung_up || !self.is_starved && self.input.len() >= most_bytes {
                 break;
@@ -343,7 +337,7 @@ impl Connection {
 
     fn note_hang_up(&mut self, now: Instant) -> io::Result<()> {
         // It may have been frozen within this very turn.
-        self.look_for_a_pause(Instant::now());
+        self.is_held |= self.proxy.pauses.holds(Instant::now());
         let replies = &self.session.replies;
         let has_given_up = self.is_owed() && now - self.read_at >= HAS_GIVEN_UP
             || self.session.holds_a_write() && self.may_resend(now);
@@ -366,7 +360,7 @@ impl Connection {
     /// What has only now been read may have been sent long ago.
     fn has_waited_through_a_pause(&self) -> bool {
         let has_input = !self.input.is_empty() || self.next.is_some();
-        self.hold.is_some() && (self.is_owed() || has_input)
+        self.is_held && (self.is_owed() || has_input)
     }
 
     fn is_owed(&self) -> bool {
@@ -480,7 +474,7 @@ impl Connection {
         (takes_no_more && is_answered).then_some(End::Answered)
     }
 
-    async fn close(mut self, end: End) {
+    async fn close(mut self, end: End, reader: Reader) {
         let now = Instant::now();
         let has_waited = self.may_resend(now);
         let Session { replies, recent, repeater, .. } = &mut self.session;
@@ -502,6 +496,8 @@ impl Connection {
             self.proxy.abandoned.add(std::mem::take(recent), fate, now);
             *may_be_half_closed &= !may_resend;
         }
+        // Only now may a hold end, and let the resends in.
+        drop(reader);
         let Connection { proxy, mut socket, session, counted_bytes, fate, .. } = self;
         let (repeater, must_linger) = (session.repeater, now - self.written_at < LAST_READ_WITHIN);
         drop((session.plan, session.replies, self.input, self.parser));

@@ -12,6 +12,7 @@ mod pauses;
 mod replies;
 mod session;
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -19,14 +20,14 @@ use std::time::Duration;
 
 use onetrip_gateway::PORT_IS_FULL;
 use onetrip_repeats::{Cluster, Patience, Profile};
-use onetrip_transport::accept_next;
+use onetrip_transport::{Sentinel, accept_next};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::abandoned::Abandoned;
-use crate::pauses::Pauses;
+use crate::pauses::{Pauses, Reader};
 
 /// How a proxy serves its clients.
 pub struct Settings {
@@ -63,7 +64,7 @@ pub struct Proxy {
     pub counts: Counts,
     settings: Settings,
     abandoned: Abandoned,
-    pauses: Pauses,
+    pauses: Arc<Pauses>,
     phase: watch::Sender<Phase>,
 }
 
@@ -106,25 +107,31 @@ impl Proxy {
     }
 
     /// Serves until `stop` comes, and then until its clients have their replies.
-    pub async fn serve(self: Arc<Proxy>, listener: TcpListener, stop: impl Future<Output = ()>) {
+    pub async fn serve(
+        self: Arc<Proxy>,
+        listener: TcpListener,
+        stop: impl Future<Output = ()>,
+    ) -> io::Result<()> {
         let (mut stop, mut connections) = (std::pin::pin!(stop), JoinSet::new());
-        let proxy = self.clone();
-        let watcher = tokio::spawn(async move { proxy.pauses.watch().await });
+        let (pauses, sentinel) = (self.pauses.clone(), Sentinel::new()?);
+        let mut reader = Reader::new(&pauses);
+        let watcher = tokio::spawn(async move { pauses.watch(sentinel).await });
         loop {
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = connections.join_next() => {}
-                (socket, peer) = accept_next(&listener) => {
+                (socket, peer) = reader.run(accept_next(&listener)) => {
                     self.admit(socket, peer, &mut connections)
                 }
             }
         }
-        drop(listener);
+        drop((listener, reader));
         for (phase, longest) in STOP {
             self.phase.send_replace(phase);
             _ = timeout(longest, async { while connections.join_next().await.is_some() {} }).await;
         }
         watcher.abort();
+        Ok(())
     }
 
     fn admit(
@@ -137,7 +144,8 @@ impl Proxy {
             self.counts.dropped_connections.fetch_add(1, Relaxed);
             _ = std::io::Write::write(&mut socket, format!("-{PORT_IS_FULL}\r\n").as_bytes());
         } else if let Ok(socket) = TcpStream::from_std(socket) {
-            tasks.spawn(connection::serve(self.clone(), socket, peer.ip()));
+            let reader = Reader::new(&self.pauses);
+            tasks.spawn(connection::serve(self.clone(), socket, peer.ip(), reader));
         }
     }
 }

@@ -1,52 +1,212 @@
 //! Notices when the proxy itself has been frozen, or kept from the processor.
 //!
 //! Its clients have meanwhile timed out, hung up and sent their writes again, and it finds all that
-//! at once, in no order. So it first reads for a moment without taking any command. By then it has
-//! seen each hang-up, and knows which writes have been [abandoned](crate::abandoned).
+//! at once, in no order. So it first reads without taking any command, until it has seen each
+//! hang-up and knows which writes have been [abandoned](crate::abandoned).
+//!
+//! That hold has rounds. In each, a [`Sentinel`] passes, so that the runtime has heard of all
+//! input. Then every [`Reader`] is called, and the round ends when all have taken what there is.
+//! The listener is a reader too. So after one round all who connected during the pause have been
+//! accepted, and after two all have been read, however many they are, on any number of threads.
 
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use onetrip_transport::Sentinel;
 use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Instant, sleep};
 
 /// No library gives up sooner.
 const LONG_PAUSE: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// The hold is counted in rounds, each of which looks at the sockets. A time could pass with none,
-/// if the machine is still busy.
+/// Those beyond two let in what a full socket has held back at its sender, with a hang-up behind.
 const HOLD_ROUNDS: u32 = 10;
 const ROUND: Duration = Duration::from_millis(10);
 
-pub struct Pauses(Mutex<Times>);
+pub struct Pauses {
+    state: Mutex<State>,
+    /// The number of the latest call. It changes only under the lock of `state`.
+    calls: watch::Sender<u64>,
+    all_have_answered: Notify,
+}
 
-struct Times {
+struct State {
     awake_at: Instant,
+    /// How many rounds must yet begin, and whether one is under way.
     rounds_left: u32,
+    is_in_round: bool,
+    readers: usize,
+    /// How many of them have yet to answer the latest call.
+    absent: usize,
 }
 
 impl Default for Pauses {
     fn default() -> Pauses {
-        Pauses(Mutex::new(Times { awake_at: Instant::now(), rounds_left: 0 }))
+        let (rounds_left, is_in_round, readers, absent) = Default::default();
+        let state = State { awake_at: Instant::now(), rounds_left, is_in_round, readers, absent };
+        Pauses {
+            state: Mutex::new(state),
+            calls: Default::default(),
+            all_have_answered: Notify::new(),
+        }
     }
 }
 
 impl Pauses {
-    /// When to ask again, if a pause has just ended and no command may be taken.
-    pub fn held_until(&self, now: Instant) -> Option<Instant> {
-        let mut times = self.0.lock();
-        if now - times.awake_at >= LONG_PAUSE {
-            times.rounds_left = HOLD_ROUNDS;
+    /// Whether a pause has just ended, so that no command may be taken. Every reader is polled
+    /// again when that changes.
+    pub fn holds(&self, now: Instant) -> bool {
+        let mut state = self.state.lock();
+        if now - state.awake_at >= LONG_PAUSE {
+            state.rounds_left = HOLD_ROUNDS;
         }
-        times.awake_at = times.awake_at.max(now);
-        (times.rounds_left > 0).then_some(now + ROUND)
+        state.awake_at = state.awake_at.max(now);
+        state.rounds_left > 0 || state.is_in_round
     }
 
-    /// Keeps idleness from looking like a pause, and counts the rounds. It never ends.
-    pub async fn watch(&self) {
+    /// Keeps idleness from looking like a pause, and runs the rounds. It ends with the runtime.
+    pub async fn watch(&self, mut sentinel: Sentinel) -> io::Result<()> {
         loop {
-            let is_held = self.held_until(Instant::now()).is_some();
-            sleep(if is_held { ROUND } else { LOOK_EVERY }).await;
-            self.0.lock().rounds_left -= u32::from(is_held);
+            while self.holds(Instant::now()) {
+                sentinel = self.run_round(sentinel).await?;
+            }
+            sleep(LOOK_EVERY).await;
         }
+    }
+
+    async fn run_round(&self, sentinel: Sentinel) -> io::Result<Sentinel> {
+        self.update(|state| (state.rounds_left, state.is_in_round) = (state.rounds_left - 1, true));
+        sleep(ROUND).await;
+        let sentinel = sentinel.pass().await?;
+        self.update(|state| {
+            state.absent = state.readers;
+            self.calls.send_modify(|call| *call += 1);
+        });
+        while self.state.lock().absent > 0 {
+            self.all_have_answered.notified().await;
+        }
+        self.update(|state| state.is_in_round = false);
+        if !self.holds(Instant::now()) {
+            self.calls.send_modify(|_| {});
+        }
+        Ok(sentinel)
+    }
+
+    fn note_answer(&self, state: &mut State) {
+        state.absent -= 1;
+        if state.absent == 0 {
+            self.all_have_answered.notify_one();
+        }
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        change(&mut self.state.lock())
+    }
+}
+
+/// A task that a round waits for, until it is dropped.
+pub struct Reader {
+    pauses: Arc<Pauses>,
+    calls: watch::Receiver<u64>,
+    /// The latest call that it has answered, or that came before it was made.
+    answered: u64,
+}
+
+impl Reader {
+    pub fn new(pauses: &Arc<Pauses>) -> Reader {
+        pauses.update(|state| {
+            state.readers += 1;
+            let (calls, answered) = (pauses.calls.subscribe(), *pauses.calls.borrow());
+            Reader { pauses: pauses.clone(), calls, answered }
+        })
+    }
+
+    /// Runs `work`, which must wait only once it has taken all the input that it can.
+    pub async fn run<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let (Reader { pauses, calls, answered }, mut work) = (self, pin!(work));
+        loop {
+            let call = *calls.borrow_and_update();
+            let answering = poll_fn(|cx| {
+                let polled = work.as_mut().poll(cx);
+                if polled.is_pending() && *answered < call {
+                    // The runtime also makes a task wait that has done much at once.
+                    if has_budget_remaining() {
+                        *answered = call;
+                        pauses.update(|state| pauses.note_answer(state));
+                    } else {
+                        cx.waker().wake_by_ref();
+                    }
+                }
+                polled
+            });
+            tokio::select! {
+                biased;
+                result = answering => return result,
+                _ = calls.changed() => {}
+            }
+        }
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.pauses.update(|state| {
+            state.readers -= 1;
+            if self.answered < *self.calls.borrow() {
+                self.pauses.note_answer(state);
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpListener;
+    use tokio::runtime::Builder;
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    /// The runtime hears of one socket at a look, and runs one task between two looks.
+    #[test]
+    fn a_hold_outlasts_the_hang_ups_of_a_crowd_that_has_yet_to_be_accepted() {
+        const CROWD: usize = 100;
+        let mut builder = Builder::new_current_thread();
+        builder.enable_all().max_io_events_per_tick(1).event_interval(1);
+        builder.build().unwrap().block_on(async {
+            let pauses = Arc::new(Pauses::default());
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            (0..CROWD).for_each(|_| drop(TcpStream::connect(listener.local_addr().unwrap())));
+            assert!(pauses.holds(Instant::now() + LONG_PAUSE));
+
+            let (watched, mut tasks) = (pauses.clone(), JoinSet::new());
+            let mut reader = Reader::new(&pauses);
+            tokio::spawn(async move { watched.watch(Sentinel::new()?).await });
+            for _ in 0..CROWD {
+                let (mut socket, _) = reader.run(listener.accept()).await.unwrap();
+                let (mut reader, pauses) = (Reader::new(&pauses), pauses.clone());
+                tasks.spawn(async move {
+                    reader.run(socket.read_u8()).await.unwrap_err();
+                    // A machine so busy that the crowd takes longer than all the rounds' sleeps.
+                    std::thread::sleep(ROUND);
+                    pauses.holds(Instant::now())
+                });
+            }
+            drop(reader);
+            assert_eq!(tasks.join_all().await, [true; CROWD]);
+            let has_ended = poll_fn(|_| match pauses.holds(Instant::now()) {
+                true => std::task::Poll::Pending,
+                false => std::task::Poll::Ready(()),
+            });
+            Reader::new(&pauses).run(has_ended).await;
+        });
     }
 }

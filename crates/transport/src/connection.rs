@@ -5,8 +5,13 @@
 //! nothing else to send. A side that has sent messages and then hears nothing for several intervals
 //! closes the connection. TCP alone would go on retrying for minutes, at ever longer intervals, and
 //! so be slow to resume after a partition.
+//!
+//! Nodes judge each other by the control lane, so a link that half works must stop that lane too,
+//! and a cut of it must mend the others. It therefore sends a packet of the full size every
+//! [`FULL_PACKET_EVERY`]. And when the network has cut it, the peer's other lanes are dialed again.
 
 use std::future::poll_fn;
+use std::iter::repeat_n;
 use std::pin::{Pin, pin};
 use std::sync::LazyLock;
 use std::task::{Context, Poll, ready};
@@ -20,7 +25,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
 use crate::compression::{Compressor, Decompressor};
-use crate::frame;
+use crate::frame::{self, HEADER_BYTES};
 use crate::link::{Frames, Writer};
 use crate::quic::{Carrier, Signal};
 use crate::receipts;
@@ -29,6 +34,11 @@ use crate::warming::Warming;
 use crate::{Error, Frame, Socket, Stream};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const TIMEOUT_INTERVALS: u32 = 6;
+/// Bulk lanes can be held up for seconds by a busy disk or network, and are costly to restart. They
+/// get this long unless the kernel [hears nothing either](Socket::is_cut).
+const BULK_TIMEOUT_INTERVALS: u32 = 20;
+const FULL_PACKET_EVERY: Duration = Duration::from_secs(1);
 /// On any lane. UDP may stop while TCP still passes, so giving up early can end the wait.
 const QUIC_TIMEOUT_INTERVALS: u32 = 4;
 const MIN_READ_BYTES: usize = 2 << 10;
@@ -50,6 +60,11 @@ pub(crate) async fn run(
 ) -> Result<(), Error> {
     let warming =
         stream.expects_bursts.then(|| Warming::begin(stream.socket.tcp(), lane)).flatten();
+    // Only nodes that share a shard send each other much between regions, where bytes are dear.
+    let is_worth_it = stream.expects_bursts || stream.carrier.is_none();
+    let full_packet_due = (lane == Lane::Control && is_worth_it).then(Instant::now);
+    let mut cut = stream.steering.as_ref().map(|it| Box::pin(it.path.next_cut()));
+    cut.take_if(|_| !matches!(lane, Lane::Log | Lane::Recovery));
     let fixed_bytes =
         TASK_BYTES + if matches!(stream.socket, Socket::Tls(_)) { TLS_BYTES } else { 0 };
     let mut held = Held::new(Part::Links, fixed_bytes);
@@ -70,14 +85,16 @@ pub(crate) async fn run(
         largest_write: 0,
         owes_answer: false,
         unanswered_intervals: None,
-        // Bulk lanes can be held up for seconds by a busy disk or network, and are costly to
-        // restart.
-        timeout_intervals: if matches!(lane, Lane::Client | Lane::Control) { 6 } else { 20 },
+        lane,
+        full_packet_due,
         is_timer_set: false,
         warming,
     };
     let mut timer = pin!(tokio::time::sleep(KEEPALIVE_INTERVAL));
     poll_fn(|cx| {
+        if cut.as_mut().is_some_and(|cut| cut.as_mut().poll(cx).is_ready()) {
+            return Poll::Ready(Err(Error::TimedOut));
+        }
         connection.read(cx, &mut receive)?;
         connection.watch_for_congestion(writer)?;
         if !connection.write(cx, writer)? {
@@ -152,7 +169,9 @@ struct Connection {
     /// Keepalive intervals since we sent messages and heard nothing. We count intervals and not
     /// time, so that a pause of our own process is not held against the other side.
     unanswered_intervals: Option<u32>,
-    timeout_intervals: u32,
+    lane: Lane,
+    /// `None` if it sends none.
+    full_packet_due: Option<Instant>,
     is_timer_set: bool,
     warming: Option<Warming>,
 }
@@ -301,6 +320,7 @@ impl Connection {
         }
         self.put_timestamp_first();
         self.put_receipt_first();
+        self.put_full_packet_first();
         if !self.output.bytes.is_empty() {
             self.unanswered_intervals.get_or_insert(0);
         }
@@ -335,6 +355,17 @@ impl Connection {
         if let Some(warming) = self.warming.take() {
             warming.end(self.stream.socket.tcp());
             self.output.bytes.shrink_to_fit();
+        }
+    }
+
+    /// Padding, behind which nothing arrives while the path drops large packets.
+    fn put_full_packet_first(&mut self) {
+        if !self.output.bytes.is_empty()
+            && let Some(due) = self.full_packet_due.as_mut().filter(|due| **due <= Instant::now())
+        {
+            *due = Instant::now() + FULL_PACKET_EVERY;
+            let bytes = self.stream.socket.packet_bytes().unwrap_or(0);
+            self.output.bytes.splice(..0, repeat_n(0, bytes.next_multiple_of(HEADER_BYTES)));
         }
     }
 
@@ -390,8 +421,26 @@ impl Connection {
         Ok(true)
     }
 
+    fn check_is_answered(&self) -> Result<(), Error> {
+        let is_on_quic = self.carrier.as_ref().is_some_and(|it| it.depends_on_quic());
+        let intervals = self.unanswered_intervals.unwrap_or(0);
+        if intervals <= if is_on_quic { QUIC_TIMEOUT_INTERVALS } else { TIMEOUT_INTERVALS } {
+            return Ok(());
+        }
+        let is_cut = self.stream.socket.is_cut();
+        let is_bulk = !matches!(self.lane, Lane::Client | Lane::Control);
+        if is_bulk && !is_cut && !is_on_quic && intervals <= BULK_TIMEOUT_INTERVALS {
+            return Ok(());
+        }
+        self.carrier.iter().for_each(|it| it.note_silence());
+        if is_cut && self.lane == Lane::Control {
+            self.stream.steering.iter().for_each(|it| it.path.note_cut());
+        }
+        Err(Error::TimedOut)
+    }
+
     fn keep_alive(&mut self, cx: &mut Context, mut timer: Pin<&mut Sleep>) -> Result<(), Error> {
-        self.carrier.as_mut().map_or(Ok(()), |it| it.watch_for_silence(cx))?;
+        self.carrier.as_mut().map_or(Ok(()), |it| it.watch_path(cx, self.lane))?;
         loop {
             if !self.is_timer_set {
                 let is_small = self.read_bytes < 4 * MIN_READ_BYTES;
@@ -406,15 +455,8 @@ impl Connection {
             }
             self.is_timer_set = false;
             self.fit_buffers();
-            if let Some(intervals) = &mut self.unanswered_intervals {
-                *intervals += 1;
-                let is_on_quic = self.carrier.as_ref().is_some_and(|it| it.depends_on_quic());
-                let most = if is_on_quic { QUIC_TIMEOUT_INTERVALS } else { self.timeout_intervals };
-                if *intervals > most {
-                    self.carrier.iter().for_each(|it| it.note_silence());
-                    return Err(Error::TimedOut);
-                }
-            }
+            self.unanswered_intervals = self.unanswered_intervals.map(|count| count + 1);
+            self.check_is_answered()?;
             if self.owes_answer && self.output.bytes.is_empty() {
                 self.output.begin_frame();
                 self.output.write_headers();

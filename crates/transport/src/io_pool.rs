@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::reactor::{EndingIdleness, Output, Reactor};
-use crate::rounds;
+use crate::{Sentinel, rounds};
 
 /// A node's sockets and their tasks. Clones share them.
 #[derive(Clone)]
@@ -115,6 +115,12 @@ impl IoThread {
             false => reactor.pacer.count_link_write(),
         }
         !is_gathering
+    }
+
+    /// A sentinel for this thread's sockets.
+    pub fn sentinel(&self) -> io::Result<Sentinel> {
+        let _inside = self.runtime.enter();
+        Sentinel::new()
     }
 
     /// For a library that spawns tasks of its own.

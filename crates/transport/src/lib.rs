@@ -49,6 +49,7 @@ mod reactor;
 mod receipts;
 mod rounds;
 mod security;
+mod sentinel;
 mod socket;
 mod steering;
 mod stream;
@@ -73,13 +74,14 @@ pub use log_limiter::LogLimiter;
 pub use onetrip_dial::{Connector, read_text, tune, widen_first_window};
 pub use path::Losses;
 pub use quic::UseQuic;
-pub use reactor::Output;
+pub use reactor::{Output, start_runtime};
 pub use receipts::{Receipts, Timekeeper};
 pub use security::{
     Access, Authority, Certificate, ClientTls, MaybeTls, NodeTls, PasswordHash, Secret, Security,
     SecurityError, User,
 };
-pub use socket::{Socket, accept_next, host_warnings, prepare_listener, time_since_connected};
+pub use sentinel::Sentinel;
+pub use socket::{Socket, accept_next, connected_after, host_warnings, prepare_listener};
 pub use stream::Stream;
 pub use text::{inherit_pipes, pass_on_pipes, read_text_file};
 pub use traffic::TrafficReport;

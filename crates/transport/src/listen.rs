@@ -4,7 +4,7 @@
 //! node that was meant, and the credentials. A node that has passed is believed.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -93,7 +93,8 @@ impl Endpoint {
     pub fn serve_quic(&self, address: SocketAddr, when: UseQuic) -> io::Result<()> {
         if when != UseQuic::Never {
             let _inside = self.0.pool.pick().runtime().enter();
-            let is_first = self.0.dialer.quic_port.set(Port::open(address, when)?).is_ok();
+            let port = Port::open(&UdpSocket::bind(address)?, when)?;
+            let is_first = self.0.dialer.quic_port.set(port).is_ok();
             assert!(is_first, "an endpoint has one port");
         }
         Ok(())

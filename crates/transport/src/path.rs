@@ -25,6 +25,8 @@ const WASTED_PERIODS: u32 = 4;
 const CLEAN_AFTER: Duration = Duration::from_secs(60);
 /// How long QUIC is avoided after it has failed.
 const SHUNNING: Holds = Holds { first_s: 6, longest_s: 384, again_within_s: 60 };
+/// How long it is refused to the peer too, after it has held data up for seconds.
+const REFUSING: Holds = Holds { first_s: 48, longest_s: 384, again_within_s: 60 };
 /// A link counts as on QUIC for so long after it last was.
 const ON_QUIC_FOR: Duration = Duration::from_secs(12);
 /// Older packets count for less in [`Losses::recent_share`], by a factor of e in this time.
@@ -91,7 +93,10 @@ struct State {
     capacity: f64,
     wasted_periods: u32,
     shunning_quic: Hold,
+    refusing_quic: Hold,
     silences: watch::Sender<()>,
+    jams: watch::Sender<()>,
+    cuts: watch::Sender<()>,
     is_long: bool,
     used_quic_at: Option<Instant>,
 }
@@ -140,7 +145,10 @@ impl Path {
             wasted_periods: 0,
             last_period: Packets::default(),
             shunning_quic: Hold::default(),
+            refusing_quic: Hold::default(),
             silences: watch::Sender::new(()),
+            jams: watch::Sender::new(()),
+            cuts: watch::Sender::new(()),
             is_long: false,
             used_quic_at: None,
         }))
@@ -190,14 +198,43 @@ impl Path {
 
     /// Ends at the first [`Path::note_silence`] after this call.
     pub fn next_silence(&self) -> impl Future<Output = ()> + use<> {
-        let mut silences = self.0.lock().silences.subscribe();
-        async move { _ = silences.changed().await }
+        next_change(self.0.lock().silences.subscribe())
+    }
+
+    /// QUIC carries far less than one connection has given it, and the others share that fate.
+    pub fn note_jam(&self, now: Instant) {
+        let mut state = self.0.lock();
+        state.refusing_quic.begin(now, &REFUSING);
+        state.jams.send_replace(());
+    }
+
+    /// Ends at the first [`Path::note_jam`] after this call.
+    pub fn next_jam(&self) -> impl Future<Output = ()> + use<> {
+        next_change(self.0.lock().jams.subscribe())
+    }
+
+    /// Whether the peer is to get no QUIC either. It would otherwise find the jam for itself.
+    pub fn refuses_quic(&self, now: Instant) -> bool {
+        self.0.lock().refusing_quic.is_on(now)
+    }
+
+    /// The network has stopped carrying the control lane. Whatever has done that, such as a
+    /// firewall that has forgotten its flows, is likely to have ended the other lanes' connections
+    /// too.
+    pub fn note_cut(&self) {
+        self.0.lock().cuts.send_replace(());
+    }
+
+    /// Ends at the first [`Path::note_cut`] after this call.
+    pub fn next_cut(&self) -> impl Future<Output = ()> + use<> {
+        next_change(self.0.lock().cuts.subscribe())
     }
 
     /// A link that stays full has no room for parity.
     pub fn shuns_quic(&self, now: Instant) -> bool {
         let state = self.0.lock();
         state.shunning_quic.is_on(now)
+            || state.refusing_quic.is_on(now)
             || state.backing_off.recent_s(now, &BACKING_OFF) > Some(BACKING_OFF.first_s)
     }
 
@@ -210,6 +247,10 @@ impl Path {
         let is_long = state.is_long;
         Losses { sent_packets: sent, resent_packets: lost, recent_share, is_long, is_on_quic }
     }
+}
+
+async fn next_change(mut changes: watch::Receiver<()>) {
+    _ = changes.changed().await;
 }
 
 impl State {

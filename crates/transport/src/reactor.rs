@@ -80,14 +80,19 @@ impl<F: Future> Future for EndingIdleness<F> {
     }
 }
 
+/// A runtime for a node. It has a thread for blocking work from the start, and gives none up, since
+/// `spawn_blocking` panics if there is none and the system has none to give.
+pub fn start_runtime(builder: &mut Builder) -> io::Result<Runtime> {
+    let runtime = builder.enable_all().thread_keep_alive(Duration::MAX).build()?;
+    runtime.spawn_blocking(|| {});
+    Ok(runtime)
+}
+
 impl Reactor {
     pub fn new(pacer: Arc<Pacer>) -> io::Result<Reactor> {
         // Tokio looks at its sockets after this many tasks, which ends a pass.
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .event_interval(1024)
-            .on_thread_start(run_on_any_core)
-            .build()?;
+        let mut builder = Builder::new_current_thread();
+        let runtime = start_runtime(builder.event_interval(1024).on_thread_start(run_on_any_core))?;
         Ok(Reactor { runtime, state: Mutex::default(), is_gathering: false.into(), pacer })
     }
 

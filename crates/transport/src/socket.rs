@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use onetrip_dial::tune;
+use onetrip_pacing::{Uptime, time_awake};
 use onetrip_protocol::prefetch::prefetch_value;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -24,6 +25,8 @@ const WANTED_BUFFER_BYTES: u64 = 32 << 20;
 const TLS_HELD_BYTES: usize = 64 << 10;
 /// The most that one record of TLS carries.
 const TLS_RECORD_BYTES: usize = 16 << 10;
+/// Larger ones pass only within a machine.
+pub(crate) const LARGEST_PACKET_BYTES: u32 = 9_000;
 
 /// A connected socket.
 pub enum Socket {
@@ -80,6 +83,18 @@ impl Socket {
         self.ask_kernel(libc::SIOCOUTQNSD)
     }
 
+    /// Whether the kernel's last resend after a timeout is unanswered. A peer that is only busy or
+    /// paused has its own kernel acknowledge what it is sent.
+    pub(crate) fn is_cut(&self) -> bool {
+        tcp_info(self.tcp()).is_ok_and(|it| it.tcpi_retransmits > 0)
+    }
+
+    /// How much one packet carries, unless that is more than on any real network.
+    pub(crate) fn packet_bytes(&self) -> Option<usize> {
+        let bytes = tcp_info(self.tcp()).ok()?.tcpi_snd_mss;
+        (bytes <= LARGEST_PACKET_BYTES).then_some(bytes as usize)
+    }
+
     pub(crate) fn tcp(&self) -> &TcpStream {
         match self {
             Socket::Plain(tcp) => tcp,
@@ -97,10 +112,14 @@ impl Socket {
     }
 }
 
-/// How long ago the kernel completed this connection. Nothing may have been written to it yet.
-pub fn time_since_connected(tcp: &std::net::TcpStream) -> io::Result<Duration> {
-    // Until data is sent, the kernel counts this from the handshake.
-    Ok(Duration::from_millis(tcp_info(tcp)?.tcpi_last_data_sent.into()))
+/// A time before the kernel completed this connection. Nothing may have been written to it yet.
+pub fn connected_after(tcp: &std::net::TcpStream) -> io::Result<Uptime> {
+    const LONGEST_TICK: Duration = Duration::from_millis(10);
+    // In this order, a pause between the two makes the result earlier.
+    let awake = time_awake();
+    // Until data is sent, the kernel counts this from the handshake, in ticks and without sleep.
+    let age = Duration::from_millis(tcp_info(tcp)?.tcpi_last_data_sent.into()) + LONGEST_TICK;
+    Ok(Uptime::earliest_at(awake.saturating_sub(age)))
 }
 
 pub(crate) fn tcp_info(tcp: &impl AsRawFd) -> io::Result<libc::tcp_info> {

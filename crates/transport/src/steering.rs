@@ -73,10 +73,21 @@ pub fn is_long(info: &libc::tcp_info) -> bool {
     (LONG_ROUND_TRIP_US..u32::MAX).contains(&info.tcpi_min_rtt)
 }
 
-/// The kernel begins an algorithm anew only if another came between. Every user may choose Reno,
-/// and [`crate::host_warnings`] says if the others are not allowed.
+/// The kernel begins an algorithm anew only if another came between. A connection keeps the one
+/// that it has if the new one is not allowed, of which [`crate::host_warnings`] tells.
 fn begin(tcp: BorrowedFd, algorithm: &[u8]) {
-    for name in [b"reno", algorithm] {
-        _ = SockRef::from(&tcp).set_tcp_congestion(name);
+    let socket = SockRef::from(&tcp);
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(algorithm)) {
+        _ = socket.set_tcp_congestion(b"reno");
     }
+    _ = socket.set_tcp_congestion(algorithm);
+}
+
+#[test]
+fn a_connection_keeps_its_algorithm_if_it_cannot_have_the_next() {
+    use std::os::fd::AsFd;
+    let tcp = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    let before = tcp.tcp_congestion().unwrap();
+    begin(tcp.as_fd(), b"unknown");
+    assert_eq!(tcp.tcp_congestion().unwrap(), before);
 }

@@ -4,6 +4,7 @@
 mod backup;
 mod backup_folders;
 mod backup_histories;
+mod backup_sizes;
 mod bad_input;
 mod balance;
 mod collections;
@@ -63,6 +64,7 @@ mod starting;
 #[path = "../common/starvation.rs"]
 mod starvation;
 mod streams;
+mod threads;
 mod tokens;
 mod tools;
 mod transactions;

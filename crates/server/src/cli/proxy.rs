@@ -169,7 +169,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         }
         tracing::info!("stopping, once the commands under way are answered");
     };
-    proxy.serve(listener, stop).await;
+    proxy.serve(listener, stop).await?;
     Ok(())
 }
 

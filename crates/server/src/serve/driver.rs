@@ -279,16 +279,12 @@ impl Driver {
 
     /// True if it did.
     fn prune_if_caught_up(&self) -> bool {
-        let caught_up = self.node.is_caught_up();
-        if caught_up {
-            let folder = self.folder.clone();
-            std::thread::spawn(move || {
-                folder
-                    .prune_copies_aside()
-                    .inspect_err(|error| tracing::warn!(%error, "cannot delete old copies"))
-            });
-        }
-        caught_up
+        let folder = self.folder.clone();
+        let prune = move || {
+            let pruned = folder.prune_copies_aside();
+            pruned.inspect_err(|error| tracing::warn!(%error, "cannot delete old copies"))
+        };
+        self.node.is_caught_up() && std::thread::Builder::new().spawn(prune).is_ok()
     }
 
     /// Tells the rest of the process of whatever has changed.

@@ -70,7 +70,8 @@ const QUIET_LISTENING: Duration = Duration::from_secs(1);
 pub fn run(config: &Path) -> anyhow::Result<()> {
     onetrip_transport::inherit_pipes().context("cannot take over from before the restart")?;
     let config = Config::load(config)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime =
+        onetrip_transport::start_runtime(&mut tokio::runtime::Builder::new_current_thread())?;
     logging::start(&config)?;
     process::raise_open_file_limit();
     process::make_new_files_private();

@@ -60,13 +60,16 @@ pub fn enforce_signals(started: oneshot::Receiver<()>) -> std::io::Result<()> {
 
 /// Call once the node is stopping. It then ends as at a second signal if its disk hangs.
 pub fn end_if_disk_hangs(server: Arc<Server>) {
-    std::thread::spawn(move || {
+    let watch = move || {
         while server.disk.stuck_for() < HUNG_AFTER {
             std::thread::sleep(POLL);
         }
         tracing::warn!("the disk hangs; stopping without its last writes");
         exit_now(0)
-    });
+    };
+    if let Err(error) = std::thread::Builder::new().spawn(watch) {
+        tracing::warn!(%error, "cannot watch the disk; if this stop hangs, send a second signal");
+    }
 }
 
 /// Tells the cluster that this node is going, and waits until it leads and witnesses nothing.

@@ -198,18 +198,12 @@ impl Shards {
         let saved = self.host.disk.replicas();
         let threads =
             thread::available_parallelism().map_or(1, usize::from).max(self.host.threads());
-        let loaded: Vec<_> = thread::scope(|scope| {
-            let load_all = |share: &[(ShardId, ReplicaId)]| -> Vec<_> {
-                share.iter().map(|&(shard, _)| self.load(shard, is_current)).collect()
-            };
-            let shares = saved.chunks(saved.len().div_ceil(threads).max(1));
-            let threads: Vec<_> =
-                shares.map(|share| scope.spawn(move || load_all(share))).collect();
-            threads
-                .into_iter()
-                .flat_map(|thread| thread.join().expect("loading does not panic"))
-                .collect()
-        });
+        let load_all = |share: &[(ShardId, ReplicaId)]| -> Vec<_> {
+            share.iter().map(|&(shard, _)| self.load(shard, is_current)).collect()
+        };
+        let loaded = Vec::from_iter(
+            onetrip_pacing::map_shares(&saved, threads, load_all).into_iter().flatten(),
+        );
         self.open(loaded.into_iter().collect::<Result<_, _>>()?)
     }
 

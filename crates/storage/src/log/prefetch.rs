@@ -22,14 +22,11 @@ pub type Prefetched = BTreeMap<u64, VecDeque<Entry>>;
 pub fn prefetch(engine: &Engine, wanted: Vec<(u64, Range<u64>)>) -> Prefetched {
     let located = in_file_order(engine, wanted);
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let read: Option<Vec<Vec<(u64, Entry)>>> = thread::scope(|scope| {
-        let read_all = |share: &[(u64, u64)]| {
-            share.iter().map(|&(group, index)| Some((group, get(engine, group, index)?))).collect()
-        };
-        let shares = located.chunks(located.len().div_ceil(threads).max(1));
-        let threads: Vec<_> = shares.map(|share| scope.spawn(move || read_all(share))).collect();
-        threads.into_iter().map(|thread| thread.join().ok().flatten()).collect()
-    });
+    let read_all = |share: &[(u64, u64)]| {
+        share.iter().map(|&(group, index)| Some((group, get(engine, group, index)?))).collect()
+    };
+    let read: Option<Vec<Vec<(u64, Entry)>>> =
+        onetrip_pacing::map_shares(&located, threads, read_all).into_iter().collect();
 
     let mut prefetched = Prefetched::new();
     for (group, entry) in read.into_iter().flatten().flatten() {

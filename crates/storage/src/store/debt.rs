@@ -1,8 +1,11 @@
 //! Keeps compactions from falling far behind the writes.
 //!
 //! The files that wait for them are twice as large as what they become, and each read must ask all
-//! the newest ones. So compactions that are behind get more threads, and in the end writes are
-//! slowed. A bulk load on busy cores would otherwise take twice the room of its data.
+//! the newest ones. So writes are slowed while compactions are far behind. A bulk load on busy
+//! cores would otherwise take twice the room of its data.
+//!
+//! A compaction is never divided among threads. RocksDB would start those as it needs them, and end
+//! the process if the system had none to give.
 
 use super::database::Database;
 use super::tuning::LEVELS;
@@ -13,24 +16,16 @@ use crate::StorageError;
 const LEAST_UPPER_BUFFERS: u64 = 26;
 /// RocksDB's default, for its estimate of what compactions have to rewrite.
 const USUAL_LIMIT_BYTES: u64 = 64 << 30;
-/// Only one compaction at a time can merge the flushed files, but it can be divided by key.
-const THREADS_WHEN_BEHIND: u32 = 4;
 
 /// What RocksDB was last told. Each change of an option writes a file, so they are made seldom.
 #[derive(Default)]
 pub struct Debt {
     is_slowed: bool,
-    is_behind: bool,
 }
 
 impl Debt {
     /// Call before each flush, and now and then while there is none.
-    pub fn review(
-        &mut self,
-        db: &Database,
-        buffer_bytes: u64,
-        is_behind: bool,
-    ) -> Result<(), StorageError> {
+    pub fn review(&mut self, db: &Database, buffer_bytes: u64) -> Result<(), StorageError> {
         let (mut upper_bytes, mut last_bytes) = (0, 0);
         for file in db.rocks.live_files()? {
             let is_last = file.level as u32 == LEVELS - 1;
@@ -42,10 +37,6 @@ impl Debt {
         if std::mem::replace(&mut self.is_slowed, is_slowed) != is_slowed {
             let limit_bytes = if is_slowed { buffer_bytes } else { USUAL_LIMIT_BYTES };
             db.set_option("soft_pending_compaction_bytes_limit", &limit_bytes.to_string())?;
-        }
-        if std::mem::replace(&mut self.is_behind, is_behind) != is_behind {
-            let threads = if is_behind { THREADS_WHEN_BEHIND } else { 1 }.to_string();
-            db.judge_option(db.rocks.set_db_options(&[("max_subcompactions", &threads)]))?;
         }
         Ok(())
     }

@@ -193,7 +193,7 @@ impl Flusher {
             drop(unflushed);
             let new_files = db.property("rocksdb.num-files-at-level0");
             db.set_behind(self.is_behind(bytes) || new_files >= MANY_NEW_FILES);
-            debt.review(db, self.most_bytes as u64, new_files >= MANY_NEW_FILES)?;
+            debt.review(db, self.most_bytes as u64)?;
             if bytes > 0 {
                 self.flush(db)?;
             }

@@ -6,9 +6,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use quinn::congestion::Controller;
 use quinn::{Connection, ConnectionError, RecvStream, SendStream};
 use tokio::time::{Instant, Sleep};
 
+use super::backlog::{Backlog, Pace};
 use super::parity::{Encoder, GROUP_BYTES, Repairer};
 use super::window::Window;
 use crate::path::{Packets, Path};
@@ -31,6 +33,7 @@ pub struct Channel {
     repairer: Repairer,
     reported: Packets,
     backlogged_since: Option<std::time::Instant>,
+    unacknowledged: Backlog,
 }
 
 fn next_datagram(connection: &Connection) -> BoxFuture<Result<Bytes, ConnectionError>> {
@@ -50,6 +53,7 @@ impl Channel {
             repairer: Repairer::new(offset),
             reported: Packets::default(),
             backlogged_since: None,
+            unacknowledged: Backlog::default(),
             connection,
         }
     }
@@ -93,6 +97,7 @@ impl Channel {
             }
         }
         self.encoder.push(&bytes[..written]);
+        self.unacknowledged.note_written(std::time::Instant::now(), written);
         Poll::Ready(Ok(written))
     }
 
@@ -124,6 +129,18 @@ impl Channel {
         let window = self.window();
         self.backlogged_since = window.is_limiting().then(|| self.backlogged_since.unwrap_or(now));
         self.backlogged_since.map_or(Duration::ZERO, |since| window.shrunk_at - since)
+    }
+
+    /// See [`Backlog::expected_wait`].
+    pub fn expected_wait(&mut self, now: std::time::Instant) -> Duration {
+        let window = self.window();
+        self.unacknowledged.note_acked(window.all_acked_bytes);
+        let pace = Pace {
+            window_bytes: window.window(),
+            shrunk_at: window.shrunk_at,
+            round_trip: self.connection.rtt(),
+        };
+        self.unacknowledged.expected_wait(now, pace)
     }
 
     fn window(&self) -> Box<Window> {

@@ -11,8 +11,10 @@
 //! connection stays open, and its end still tells at once that the peer's process has gone.
 //!
 //! A switch cannot leave a carrier that has died. So once one connection that depends on QUIC gets
-//! no answer, all such connections on its path end, and are dialed again on TCP.
+//! no answer, all such connections on its path end, and are dialed again on TCP. They also
+//! do so once one is jammed, but for the control lane's, whose few bytes can wait for a switch.
 
+mod backlog;
 mod channel;
 mod parity;
 mod port;
@@ -26,6 +28,7 @@ use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use onetrip_protocol::codec::{self, Malformed};
+use onetrip_protocol::message::Lane;
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -38,17 +41,16 @@ pub(crate) use self::port::{BUFFER_BYTES, Port};
 use crate::hello::wire_version;
 use crate::path::{Path, Verdict};
 use crate::receipts::marked_frame;
+use crate::socket::LARGEST_PACKET_BYTES;
 use crate::{BoxFuture, Error, Stream};
 
 /// The first byte of a payload that is a [`Signal`]. No other payload begins with it.
 const SIGNAL: u8 = 19;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Some networks give UDP only a small share. So TCP is tried once QUIC has long been behind.
-/// What was written must arrive first, and if that takes long too, the connection is given up.
 const SWITCH_BACKLOG: Duration = Duration::from_secs(1);
-const LONGEST_BACKLOG: Duration = Duration::from_secs(4);
-/// Where TCP's packets are larger than this, QUIC's 1,450 bytes would cost too much.
-const LARGEST_TCP_PACKET_BYTES: u32 = 9_000;
+/// What was written must arrive first. If that will take this long, the connection is given up.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// When a node's links to other regions use QUIC.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -96,6 +98,8 @@ pub(crate) struct Carrier {
     state: State,
     /// Ends if the path falls silent after the channel began to open.
     silence: BoxFuture<()>,
+    /// The same if it is jammed.
+    jam: BoxFuture<()>,
     wants_quic: bool,
     unsent_signal: Option<Signal>,
     /// Set from when a switch is put in the output until that has been written.
@@ -117,6 +121,7 @@ impl Carrier {
         Carrier {
             quic,
             silence: Box::pin(path.next_silence()),
+            jam: Box::pin(path.next_jam()),
             path,
             has_dialed,
             state: State::Closed,
@@ -144,6 +149,7 @@ impl Carrier {
 
     /// Chooses the carrier for what this end sends. Call it often while it has messages to send.
     pub fn review(&mut self, now: Instant, stream: &Stream, has_cores: bool) -> Result<(), Error> {
+        self.forget_ended_channel();
         let Some((port, steering)) = self.quic.port.get().zip(stream.steering.as_ref()) else {
             return Ok(());
         };
@@ -152,22 +158,21 @@ impl Carrier {
             if self.is_sending {
                 self.path.note_use_of_quic(now);
             }
-            let backlog = channel.review_backlog(now);
-            if backlog > SWITCH_BACKLOG {
+            let (backlog, wait) = (channel.review_backlog(now), channel.expected_wait(now));
+            if backlog.max(wait) > SWITCH_BACKLOG {
                 self.path.shun_quic(now);
             }
-            if backlog > LONGEST_BACKLOG {
+            if wait > LONGEST_WAIT {
+                self.path.note_jam(now);
                 return Err(Error::TimedOut);
-            }
-            if channel.has_ended() && !self.is_sending && !self.is_switching && !self.is_receiving {
-                self.state = State::Closed;
             }
         }
         let would_help = match steering.verdict {
             Verdict::Clean => false,
             // Its own window backs off, and it outlasts a burst of losses better than CUBIC.
             Verdict::Lossy | Verdict::Full if self.is_sending => true,
-            Verdict::Lossy => has_cores && steering.packet_bytes <= LARGEST_TCP_PACKET_BYTES,
+            // Beside much larger packets, QUIC's 1,450 bytes would cost too much.
+            Verdict::Lossy => has_cores && steering.packet_bytes <= LARGEST_PACKET_BYTES,
             Verdict::Full => false,
         };
         self.wants_quic = (would_help || port.when == UseQuic::Always)
@@ -184,8 +189,19 @@ impl Carrier {
         Ok(())
     }
 
+    /// The library ends one that has been out of touch for half a minute.
+    fn forget_ended_channel(&mut self) {
+        let is_in_use = self.is_sending || self.is_switching || self.is_receiving;
+        if !is_in_use && matches!(&self.state, State::Open(channel) if channel.has_ended()) {
+            self.state = State::Closed;
+        }
+    }
+
     pub fn hear(&mut self, signal: Signal, stream: &Stream) -> Result<(), Error> {
+        // The end that only listens has no reviews.
+        self.forget_ended_channel();
         match signal {
+            Signal::Ask | Signal::Offer(_) if self.path.refuses_quic(Instant::now()) => {}
             Signal::Ask if matches!(self.state, State::Closed) => self.offer(stream),
             Signal::Offer(offer) if !matches!(self.state, State::Open(_)) => {
                 if let Some(port) = self.quic.port.get().cloned() {
@@ -215,6 +231,7 @@ impl Carrier {
 
     fn begin_opening(&mut self, open: impl Future<Output = io::Result<Channel>> + Send + 'static) {
         self.silence = Box::pin(self.path.next_silence());
+        self.jam = Box::pin(self.path.next_jam());
         self.state = State::Opening(Box::pin(async { timeout(HANDSHAKE_TIMEOUT, open).await? }));
     }
 
@@ -280,9 +297,38 @@ impl Carrier {
         }
     }
 
-    /// Fails once another connection has found the path silent. It wakes an idle task for that.
-    pub fn watch_for_silence(&mut self, cx: &mut Context) -> Result<(), Error> {
-        let is_silent = self.depends_on_quic() && self.silence.as_mut().poll(cx).is_ready();
-        if is_silent { Err(Error::TimedOut) } else { Ok(()) }
+    /// Fails once another connection has found the path silent or jammed. It wakes an idle task for
+    /// that.
+    pub fn watch_path(&mut self, cx: &mut Context, lane: Lane) -> Result<(), Error> {
+        let has_failed = self.depends_on_quic()
+            && (self.silence.as_mut().poll(cx).is_ready()
+                || lane != Lane::Control && self.jam.as_mut().poll(cx).is_ready());
+        if has_failed { Err(Error::TimedOut) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::Socket;
+    use crate::traffic::TrafficCounter;
+
+    #[tokio::test]
+    async fn the_end_that_only_listens_makes_a_new_offer_once_its_channel_has_ended() {
+        let (port, [channel, peers]) = port::tests::connect().await;
+        drop(peers);
+        while !channel.has_ended() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let quic = Quic { port: Arc::new(port.into()), required_version: Arc::default() };
+        let mut carrier = Carrier::new(quic, Path::new(Instant::now()).into(), false);
+        carrier.state = State::Open(channel.into());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let tcp = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let counter = TrafficCounter { traffic: Arc::default(), lane: 0, region: None };
+        carrier.hear(Signal::Ask, &Stream::new(Socket::Plain(tcp), counter)).unwrap();
+        assert!(matches!(carrier.unsent_signal, Some(Signal::Offer(_))));
     }
 }

@@ -37,6 +37,7 @@ pub struct Window {
     acked_bytes: u64,
     lost_bytes: u64,
     last_acked_bytes: u64,
+    pub all_acked_bytes: u64,
     /// The losses of packets that were sent before this say nothing about the present window.
     pub shrunk_at: Instant,
 }
@@ -50,6 +51,7 @@ impl Window {
             acked_bytes: 0,
             lost_bytes: 0,
             last_acked_bytes: 0,
+            all_acked_bytes: 0,
             shrunk_at: now,
         }
     }
@@ -61,6 +63,7 @@ impl Window {
 
     fn note_acked(&mut self, now: Instant, sent: Instant, bytes: u64) {
         self.acked_bytes += bytes;
+        self.all_acked_bytes += bytes;
         if sent < self.round_began {
             return;
         }
@@ -91,14 +94,9 @@ impl Controller for Window {
         self.in_flight_bytes = in_flight;
     }
 
-    fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
-        if sent <= self.shrunk_at {
-            return;
-        }
-        self.lost_bytes += lost_bytes;
-        // A router has marked a packet, which it does only when its queue grows.
-        if lost_bytes == 0 {
-            self.shrink(now, self.in_flight_bytes.min(self.bytes) / 4 * 3);
+    fn on_congestion_event(&mut self, _: Instant, sent: Instant, _: bool, lost_bytes: u64) {
+        if sent > self.shrunk_at {
+            self.lost_bytes += lost_bytes;
         }
     }
 

@@ -20,6 +20,8 @@ use crate::harness::{Heard, TestNode, raw};
 struct Network {
     /// Of each thousand datagrams.
     lost: AtomicU32,
+    /// A policer passes one datagram in so many microseconds, and a few more in a burst.
+    policed_us: AtomicU32,
     arrived_udp_bytes: AtomicUsize,
     tcp_connections: AtomicUsize,
     cut_tcp: Notify,
@@ -42,7 +44,16 @@ impl Network {
 
     async fn carry_udp(self: Arc<Network>, socket: UdpSocket, [a, b]: [SocketAddr; 2]) {
         let (mut buffer, mut rng) = ([0; 2048], StdRng::seed_from_u64(1));
+        let mut free_at = Instant::now();
         while let Ok((bytes, from)) = socket.recv_from(&mut buffer).await {
+            let (now, gap) =
+                (Instant::now(), Duration::from_micros(self.policed_us.load(Relaxed).into()));
+            if from == a {
+                if free_at > now + 20 * gap {
+                    continue;
+                }
+                free_at = free_at.max(now) + gap;
+            }
             if [a, b].contains(&from) && !rng.random_ratio(self.lost.load(Relaxed), 1000) {
                 self.arrived_udp_bytes.fetch_add(bytes, Relaxed);
                 _ = socket.send_to(&buffer[..bytes], if from == a { b } else { a }).await;
@@ -156,6 +167,22 @@ async fn a_link_goes_back_to_tcp_without_a_loss_when_udp_is_throttled() {
     linked.network.lost.store(0, Relaxed);
     linked.exchange_by_udp(1 << 20).await;
     assert_eq!(linked.network.tcp_connections.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_link_is_dialed_again_rather_than_let_a_burst_trickle_through_a_policer() {
+    let mut linked = Linked::start([UseQuic::Always; 2], 0).await.finalized();
+    linked.exchange_by_udp(1 << 20).await;
+    linked.network.policed_us.store(10_000, Relaxed);
+    let burst = raw(0, &Vec::from_iter(StdRng::seed_from_u64(1).random_iter().take(4 << 20)));
+    assert!(linked.nodes[0].endpoint.send(1, Lane::Log, &burst));
+    while linked.network.tcp_connections.load(Relaxed) == 1 {
+        assert!(linked.nodes[1].heard.is_empty(), "it waited for all of it");
+        linked.send();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let last = Heard::Peer(0, Lane::Log, 0, linked.send().into());
+    while linked.nodes[1].next().await != last {}
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod budgets;
 mod carriers;
+mod cuts;
 mod delivery;
 mod fuzz;
 mod harness;
