@@ -3,40 +3,30 @@
 ## How it showed
 
 An outside review found it. A SET NX succeeded between the pop and the put-back, six times of six.
+The first fix held such a write for 2 s after the pop. An outside test of 0.6.0 then paused the
+worker's node for longer, and lost every job that was on its way.
 
 ## The cause
 
-The key does not exist between those two writes.
+The key does not exist between those two writes, and the shard cannot tell a pop that was answered
+from one whose node still has the element.
 
 ## The fix
 
-For 2 s after the pop, the leader parks a write that would give the key another type. The element of
-a caller that is lost with its reply on the way is still dropped if a fault delays it for longer, or
-if that write came through the same session and is ahead of it.
+The leader's node asks the loan's borrowers whether they have anything out, and the write waits for
+their answers. It goes by the date too, so that a replay drops it. A plain SET would have overwritten
+the element, so it ends the loan and does not wait. [The journal](../folded-waiters.md#put-backs) has
+the options.
 
-The rule now also covers a sorted set in place of a list, the reverse, and commands across shards.
-
-The rest cannot be fixed. Once that write is acknowledged, the element could only go back by undoing
-it. So the write would have to wait until the waiter's node has said that its reply was written, and
-a cut can put that off for ever, while a majority must go on writing. The caller was there when the
-element was taken, so this is Redis's own case of a caller that is lost with its reply on the way.
-
-We weighed three more ways, and tried none. Storing the element under another name keeps it where no
-worker looks. Repeating the put-back until the other value has gone would undo the `DEL` that removes
-it. And holding the write for as long as the loan lasts would stop it for ten minutes after every pop,
-since a pop that is answered never says so.
+A package may give a pop up after its reply was written. No node knows of that element, so only the
+2 s cover it. That is Redis's own case of a caller that is lost with its reply on the way.
 
 ## The test
 
-`a_key_gets_no_other_type_while_its_element_is_on_its_way_back`, and
-`a_sorted_set_does_not_take_the_place_of_a_list_whose_element_may_come_back`.
-`known-issues/slow/D1225-*` shows the rest.
+`a_key_gets_no_other_type_until_its_borrowers_have_nothing_out` and
+`a_key_gets_no_other_type_while_a_node_that_has_taken_from_it_is_paused`.
 
 ## The cost
 
-Such a write waits for up to 2 s, unless the key was deleted first.
-
-## Since 0.6.0
-
-Redis loses an element in this way too, so it stands among the differences from Redis, and is no
-longer a known issue.
+Such a write takes a round trip to the borrowers and the ordered path. It is refused while one of
+them is out of reach and has not been removed, unless the key is deleted first.

@@ -30,3 +30,4 @@ A test of this fix found that the element still expired if the queue came back w
 A loan does not say why its key is absent, which would take a new stored form. So the last element of
 a queue also goes back after another list has been stored under the emptied name. A value of another
 type waits there for up to 2 s, as that of `SET` does.
+[W8530](W8530-put-back-enters-a-replacement.md) has since ended both.

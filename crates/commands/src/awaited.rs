@@ -4,8 +4,8 @@
 //! is still there, so whatever would take its element away meanwhile must wait for it. If its
 //! deadline comes first, it is refused. It is not starved, since younger pushes wait behind it.
 //!
-//! Waiters are *listed* in their keys' [lines](crate::turn). A node's services show its leaders the
-//! others in [`Awaited`]: those for whom a line has no room, and those of release 0.5.0.
+//! Waiters are in their keys' [lines](crate::turn). Only those of release 0.5.0 are *unlisted*, and
+//! a node's services show them to its leaders in [`Awaited`].
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -17,15 +17,15 @@ use bytes::Bytes;
 
 use crate::blocking::{self, Source, lengths_of};
 use crate::date::Date;
+use crate::inquiries::Inquiries;
 use crate::keyspace::line::Hold;
 use crate::keyspace::{Fields, Header, Slot, Value};
 use crate::program::{Call, Program};
 use crate::table::Verb;
 use crate::turn::{self, View};
-use crate::{Cells, Command, Effects, Key};
+use crate::{Cells, Command, Effects, Key, Release};
 
-/// Nothing is held back for longer than this by a [put-back](Overtaken::PutBack), or by the waiters
-/// of release 0.5.0.
+/// Nothing is held back for longer than this until the upgrade from release 0.5.0 is finalized.
 pub const LONGEST_WAIT_MS: u64 = 3_000;
 
 /// Names a waiter's place in one key's line, within its leader's node.
@@ -39,14 +39,13 @@ pub struct Awaited {
     state: Mutex<State>,
     /// How many keys have unlisted waiters. It spares the workers the lock while there are none.
     keys: AtomicUsize,
+    pub inquiries: Inquiries,
 }
 
 #[derive(Default)]
 struct State {
     /// The keys that are known here to have a line.
     attended: HashSet<Source>,
-    /// For how many waiters those that are full have no room.
-    overflows: HashMap<Source, usize>,
     /// What the commands that have been held back lately have found in attended keys.
     held_views: HashMap<Source, View>,
     /// The keys whose lines a request has met while nobody attended them, and who waits for those.
@@ -54,10 +53,12 @@ struct State {
     waker: Option<Waker>,
     /// That of a flush, which is on every key that has a line.
     flush: Option<Hold>,
-    /// Those of release 0.5.0.
-    waiters: HashMap<Source, BTreeSet<WaiterId>>,
+    /// Those of release 0.5.0, each with the date at which it began.
+    waiters: HashMap<Source, BTreeMap<WaiterId, u64>>,
     /// Each with whether the leader has run it.
     tries: BTreeMap<TryId, (Try, bool)>,
+    /// Those whose waits have ended by the leader's run, each with its date.
+    ended: HashMap<TryId, u64>,
     last_turn: u64,
     /// The keys of the commands that have been held back lately.
     held_keys: BTreeSet<Key>,
@@ -85,35 +86,23 @@ pub enum Overtaken {
 }
 
 impl Awaited {
-    /// Says for how many waiters the key's line has no room, or with `None` that nobody waits.
-    pub fn set_overflow(&self, source: &Source, overflow: Option<usize>) {
-        let state = &mut *self.lock();
-        match overflow {
-            Some(_) => state.attended.insert(source.clone()),
-            None => state.attended.remove(source),
-        };
-        match overflow.filter(|&count| count > 0) {
-            Some(count) => state.overflows.insert(source.clone(), count),
-            None => state.overflows.remove(source),
-        };
-        self.count_keys(state);
+    /// Says whether the key has an usher at this node.
+    pub fn set_attended(&self, source: &Source, is_attended: bool) {
+        let attended = &mut self.lock().attended;
+        _ = if is_attended { attended.insert(source.clone()) } else { attended.remove(source) };
     }
 
-    fn count_keys(&self, state: &State) {
-        self.keys.store(state.waiters.len() + state.overflows.len(), Relaxed);
-    }
-
-    pub fn join(&self, source: &Source, id: WaiterId) {
-        let state = &mut *self.lock();
-        state.waiters.entry(source.clone()).or_default().insert(id);
-        self.count_keys(state);
+    pub fn join(&self, source: &Source, id: WaiterId, since_ms: u64) {
+        let waiters = &mut self.lock().waiters;
+        waiters.entry(source.clone()).or_default().insert(id, since_ms);
+        self.keys.store(waiters.len(), Relaxed);
     }
 
     pub fn leave(&self, source: &Source, id: WaiterId) {
-        let state = &mut *self.lock();
-        if state.waiters.get_mut(source).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
-            state.waiters.remove(source);
-            self.count_keys(state);
+        let waiters = &mut self.lock().waiters;
+        if waiters.get_mut(source).is_some_and(|ids| ids.remove(&id).is_some() && ids.is_empty()) {
+            waiters.remove(source);
+            self.keys.store(waiters.len(), Relaxed);
         }
     }
 
@@ -137,8 +126,7 @@ impl Awaited {
         }
         let state = &mut *self.lock();
         for source in Source::both(slot.key.clone()) {
-            if slot.header.line.waiters(source.is_sorted_set).next().is_some()
-                && !state.attended.contains(&source)
+            if slot.header.line.count(source.is_sorted_set) > 0 && !state.attended.contains(&source)
             {
                 state.unattended.insert(source);
                 state.waker.take().into_iter().for_each(Waker::wake);
@@ -197,6 +185,11 @@ impl Awaited {
         self.lock().tries.remove(&id).is_some_and(|(_, has_run)| !has_run)
     }
 
+    /// Whether the leader's run of the try has ended its wait since the last call.
+    pub fn take_ended(&self, id: TryId) -> bool {
+        self.lock().ended.remove(&id).is_some()
+    }
+
     /// Gives `run` the shard's tries that are due, in turn. It answers with the try's reply and
     /// whether it had effects, or `None` if it cannot run yet. Returns whether any pop was served.
     ///
@@ -209,6 +202,7 @@ impl Awaited {
         mut run: impl FnMut(&Command) -> Option<(Bytes, bool)>,
     ) -> bool {
         let mut has_served = false;
+        self.lock().ended.retain(|_, until_ms| now_ms < *until_ms);
         let all =
             Vec::from_iter(self.lock().tries.extract_if((shard, 0)..=(shard, !0), |_, _| true));
         for (id, (due, has_run)) in all.into_iter().filter(|(_, (it, _))| now_ms < it.until_ms) {
@@ -218,7 +212,10 @@ impl Awaited {
             };
             if turn::still_waits(&reply) {
                 self.lock().tries.insert(id, (due, true));
-            } else if has_effects {
+                continue;
+            }
+            self.lock().ended.insert(id, due.until_ms);
+            if has_effects {
                 due.places.iter().for_each(|(source, id)| self.leave(source, *id));
                 has_served = true;
             }
@@ -264,12 +261,16 @@ impl Awaited {
     }
 
     pub(crate) fn waiters(&self, source: &Source) -> usize {
+        self.unlisted_before(source, u64::MAX)
+    }
+
+    /// How many of the key's unlisted waiters began before that date.
+    pub fn unlisted_before(&self, source: &Source, date_ms: u64) -> usize {
         if self.keys.load(Relaxed) == 0 {
             return 0;
         }
-        let state = self.lock();
-        state.waiters.get(source).map_or(0, BTreeSet::len)
-            + state.overflows.get(source).unwrap_or(&0)
+        let count = |ids: &BTreeMap<_, u64>| ids.values().filter(|&&ms| ms < date_ms).count();
+        self.lock().waiters.get(source).map_or(0, count)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -296,7 +297,7 @@ impl AwaitedSlot {
     ) -> Vec<AwaitedSlot> {
         let slots = slots.into_iter().enumerate().take_while(|_| program.is_divisible);
         let follow = |(index, slot): (_, &Slot)| {
-            let listed = [false, true].map(|kind| slot.header.line.waiters(kind).count());
+            let listed = [false, true].map(|kind| slot.header.line.count(kind));
             let waiters = waiters(slot.key) + listed[0] + listed[1];
             let reserved = Some(reserved(program, waiters)).filter(|&count| count > 0)?;
             Some(AwaitedSlot {
@@ -339,7 +340,7 @@ pub(crate) fn has_waited_for(program: &Program, key: &Key) -> bool {
 /// How many of those in the key's line wait for the elements that it has.
 pub(crate) fn listed_for(header: &Header) -> usize {
     let kind = lengths_of(&header.value).iter().position(|&length| length > 0);
-    kind.map_or(0, |kind| header.line.waiters(kind == 1).count())
+    kind.map_or(0, |kind| header.line.count(kind == 1))
 }
 
 /// For a program that has found a key with this header and these edits, and has left it as `slot`.
@@ -353,7 +354,7 @@ pub(crate) fn overtaken(
     date: &Date,
     awaited: Option<(&Awaited, impl FnOnce(&Source) -> usize)>,
 ) -> Option<Overtaken> {
-    if !slot.changed || program.has_waited {
+    if !slot.changed {
         return None;
     }
     let [before, after] = [found, &slot.header].map(|it| lengths_of(&it.value));
@@ -369,13 +370,14 @@ pub(crate) fn overtaken(
     let whom = if blocks && !program.is_block { Overtaken::Line } else { Overtaken::Waiters };
     let listed = |kind: usize| found.line.waiters(kind == 1);
     let leaves_too_few = |kind: usize, unlisted: usize| {
-        after[kind] < reserved(program, listed(kind).count() + unlisted)
+        after[kind] < reserved(program, found.line.count(kind == 1) + unlisted)
     };
 
-    // A try that has a turn has heeded the line itself.
-    if !found.line.is_empty() && program.turn.is_none() {
+    // A waiter that a write or a flush waits for must not wait behind that.
+    if !found.line.is_empty() && !program.has_waited {
         awaited.as_ref().inspect(|(awaited, _)| awaited.note_line(slot));
-        if taken.is_some_and(|kind| leaves_too_few(kind, 0)) {
+        // A try that has a turn has heeded the line itself.
+        if program.turn.is_none() && taken.is_some_and(|kind| leaves_too_few(kind, 0)) {
             date.go_by();
             return Some(whom);
         }
@@ -393,17 +395,27 @@ pub(crate) fn overtaken(
         }
     }
 
-    let (_, unlisted) = awaited?;
-    if let Some(kind) = taken
-        && let unlisted @ 1.. =
-            unlisted(&Source { key: slot.key.clone(), is_sorted_set: kind == 1 })
-        && leaves_too_few(kind, unlisted)
-    {
-        return Some(whom);
+    let (awaited, unlisted) = awaited.unzip();
+    if let (Some(kind), Some(awaited), Some(unlisted)) = (taken, awaited, unlisted) {
+        let source = Source { key: slot.key.clone(), is_sorted_set: kind == 1 };
+        let is_ahead = match (program.has_waited, program.turn) {
+            (false, _) => matches!(unlisted(&source), count @ 1.. if leaves_too_few(kind, count)),
+            // Waiters move into the line one by one as the upgrade is finalized.
+            (true, Some(turn)) => after[kind] < awaited.unlisted_before(&source, turn.since_ms),
+            (true, None) => false,
+        };
+        if is_ahead {
+            return Some(whom);
+        }
     }
-    let loan = slot.header.fresh_loan(date.now_ms);
-    (slot.exists() && loan.is_some_and(|it| after[it.is_of_sorted_set as usize] == 0))
-        .then_some(Overtaken::PutBack)
+    let loan =
+        slot.header.loan.filter(|it| slot.exists() && after[it.is_of_sorted_set as usize] == 0)?;
+    let is_guarded = program.release >= Release::V0_7;
+    if is_guarded {
+        date.go_by();
+    }
+    let is_out = is_guarded && !awaited?.inquiries.is_repaid(slot.key, &loan);
+    (is_out || awaited.is_some() && loan.is_fresh(date.now_ms)).then_some(Overtaken::PutBack)
 }
 
 /// Has younger pushes wait behind a write of that time. Returns whether that changes the key.

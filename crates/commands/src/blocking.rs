@@ -263,7 +263,7 @@ fn flatten(reply: Reply, words: &mut Vec<Bytes>) {
 
 impl Source {
     /// The key as a list, and as a sorted set.
-    pub(crate) fn both(key: Key) -> [Source; 2] {
+    pub fn both(key: Key) -> [Source; 2] {
         [false, true].map(|is_sorted_set| Source { key: key.clone(), is_sorted_set })
     }
 

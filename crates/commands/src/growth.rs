@@ -32,6 +32,7 @@ pub fn of_request(command: &Command) -> Growth {
             | kind::SWAP
             | kind::REFUSED
             | kind::PASS_OVER
+            | kind::FOLD
             | kind::FLUSH
             | kind::OFFER
             | kind::SWITCH

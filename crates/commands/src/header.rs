@@ -30,6 +30,7 @@ pub enum Release {
     /// The last that is told by its flags.
     V0_5,
     V0_6,
+    V0_7,
 }
 
 /// The bits of a header's options. The flags of earlier releases have them in the same places.
@@ -71,8 +72,11 @@ impl Header {
         let is_block = reader.byte().filter(|&kind| kind <= kind::BLOCK)? == kind::BLOCK;
         let moment = Moment { now_ms: reader.number()?, seed: reader.number()? };
         let (release, options) = match reader.byte()? {
-            VERSIONED if reader.byte()? == Release::V0_6 as u8 => (Release::V0_6, reader.byte()?),
-            VERSIONED => return None,
+            VERSIONED => match reader.byte()? {
+                6 => (Release::V0_6, reader.byte()?),
+                7 => (Release::V0_7, reader.byte()?),
+                _ => return None,
+            },
             flags => (release_by(flags), flags & !RELEASE_FLAGS),
         };
         Some(Header { is_block, moment, release, options })
@@ -149,7 +153,7 @@ mod tests {
 
     #[test]
     fn options_are_the_same_whether_they_are_set_before_the_release_or_after() {
-        for release in [Release::V0_5, Release::V0_6] {
+        for release in [Release::V0_5, Release::V0_6, Release::V0_7] {
             let mut bytes = Vec::new();
             let moment = Moment { now_ms: 1 << 40, seed: 300 };
             Header::write(&mut bytes, kind::BLOCK, moment, option::HAS_SCRIPT, true);
@@ -170,6 +174,6 @@ mod tests {
 
     #[test]
     fn a_later_releases_request_is_not_read() {
-        assert_eq!(read(&[0, 0, 0, VERSIONED, Release::V0_6 as u8 + 1, 0]), None);
+        assert_eq!(read(&[0, 0, 0, VERSIONED, Release::V0_7 as u8 + 1, 0]), None);
     }
 }

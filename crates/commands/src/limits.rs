@@ -77,9 +77,11 @@ pub const PUT_BACK_MS: u64 = 30 * 86_400_000;
 /// How long a key that has stayed empty takes a blocking pop's elements back from a node that is
 /// within reach. A WATCH replaces its timer.
 pub const LOAN_MS: u64 = WATCH_ABSENT_MS;
-/// The waiters that a key's header lists, which each push rewrites. Only the leader's node knows of
-/// younger ones, until there is room for them.
+/// The waiters that a key's header keeps listing, since each push rewrites it. Younger ones are
+/// folded until there is room for them.
 pub const LINE_WAITERS: usize = 256;
+/// If waiters come faster than they are folded, no more join a line of this length.
+pub const LONGEST_LINE: usize = 4 * LINE_WAITERS;
 
 /// How long the record of an abort is kept if its coordinator never comes back for it.
 pub const ABORT_RECORD_MS: u64 = 3_600_000;

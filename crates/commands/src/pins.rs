@@ -21,7 +21,7 @@ fn pins_numbers() {
     pin_numbers!(pins, layout: FLUSH FLUSH_MARKS GARBAGE_INDEX TOLD_TIME GATE NOTES);
     pin_numbers!(pins, layout: LIBRARIES);
     pin_numbers!(pins, kind: LIBRARIES OFFER SWITCH);
-    pin_numbers!(pins, kind: PASS_OVER LINE);
+    pin_numbers!(pins, kind: PASS_OVER LINE FOLD);
     pins.stored::<crate::count::Counter>("Counter");
     pin_numbers!(pins, kind: SINGLE BLOCK WATCH FETCH STORE SWAP SCAN KEEP REFUSED COUNT);
     pin_numbers!(pins, kind: FLUSH FLUSH_PROGRESS TOKEN_USED RESTORE PENDING STEP LOG_END);
@@ -49,6 +49,7 @@ fn pins_turns() {
     let mut pins = Pins::new("turns", &[DATA, WIRE]);
     pins.stored::<crate::turn::Turn>("Turn");
     pins.stored::<crate::turn::View>("View");
+    pins.stored::<crate::turn::Fold>("Fold");
     pins.check();
 }
 

@@ -46,6 +46,8 @@ pub mod kind {
     pub const PASS_OVER: u8 = 50;
     /// Whether a sorted set is meant. It asks for the [view](crate::turn::View) of its one key.
     pub const LINE: u8 = 51;
+    /// The time, whether a sorted set is meant, and a [fold](crate::turn::Fold) of its one key.
+    pub const FOLD: u8 = 52;
     /// A step of a [`crate::restore::Gate`].
     pub const RESTORE: u8 = 32;
     /// The number of a page of [`crate::changes::Pending`].

@@ -8,6 +8,9 @@
 //! - Any other write that would take what is owed is [held back](crate::awaited).
 //! - A wait ends with a try too, so the log decides between nil and an element.
 //!
+//! Invariant: a waiter stays in its line, listed or [folded](Fold), until its wait ends or it is
+//! [passed over](pass_over). No try pushes another one out.
+//!
 //! Invariant: an element leaves its key only by an ordinary atomic pop. The line decides when that
 //! may run, and never what it answers.
 
@@ -16,11 +19,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blocking::{self, Source, lengths_of};
-pub use crate::keyspace::line::{Waiter, WaiterId};
+use crate::keyspace::line::Line;
+pub use crate::keyspace::line::{Overflow, Place, Waiter, WaiterId};
 use crate::keyspace::{Header, Slot, layout};
 use crate::program::kind;
 use crate::wire::{Put, Reader};
 use crate::{Command, Key, Release, Reply};
+
+/// What a try answers if one of its lines is too long to join just now. It has changed nothing.
+pub const NO_ROOM: Reply = Reply::Int(-1);
 
 /// What a try says of its wait. It follows the program's calls, so no fingerprint covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,7 +67,7 @@ pub struct Wait {
 impl Wait {
     /// For a pop's [attempt](blocking::BlockingPop::attempt), which began to wait at `since_ms`.
     pub fn new(attempt: Command, since_ms: u64) -> Wait {
-        let attempt = attempt.under(Release::V0_6);
+        let attempt = attempt.under(Release::V0_7);
         Wait {
             attempt,
             since_ms,
@@ -76,9 +83,13 @@ impl Wait {
         Wait { serial, ..self }
     }
 
-    /// Its name in the lines, and the time by which they are sorted.
-    pub fn ticket(&self) -> (WaiterId, u64) {
-        (id_of(self.attempt.keys.last().expect("a try has a token")), self.since_ms)
+    /// Its name in the lines.
+    pub fn id(&self) -> WaiterId {
+        id_of(self.attempt.keys.last().expect("a try has a token"))
+    }
+
+    pub fn place(&self) -> Place {
+        (self.since_ms, self.serial, self.id())
     }
 
     /// The try with which it begins.
@@ -144,14 +155,55 @@ pub fn pass_over(key: &Key, ids: &[WaiterId], now_ms: u64) -> Command {
     Command { keys: vec![key.clone()], read_only: false, program: program.into() }
 }
 
-/// Runs a command of those two kinds. Neither shows the value to a user, so it may be overdue.
+/// Replaces the overflow of one kind of waiters, unless that has changed since it was seen.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fold {
+    pub seen: Option<Overflow>,
+    /// It stands for all who are folded from then on.
+    pub overflow: Option<Overflow>,
+    /// Those that are to be listed no longer.
+    pub ids: Vec<WaiterId>,
+    /// Those for whom the old overflow may stand, and who were seen to be listed again. A change of
+    /// leader may have undone that.
+    pub relisted: Vec<Place>,
+}
+
+impl Fold {
+    /// Its overflow, which also stands for the relisted waiters that the line lacks.
+    fn overflow_in(&self, line: &Line) -> Option<Overflow> {
+        let revision = self.seen.map_or(0, |it| it.revision + 1);
+        let lacking = self.relisted.iter().filter(|it| line.find(it.2).is_none());
+        lacking.fold(self.overflow, |overflow, &from| {
+            let it = overflow.unwrap_or(Overflow { from, count: 0, revision });
+            Some(Overflow { from: from.min(it.from), count: it.count + 1, ..it })
+        })
+    }
+
+    pub fn command(&self, source: &Source, now_ms: u64) -> Command {
+        let mut program = vec![kind::FOLD];
+        program.put_number(now_ms);
+        let program = postcard::to_extend(&(source.is_sorted_set, self), program);
+        let program = program.expect("writing to memory cannot fail").into();
+        Command { keys: vec![source.key.clone()], read_only: false, program }
+    }
+}
+
+/// Runs a command of those three kinds. None shows the value to a user, so it may be overdue.
 pub(crate) fn run(kind: u8, slot: &mut Slot, mut body: Reader) -> Option<Reply> {
     if kind == kind::LINE {
-        let view = postcard::to_stdvec(&View::of(&slot.header, body.byte()? == 1));
+        let view = View::of(&slot.header, body.byte()? == 1);
+        let view = postcard::to_stdvec(&(&view, view.overflow));
         return Some(Reply::Bulk(view.expect("writing to memory cannot fail").into()));
     }
-    let (now_ms, ids) = (body.number()?, Vec::from_iter(std::iter::from_fn(|| body.number())));
-    slot.set_line(slot.header.line.without(&ids, now_ms));
+    let (now_ms, line) = (body.number()?, &slot.header.line);
+    if kind == kind::PASS_OVER {
+        let ids = Vec::from_iter(std::iter::from_fn(|| body.number()));
+        slot.set_line(line.without(&ids, now_ms));
+    } else if let (is_sorted_set, fold) = postcard::from_bytes::<(_, Fold)>(body.0).ok()?
+        && line.overflow(is_sorted_set) == fold.seen
+    {
+        slot.set_line(line.folded((is_sorted_set, fold.overflow_in(line)), &fold.ids, now_ms));
+    }
     Some(Reply::OK)
 }
 
@@ -161,12 +213,16 @@ pub struct View {
     pub length: usize,
     /// Oldest first.
     pub waiters: Vec<Waiter>,
+    /// In a reply it follows the view, whose form is older.
+    #[serde(skip)]
+    pub overflow: Option<Overflow>,
 }
 
 impl View {
     pub(crate) fn of(header: &Header, is_sorted_set: bool) -> View {
         let length = lengths_of(&header.value)[usize::from(is_sorted_set)];
-        View { length, waiters: header.line.waiters(is_sorted_set).copied().collect() }
+        let waiters = header.line.waiters(is_sorted_set).copied().collect();
+        View { length, waiters, overflow: header.line.overflow(is_sorted_set) }
     }
 
     /// The read whose reply is for [`View::from_reply`].
@@ -177,7 +233,8 @@ impl View {
 
     pub fn from_reply(reply: &Bytes) -> Option<View> {
         let Reply::Bulk(bytes) = Reply::decode(reply) else { return None };
-        postcard::from_bytes(&bytes).ok()
+        let (view, overflow) = postcard::from_bytes(&bytes).ok()?;
+        Some(View { overflow, ..view })
     }
 
     /// If the effect writes a key's header: the new views of those of its sources that are wanted.

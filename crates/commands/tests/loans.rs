@@ -2,12 +2,14 @@
 
 mod common;
 
+use std::task::{Context, Poll, Waker};
+
 use common::Shard;
 use onetrip_commands::awaited::Overtaken;
 use onetrip_commands::flush::Flush;
 use onetrip_commands::restore::{Gate, GateState};
 use onetrip_commands::{
-    Command, Deadlines, Key, Once, Op, Reply, Spared, Watch, blocking, limits, tag_of_cell,
+    Command, Deadlines, Key, Once, Op, Release, Reply, Spared, Watch, blocking, limits, tag_of_cell,
 };
 
 /// Pops `a`, runs `meanwhile`, puts `a` back, and gives the shard.
@@ -359,4 +361,71 @@ fn a_drain_across_shards_removes_no_lent_element() {
         assert_eq!(shard.submit_across(&drain, |key| *key == Key::user(b"k")).0, Reply::Int(1));
     });
     assert_eq!(shard.run("LRANGE k 0 -1"), list("a"));
+}
+
+/// Sends the command as a gateway of this release does.
+fn send(shard: &mut Shard, line: &str) -> Command {
+    let command = Command::parse(&Vec::from_iter(line.split(' ')), shard.moment()).unwrap();
+    let command = command.under(Release::V0_7);
+    assert!(!shard.submit(&command).is_error(), "{line}");
+    command
+}
+
+#[test]
+fn an_element_enters_no_list_that_has_replaced_its_emptied_queue() {
+    for replacement in ["RENAME next k", "COPY next k REPLACE", "SORT next ALPHA STORE k"] {
+        for (before, expected) in [
+            (&[][..], "new"),
+            (&["RPUSH k b", "RENAME k away"], "a new"),
+            (&["RPUSH k b", "RENAME k away", "RENAME away k", "LPOP k"], "new"),
+        ] {
+            let after = list_after(|shard| {
+                let lines = before.iter().chain(&["RPUSH next new"]).chain([&replacement]);
+                lines.for_each(|line| _ = send(shard, line));
+            });
+            assert_eq!(after, list(expected), "{before:?} {replacement}");
+        }
+    }
+    for line in ["GETDEL k", "SET k v XX", "PEXPIRE k 0"] {
+        assert_eq!(list_after(|shard| _ = send(shard, line)), list("a"), "{line}");
+    }
+}
+
+#[test]
+fn a_key_gets_no_other_type_until_its_borrowers_have_nothing_out() {
+    let lent = || {
+        let mut shard = Shard::default();
+        shard.run("RPUSH k a");
+        shard.borrow("BLPOP k 0", "token");
+        shard.now_ms += 60_000;
+        shard
+    };
+    let is_held = |shard: &mut Shard, line: &str| {
+        let cells = shard.cells.clone();
+        let command = send(shard, line);
+        shard.cells = cells;
+        (shard.executor.take_overtaken() == Some(Overtaken::PutBack), command)
+    };
+    for line in ["SET k v NX", "SET k v GET", "MSETNX k v", "INCR k", "HSET k f v", "ZADD k 1 b"] {
+        let shard = &mut lent();
+        let (was_held, command) = is_held(shard, line);
+        assert!(was_held, "{line}");
+        assert!(shard.executor.replay(&command, <_>::default(), 0, &shard.cells).is_none());
+
+        let (awaited, waker) = (shard.executor.awaited().clone(), Waker::noop());
+        let asked = awaited.inquiries.poll_next(&mut Context::from_waker(waker));
+        let Poll::Ready(inquiry) = asked else { panic!("nobody is asked") };
+        assert!(inquiry.concerns(1) && !inquiry.concerns(2));
+        awaited.inquiries.note_repaid(&inquiry);
+        assert!(!is_held(shard, line).0, "{line}");
+
+        shard.run("RPUSH k b");
+        shard.borrow("BLPOP k 0", "later");
+        shard.now_ms += 60_000;
+        assert!(is_held(shard, line).0, "an answer says nothing of a later pop");
+    }
+    // These would have overwritten the element.
+    for line in ["SET k v", "MSET k v", "SETEX k 9 v"] {
+        assert!(!is_held(&mut lent(), line).0, "{line}");
+    }
 }

@@ -82,7 +82,7 @@ const STORIES: &[(&str, Story)] = &[
         let wait = turn::Wait::new(attempt, shard.now_ms);
         shard.submit(&wait.first_try());
         run(shard, &["RPUSH k a"]);
-        shard.submit(&turn::pass_over(&Key::user(b"k"), &[wait.ticket().0], shard.now_ms));
+        shard.submit(&turn::pass_over(&Key::user(b"k"), &[wait.id()], shard.now_ms));
     }),
     ("watches", |shard| {
         let Reply::Bulk(mark) = shard.submit(&Command::watch(b"k", shard.moment()).unwrap()) else {

@@ -5,9 +5,10 @@ mod common;
 use std::task::{Context, Poll, Waker};
 
 use common::{Shard, ops};
-use onetrip_commands::awaited::{self, Awaited, Try};
+use onetrip_commands::awaited::{self, Awaited, Overtaken, Try};
 use onetrip_commands::blocking::{BlockingPop, ENDED, answer_of};
-use onetrip_commands::turn::{self, View, Wait};
+use onetrip_commands::restore::ClosedTag;
+use onetrip_commands::turn::{self, Fold, Overflow, View, Wait};
 use onetrip_commands::{Command, Key, Once, Reply, Version, limits};
 
 fn pop(line: &str) -> BlockingPop {
@@ -65,7 +66,7 @@ fn an_element_is_kept_for_the_oldest_waiter_also_across_shards_and_repeats() {
     let (reply, ..) = shard.submit_across(&older.next_try(), |key| *key == Key::user(b"k"));
     assert_eq!(Some(reply), served("k", "a"));
     assert_eq!(try_again(shard, &mut older), served("k", "a"));
-    assert_eq!(listed(shard, "k"), [younger.ticket().0]);
+    assert_eq!(listed(shard, "k"), [younger.id()]);
     shard.run("RPUSH k b c");
     assert!(!is_held(shard, "LPOP k"));
 }
@@ -92,7 +93,7 @@ fn all_lines_keep_one_order_whoever_is_passed_over_and_repeats() {
     let order = listed(shard, "b");
     for (token, since_ms) in [("one", 5), ("two", 5), ("one", 9), ("two", 9)] {
         let repeat = wait(token, since_ms);
-        shard.submit(&turn::pass_over(&Key::user(b"a"), &[repeat.ticket().0], 0));
+        shard.submit(&turn::pass_over(&Key::user(b"a"), &[repeat.id()], 0));
         shard.submit(&repeat.first_try());
         assert_eq!([listed(shard, "a"), listed(shard, "b")], [&order[..]; 2]);
     }
@@ -127,7 +128,7 @@ fn a_wait_does_not_end_beside_an_element_whose_waiter_has_died() {
         }
         let expected = if has_died { served("k", "a") } else { Some(ENDED) };
         assert_eq!(try_again(shard, &mut last), expected);
-        assert!(!listed(shard, "k").contains(&last.ticket().0));
+        assert!(!listed(shard, "k").contains(&last.id()));
     }
 }
 
@@ -169,7 +170,7 @@ fn a_wait_holds_no_push_up_if_its_lines_have_seen_them_empty_unless_two_keys_wer
 #[test]
 fn a_line_stays_with_its_name_and_shows_nowhere() {
     let shard = &mut Shard::default();
-    let (id, _) = begin(shard, "BLPOP k 0").ticket();
+    let id = begin(shard, "BLPOP k 0").id();
     assert_eq!((shard.run("EXISTS k"), &shard.changes[..]), (Reply::Int(0), &[][..]));
     for line in ["SET k v", "RENAME k other", "COPY other k", "DEL k", "SET k v PX 1"] {
         assert!(!shard.run(line).is_error());
@@ -262,15 +263,97 @@ fn a_key_is_kept_past_its_time_for_as_long_as_it_owes_an_element() {
 }
 
 #[test]
-fn a_full_line_keeps_its_oldest_waiters() {
+fn a_key_that_is_kept_for_a_waiter_holds_up_the_expiry_of_no_other() {
     let shard = &mut Shard::default();
-    let waits = Vec::from_iter((0..=limits::LINE_WAITERS).map(|_| begin(shard, "BLPOP k 0")));
-    let oldest = Vec::from_iter(waits[..limits::LINE_WAITERS].iter().map(|it| it.ticket().0));
-    shard.submit(&turn::pass_over(&Key::user(b"k"), &oldest[..1], shard.now_ms));
-    for wait in [&waits[limits::LINE_WAITERS], &waits[0]] {
+    let mut wait = begin(shard, "BLPOP k 0");
+    ["RPUSH k a b", "PEXPIRE k 5", "SET later v PX 9"].into_iter().for_each(|it| _ = shard.run(it));
+    shard.now_ms += 500;
+    assert_eq!(shard.sweep(), 1);
+    assert_eq!(try_again(shard, &mut wait), served("k", "a"));
+    shard.now_ms += 1;
+    assert_eq!(shard.sweep(), 1);
+}
+
+#[test]
+fn a_line_that_is_too_long_takes_no_newcomer_and_drops_nobody() {
+    let shard = &mut Shard::default();
+    let waits = Vec::from_iter((0..limits::LONGEST_LINE).map(|_| begin(shard, "BLPOP k 0")));
+    let late = begin(shard, "BLPOP j k 0");
+    assert_eq!(shard.submit(&late.first_try()), turn::NO_ROOM);
+    assert_eq!(listed(shard, "k"), Vec::from_iter(waits.iter().map(Wait::id)));
+    assert_eq!(listed(shard, "j"), [0; 0]);
+}
+
+fn fold(shard: &mut Shard, fold: &Fold) {
+    let source = pop("BLPOP k 0").sources().next().unwrap();
+    assert_eq!(shard.submit(&fold.command(&source, shard.now_ms)), Reply::OK);
+}
+
+#[test]
+fn folded_waiters_are_owed_their_elements() {
+    let shard = &mut Shard::default();
+    let [mut first, mut second, mut last] = ["BLPOP k 0"; 3].map(|line| begin(shard, line));
+    let overflow = Some(Overflow { from: first.place(), count: 2, revision: 1 });
+    let ids = vec![first.id(), second.id()];
+    let folding = Fold { seen: None, overflow, ids, relisted: Vec::new() };
+    fold(shard, &folding);
+    assert_eq!(listed(shard, "k"), [last.id()]);
+    shard.run("RPUSH k a b");
+    last.note_time_up();
+    assert!(is_held(shard, "LPOP k") && is_held(shard, "DEL k"));
+    assert_eq!([&mut last, &mut second].map(|it| try_again(shard, it)), [None, None]);
+    assert_eq!(try_again(shard, &mut first), served("k", "a"));
+
+    // It comes a second time, and then one comes that takes a waiter for listed which is not.
+    fold(shard, &folding);
+    assert_eq!(listed(shard, "k"), [second.id(), last.id()]);
+    shard.submit(&turn::pass_over(&Key::user(b"k"), &[second.id()], shard.now_ms));
+    let relisted = vec![second.place(), last.place()];
+    fold(shard, &Fold { seen: overflow, overflow: None, ids: Vec::new(), relisted });
+    assert_eq!(try_again(shard, &mut last), None);
+    assert_eq!(try_again(shard, &mut second), served("k", "b"));
+}
+
+#[test]
+fn a_listed_waiter_leaves_an_element_for_an_older_one_that_has_yet_to_move_into_the_line() {
+    for (older_by_ms, is_deferred) in [(1, true), (0, false)] {
+        let shard = &mut Shard::default();
+        let wait = begin(shard, "BLPOP k 0");
+        let source = pop("BLPOP k 0").sources().next().unwrap();
+        shard.executor.awaited().join(&source, (0, 0), shard.now_ms - older_by_ms);
+        shard.run("RPUSH k a");
         shard.submit(&wait.next_try());
+        assert_eq!(shard.executor.take_overtaken().is_some(), is_deferred);
     }
-    assert_eq!(listed(shard, "k"), oldest);
+}
+
+#[test]
+fn a_move_that_has_not_waited_obeys_the_hold_on_its_destination() {
+    let shard = &mut Shard::default();
+    let [mut first, _] = ["BLPOP k 0"; 2].map(|line| begin(shard, line));
+    let mover = begin(shard, "BLMOVE backlog k LEFT LEFT 0");
+    ["RPUSH k a", "RPUSH backlog b c d"].into_iter().for_each(|line| _ = shard.run(line));
+    hold(shard, "DEL k");
+    assert_eq!(try_again(shard, &mut first), served("k", "a"));
+    let once = Once::with_life("newcomer".into(), 1000);
+    let attempt = pop("BLMOVE backlog k LEFT LEFT 0").attempt(&once, shard.moment()).unwrap();
+    let tries = [Wait::new(attempt, shard.now_ms).first_try(), mover.next_try()];
+    let held = tries.map(|attempt| {
+        shard.executor.execute(&attempt, Version::default(), shard.now_ms, &shard.cells);
+        shard.executor.take_overtaken()
+    });
+    assert_eq!(held, [Some(Overtaken::Hold), None]);
+}
+
+#[test]
+fn a_block_for_a_closed_tag_heeds_no_waiter() {
+    let shard = &mut Shard::default();
+    let wait = begin(shard, "BLPOP k 0");
+    shard.run("RPUSH k a");
+    let once = Once::with_life(ClosedTag::new(b"k", 0, 1).token(0).into(), 1000);
+    shard.submit(&Command::block(&ops(&["DEL k"]), &[], Some(&once), shard.moment()).unwrap());
+    assert_eq!(shard.executor.take_overtaken(), None);
+    assert_eq!(listed(shard, "k"), [wait.id()]);
 }
 
 #[test]

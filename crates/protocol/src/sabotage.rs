@@ -263,6 +263,8 @@ breaks! {
     DeferralIsFast,
     /// A waiter is passed over as soon as it is absent, although it may be repeating its pop.
     RepeatLosesItsPlace,
+    /// A line keeps no overflow for the waiters that are folded.
+    FoldedAreOwedNothing,
     /// A new leader holds no write back for waiters before its barrier.
     NewLeaderOvertakes,
     /// A write that has been held back for waiters for 3 s runs all the same.

@@ -76,7 +76,7 @@ impl ActiveVersion {
     pub fn release(&self) -> Release {
         match self.get() {
             Version::V0_5 => Release::V0_5,
-            Version::V0_7 => Release::V0_6,
+            Version::V0_7 => Release::V0_7,
         }
     }
 

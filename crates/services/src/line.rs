@@ -22,6 +22,8 @@ use crate::message::{Answer, Message};
 const PING_EVERY: Duration = Duration::from_millis(250);
 /// A node that has answered no ping for this long is given no work that another could do.
 pub const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
+/// The same in pings, which a node that stands still does not send.
+const SILENT_AFTER_PINGS: u64 = (SUSPECT_AFTER.as_millis() / PING_EVERY.as_millis()) as u64;
 /// On a sound line, the last ping that was answered is younger than this.
 pub const LATELY: Duration = Duration::from_secs(1);
 pub const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(5);
@@ -44,6 +46,8 @@ pub struct Line {
     confirmed_us: AtomicU64,
     /// When an answer last ended a silence of [`LATELY`].
     steady_since_us: AtomicU64,
+    /// How many of the regular pings have been sent since the last answer.
+    unanswered: AtomicU64,
     has_received: AtomicBool,
     state: Mutex<State>,
     has_unsent: Notify,
@@ -73,7 +77,7 @@ impl Line {
     fn with(peer: NodeId, is_for_messages: bool) -> Arc<Line> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, made) = (NEXT_ID.fetch_add(1, Relaxed), Uptime::now());
-        let (confirmed_us, steady_since_us, has_received) = Default::default();
+        let (confirmed_us, steady_since_us, unanswered, has_received) = Default::default();
         let (state, has_unsent, has_room, closing) = Default::default();
         Arc::new(Line {
             id,
@@ -82,6 +86,7 @@ impl Line {
             made,
             confirmed_us,
             steady_since_us,
+            unanswered,
             has_received,
             state,
             has_unsent,
@@ -162,6 +167,12 @@ impl Line {
             self.steady_since_us.store(self.now_us(), Relaxed);
         }
         self.confirmed_us.fetch_max(time_us, Relaxed);
+        self.unanswered.store(0, Relaxed);
+    }
+
+    /// Whether the peer is to blame for a long silence, and not a pause of this node.
+    pub fn has_fallen_silent(&self) -> bool {
+        self.unanswered.load(Relaxed) > SILENT_AFTER_PINGS
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -196,6 +207,7 @@ impl Line {
         };
         let ping = async {
             while !self.is_closed() {
+                self.unanswered.fetch_add(1, Relaxed);
                 self.ping();
                 _ = timeout(PING_EVERY, self.closing.notified()).await;
             }

@@ -74,6 +74,15 @@ pub enum Message {
     /// A `Publish` whose publisher may use other nodes too. Its command was sent at most so many
     /// microseconds ago.
     PublishFrom(Envelope, Sender, u64),
+
+    /// This pop's first try may have joined the key's line, and has no reply yet. It lasts until it
+    /// is withdrawn.
+    Expect(u64, Guest),
+    /// Withdraws an `Attend` whose wait has ended, so that no place is kept for it.
+    Ended(u64),
+    /// Asks for a `Clear` once the receiver has handed over or put back all that its pops have so
+    /// far taken from this key. It may get an `Elsewhere`.
+    Settle(u64, Key),
 }
 
 #[derive(Serialize, Deserialize)]

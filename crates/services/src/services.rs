@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::line::{CLOSE_AFTER_SILENCE, Line, Receiver};
 use crate::message::Message;
 use crate::node::{Host, Node};
-use crate::queues::{Queues, Ushers, run_relayed};
+use crate::queues::{Queues, Ushers, keep_inquiring, run_relayed};
 use crate::stale::Checkpoints;
 use crate::streams::Lookout;
 use crate::{PubSub, Readers, StaleReads, Waiters, relay};
@@ -70,6 +70,7 @@ impl Services {
         pool.spawn(services.pubsub.clone().keep_peers_informed());
         pool.spawn(services.pubsub.clone().keep_handing_out());
         pool.spawn(services.ushers.clone().keep_serving());
+        pool.spawn(keep_inquiring(services.node.clone()));
         pool.spawn(services.queues.clone().keep_serving());
         pool.spawn(services.stale_reads.clone().keep_refreshing());
         pool.spawn(services.checkpoints.clone().keep_current());
@@ -179,6 +180,11 @@ impl Services {
             }
             Message::StandBy(number, standby) => self.queues.handle_standby(line, number, standby),
             Message::Attend(number, guest) => self.ushers.handle_attend(line, number, guest),
+            Message::Expect(number, guest) => self.ushers.handle_expect(line, number, guest),
+            Message::Ended(number) => self.ushers.handle_ended(line, number),
+            Message::Settle(number, key) => {
+                tokio::spawn(self.waiters.debts.clone().answer(line.clone(), number, key));
+            }
             Message::Take(number, attempt) => self.ushers.handle_take(line, number, attempt),
             Message::Withdraw(number) => {
                 self.ushers.handle_withdraw(line, number);

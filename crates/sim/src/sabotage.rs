@@ -56,7 +56,10 @@ fn is_wrong_answer(violation: &Violation) -> bool {
 fn by_schedule(rule: Break, seeds: u64, options: Options, threads: usize) -> Option<String> {
     let is_of_waiters = matches!(
         rule,
-        Break::RepeatLosesItsPlace | Break::NewLeaderOvertakes | Break::HeldWriteGoesAhead
+        Break::RepeatLosesItsPlace
+            | Break::FoldedAreOwedNothing
+            | Break::NewLeaderOvertakes
+            | Break::HeldWriteGoesAhead
     );
     let options = Options { pops: options.pops || is_of_waiters, ..options };
     let campaign = Campaign {

@@ -125,7 +125,6 @@ pub fn sweep(
         if seen == limit || bytes > STEP_BYTES {
             return Sweep { resume_from: cell, more: true, ..sweep };
         }
-        let mut awaited_cell = None;
         or_skip(&mut sweep, |sweep| {
             let first_effect = sweep.effects.len();
             let key = layout::key_of_expiry_cell(&cell);
@@ -137,9 +136,9 @@ pub fn sweep(
                 Deadlines::Timers => timer::is_current(header, &value).then_some(0),
             };
             match ends_ms {
+                // The next step looks at it again, and this one goes on.
                 Some(_) if deadlines == Deadlines::Expiries && awaited.keeps(&slot, now_ms) => {
-                    awaited_cell = Some(cell);
-                    return;
+                    sweep.effects.push((layout::expiry_cell(now_ms, key.as_bytes()), Some(value)));
                 }
                 Some(at_ms) if at_ms >= now_ms || header.holder.is_some() => {
                     let later_ms = if at_ms < now_ms { now_ms + LOCKED_RETRY_MS } else { at_ms };
@@ -183,9 +182,6 @@ pub fn sweep(
             bytes +=
                 sweep.effects[first_effect..].iter().map(|(cell, _)| cell.len()).sum::<usize>();
         });
-        if let Some(resume_from) = awaited_cell {
-            return Sweep { resume_from, ..sweep };
-        }
     }
     Sweep {
         more: sweep.more || paused_at.is_some(),

@@ -229,6 +229,7 @@ impl Header {
             id,
             latest_ms,
             is_of_sorted_set,
+            is_renamed,
             borrowers,
             lost_deadline_ms,
             lapsed_ms,
@@ -237,7 +238,7 @@ impl Header {
             let mut prefix = LOAN.to_vec();
             prefix.put_number(id);
             prefix.put_number(latest_ms);
-            prefix.push(is_of_sorted_set.into());
+            prefix.push(u8::from(is_of_sorted_set) | u8::from(is_renamed) << 1);
             prefix.put_number(borrowers);
             prefix.put_number(lost_deadline_ms.unwrap_or(0));
             prefix.put_number(lapsed_ms);
@@ -270,13 +271,14 @@ impl Header {
             GENERATION if reader.0.starts_with(&LOAN[1..]) => {
                 reader.take(LOAN.len() - 1)?;
                 let (id, latest_ms) = (reader.number()?, reader.number()?);
-                let (is_of_sorted_set, borrowers) = (reader.byte()? == 1, reader.number()?);
+                let (bits, borrowers) = (reader.byte()?, reader.number()?);
                 let lost_deadline_ms = Some(reader.number()?).filter(|&at_ms| at_ms > 0);
                 let lapsed_ms = reader.number()?;
                 let loan = Loan {
                     id,
                     latest_ms,
-                    is_of_sorted_set,
+                    is_of_sorted_set: bits & 1 != 0,
+                    is_renamed: bits & 2 != 0,
                     borrowers,
                     lost_deadline_ms,
                     lapsed_ms,

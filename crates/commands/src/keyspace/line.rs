@@ -2,6 +2,9 @@
 //!
 //! The line belongs to the key's name and not to its value. So it outlasts a deletion, a flush and
 //! an expiry, and a RENAME does not take it along.
+//!
+//! Each push rewrites the line, so it lists only the oldest waiters. The key's usher *folds* the
+//! others into an [`Overflow`], which holds their place until they are listed again.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -19,6 +22,10 @@ const TIMER_EVERY_MS: u64 = 60_000;
 
 /// A hash of a pop's token, so a repeat has the same.
 pub type WaiterId = u64;
+
+/// When a waiter began, its serial number, and its id. All lines have this one order, or two
+/// waiters for two keys could hold each other up.
+pub type Place = (u64, u16, WaiterId);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waiter {
@@ -45,10 +52,26 @@ pub(crate) struct Seen {
 }
 
 impl Waiter {
-    /// All lines have this one order, or two waiters for two keys could hold each other up.
-    fn place(&self) -> (u64, u16, WaiterId) {
+    /// One that waits for a list, and has yet to join.
+    pub fn at((since_ms, serial, id): Place) -> Waiter {
+        let (is_for_sorted_set, is_urgent, is_urgent_once, seen) = Default::default();
+        Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent, is_urgent_once, seen }
+    }
+
+    pub fn place(&self) -> Place {
         (self.since_ms, self.serial, self.id)
     }
+}
+
+/// Stands for the waiters that have been folded. It is owed an element for each, and takes none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overflow {
+    /// None of them is older.
+    pub from: Place,
+    /// There are no more of them.
+    pub count: u32,
+    /// Rises with each change, so that a fold which comes late or twice does nothing.
+    pub revision: u64,
 }
 
 /// A write waits for a key's waiters, and younger pushes wait behind it. Otherwise a busy queue
@@ -89,8 +112,11 @@ pub struct Line(Option<Arc<Occupied>>);
 struct Occupied {
     /// The time of the last request that changed or renewed it.
     changed_ms: u64,
-    /// Invariant: there is one at least, the oldest is first, and each id is there once.
+    /// Invariant: the oldest is first, and each id is there once. There is one at least, unless
+    /// there is an overflow.
     waiters: Vec<Waiter>,
+    /// For lists, and for sorted sets.
+    overflows: [Option<Overflow>; 2],
     hold: Option<Hold>,
 }
 
@@ -130,10 +156,46 @@ impl Line {
         self.all().iter().find(|waiter| waiter.id == id)
     }
 
-    /// How many are ahead of the waiter, or would be if it joined.
+    pub fn overflow(&self, is_for_sorted_set: bool) -> Option<Overflow> {
+        self.0.as_ref()?.overflows[usize::from(is_for_sorted_set)]
+    }
+
+    /// How many wait for one kind of element, whether they are listed or folded.
+    pub fn count(&self, is_for_sorted_set: bool) -> usize {
+        let folded = self.overflow(is_for_sorted_set).map_or(0, |it| it.count as usize);
+        self.waiters(is_for_sorted_set).count() + folded
+    }
+
+    /// How many may be ahead of the waiter, or would be if it joined.
     pub fn rank_of(&self, waiter: &Waiter) -> usize {
+        let kind = waiter.is_for_sorted_set;
         let ahead = &self.all()[..self.position_of(waiter)];
-        ahead.iter().filter(|it| it.is_for_sorted_set == waiter.is_for_sorted_set).count()
+        let folded = self.overflow(kind).filter(|it| it.from < waiter.place());
+        ahead.iter().filter(|it| it.is_for_sorted_set == kind).count()
+            + folded.map_or(0, |it| it.count as usize)
+    }
+
+    /// When the oldest and the youngest of those began to whom `length` elements are owed. A folded
+    /// one may be as young as the waiter that asks.
+    pub fn owed_ms(&self, asker: &Waiter, length: usize) -> (u64, u64) {
+        let owed = || self.waiters(asker.is_for_sorted_set).take(length);
+        let [first, last] = [owed().next(), owed().last()];
+        let [oldest_ms, youngest_ms] = [first, last].map(|it| it.map(|it| it.since_ms));
+        let is_owed = |it: &Overflow| {
+            owed().count() < length || last.is_some_and(|last| it.from < last.place())
+        };
+        match self.overflow(asker.is_for_sorted_set).filter(is_owed) {
+            Some(Overflow { from: (from_ms, ..), .. }) => (
+                oldest_ms.unwrap_or(from_ms).min(from_ms),
+                youngest_ms.unwrap_or(0).max(from_ms).max(asker.since_ms),
+            ),
+            None => (oldest_ms.unwrap_or(0), youngest_ms.unwrap_or(0)),
+        }
+    }
+
+    /// Whether the waiter is listed, or may join.
+    pub fn has_room_for(&self, id: WaiterId) -> bool {
+        self.all().len() < limits::LONGEST_LINE || self.find(id).is_some()
     }
 
     fn position_of(&self, waiter: &Waiter) -> usize {
@@ -141,7 +203,7 @@ impl Line {
         position.unwrap_or_else(|| self.all().partition_point(|it| it.place() < waiter.place()))
     }
 
-    /// The line with the waiter in it, if there is room. One that is there already keeps its place.
+    /// The line with the waiter in it. One that is there already keeps its place.
     pub fn with(&self, waiter: Waiter, now_ms: u64) -> Line {
         let (mut waiters, position) = (self.all().to_vec(), self.position_of(&waiter));
         match waiters.get_mut(position).filter(|it| it.id == waiter.id) {
@@ -150,19 +212,25 @@ impl Line {
             }
             None => waiters.insert(position, waiter),
         }
-        let mut counts = [0, 0];
-        waiters.retain(|it| {
-            let count = &mut counts[usize::from(it.is_for_sorted_set)];
-            *count += 1;
-            *count <= limits::LINE_WAITERS || it.is_urgent
-        });
-        if waiters == self.all() { self.clone() } else { Line::of(waiters, now_ms, self.hold()) }
+        if waiters == self.all() { self.clone() } else { self.of(waiters, now_ms) }
     }
 
     /// The line without these waiters. It counts as changed even if it had none of them.
     pub fn without(&self, ids: &[WaiterId], now_ms: u64) -> Line {
-        let waiters = self.all().iter().filter(|it| !ids.contains(&it.id));
-        Line::of(waiters.copied().collect(), now_ms, self.hold())
+        self.of(self.all().iter().filter(|it| !ids.contains(&it.id)).copied().collect(), now_ms)
+    }
+
+    /// The line with another overflow, which stands for these waiters too. An urgent one stays.
+    pub fn folded(
+        &self,
+        (is_for_sorted_set, overflow): (bool, Option<Overflow>),
+        ids: &[WaiterId],
+        now_ms: u64,
+    ) -> Line {
+        let mut line = self.0.as_deref().cloned().unwrap_or_default();
+        line.waiters.retain(|it| it.is_urgent || !ids.contains(&it.id));
+        line.overflows[usize::from(is_for_sorted_set)] = overflow;
+        Occupied { changed_ms: now_ms, ..line }.into()
     }
 
     /// Tells its waiters that the key has so many elements as a list, and as a sorted set.
@@ -183,12 +251,18 @@ impl Line {
         }
     }
 
-    fn of(waiters: Vec<Waiter>, changed_ms: u64, hold: Option<Hold>) -> Line {
-        Line((!waiters.is_empty()).then(|| Arc::new(Occupied { changed_ms, waiters, hold })))
+    fn of(&self, waiters: Vec<Waiter>, changed_ms: u64) -> Line {
+        let overflows = [false, true].map(|kind| self.overflow(kind));
+        Occupied { changed_ms, waiters, overflows, hold: self.hold() }.into()
     }
 
+    /// Overflows follow a zero, which the number of waiters is not if there is none.
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.put_number(self.changed_ms());
+        if let Some(line) = self.0.as_ref().filter(|it| it.overflows != [None; 2]) {
+            out.put_number(0);
+            out.put_bytes(&postcard::to_stdvec(&line.overflows).expect("it is written to memory"));
+        }
         out.put_number(self.all().len() as u64);
         let mut last_ms = 0;
         for waiter in self.all() {
@@ -206,7 +280,11 @@ impl Line {
 
     pub(super) fn decode(reader: &mut Reader) -> Option<Line> {
         let (changed_ms, mut waiters, mut since_ms) = (reader.number()?, Vec::new(), 0_u64);
-        for _ in 0..reader.number()? {
+        let (overflows, count) = match reader.number()? {
+            0 => (postcard::from_bytes(reader.bytes()?).ok()?, reader.number()?),
+            count => ([None; 2], count),
+        };
+        for _ in 0..count {
             let id = u64::from_be_bytes(reader.take(size_of::<WaiterId>())?.try_into().ok()?);
             since_ms = since_ms.checked_add(reader.number()?)?;
             let (serial, flags) = (reader.number()?.try_into().ok()?, reader.byte()?);
@@ -227,7 +305,13 @@ impl Line {
             0 => None,
             until_ms => Some(Hold { sent_ms: reader.number()?, until_ms }),
         };
-        Some(Line::of(waiters, changed_ms, hold))
+        Some(Occupied { changed_ms, waiters, overflows, hold }.into())
+    }
+}
+
+impl From<Occupied> for Line {
+    fn from(line: Occupied) -> Line {
+        Line((!line.waiters.is_empty() || line.overflows != [None; 2]).then(|| Arc::new(line)))
     }
 }
 

@@ -4,19 +4,21 @@
 //! the pop leaves a *loan* in the key's header, and they go back only while that loan is there. It
 //! outlasts pushes and pops, even that of the last element. It ends when the key is deleted,
 //! flushed, replaced or restored, or expires. RENAME removes no element, so its source keeps the
-//! loan. A key that is absent cannot be replaced, and may be getting its own elements back. So only
-//! a deletion or a whole trim ends its loan.
+//! loan. That key may then be getting its own elements back, so while it is absent only a deletion
+//! or a whole trim ends its loan.
 //!
 //! Dropping the elements counts their return as having come just before the removal. That cannot be
 //! if the same request has first looked at the key and missed them. So then the loan stays, and
-//! they return afterwards.
+//! they return afterwards. If the request gives the key another type, it must
+//! [wait for them](crate::inquiries).
 
 use super::collection::{Kind, Summary};
 use super::timer::Timer;
 use super::{Header, Slot, Value};
-use crate::limits;
+use crate::meter::Meter;
+use crate::{Release, limits};
 
-/// Without a fault, an element is back within a few round trips.
+/// A client that cancels a pop says so within a few round trips, even if its reply was written.
 const FRESH_MS: u64 = 2_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -27,6 +29,8 @@ pub struct Loan {
     pub latest_ms: u64,
     /// Otherwise the elements are a list's.
     pub is_of_sorted_set: bool,
+    /// The key is absent since a RENAME has taken its value away.
+    pub is_renamed: bool,
     /// A [bit](bit_of) for each node whose callers have taken elements under it.
     pub borrowers: u64,
     /// The deadline that the key has lost together with its last element. The elements that are out
@@ -35,6 +39,13 @@ pub struct Loan {
     /// The last such deadline that passed before the key got another, or 0. An element that was
     /// taken under one no later than this has expired.
     pub lapsed_ms: u64,
+}
+
+impl Loan {
+    /// Whether an element was lent so lately that its caller may yet give it up.
+    pub fn is_fresh(&self, now_ms: u64) -> bool {
+        now_ms < self.latest_ms + FRESH_MS
+    }
 }
 
 /// How much of a key a request has had before it.
@@ -52,10 +63,22 @@ impl Slot<'_> {
     pub fn end_loan(&mut self) {
         self.changed |= self.header.loan.take_if(|_| self.knowledge != Knowledge::Seen).is_some();
     }
+
+    /// Called when a command would have done otherwise, had the key been a list.
+    pub fn note_seen(&mut self) {
+        self.knowledge = Knowledge::Seen;
+    }
+
+    /// Called when a RENAME has taken the key's value away.
+    pub fn note_renamed(&mut self, meter: &Meter) {
+        if let Some(loan) = &mut self.header.loan {
+            loan.is_renamed = meter.release.get() >= Release::V0_7;
+        }
+    }
 }
 
 /// Nodes may share one, which only keeps a loan for longer.
-fn bit_of(node: u64) -> u64 {
+pub(crate) fn bit_of(node: u64) -> u64 {
     1 << (node % u64::from(u64::BITS))
 }
 
@@ -83,18 +106,15 @@ impl Header {
         }
     }
 
-    /// The loan, if an element was lent so lately that it may be on its way back.
-    pub fn fresh_loan(&self, now_ms: u64) -> Option<Loan> {
-        self.loan.filter(|loan| now_ms < loan.latest_ms + FRESH_MS)
-    }
-
     pub(super) fn has_lent_to(&self, node: u16) -> bool {
         self.loan.is_some_and(|loan| loan.borrowers & bit_of(node.into()) != 0)
     }
 
     /// Called before the header is stored. An empty key keeps its loan only for a while.
     pub(super) fn settle_loan(&mut self) {
-        let Some(Loan { latest_ms, is_of_sorted_set, .. }) = self.loan else { return };
+        let Some(loan) = &mut self.loan else { return };
+        loan.is_renamed &= self.value == Value::Absent;
+        let Loan { latest_ms, is_of_sorted_set, .. } = *loan;
         match self.value {
             Value::List(_) if !is_of_sorted_set => {}
             Value::Collection(Summary { kind: Kind::Sorted, .. }) if is_of_sorted_set => {}

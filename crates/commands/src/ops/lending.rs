@@ -5,10 +5,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Answer, Pop, Scope, waiting};
 use crate::blocking::Terms;
+use crate::keyspace::Slot;
 use crate::keyspace::loan::Knowledge;
 use crate::program::{Call, Program, malformed};
 use crate::table::{Spec, Verb};
-use crate::{Moment, Reply, limits, text};
+use crate::{Moment, Release, Reply, limits, text};
 
 /// For a program that [has a loan](Program::has_loan), [has waited](Program::has_waited) or has a
 /// turn.
@@ -114,9 +115,14 @@ impl Scope<'_, '_> {
                 spec.verb,
                 Verb::LTrim | Verb::ZRemRangeByRank | Verb::ZRemRangeByScore | Verb::ZRemRangeByLex
             );
+        // Earlier releases do not note why a key is absent.
+        let is_old = self.meter.release.get() < Release::V0_7;
+        let may_come_back = |slot: &Slot| {
+            !slot.exists() && (is_old || slot.header.loan.is_some_and(|it| it.is_renamed))
+        };
         for name in names {
-            let is_absent = self.find(name).is_some_and(|index| !self.slots[index].exists());
-            self.note_key(name, needs_no_target || is_absent && !clears);
+            let is_away = self.find(name).is_some_and(|index| may_come_back(&self.slots[index]));
+            self.note_key(name, needs_no_target || is_away && !clears);
         }
     }
 

@@ -76,6 +76,10 @@ fn store(mut call: Call, value: &[u8], options: Options) -> Answer {
     if differs || options.must_exist.is_some_and(|must_exist| must_exist != call.slot.exists()) {
         return Ok(previous.unwrap_or(Reply::Nil));
     }
+    if options.get || options.must_exist == Some(false) {
+        call.slot.note_seen();
+    }
+    call.slot.end_loan();
     call.slot.set_string(scratch::copy(value), call.meter)?;
     match deadline {
         Some(deadline) => call.expire_at(deadline)?,
@@ -114,6 +118,7 @@ pub fn get(call: Call) -> Answer {
 
 pub fn getdel(call: Call) -> Answer {
     let value = call.slot.string(call.meter)?;
+    call.slot.note_seen();
     call.slot.delete(call.meter)?;
     Ok(value.into())
 }
@@ -173,6 +178,9 @@ pub fn mset(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
     let meter = scope.meter;
     for [name, value] in pairs {
         let slot = scope.slot(name)?;
+        if !only_new {
+            slot.end_loan();
+        }
         slot.set_string(scratch::copy(value), meter)?;
         slot.set_expiry(None, meter)?;
     }

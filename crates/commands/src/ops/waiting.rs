@@ -28,14 +28,13 @@ pub fn reply_unless_in_turn(
 ) -> Result<Option<Reply>, Reply> {
     let id = turn::id_of(scope.slots.last().expect("it has a token").key);
     let is_for_sorted_set = pop.is_of_sorted_sets();
-    let Turn { since_ms, serial, .. } = turn;
-    let (is_urgent, is_urgent_once, seen) = Default::default();
-    let mut us =
-        Waiter { id, since_ms, serial, is_for_sorted_set, is_urgent, is_urgent_once, seen };
-    let mut is_in_all_lines = true;
+    let mut us = Waiter { is_for_sorted_set, ..Waiter::at((turn.since_ms, turn.serial, id)) };
+    let (mut is_in_all_lines, mut has_room) = (true, true);
     for &key in pop.sources() {
+        let line = &scope.slot(key)?.header.line;
+        has_room &= line.has_room_for(id);
         // A repeat keeps the place of its first send, also in a line that has passed it over.
-        match scope.slot(key)?.header.line.find(id) {
+        match line.find(id) {
             Some(listed) => (us.since_ms, us.serial) = (listed.since_ms, listed.serial),
             None => is_in_all_lines = false,
         }
@@ -45,13 +44,11 @@ pub fn reply_unless_in_turn(
     for (position, &key) in pop.sources().iter().enumerate() {
         let slot = scope.slot(key)?;
         let length = lengths_of(&slot.header.value)[usize::from(is_for_sorted_set)];
-        let seen = slot.header.line.find(id).map_or(seen, |it| it.seen);
+        let seen = slot.header.line.find(id).map_or(us.seen, |it| it.seen);
         busy.extend((length > 0 || seen.was_filled).then_some(seen.was_empty));
         if length > 0 {
             let line = &slot.header.line;
-            let owed = || line.waiters(is_for_sorted_set).take(length).map(|it| it.since_ms);
-            let owed_ms = (owed().next().unwrap_or(0), owed().last().unwrap_or(0));
-            let rank = line.rank_of(&us);
+            let (owed_ms, rank) = (line.owed_ms(&us, length), line.rank_of(&us));
             if filled.is_empty() && length.saturating_sub(pop.most_taken()) >= rank {
                 return Ok(None);
             }
@@ -74,6 +71,9 @@ pub fn reply_unless_in_turn(
     if may_end && !filled.iter().any(|it| it.has_one_for_us) {
         return Ok(Some(ENDED));
     }
+    if !has_room {
+        return Ok(Some(turn::NO_ROOM));
+    }
     // It can take what a later key owes it only once the earlier ones are empty.
     let awaited = filled.iter().rev().find(|it| it.has_one_for_us && it.is_waited_on);
     let before_awaited = awaited.map_or(0, |it| it.position);
@@ -84,7 +84,7 @@ pub fn reply_unless_in_turn(
         let (line, listed) = (&slot.header.line, slot.header.line.find(id).unwrap_or(&us));
         let is_urgent =
             (insists || position < before_awaited) && (is_in_the_way || listed.is_urgent);
-        // A full line would drop it as soon as it was urgent no longer.
+        // A full line would have it folded as soon as it was urgent no longer.
         let is_urgent_once =
             is_urgent && busy.len() == 1 && line.rank_of(&us) < limits::LINE_WAITERS;
         let seen = Seen { was_empty: listed.seen.was_empty && is_in_all_lines, ..listed.seen };

@@ -63,3 +63,8 @@ impl ClosedTag {
 pub(super) fn pass_of(command: &Command) -> Option<u64> {
     super::number_in_token(command, PASS_PREFIX)
 }
+
+/// Whether it is a block for a closed tag. It heeds no waiters, since none can be served meanwhile.
+pub fn has_pass(command: &Command) -> bool {
+    pass_of(command).is_some()
+}

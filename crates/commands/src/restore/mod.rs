@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-pub use self::closed_tag::ClosedTag;
+pub use self::closed_tag::{ClosedTag, has_pass};
 pub(crate) use self::gate::run;
 pub use self::gate::{Contents, GATE_CELL, Gate, GateState, Inspection, RESTORING};
 pub use self::listing::Listing;

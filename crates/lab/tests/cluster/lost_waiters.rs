@@ -369,3 +369,18 @@ fn a_node_that_was_removed_during_a_pause_still_puts_its_element_back() {
         (jobs(&cluster, "q") == if is_served { "[]" } else { r#"["first"]"# }).then_some(())
     });
 }
+
+#[test]
+fn a_key_gets_no_other_type_while_a_node_that_has_taken_from_it_is_paused() {
+    let cluster = start();
+    push(&cluster, "q", "a");
+    let mut worker = cluster.client(FAR);
+    eventually("the far node has taken the element", || {
+        say(&mut worker, &["BATCH t 1", "BLPOP q 0"])[1].contains("\"a\"").then_some(())
+    });
+    cluster.apply(Fault::Pause { nodes: vec![FAR.into()] });
+    let refusal = cluster.client(LEADER).call(&["SADD", "q", "member"]).unwrap();
+    assert!(is_unsettled(&refusal), "{refusal}");
+    cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
+    cluster.insist(LEADER, &["SADD", "q", "member"]);
+}

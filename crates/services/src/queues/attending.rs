@@ -1,14 +1,16 @@
 //! A pop's time in its keys' lines, as its caller's node spends it.
 
 use std::collections::{BTreeSet, HashSet};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::turn::{self, Wait};
 use onetrip_commands::{Command, Placement};
-use onetrip_driver::{Error, Pending, Sent, Uptime};
+use onetrip_driver::{Error, Outcome, Sent, Uptime};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
@@ -19,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::caller::Caller;
 use super::following::News;
 use super::waiters::{Call, Ending, Interruption, Limits, OUT_OF_TOUCH, RETRY_AFTER, final_reply};
+use crate::line::Line;
 use crate::message::{Answer, Guest, Message};
 use crate::node::Node;
 
@@ -28,6 +31,9 @@ const ATTEND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// such hold serves all who wait, so this spaces them out.
 const OVERTIME: Duration = Duration::from_millis(500);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
+/// The ushers hear of a first try that has had no reply for so long.
+const EXPECTED_AFTER: Duration = Duration::from_millis(500);
+const NO_ROOM: &str = "too many pops have just begun to wait for one of these keys";
 const LONGEST_LOOK_AFTER: Duration = Duration::from_secs(1);
 
 /// What the tasks of one wait share.
@@ -37,6 +43,47 @@ struct Waiting {
     wait: Mutex<Wait>,
     /// Every try after the first needs the consent of [`Call::follow`].
     news: mpsc::Sender<News>,
+    /// No repeat will come for its places.
+    has_ended: AtomicBool,
+}
+
+/// A first try that is under way.
+type FirstTry<'a> = Pin<&'a mut (dyn Future<Output = Outcome> + Send)>;
+
+/// Tells an usher, as a visit is given up, if that is because the wait has ended.
+struct Farewell<'a>(&'a Waiting, &'a Line, u64);
+
+impl Drop for Farewell<'_> {
+    fn drop(&mut self) {
+        let Farewell(waiting, line, number) = *self;
+        if waiting.has_ended.load(SeqCst) {
+            line.send(&Message::Ended(number));
+        }
+    }
+}
+
+/// Makes a first try until the pop's lines have room for it.
+async fn try_first(node: Arc<Node>, attempt: Command, sent: Sent) -> Outcome {
+    loop {
+        let done = node.client.submit_sent_at(attempt.clone(), sent).await?;
+        if done.reply != turn::NO_ROOM.encode() {
+            return Ok(done);
+        }
+        if sent.time().elapsed() >= node.client.request_timeout() / 2 {
+            return Err(Error::TryAgain(NO_ROOM));
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Keeps the node's usher from taking the pop for absent.
+async fn announce(node: Arc<Node>, peer: NodeId, guest: Guest) {
+    loop {
+        let line = node.line_to(peer);
+        line.wait_for_room().await;
+        line.request(|number| Message::Expect(number, guest.clone())).next().await;
+        sleep(ATTEND_AGAIN_AFTER).await;
+    }
 }
 
 /// For the reply of a try, if others may have run too.
@@ -49,41 +96,75 @@ impl Call {
         Wait::new(self.attempt.clone(), self.since.0).numbered(self.since.1 as u16)
     }
 
+    /// What it is to the usher of each of its keys.
+    fn guests(&self) -> impl Iterator<Item = Guest> + use<> {
+        let (id, since) = (self.new_wait().id(), self.since);
+        let spans_shards =
+            self.attempt.placement(self.client().map().shards()) == Placement::Several;
+        let sources = HashSet::<_>::from_iter(self.request.pop.sources());
+        sources.into_iter().map(move |source| Guest { source, id, since, spans_shards })
+    }
+
     pub(super) async fn try_and_wait_in_line(&mut self, limits: &mut Limits<'_>) -> Ending {
-        let mut wait = self.new_wait();
-        let mut first = self.client().submit_sent_at(wait.first_try(), self.request.sent);
+        let (mut wait, node) = (self.new_wait(), self.waiters.node.clone());
+        let mut first = pin!(try_first(node, wait.first_try(), self.request.sent));
         // A repeat may be in line already, and its try stuck behind a write that waits for it.
-        let patience = self.request.token.shared().map_or(Duration::MAX, |_| STUCK_AFTER);
-        match timeout(patience, &mut first).await {
-            Ok(Ok(done)) if wait.note_reply(&done.reply) => {
+        let is_shared = self.request.token.shared().is_some();
+        let patience = if is_shared { STUCK_AFTER } else { EXPECTED_AFTER };
+        let outcome = match timeout(patience, &mut first).await {
+            Ok(outcome) => outcome,
+            Err(_) if is_shared => return self.wait_in_line(wait, Some(first), limits).await,
+            Err(_) => {
+                let _announcements = self.announce();
+                first.await
+            }
+        };
+        match outcome {
+            Ok(done) if wait.note_reply(&done.reply) => {
+                self.has_missed = true;
                 self.wait_in_line(wait, None, limits).await
             }
-            Ok(outcome) => self.ending_by(outcome),
-            Err(_) => self.wait_in_line(wait, Some(first), limits).await,
+            outcome => self.ending_by(outcome),
         }
+    }
+
+    /// Has the ushers expect the pop, until the tasks are dropped.
+    fn announce(&self) -> JoinSet<()> {
+        let (map, mut tasks) = (self.client().map(), JoinSet::new());
+        for guest in self.guests() {
+            for &peer in map.owners(guest.source.key.shard(map.shards())) {
+                tasks.spawn(announce(self.waiters.node.clone(), peer, guest.clone()));
+            }
+        }
+        tasks
     }
 
     /// `first` is the first try, if that is still under way.
     pub(super) async fn wait_in_line(
         &mut self,
         wait: Wait,
-        first: Option<Pending>,
+        first: Option<FirstTry<'_>>,
         limits: &mut Limits<'_>,
     ) -> Ending {
-        let ((id, _), (sender, mut news)) = (wait.ticket(), mpsc::channel(1));
         let (node, caller) = (self.waiters.node.clone(), self.caller.clone());
-        let waiting = Arc::new(Waiting { node, caller, wait: Mutex::new(wait), news: sender });
-        let mut tasks = JoinSet::new();
-        let spans_shards =
-            self.attempt.placement(self.client().map().shards()) == Placement::Several;
-        for source in HashSet::<_>::from_iter(self.request.pop.sources()) {
-            tasks.spawn(waiting.clone().attend(Guest {
-                source,
-                id,
-                since: self.since,
-                spans_shards,
-            }));
-        }
+        let ((sender, news), mut tasks) = (mpsc::channel(1), JoinSet::new());
+        let (wait, has_ended) = (Mutex::new(wait), AtomicBool::new(false));
+        let waiting = Arc::new(Waiting { node, caller, wait, news: sender, has_ended });
+        self.guests().for_each(|guest| _ = tasks.spawn(waiting.clone().attend(guest)));
+        let ending = self.follow_to_the_end(&waiting, (&mut tasks, news), first, limits).await;
+        let may_return =
+            matches!(ending, Err(Interruption::Failed(_))) && self.request.token.may_be_repeated();
+        waiting.has_ended.store(!may_return, SeqCst);
+        ending
+    }
+
+    async fn follow_to_the_end(
+        &mut self,
+        waiting: &Waiting,
+        (tasks, mut news): (&mut JoinSet<Bytes>, mpsc::Receiver<News>),
+        first: Option<FirstTry<'_>>,
+        limits: &mut Limits<'_>,
+    ) -> Ending {
         if let Some(first) = first {
             let outcome = tokio::select! {
                 biased;
@@ -92,7 +173,7 @@ impl Call {
                 Err(interruption) = self.follow(&mut news) => return Err(interruption),
             };
             match outcome {
-                Ok(done) if waiting.wait.lock().note_reply(&done.reply) => {}
+                Ok(done) if waiting.wait.lock().note_reply(&done.reply) => self.has_missed = true,
                 Ok(done) if self.open_tries > 0 => return ending_with(done.reply),
                 Err(Error::TryAgain(why)) if self.open_tries > 0 => {
                     return Err(Interruption::Failed(why));
@@ -122,7 +203,7 @@ impl Call {
     pub(super) fn leave_lines(&self) {
         let client = self.client();
         if client.version().has(Version::V0_7) && !self.request.token.may_be_repeated() {
-            let (id, _) = self.new_wait().ticket();
+            let id = self.new_wait().id();
             for source in self.request.pop.sources() {
                 let command = turn::pass_over(&source.key, &[id], client.date_ms());
                 tokio::spawn(client.submit_sent_at(command, Sent::own_work()));
@@ -202,6 +283,7 @@ impl Waiting {
         line.wait_for_room().await;
         let joined = Uptime::now();
         let (mut asked, mut has_accepted) = (line.request(|it| Message::Attend(it, guest)), false);
+        let farewell = Farewell(self, &line, asked.number);
         let named = loop {
             match asked.next().await {
                 Some(Answer::Served(reply)) => return Ok(reply),
@@ -217,7 +299,7 @@ impl Waiting {
                 _ => break None,
             }
         };
-        drop(asked);
+        drop((farewell, asked));
         if has_accepted {
             // If other news is waiting, the next regular look will do.
             _ = self.news.try_send(News::Lost);

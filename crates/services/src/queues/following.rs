@@ -33,6 +33,7 @@ impl Call {
     ) -> Result<(), Interruption> {
         let (mut has_accepted, mut is_lost) = (false, false);
         loop {
+            self.note_debt();
             let (longest, look_every) = (self.client().request_timeout(), self.look_every());
             let token_after = if is_lost { Duration::ZERO } else { look_every };
             let until_look = [
@@ -70,8 +71,10 @@ impl Call {
                     if !self.is_in_doubt() || self.unused_at.elapsed() >= 2 * look_every {
                         self.look_at_token().await?;
                     }
-                    if self.caller.may_take().await {
+                    // The offer waits for us, but must not for a connection that is stuck.
+                    if timeout(longest / 2, self.caller.may_take()).await == Ok(true) {
                         self.open_tries += 1;
+                        self.note_debt();
                         has_accepted = true;
                         _ = acceptance.send(());
                     }

@@ -13,9 +13,11 @@
 //! - While it waits in its keys' [lines](onetrip_commands::turn), it is [`attending`] at the nodes
 //!   of their shards, and [`following`] its token.
 //! - Those nodes' [`ushers`] call it when its turn has come.
+//! - What it may have to put back is among its node's [`debts`].
 
 mod attending;
 mod caller;
+mod debts;
 mod following;
 mod insisting;
 mod unlisted;
@@ -24,6 +26,7 @@ mod waiters;
 
 pub(crate) use self::caller::Caller;
 pub use self::caller::{Handover, PopEvent, PopRequest, PopToken};
+pub(crate) use self::debts::keep_inquiring;
 pub(crate) use self::insisting::run_relayed;
 pub(crate) use self::unlisted::Queues;
 pub(crate) use self::ushers::Ushers;

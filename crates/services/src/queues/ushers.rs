@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use onetrip_commands::awaited::{self, Try, TryId};
 use onetrip_commands::blocking::Source;
 use onetrip_commands::restore::{GATE_CELL, Gate, GateState};
-use onetrip_commands::turn::{self, View};
+use onetrip_commands::turn::{self, Fold, View};
 use onetrip_commands::{Command, Placement};
 use onetrip_driver::{Sent, StreamId, Uptime};
 use onetrip_protocol::entry;
@@ -69,9 +70,17 @@ impl State {
     }
 
     fn remove(&mut self, seat: Seat, answer: Option<Answer>) {
+        let has_ended = matches!(answer, Some(Answer::Served(_)));
+        self.remove_as(seat, answer, has_ended);
+    }
+
+    fn remove_as(&mut self, seat: Seat, answer: Option<Answer>, has_ended: bool) {
         let Some((line, guest)) = self.guests.remove(&seat) else { return };
         answer.into_iter().for_each(|answer| line.send(&Message::Answer(seat.1, answer)));
-        self.wake(&guest.source).into_iter().for_each(|usher| usher.handle_leave(seat));
+        if let Some(usher) = self.wake(&guest.source) {
+            usher.set_expected(seat, guest.id, false);
+            usher.handle_leave(seat, has_ended);
+        }
     }
 
     fn remove_all(&mut self, is_leaving: impl Fn(&Source) -> bool, answer: impl Fn() -> Answer) {
@@ -119,13 +128,33 @@ impl Ushers {
         self.has_work.notify_one();
     }
 
-    pub fn handle_attend(&self, line: &Arc<Line>, number: u64, guest: Guest) {
+    fn seat(
+        &self,
+        line: &Arc<Line>,
+        number: u64,
+        guest: Guest,
+        tell: fn(&mut Usher, Seat, &Guest),
+    ) {
         self.handle(|state| {
-            let (seat, usher) = ((line.id, number), state.ushers.entry(guest.source.clone()));
-            usher.or_default().handle_attend(seat, (guest.id, guest.since.0), guest.spans_shards);
+            let seat = (line.id, number);
+            tell(state.ushers.entry(guest.source.clone()).or_default(), seat, &guest);
             state.woken.insert(guest.source.clone());
             state.guests.insert(seat, (line.clone(), guest));
         });
+    }
+
+    pub fn handle_attend(&self, line: &Arc<Line>, number: u64, guest: Guest) {
+        self.seat(line, number, guest, |usher, seat, Guest { id, since, spans_shards, .. }| {
+            usher.handle_attend(seat, (since.0, since.1 as u16, *id), *spans_shards)
+        });
+    }
+
+    pub fn handle_expect(&self, line: &Arc<Line>, number: u64, guest: Guest) {
+        self.seat(line, number, guest, |usher, seat, it| usher.set_expected(seat, it.id, true));
+    }
+
+    pub fn handle_ended(&self, line: &Line, number: u64) {
+        self.handle(|state| state.remove_as((line.id, number), None, true));
     }
 
     pub fn handle_take(&self, line: &Line, number: u64, attempt: Command) {
@@ -242,21 +271,21 @@ impl Ushers {
         let shard = self.shard_of(&source);
         let leads = state.leaders.get(&shard) == Some(&self.node.identity.node);
         usher.set_leading(leads);
-        let actions = usher.poll(self.now_us(), |seat| state.guests[&seat].0.is_responsive());
+        let actions = usher.poll(self.now_us(), |seat| state.guests[&seat].0.has_fallen_silent());
         let stream = if usher.runs_transactions() { StreamId(TRIES_STREAM) } else { self.stream };
-        let overflow = (!usher.is_finished()).then(|| usher.overflow());
-        self.node.host.awaited().set_overflow(&source, overflow);
+        let is_finished = usher.is_finished();
+        self.node.host.awaited().set_attended(&source, !is_finished);
         {
             // From now on the log is watched. A read finds what came before.
             let mut watch = self.watches[usize::from(shard)].lock();
-            if leads && overflow.is_some() {
+            if leads && !is_finished {
                 watch.sources.insert(source.clone());
             } else {
                 watch.sources.remove(&source);
                 watch.views.remove(&source);
             }
         }
-        if overflow.is_none() {
+        if is_finished {
             state.ushers.remove(&source);
         } else if !usher.is_settled() {
             state.unsettled.insert(source.clone());
@@ -274,35 +303,64 @@ impl Ushers {
                     self.run_try(seat, state.guests[&seat].clone(), (stream, attempt), offered);
                 }
                 Action::Dismiss(seat) => state.remove(seat, Some(Answer::Elsewhere(None))),
+                Action::Fold(fold) => self.fold(source.clone(), fold),
                 Action::PassOver(ids) => {
                     let command = turn::pass_over(&source.key, &ids, self.node.client.date_ms());
-                    tokio::spawn(self.submit(self.stream, command, Uptime::now()));
+                    tokio::spawn(self.keep_up(command));
                 }
             }
         }
     }
 
     /// Gives the reply, unless it is not known, and whether the leader has run the command too. The
-    /// deadline counts from `offered`.
-    fn submit(
+    /// deadline counts from `offered`. If that run ends a wait, `note_end` is called without delay.
+    fn submit<F: FnMut()>(
         &self,
-        stream: StreamId,
-        command: Command,
+        (stream, command): (StreamId, Command),
         offered: Uptime,
-    ) -> impl Future<Output = (Option<Bytes>, bool)> + use<> {
+        mut note_end: F,
+    ) -> impl Future<Output = (Option<Bytes>, bool)> + use<F> {
         let (node, sent) = (self.node.clone(), Sent::after(offered));
         let is_plain = stream == self.stream;
         let shown =
             is_plain.then(|| show_to_leader(&node, &command, Vec::new(), offered)).flatten();
         let pending = node.client.submit_on_at(stream, command, sent);
         async move {
-            let reply = final_reply(pending.await);
-            if reply.is_none() {
-                // Held writes may have filled the session, and then only the leader can run it.
-                sleep(RETRY_AFTER).await;
+            let mut reply = pin!(async {
+                let reply = final_reply(pending.await);
+                if reply.is_none() {
+                    // Held writes may have filled the session, and then only the leader can run it.
+                    sleep(RETRY_AFTER).await;
+                }
+                reply
+            });
+            loop {
+                let reply = timeout(RETRY_AFTER, &mut reply).await;
+                if shown.is_some_and(|shown| node.host.awaited().take_ended(shown)) {
+                    note_end();
+                }
+                if let Ok(reply) = reply {
+                    return (reply, shown.is_some_and(|it| !node.host.awaited().remove_try(it)));
+                }
             }
-            (reply, shown.is_some_and(|shown| !node.host.awaited().remove_try(shown)))
         }
+    }
+
+    fn keep_up(&self, command: Command) -> impl Future<Output = (Option<Bytes>, bool)> + use<> {
+        self.submit((self.stream, command), Uptime::now(), || {})
+    }
+
+    fn fold(self: &Arc<Self>, source: Source, fold: Fold) {
+        let command = fold.command(&source, self.node.client.date_ms());
+        let (ushers, pending) = (self.clone(), self.keep_up(command));
+        tokio::spawn(async move {
+            pending.await;
+            ushers.handle(|state| {
+                if let Some(usher) = state.wake(&source) {
+                    usher.handle_folded(ushers.now_us(), fold.seen);
+                }
+            });
+        });
     }
 
     fn run_try(
@@ -312,7 +370,16 @@ impl Ushers {
         (stream, attempt): (StreamId, Command),
         offered: Uptime,
     ) {
-        let (ushers, pending) = (self.clone(), self.submit(stream, attempt.clone(), offered));
+        let (ushers, keys, id) = (self.clone(), attempt.keys.clone(), guest.id);
+        let note_end = move || {
+            ushers.handle(|state| {
+                for source in keys.iter().cloned().flat_map(Source::both) {
+                    state.wake(&source).into_iter().for_each(|usher| usher.handle_ended(id));
+                }
+            })
+        };
+        let (ushers, pending) =
+            (self.clone(), self.submit((stream, attempt.clone()), offered, note_end));
         tokio::spawn(async move {
             // The leader's own run may have come after one that has missed.
             let (reply, was_run) = pending.await;
@@ -323,7 +390,7 @@ impl Ushers {
                     (Tried::Elsewhere, Answer::Served(reply.clone()))
                 }
                 Some(reply) => (Tried::Ended, Answer::Served(reply.clone())),
-                None => (Tried::Ended, Answer::Elsewhere(None)),
+                None => (Tried::Unknown, Answer::Elsewhere(None)),
             };
             ushers.handle(|state| {
                 line.send(&Message::Answer(seat.1, answer));

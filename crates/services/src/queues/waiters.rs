@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
+use super::debts::{Debt, Debts};
 use super::insisting::insist;
 use super::unlisted::Unlisted;
 use crate::node::Node;
@@ -59,6 +60,7 @@ pub struct Waiters {
     pub(super) node: Arc<Node>,
     /// Where each shard's leader is thought to be.
     pub(super) leaders: Vec<watch::Sender<NodeId>>,
+    pub(crate) debts: Arc<Debts>,
     last_serial: AtomicU64,
     count: AtomicUsize,
     persisting: Semaphore,
@@ -79,6 +81,9 @@ pub(super) struct Call {
     pub unused_at: Uptime,
     /// How many tries may have run whose replies have not come.
     pub open_tries: usize,
+    /// Its first try has found nothing.
+    pub has_missed: bool,
+    pub debt: Debt,
     pub seen: Sighting,
     pub unlisted: Unlisted,
 }
@@ -115,10 +120,11 @@ impl Waiters {
         let map = node.client.map();
         let guess = |shard| node.owner(shard).unwrap_or(map.owners(shard)[0]);
         let leaders = (0..map.shards()).map(|shard| watch::Sender::new(guess(shard))).collect();
-        let (last_serial, count, stops) = Default::default();
+        let (debts, last_serial, count, stops) = Default::default();
         Waiters {
             node,
             leaders,
+            debts,
             last_serial,
             count,
             persisting: Semaphore::new(PERSISTING_POPS),
@@ -140,14 +146,17 @@ impl Waiters {
         if !matches!(request.token, PopToken::OfApplication(_)) {
             request.pop.lend(&mut attempt, self.node.identity.node);
         }
+        let serial = self.last_serial.fetch_add(1, Relaxed);
         let call = |caller| Call {
             waiters: self.clone(),
+            debt: self.debts.entry(serial, &attempt.keys),
             attempt,
             kept_ms: once.ttl_ms,
-            since: (client.date_ms(), self.last_serial.fetch_add(1, Relaxed)),
+            since: (client.date_ms(), serial),
             caller,
             unused_at: request.sent.time(),
             open_tries: 0,
+            has_missed: false,
             unlisted: Unlisted::default(),
             seen: Sighting { gate: None, at: request.sent.time() },
             request,
@@ -251,6 +260,11 @@ impl Call {
         self.open_tries > 0 || self.request.token.shared().is_some()
     }
 
+    /// Must be called before a try can run.
+    pub fn note_debt(&self) {
+        self.debt.set((self.open_tries > 0 || !self.has_missed).then_some(self.unused_at));
+    }
+
     /// The token's life, also if another send has used it under a lower setting.
     pub fn life(&self) -> Duration {
         let life_ms = self.kept_ms - late::grace_ms(self.kept_ms);
@@ -263,7 +277,9 @@ impl Call {
     }
 
     async fn run(&mut self) {
+        self.note_debt();
         let ending = self.try_and_wait().await;
+        self.debt.set(Some(self.unused_at));
         // A repeat may still be waiting elsewhere.
         let spares_token =
             matches!(ending, Err(Interruption::Forgotten)) && self.request.token.may_be_repeated();

@@ -11,6 +11,10 @@ pub const RETRY_US: u64 = 100_000;
 /// A repeat may be in line already, so it attends once its first try has taken this long.
 const STUCK_AFTER_US: u64 = 250_000;
 
+/// A waiter whose node has stood still for less must not be passed over. The time between two of
+/// its sends counts too, and the rest of the ushers' patience is for its message's way.
+const EXCUSED_AFTER_US: u64 = 1_200_000;
+
 pub struct Caller {
     pub gateway: usize,
     /// That of its gateway.
@@ -29,6 +33,9 @@ pub struct Caller {
     /// When its client goes away.
     hang_up_at_us: u64,
     has_ended: bool,
+    /// When its gateway last ran, and when it was last attending then.
+    pub awake_us: u64,
+    present_us: u64,
 }
 
 impl Caller {
@@ -105,6 +112,8 @@ impl Pops<'_, '_> {
             repeat_at_us,
             hang_up_at_us,
             has_ended: false,
+            awake_us: now_us,
+            present_us: now_us,
         });
         self.world.env.note(format_args!("request {number} is {kind:?} on {keys:?} by c{gateway}"));
         let keys = if matches!(kind, Kind::Wait(_)) { keys } else { vec![keys[0]] };
@@ -115,9 +124,14 @@ impl Pops<'_, '_> {
     pub(super) fn tick_caller(&mut self, number: usize) {
         let (now_us, caller) = (self.now_us(), &mut self.callers[number]);
         let gateway = &self.world.gateways[caller.gateway];
+        if !caller.has_ended && now_us >= caller.present_us + EXCUSED_AFTER_US {
+            self.records[number].excuse();
+        }
         if caller.has_ended || gateway.is_frozen {
             return;
         }
+        caller.awake_us = now_us;
+        caller.present_us = if caller.is_attending { now_us } else { caller.present_us };
         if gateway.life != caller.life || caller.is_attending && now_us >= caller.hang_up_at_us {
             return self.end_caller(number);
         }

@@ -27,7 +27,7 @@ pub struct Waiting {
     pub time_up_us: u64,
     /// When it was first told that it waits.
     pub listed_us: Option<u64>,
-    /// It has been silent or absent for long enough to be passed over.
+    /// The schedule has stopped its own node for long enough to have it passed over.
     pub is_excused: bool,
 }
 
@@ -38,8 +38,6 @@ pub struct Record {
     began_us: u64,
     /// When the sends were made that are not known to have missed.
     pub open_sends_us: Vec<u64>,
-    /// When it last stopped being some node's guest.
-    pub present_us: u64,
     /// When its caller ended or went away.
     pub left_us: u64,
     answered_us: u64,
@@ -69,7 +67,6 @@ impl Record {
             keys,
             began_us: now_us,
             open_sends_us: Vec::new(),
-            present_us: now_us,
             left_us: u64::MAX,
             answered_us: u64::MAX,
             taken: None,

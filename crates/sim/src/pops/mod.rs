@@ -14,6 +14,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use onetrip_commands::awaited::TryId;
 use onetrip_commands::blocking::{BlockingPop, ENDED, Source};
+use onetrip_commands::limits::LINE_WAITERS;
+use onetrip_commands::turn::Overflow;
 use onetrip_commands::{Command, Executor, Moment, Once, Op, Reply};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::usher::{Seat, Usher};
@@ -52,12 +54,16 @@ enum Purpose {
     Closing(usize),
     /// It reads what is left in that key.
     Remains(usize),
+    /// It replaces that overflow of that key, for that node's usher.
+    Fold(NodeId, usize, Option<Overflow>),
     PassOver,
 }
 
 struct Pops<'a, 'w> {
     world: &'a mut World<'w>,
     dice: Dice,
+    /// How many waiters a line lists.
+    room: usize,
     sources: Vec<Source>,
     /// These two are by the request's number.
     records: Vec<Record>,
@@ -111,12 +117,13 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
         world.run_until(start_us);
         let sources = Vec::from_iter(blocking_pop(&[0, 1, 2, 3]).sources());
         world.env.watched = sources.clone();
-        sources.iter().for_each(|it| world.env.executor.awaited().set_overflow(it, Some(0)));
+        sources.iter().for_each(|it| world.env.executor.awaited().set_attended(it, true));
         let (records, callers, ushers, guests, mail, pending, serial, remains) = Default::default();
-        let (world, dice) = (&mut world, dice.fork());
+        let (world, room, dice) = (&mut world, dice.pick(&[1, 2, LINE_WAITERS]), dice.fork());
         let mut pops = Pops {
             world,
             dice,
+            room,
             sources,
             records,
             callers,
@@ -205,6 +212,10 @@ impl Pops<'_, '_> {
             }
             (Purpose::View(node, key, asked_us), reply) => {
                 self.hear_view(node, key, asked_us, reply)
+            }
+            (Purpose::Fold(node, key, seen), _) => {
+                let now_us = self.now_us();
+                self.usher(node, key).handle_folded(now_us, seen)
             }
             (Purpose::Closing(number), Some(reply)) => self.note_outcome(number, &reply),
             (Purpose::Remains(key), Some(reply)) => {

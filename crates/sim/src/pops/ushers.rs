@@ -9,12 +9,11 @@ use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::transaction::TRIES_STREAM;
 use onetrip_protocol::usher::{Action, Seat, Tried, Usher};
 
-use super::judge::Kind;
 use super::{KEYS, Pops, Purpose, REQUEST_TIMEOUT_US};
 use crate::world::EPOCH_MS;
 
-/// A waiter that has been absent for less must not be passed over.
-const EXCUSED_AFTER_US: u64 = 1_400_000;
+/// A node has fallen silent once it has answered no ping for this long.
+const SILENT_AFTER_US: u64 = 1_500_000;
 
 /// A try may fail at once, and time must pass before the next.
 const LEAST_DELAY_US: u64 = 5_000;
@@ -43,9 +42,9 @@ impl Pops<'_, '_> {
         usize::from(node) % self.world.gateways.len()
     }
 
-    fn usher(&mut self, node: NodeId, key: usize) -> &mut Usher {
+    pub(super) fn usher(&mut self, node: NodeId, key: usize) -> &mut Usher {
         let life = self.world.machines[usize::from(node)].life;
-        &mut self.ushers.entry((node, key)).or_insert((life, Usher::default())).1
+        &mut self.ushers.entry((node, key)).or_insert((life, Usher::with_room(self.room))).1
     }
 
     fn post(&mut self, guest: Guest, mail: Mail) {
@@ -78,7 +77,7 @@ impl Pops<'_, '_> {
             caller.command.placement(self.world.env.setup.shards) == Placement::Several;
         match mail {
             Mail::Attend(_) => {
-                self.usher(node, key).handle_attend(seat, wait.ticket(), spans_shards)
+                self.usher(node, key).handle_attend(seat, wait.place(), spans_shards)
             }
             Mail::Offer(_) => self.post(guest, Mail::Take(guest, wait.next_try())),
             Mail::Take(_, attempt) => self.usher(node, key).handle_accept(seat, attempt),
@@ -101,6 +100,11 @@ impl Pops<'_, '_> {
                 usher.handle_logged(view);
             }
         }
+        let called = self.pending.values().filter_map(|(_, _, purpose)| match *purpose {
+            Purpose::Called(_, _, guest, shown) => Some((guest, shown)),
+            _ => None,
+        });
+        Vec::from_iter(called).into_iter().for_each(|(guest, shown)| self.follow_run(guest, shown));
         let held = self.world.env.executor.awaited().take_held_views();
         for (&(_, key), (_, usher)) in &mut self.ushers {
             held.get(&self.sources[key]).into_iter().for_each(|it| usher.handle_held(it.clone()));
@@ -112,9 +116,10 @@ impl Pops<'_, '_> {
             }
             let status = machine.status(self.sources[key].key.shard(self.world.env.setup.shards));
             let now_us = self.now_us();
-            let usher = self.usher(node, key);
+            let (_, usher) = self.ushers.get_mut(&(node, key)).expect("it was listed");
             usher.set_leading(status.is_some_and(|status| status.is_leader));
-            for action in usher.poll(now_us, |_| true) {
+            let awake_us = |seat| self.callers[self.guests[&seat].number].awake_us;
+            for action in usher.poll(now_us, |seat| now_us >= awake_us(seat) + SILENT_AFTER_US) {
                 self.act(node, key, action);
             }
         }
@@ -128,9 +133,8 @@ impl Pops<'_, '_> {
         for (seat, Guest { node, key, number, .. }) in
             Vec::from_iter(self.guests.extract_if(.., has_gone))
         {
-            self.records[number].present_us = self.now_us();
             if let Some((_, usher)) = self.ushers.get_mut(&(node, key)) {
-                usher.handle_leave(seat);
+                usher.handle_leave(seat, self.callers[number].has_ended());
             }
         }
         let running = self.world.machines.iter().filter(|it| it.process.is_some());
@@ -159,6 +163,7 @@ impl Pops<'_, '_> {
 
     fn act(&mut self, node: NodeId, key: usize, action: Action) {
         let (now_us, gateway) = (self.now_us(), self.gateway_of(node));
+        let date_ms = self.world.gateway_clock_ms(gateway);
         match action {
             Action::Read(asked_us) => self.read_view(node, key, asked_us),
             Action::Offer(seat) => self.post(self.guests[&seat], Mail::Offer(self.guests[&seat])),
@@ -176,28 +181,38 @@ impl Pops<'_, '_> {
                     Purpose::Called(guest.number, now_us, guest, shown),
                 );
             }
-            Action::Dismiss(seat) => {
-                let guest = self.guests.remove(&seat).expect("it was a guest");
-                self.records[guest.number].excuse();
-            }
+            Action::Dismiss(seat) => _ = self.guests.remove(&seat).expect("it was a guest"),
             Action::PassOver(ids) => {
-                for (number, record) in self.records.iter_mut().enumerate() {
-                    let Kind::Wait(waiting) = record.kind else { continue };
-                    let wait =
-                        turn::Wait::new(self.callers[number].command.clone(), waiting.since_ms);
-                    if ids.contains(&wait.ticket().0)
-                        && now_us >= record.present_us + EXCUSED_AFTER_US
-                    {
-                        record.excuse();
-                    }
-                }
                 self.world.env.note(format_args!("n{node} passes over {} in key {key}", ids.len()));
-                let date_ms = self.world.gateway_clock_ms(gateway);
-                let command = turn::pass_over(&self.sources[key].key, &ids, date_ms);
-                self.show_to_leader(node, &command);
-                self.submit(gateway, 1, command, Purpose::PassOver);
+                self.keep_up(
+                    node,
+                    turn::pass_over(&self.sources[key].key, &ids, date_ms),
+                    Purpose::PassOver,
+                );
+            }
+            Action::Fold(fold) => {
+                self.world.env.note(format_args!("n{node} makes {fold:?} in key {key}"));
+                self.keep_up(
+                    node,
+                    fold.command(&self.sources[key], date_ms),
+                    Purpose::Fold(node, key, fold.seen),
+                );
             }
         }
+    }
+
+    /// Tells the node's ushers if the leader's own run of the guest's try has ended its wait.
+    fn follow_run(&mut self, guest: Guest, shown: Option<TryId>) {
+        if shown.is_some_and(|shown| self.world.env.executor.awaited().take_ended(shown)) {
+            let id = turn::Wait::new(self.callers[guest.number].command.clone(), 0).id();
+            let ushers = self.ushers.range_mut((guest.node, 0)..(guest.node, KEYS.len()));
+            ushers.for_each(|(_, (_, usher))| usher.handle_ended(id));
+        }
+    }
+
+    fn keep_up(&mut self, node: NodeId, command: Command, purpose: Purpose) {
+        self.show_to_leader(node, &command);
+        self.submit(self.gateway_of(node), 1, command, purpose);
     }
 
     fn show_to_leader(&mut self, node: NodeId, command: &Command) -> Option<TryId> {
@@ -237,6 +252,7 @@ impl Pops<'_, '_> {
         shown: Option<TryId>,
         reply: Option<Bytes>,
     ) {
+        self.follow_run(guest, shown);
         let awaited = self.world.env.executor.awaited();
         let was_run = shown.is_some_and(|shown| !awaited.remove_try(shown));
         let now_us = self.now_us();
@@ -250,10 +266,10 @@ impl Pops<'_, '_> {
                 self.records[number].note_miss(sent_us, now_us);
                 Tried::Missed
             }
-            _ => Tried::Ended,
+            _ => Tried::Unknown,
         };
-        if tried != Tried::Missed && self.guests.remove(&guest.seat).is_some() {
-            self.records[number].present_us = now_us;
+        if tried != Tried::Missed {
+            self.guests.remove(&guest.seat);
         }
         if let Some((_, usher)) = self.ushers.get_mut(&(guest.node, guest.key)) {
             usher.handle_tried(now_us, guest.seat, tried);

@@ -17,7 +17,7 @@ fn pop_from(key: &str) -> BlockingPop {
 
 pub fn join(world: &World, key: &str) {
     let awaited = world.env.executor.awaited();
-    pop_from(key).sources().for_each(|source| awaited.join(&source, WAITER));
+    pop_from(key).sources().for_each(|source| awaited.join(&source, WAITER, 0));
 }
 
 pub fn accept(world: &World, key: &str) {

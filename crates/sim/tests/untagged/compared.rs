@@ -80,7 +80,7 @@ fn add_waiter(cluster: &Cluster, key: &str) {
     let attempt = pop.attempt(&Once::with_life("waiter".into(), 600_000), Moment::default());
     let (attempt, awaited) = (attempt.unwrap(), cluster.world.env.executor.awaited());
     let places = Vec::from_iter(pop.sources().map(|source| (source, (0, 0))));
-    places.iter().for_each(|(source, id)| awaited.join(source, *id));
+    places.iter().for_each(|(source, id)| awaited.join(source, *id, 0));
     let accepted = Try { attempt: blocking::in_turn(&attempt), until_ms: u64::MAX, places };
     awaited.add_try(attempt.keys[0].shard(SHARDS), accepted);
 }

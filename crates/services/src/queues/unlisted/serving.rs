@@ -155,7 +155,7 @@ impl Queues {
             Counter { queue: Queue::new(), opener: id }
         });
         counter.queue.join((wait.since, id));
-        self.node.host.awaited().join(&wait.source, id);
+        self.node.host.awaited().join(&wait.source, id, wait.since.0);
         self.review(state, &wait.source);
         state.by_token.insert((wait.token(), id));
         let line = line.clone();

@@ -30,7 +30,7 @@ impl Standbys {
     pub fn add(&mut self, awaited: &Awaited, line: &Arc<Line>, number: u64, standby: Standby) {
         let id = (line.id, number);
         for source in &standby.sources {
-            awaited.join(source, id);
+            awaited.join(source, id, standby.since.0);
             let places = self.by_source.entry(source.clone()).or_default();
             places.insert((standby.since, id), line.clone());
         }

@@ -6,7 +6,7 @@
 
 use onetrip_commands::transaction::{AttemptId, Beneath, Step, StepReply};
 use onetrip_commands::{
-    Cells, Command, Executor, Key, Outcome, Postponed, Scan, is_late_for_all_spans,
+    Cells, Command, Executor, Key, Outcome, Postponed, Scan, is_late_for_all_spans, restore,
 };
 
 use super::Pipeline;
@@ -141,7 +141,7 @@ impl Pipeline<'_, '_> {
                 }
                 Outcome::Overdue(key) => key,
             };
-            if self.is_kept_for_waiters(&overdue, now_ms)? {
+            if !restore::has_pass(command) && self.is_kept_for_waiters(&overdue, now_ms)? {
                 return give_way_at(command, &overdue).ok_or(Blocker::Waiters);
             }
             let expiry = self.cx.executor.expire(&overdue, &self.shard.tail.over(self.cx.store));

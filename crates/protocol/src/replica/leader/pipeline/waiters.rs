@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use onetrip_commands::awaited::{self, LONGEST_WAIT_MS, Overtaken};
 use onetrip_commands::transaction::{Step, StepReply};
-use onetrip_commands::{Command, Effects, Key, blocking};
+use onetrip_commands::{Command, Effects, Key, blocking, restore};
 
 use super::{ExecutionMode, Pipeline};
 use crate::deadline::TermTime;
@@ -62,7 +62,7 @@ impl Pipeline<'_, '_> {
         let born_ms = Step::heading(write.command()).map(|it| it.id.born_ms());
         // A job has waited before it began.
         if self.shard.job.as_ref().is_some_and(|job| job.writer == write.request.id)
-            || self.is_limited(whom) && !self.has_time_left(write, born_ms)
+            || self.is_limited() && !self.has_time_left(write, born_ms)
             || !self.phase.has_logged_barrier() && broken(Break::NewLeaderOvertakes)
             || broken(Break::WaiterIsOvertaken)
         {
@@ -78,7 +78,7 @@ impl Pipeline<'_, '_> {
             // A decision must free its locks, or the waiters could not be served.
             _ if born_ms.is_some() => Ok(refusal(StepReply::GaveWay.encode())),
             _ => {
-                if self.is_limited(whom) {
+                if self.is_limited() {
                     self.throttles.holds.held_us.insert(write.request.id, self.cx.now.mono_us);
                 }
                 if whom == Overtaken::Waiters {
@@ -91,10 +91,8 @@ impl Pipeline<'_, '_> {
 
     /// Whether a write that has waited for long goes ahead. Otherwise it waits until its deadline,
     /// and is then refused like any other.
-    fn is_limited(&self, whom: Overtaken) -> bool {
-        whom == Overtaken::PutBack
-            || !self.core.settings.version.has(Version::V0_7)
-            || broken(Break::HeldWriteGoesAhead)
+    fn is_limited(&self) -> bool {
+        !self.core.settings.version.has(Version::V0_7) || broken(Break::HeldWriteGoesAhead)
     }
 
     /// Has younger pushes to the write's keys wait behind it.
@@ -122,7 +120,7 @@ impl Pipeline<'_, '_> {
         let is_late = self.cx.now.wall_ms.abs_diff(command.clock_ms()) >= LONGEST_WAIT_MS;
         let is_serving = self.cx.executor.awaited().is_serving(&command.keys, cells);
         self.shard.warming.check(self.cx)?;
-        if !is_serving || is_late && self.is_limited(Overtaken::Waiters) {
+        if !is_serving || restore::has_pass(command) || is_late && self.is_limited() {
             return Ok(());
         }
         self.hold_pushes(command);
@@ -157,6 +155,9 @@ impl Pipeline<'_, '_> {
         }
         let mode = ExecutionMode { may_read_disk: true, is_long: false };
         let Output { effects, reply, .. } = self.execute(attempt, None, mode).ok()?;
+        if self.cx.executor.take_overtaken().is_some() {
+            return None;
+        }
         let has_effects = !effects.is_empty();
         self.log_unasked(attempt, effects);
         Some((reply, has_effects))
