@@ -20,6 +20,8 @@ const READERS_PART: usize = 4;
 /// A connection is not charged for its first bytes, so ordinary ones never touch the shared counts.
 /// With thousands of connections that falls to what any short request needs.
 const UNCHARGED_BYTES: [usize; 2] = [4 << 10, 32 << 10];
+/// What a pop's wait for one key takes at its own node. The nodes of the key's shard take less.
+const WAITED_KEY_BYTES: usize = 6 << 10;
 
 pub struct Budget {
     limit_bytes: usize,
@@ -65,12 +67,19 @@ fn too_many(_: Elapsed) -> Reply {
     Reply::error("TRYAGAIN too many such commands are waiting")
 }
 
+enum Holder {
+    Connection,
+    Reservation,
+    /// Nobody waits for it to end, since it may never.
+    Waiter,
+}
+
 /// Bytes of the budget that are given back when it is dropped.
 pub struct Permit {
     budget: Arc<Budget>,
     account: Arc<Account>,
     bytes: usize,
-    is_reservation: bool,
+    holder: Holder,
     /// It counts what is not charged too.
     held: Held,
 }
@@ -83,8 +92,32 @@ impl Budget {
     /// An empty permit for one connection's buffers.
     pub fn connect(self: &Arc<Budget>, account: Arc<Account>) -> Permit {
         self.connections.fetch_add(1, Relaxed);
+        self.permit(account, Holder::Connection, 0)
+    }
+
+    fn permit(self: &Arc<Budget>, account: Arc<Account>, holder: Holder, bytes: usize) -> Permit {
         let held = Held::new(Part::Connections, 0);
-        Permit { budget: self.clone(), account, bytes: 0, is_reservation: false, held }
+        let mut permit = Permit { budget: self.clone(), account, bytes: 0, holder, held };
+        permit.set_bytes(bytes);
+        permit
+    }
+
+    /// Room for a pop's places in the lines of so many keys. The first comes with its connection.
+    /// Half of the allowance is left to the connections.
+    pub fn admit_waiter(
+        self: &Arc<Budget>,
+        account: Arc<Account>,
+        keys: usize,
+    ) -> Result<Permit, Reply> {
+        let bytes = keys.saturating_sub(1) * WAITED_KEY_BYTES;
+        if bytes > 0
+            && account.held_bytes.load(Relaxed) + bytes > self.allowance_bytes(&account) / 2
+        {
+            return Err(Reply::error(
+                "TRYAGAIN this user's pops wait for too many keys at this node; see memory_mb",
+            ));
+        }
+        Ok(self.permit(account, Holder::Waiter, bytes))
     }
 
     /// The most that `account` may hold while the others hold what they do now.
@@ -113,12 +146,8 @@ impl Budget {
                 account.released.notified().await;
             }
             account.reservations.fetch_add(1, Relaxed);
-            let (budget, count) = (self.clone(), fitting_in(8).min(most).max(1));
-            let held = Held::new(Part::Connections, 0);
-            let mut permit =
-                Permit { budget, account: account.clone(), bytes: 0, is_reservation: true, held };
-            permit.set_bytes(count * each_bytes);
-            (permit, count)
+            let count = fitting_in(8).min(most).max(1);
+            (self.permit(account.clone(), Holder::Reservation, count * each_bytes), count)
         };
         timeout(longest_wait, reservation).await.map_err(too_many)
     }
@@ -172,11 +201,13 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         self.set_bytes(0);
-        if self.is_reservation {
-            self.account.reservations.fetch_sub(1, Relaxed);
-            self.account.released.notify_one();
-        } else {
-            self.budget.connections.fetch_sub(1, Relaxed);
+        match self.holder {
+            Holder::Connection => _ = self.budget.connections.fetch_sub(1, Relaxed),
+            Holder::Reservation => {
+                self.account.reservations.fetch_sub(1, Relaxed);
+                self.account.released.notify_one();
+            }
+            Holder::Waiter => {}
         }
     }
 }
@@ -208,6 +239,17 @@ mod tests {
         assert!(crowds[1][0].is_tight());
         drop(crowds);
         assert_eq!((budget.held_bytes.load(Relaxed), budget.connections.load(Relaxed)), (0, 0));
+    }
+
+    #[test]
+    fn pops_on_many_keys_are_refused_until_others_have_ended() {
+        let (budget, account) = (Budget::new(LIMIT_BYTES), Account::new(true));
+        let admit = |keys| budget.admit_waiter(account.clone(), keys).ok();
+        let admitted = Vec::from_iter((0..2_000).map_while(|_| admit(128)));
+        assert_eq!(admitted.len(), LIMIT_BYTES / 4 / (127 * WAITED_KEY_BYTES));
+        assert!(admit(1).is_some());
+        drop(admitted);
+        assert!(admit(128).is_some());
     }
 
     #[tokio::test]

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::admission::{OUT_OF_TOUCH, wait_for_lease};
 use super::batch::SKIPPED;
 use super::state::{Handled, Session};
+use crate::budget::Permit;
 use crate::replies::Purpose;
 use crate::resp::{self, Version};
 
@@ -22,6 +23,8 @@ use crate::resp::{self, Version};
 #[derive(Default)]
 pub(super) struct Popping {
     is_under_way: bool,
+    /// What it is charged meanwhile.
+    permit: Option<Permit>,
     /// Set once its first try has found nothing. It takes a reason to end the wait.
     ending: Option<oneshot::Sender<&'static str>>,
     /// The token of its batch, and the flag that says that the client has given that batch up.
@@ -78,6 +81,9 @@ impl Session {
         self.after_earlier(async {}, move |session, ()| {
             session.arrived_after = arrived_after;
             let sent = session.time_of_sending(false)?;
+            let permit =
+                session.shared.budget.admit_waiter(session.account(), pop.sources().count())?;
+            popping.permit = Some(permit);
             let request = PopRequest { pop, token, sent, batch_age, follows_a_pop };
             let events = session.shared.services.waiters.pop(request)?;
             session.popping.insert(popping).is_under_way = true;
@@ -159,7 +165,7 @@ impl Session {
                 PopEvent::Asks(consent) if may_get_data => _ = consent.send(()),
                 PopEvent::Asks(_) => {}
                 PopEvent::Ends(answer, handover) => {
-                    (popping.is_under_way, popping.ending) = (false, None);
+                    (popping.is_under_way, popping.ending, popping.permit) = (false, None, None);
                     return session.answer_pop(answer.unwrap_or_else(Reply::from), handover);
                 }
             }
