@@ -24,7 +24,9 @@ It goes in rounds of an eighth of `erase_within_s`.
 | Where a value lingers | What removes it |
 |---|---|
 | Tables | RocksDB's `ttl`, which takes old upper files down to the last level. Untouched files there are not rewritten. |
-| Blob files | A sweep of all of them, every third round. |
+| Tables of the last level that a backup has kept | The release of a snapshot, each round. |
+| The expiry index, after a life was extended | The leader walks it, each round. |
+| Blob files | A sweep of all of them, every third round. A start goes on with it. |
 | The manifest, which names the ends of dead tables | A new one, each round. |
 | The log that is retained for followers | Each round gives up what the last had found committed. |
 | The log's last entry, which stays for its term | The leader logs an empty one. |

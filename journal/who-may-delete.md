@@ -34,7 +34,7 @@ It does not find single lost cells, or a set that 0.6.0 has emptied and then giv
 
 ## Every path that deletes or rewrites
 
-Paths are under `crates/storage/src/`, unless they begin with `server`.
+Paths are under `crates/storage/src/`, unless they begin with another crate.
 
 | What | Where | Why nothing needed is lost |
 |---|---|---|
@@ -59,6 +59,8 @@ Paths are under `crates/storage/src/`, unless they begin with `server`.
 | Shortening deleted files | `delete_scheduler.rs` | The file has no name left, and the folder is synced. |
 | A damaged folder's contents | `server/src/serve/folder.rs` | They are moved, not deleted. |
 | Quarantined copies | The same | The node has caught up, and the latest stays. |
+| A quarantined store and log | `server/src/serve/quarantine.rs` | A copy lacks room, and every shard has a leader that serves. |
+| Stray cells of the expiry index | `commands/src/keyspace/strays.rs` | They go through the log, and their key has no time to live at that index. |
 
 Only the first two rest on types that exist for this purpose. The others rest on the order of calls in one module each, which the tests in
 `storage/tests/faults/` cut at every kind of system call.

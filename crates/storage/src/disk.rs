@@ -7,7 +7,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use onetrip_commands::Cells;
@@ -31,6 +31,8 @@ use crate::{
     CellsId, CellsView, DiskSettings, DiskStats, Frozen, Holds, LogPage, OnFailure, ShardSave,
     Staged, StorageError, Watcher, delete_scheduler, folder, vetting,
 };
+
+const SWEEP_EVERY_ROUNDS: u64 = 3;
 
 /// An open data folder. Any thread may use it, and a call waits for the disk only if it says that
 /// it blocks.
@@ -445,7 +447,16 @@ impl Disk {
     pub fn erase(&self, number: u64) -> Result<(), StorageError> {
         self.log.erase();
         hot_cells::remove_older_than(&self.dir.join("store"), self.erasure_round);
-        self.store.erase(number.is_multiple_of(3))
+        self.store.erase(number.is_multiple_of(SWEEP_EVERY_ROUNDS))
+    }
+
+    /// Call after a start, with the last round and its time. A sweep of the blob files can take
+    /// hours, so this goes on with the files that the last one had not replaced.
+    pub fn resume_erasure(&self, number: u64, began: SystemTime) {
+        if number >= SWEEP_EVERY_ROUNDS {
+            let rounds_since = (number % SWEEP_EVERY_ROUNDS) as u32;
+            self.store.sweep_older_than(began - self.erasure_round * rounds_since);
+        }
     }
 
     /// While this is set, the log confirms nothing, just as if the disk hung, but it still gives up

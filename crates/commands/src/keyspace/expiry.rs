@@ -101,6 +101,7 @@ pub fn sweep(
     let index = match deadlines {
         Deadlines::Expiries => layout::EXPIRY_INDEX,
         Deadlines::Timers => layout::TIMER_INDEX,
+        Deadlines::Strays => return super::strays::sweep(now_ms, from, limit, cells),
     };
     let (start, until) = ([index], layout::index_cell(index, now_ms, b""));
     let from = from.max(&start);
@@ -132,7 +133,7 @@ pub fn sweep(
             let header = &slot.header;
             bytes += header.value.string_bytes();
             let ends_ms = match deadlines {
-                Deadlines::Expiries => header.expire_at_ms,
+                Deadlines::Expiries | Deadlines::Strays => header.expire_at_ms,
                 Deadlines::Timers => timer::is_current(header, &value).then_some(0),
             };
             match ends_ms {

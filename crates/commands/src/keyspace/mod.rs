@@ -32,6 +32,7 @@ pub mod line;
 pub mod list;
 pub mod loan;
 mod slot;
+pub(crate) mod strays;
 pub mod stream;
 pub mod string;
 pub mod timer;

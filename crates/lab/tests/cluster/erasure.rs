@@ -47,9 +47,9 @@ fn deleted_and_overwritten_values_leave_every_file_and_the_others_stay() {
     });
     let nodes = cluster.names();
     let call = |command: &[&[u8]]| insist(&cluster, &nodes[0], command);
-    let secrets = [(1, 4_000), (2, 100_000), (3, 4_000), (4, 100), (5, 64), (6, 4_000)];
+    let secrets = [(1, 4_000), (2, 100_000), (3, 4_000), (4, 100), (5, 64), (6, 4_000), (9, 64)];
     let secrets = secrets.map(|(seed, bytes)| noise(seed, bytes));
-    let [small, large, overwritten, in_token, name, brief] = &secrets;
+    let [small, large, overwritten, in_token, name, brief, session] = &secrets;
     let kept = [(b"{ana}:kept", noise(7, 4_000)), (b"{bob}:kept", noise(8, 100_000))];
     call(&[b"FEED", b"NOW"]);
     kept.iter().for_each(|(key, value)| assert!(call(&[b"SET", *key, value]).is_ok()));
@@ -57,6 +57,10 @@ fn deleted_and_overwritten_values_leave_every_file_and_the_others_stay() {
         assert!(call(&[b"SET", key, value]).is_ok());
     }
     call(&[b"HSET", b"{dan}:a", name, in_token]);
+    let session = [b"{fay}:", &session[..]].concat();
+    [b"8000", b"9000"]
+        .into_iter()
+        .for_each(|life| drop(call(&[b"SET", &session, b"1", b"EX", life])));
     let login: &[u8] =
         b"redis.call('HINCRBY', KEYS[1], 'n', 1) return redis.call('HGETALL', KEYS[1])";
     call(&[b"ONCE", b"login", b"EVAL", login, b"1", b"{dan}:a"]);
@@ -70,6 +74,7 @@ fn deleted_and_overwritten_values_leave_every_file_and_the_others_stay() {
     call(&[b"DEL", b"{bob}:a"]);
     call(&[b"SET", b"{cyd}:a", b"nobody"]);
     call(&[b"DEL", b"{dan}:a"]);
+    call(&[b"DEL", &session]);
     call(&[b"SET", b"{eve}:a", brief]);
     call(&[b"GETDEL", b"{eve}:a"]);
     // A shard keeps a node's last reply until its next write.

@@ -221,6 +221,35 @@ fn a_node_with_no_room_left_waits_for_some_though_its_shards_need_it() {
 }
 
 #[test]
+fn data_that_was_set_aside_gives_way_to_the_copies_that_replace_it() {
+    let (disks, cluster) = with_small_disks("three-regions", 1);
+    let names = cluster.names();
+    let (others, damaged) = (names[..2].to_vec(), &names[2]);
+    cluster.assert_settles();
+    // No copy is taken with so little, but the log still is.
+    let free_bytes = gauge(&cluster, damaged, "disk_least_free_bytes") * 0.6;
+    cluster.apply(Fault::kill([damaged]));
+    let folder = cluster.node(damaged).data;
+    fs::write(folder.join("DAMAGED"), "a bit has flipped").unwrap();
+    cluster.apply(Fault::Pause { nodes: others.clone() });
+    cluster.apply(Fault::start([damaged]));
+    let room = fs::File::create(disks.file_of(&cluster, damaged)).unwrap();
+    room.set_len(free_bytes as u64).unwrap();
+    let copy = eventually("the data is set aside", || {
+        let mut copies = fs::read_dir(folder.join("set-aside")).ok()?.flatten();
+        Some(copies.find(|copy| copy.file_name() != "next")?.path())
+    });
+    assert!(copy.join("store").exists());
+
+    cluster.apply(Fault::Resume { nodes: others });
+    eventually("its store is deleted", || (!copy.join("store").exists()).then_some(()));
+    disks.give_room(&cluster, damaged);
+    cluster.assert_settles();
+    assert!(copy.join("WHY").exists());
+    fs::remove_dir_all(folder.join("set-aside")).unwrap();
+}
+
+#[test]
 fn no_node_may_be_stopped_beside_a_nearly_full_disk() {
     let (disks, cluster) = with_small_disks("three-regions", 1);
     let nodes = cluster.names();

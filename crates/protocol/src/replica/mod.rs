@@ -155,6 +155,8 @@ struct Core {
     standby: Standby,
     /// How far [`Core::clock`] is ahead of the monotonic clock. It changes only with a handoff.
     clock_offset_ms: i64,
+    /// The rounds of erasure that have begun since it last walked the whole expiry index as leader.
+    unswept_rounds: u32,
 }
 
 impl Core {
@@ -281,6 +283,7 @@ impl Replica {
             cache_bytes: None,
             standby: Standby::default(),
             clock_offset_ms: 0,
+            unswept_rounds: 0,
         };
         Ok(Replica {
             election: Election::new(&core, seed, now),

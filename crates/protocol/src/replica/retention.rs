@@ -70,7 +70,11 @@ impl Replica {
 
     /// The entries up to `index` are durable in the store, and so old that the values in them are
     /// to be erased. They stay only for a member that is being brought up to date now.
+    ///
+    /// Call it once in each round of erasure. A leader then also rids the expiry index of the names
+    /// of keys that are gone.
     pub fn erase_log(&mut self, index: Index) {
+        self.core.unswept_rounds += 1;
         let (core, leader) = (&mut self.core, self.leader.as_ref());
         // As in `handle_durable`.
         if leader.is_some_and(|leader| leader.handoff().is_some()) {

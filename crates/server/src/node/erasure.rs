@@ -3,7 +3,8 @@
 //! It goes in *rounds*, of which that time holds eight. In each, the replicas give up the entries
 //! that were committed by the round before, and the disk rewrites the files that may still hold
 //! what has been given up. An entry has thus left the files after five rounds: one until it is
-//! noted, two until a later one is the oldest, and the disk's two.
+//! noted, two until a later one is the oldest, and the disk's two. The name of a key that only
+//! the expiry index still has takes up to two more, until its leader has walked that index.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ fn run(server: &Server) -> Result<(), StorageError> {
     let first = (0, (now() + FIRST_AFTER).saturating_sub(every).min(now()), Vec::new());
     let mut was_cut_short = saved.as_ref().is_some_and(|it| now().abs_diff(it.1) < WORK_LASTS);
     let (mut number, mut at, mut committed) = saved.unwrap_or(first);
+    server.disk.resume_erasure(number, SystemTime::UNIX_EPOCH + at);
     loop {
         thread::sleep(LOOK_EVERY);
         // A write to the log would make a disk that is empty or old look less so.

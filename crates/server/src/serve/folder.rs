@@ -313,6 +313,18 @@ impl DataFolder {
         self.copies_aside()?.iter().rev().skip(1).try_for_each(fs::remove_dir_all)
     }
 
+    /// Of each copy that still has them, oldest first: its store and its log.
+    pub fn data_aside(&self) -> io::Result<Vec<Vec<PathBuf>>> {
+        let parts = |copy: PathBuf| ["store", "log"].map(|part| copy.join(part));
+        let left = |copy| Vec::from_iter(parts(copy).into_iter().filter(|part| part.exists()));
+        Ok(self.copies_aside()?.into_iter().map(left).filter(|it| !it.is_empty()).collect())
+    }
+
+    /// The copy's other files stay, as the record that this node has lost data.
+    pub fn delete_oldest_data_aside(&self) -> io::Result<()> {
+        self.data_aside()?.iter().take(1).flatten().try_for_each(fs::remove_dir_all)
+    }
+
     fn next_aside(&self) -> PathBuf {
         self.path.join(SET_ASIDE).join("next")
     }

@@ -21,6 +21,7 @@ mod node_clock;
 mod node_file;
 mod own_files;
 mod process;
+mod quarantine;
 mod reload;
 mod reverts;
 mod sampler;
@@ -253,6 +254,7 @@ async fn start_node(
     site.show(server.clone(), feed.clone());
     let node_file =
         node_file::NodeFileWriter::start(server.clone(), folder.clone(), fail_stop.clone())?;
+    server.endpoint.pool().spawn(quarantine::give_way_to_copies(server.clone(), folder.clone()));
     let driver = Driver {
         server: server.clone(),
         folder,

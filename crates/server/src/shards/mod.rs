@@ -307,6 +307,11 @@ impl Shards {
         self.host.snapshots.copies_under_way()
     }
 
+    /// Whether a snapshot has been given up for lack of room.
+    pub fn has_lacked_room_since(&self, time: std::time::Instant) -> bool {
+        self.host.snapshots.has_lacked_room_since(time)
+    }
+
     pub fn unfinished_digests(&self) -> Option<u64> {
         self.host.digests.unfinished()
     }

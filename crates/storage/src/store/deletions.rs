@@ -85,8 +85,8 @@ impl Deletions {
         self.by_cells.lock().remove(&cells);
     }
 
-    /// Takes the ranges that are worth a compaction now.
-    pub fn take_due(&self, db: &Database) -> Vec<Range> {
+    /// Takes the ranges that are worth a compaction now, and says how much they have lost.
+    pub fn take_due(&self, db: &Database) -> (Vec<Range>, u64) {
         let by_cells = self.by_cells.lock();
         let gathered = by_cells.iter().filter(|(_, it)| it.since.elapsed() > GATHER_FOR);
         let gathered =
@@ -96,10 +96,11 @@ impl Deletions {
         let mut due = Vec::from_iter(gathered.into_iter().filter(|(_, (from, to), bytes)| {
             bytes * DELETED_PARTS >= db.approximate_bytes_between(from, to)
         }));
-        if due.iter().map(|(.., bytes)| bytes).sum::<u64>() < LEAST_DELETED_BYTES {
+        let bytes = due.iter().map(|(.., bytes)| bytes).sum();
+        if bytes < LEAST_DELETED_BYTES {
             due.clear();
         }
         let mut by_cells = self.by_cells.lock();
-        due.iter().filter_map(|(cells, ..)| Some(by_cells.remove(cells)?.range)).collect()
+        (due.iter().filter_map(|(cells, ..)| Some(by_cells.remove(cells)?.range)).collect(), bytes)
     }
 }

@@ -13,7 +13,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Instant, SystemTime};
 
+use onetrip_protocol::codec;
 use parking_lot::Mutex;
 use rust_rocksdb::metadata::{FileType, LiveFilesStorageInfoOptions};
 
@@ -28,13 +30,18 @@ const TOLERATED_PARTS: u64 = 5;
 const TOLERATED_PARTS_AFTER_DELETIONS: u64 = 20;
 /// On a nearly full disk it begins with this much, since deletions must give room back.
 const TOLERATED_PARTS_IF_FULL: u64 = 50;
+/// Blob files mix all shards, so a sweep for one shard's deletions copies far more than it frees.
+/// Each is followed by a pause of this many times its length.
+const PAUSE_FACTOR: u32 = 9;
 /// A sweep copies this much at a time. The old files stay until all of it has been copied.
 const STEP_PARTS: u64 = 10;
 
 /// A sweep goes table by table, so each of its steps leaves a file for each.
 const FILES_PER_TABLE: u64 = 2 * STEP_PARTS;
-/// A file whose values are smaller than this on average, compressed, is taken for an old release's.
+/// A file whose values are larger than this on average, compressed, is as good as one of ours.
 const SMALL_BLOB_BYTES: u64 = MIN_BLOB_BYTES as u64 / 8;
+/// So is one that has no small value among its first so many.
+const SAMPLED_VALUES: u64 = 16;
 
 /// The size of a table. One blob file for this much is never too many. A sweep needs the room for a
 /// whole one.
@@ -55,19 +62,42 @@ pub struct Collector {
     due_through: AtomicU64,
     /// Deletions have made garbage, which is not to wait for more.
     has_deletions: AtomicBool,
+    replicas: u64,
+    shard_sweep: Mutex<ShardSweep>,
+}
+
+/// The sweep for deletions that are much for one shard, and little for the whole store.
+#[derive(Default)]
+struct ShardSweep {
+    /// Since the last one.
+    deleted_bytes: u64,
+    began: Option<Instant>,
+    pause_ends: Option<Instant>,
+}
+
+impl ShardSweep {
+    fn is_due(&mut self, garbage_bytes: u64, tolerated_bytes: u64) -> bool {
+        let now = Instant::now();
+        if garbage_bytes <= tolerated_bytes {
+            self.deleted_bytes = 0;
+            let pause = self.began.take().map(|began| (now - began) * PAUSE_FACTOR);
+            self.pause_ends = pause.map(|pause| now + pause).or(self.pause_ends);
+        } else if self.deleted_bytes > tolerated_bytes && self.pause_ends < Some(now) {
+            self.began.get_or_insert(now);
+        }
+        self.began.is_some()
+    }
 }
 
 pub struct BlobFile {
-    number: u64,
-    pub path: PathBuf,
+    pub number: u64,
+    path: PathBuf,
     bytes: u64,
 }
 
 impl Collector {
     pub fn new(db: &Database, settings: &DiskSettings) -> Collector {
-        let old = blob_files(db)
-            .into_iter()
-            .rfind(|it| it.mean_value_bytes().is_some_and(|it| it < SMALL_BLOB_BYTES));
+        let old = blob_files(db).into_iter().rfind(|it| it.has_small_values() == Some(true));
         Collector {
             buffer_bytes: settings.write_buffer_bytes() as u64,
             file_bytes: bytes_per_file(settings),
@@ -76,6 +106,8 @@ impl Collector {
             room: Mutex::default(),
             due_through: old.map_or(0, |file| file.number).into(),
             has_deletions: false.into(),
+            replicas: settings.replicas.max(1) as u64,
+            shard_sweep: Mutex::default(),
         }
     }
 
@@ -84,8 +116,16 @@ impl Collector {
         self.due_through.fetch_max(blob_files(db).last().map_or(0, |file| file.number), Relaxed);
     }
 
-    /// Call when deleted cells have been compacted away.
-    pub fn sweep_after_deletions(&self) {
+    /// The same for those that were written before that time.
+    pub fn sweep_older_than(&self, db: &Database, time: SystemTime) {
+        let is_old = |file: &BlobFile| Some(file.path.metadata().ok()?.modified().ok()? < time);
+        let newest = blob_files(db).into_iter().rfind(|file| is_old(file) == Some(true));
+        self.due_through.fetch_max(newest.map_or(0, |file| file.number), Relaxed);
+    }
+
+    /// Call when about so many bytes of deleted cells have been compacted away.
+    pub fn sweep_after_deletions(&self, bytes: u64) {
+        self.shard_sweep.lock().deleted_bytes += bytes;
         self.has_deletions.store(true, Relaxed);
     }
 
@@ -111,6 +151,9 @@ impl Collector {
         if has_deletions && !is_due {
             self.has_deletions.store(false, Relaxed);
         }
+        let of_a_shard = live_bytes / self.replicas / TOLERATED_PARTS_AFTER_DELETIONS;
+        let tolerated_bytes = LEAST_DELETED_BYTES.max(of_a_shard);
+        let is_due = is_due | self.shard_sweep.lock().is_due(garbage_bytes, tolerated_bytes);
         let mut room = self.room.lock();
         let own_bytes = room.as_ref().map_or(0, |it| it.bytes);
         // The copies count twice until the step ends: as written, and as reserved.
@@ -172,11 +215,37 @@ pub fn live_blob_files(rocks: &rust_rocksdb::DB) -> Result<Vec<BlobFile>, Storag
 }
 
 impl BlobFile {
-    /// The count of values follows the magic number, in a footer of 32 bytes.
-    fn mean_value_bytes(&self) -> Option<u64> {
-        let mut count = [0; 8];
-        File::open(&self.path).ok()?.read_exact_at(&mut count, self.bytes.checked_sub(28)?).ok()?;
-        self.bytes.checked_div(u64::from_le_bytes(count))
+    /// Its size alone does not tell, since a sparse bitmap of any length compresses to nothing.
+    fn has_small_values(&self) -> Option<bool> {
+        const HEADER_BYTES: u64 = 30;
+        const COMPRESSION_AT: u64 = 13;
+        /// Each value has a header that begins with its key's length and its own.
+        const VALUE_HEADER_BYTES: u64 = 32;
+        /// The count of values follows the footer's magic number.
+        const COUNT_BEFORE_END: u64 = 28;
+        let file = File::open(&self.path).ok()?;
+        let word = |at| {
+            let mut bytes = [0; 8];
+            file.read_exact_at(&mut bytes, at).ok().map(|()| bytes)
+        };
+        let number = |at| word(at).map(u64::from_le_bytes);
+        let count = number(self.bytes.checked_sub(COUNT_BEFORE_END)?)?;
+        if self.bytes.checked_div(count)? >= SMALL_BLOB_BYTES {
+            return Some(false);
+        }
+        let (is_compressed, mut at) = (word(COMPRESSION_AT)?[0] != 0, HEADER_BYTES);
+        for _ in 0..count.min(SAMPLED_VALUES) {
+            let value_at = (at + VALUE_HEADER_BYTES).checked_add(number(at)?)?;
+            let stored_bytes = number(at + 8)?;
+            // A compressed value begins with its whole length.
+            let length = || Some(codec::decode_prefix::<u32>(&word(value_at)?).ok()?.0.into());
+            let bytes = if is_compressed { length()? } else { stored_bytes };
+            if bytes < MIN_BLOB_BYTES as u64 {
+                return Some(true);
+            }
+            at = value_at.checked_add(stored_bytes).filter(|&next| next < self.bytes)?;
+        }
+        Some(false)
     }
 }
 
@@ -204,7 +273,7 @@ mod tests {
     use super::*;
     use crate::alarm::Alarm;
     use crate::space::Space;
-    use crate::store::Store;
+    use crate::store::{Store, Threads, torn_blobs};
 
     /// It has no threads, so only the test steers it.
     fn open(dir: &Path, must_exist: bool) -> Arc<Store> {
@@ -235,6 +304,84 @@ mod tests {
         std::fs::write(&used[0].path, [&whole[..whole.len() - 32], &[0; 32]].concat()).unwrap();
         let _store = open(dir.path(), true);
         assert!(!torn.exists() && used.iter().all(|file| file.path.exists()));
+    }
+
+    #[test]
+    fn a_file_that_a_failed_compaction_left_goes_while_the_store_runs() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = wasteful_store(dir.path());
+        let (torn, began) = (dir.path().join("000002.blob"), Instant::now());
+        std::fs::write(&torn, &std::fs::read(&blob_files(&store.db)[0].path).unwrap()[..999])
+            .unwrap();
+        let _threads = Threads::start(store);
+        while torn.exists() {
+            assert!(began.elapsed().as_secs() < 120, "it is still there");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    #[test]
+    fn files_that_are_being_written_do_not_pass_for_torn() {
+        let dir = tempfile::tempdir().unwrap();
+        let Store { db, .. } = &*open(dir.path(), false);
+        let (mut rng, keys) = (SmallRng::seed_from_u64(1), (0..400u32).map(u32::to_be_bytes));
+        let value = Vec::from_iter((&mut rng).random_iter::<u8>().take(MIN_BLOB_BYTES));
+        std::thread::scope(|scope| {
+            let write = || keys.clone().try_for_each(|key| db.rocks.put(key, &value));
+            let writer = scope.spawn(move || write().and_then(|()| db.rocks.flush()).unwrap());
+            while !writer.is_finished() {
+                torn_blobs::delete(db).unwrap();
+            }
+        });
+        assert!(blob_files(db).iter().all(|file| file.path.exists()));
+    }
+
+    #[test]
+    fn a_large_value_that_compresses_well_is_not_taken_for_an_old_releases() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open(dir.path(), false);
+        (1..4).for_each(|day| {
+            store.db.rocks.put([day], vec![0; MIN_BLOB_BYTES * day as usize]).unwrap()
+        });
+        store.db.rocks.flush().unwrap();
+        assert!(blob_files(&store.db)[0].bytes < SMALL_BLOB_BYTES);
+        drop(store);
+        assert_eq!(open(dir.path(), true).collector.due_through.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn a_start_goes_on_with_the_files_that_a_sweep_had_not_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let Store { db, collector, .. } = &*wasteful_store(dir.path());
+        let (old, day) = (&blob_files(db)[1], Duration::from_secs(86_400));
+        File::open(&old.path).unwrap().set_modified(SystemTime::now() - 2 * day).unwrap();
+        collector.sweep_older_than(db, SystemTime::now() - day);
+        assert_eq!(collector.due_through.load(Relaxed), old.number);
+    }
+
+    #[test]
+    fn deletions_that_are_much_for_one_of_many_shards_begin_a_sweep() {
+        let dir = tempfile::tempdir().unwrap();
+        let Store { db, .. } = &*open(dir.path(), false);
+        let (mut rng, mut value) = (SmallRng::seed_from_u64(1), vec![0; MIN_BLOB_BYTES]);
+        rng.fill(&mut value[..]);
+        let keys = (0..1600u32).map(u32::to_be_bytes);
+        keys.clone().for_each(|key| db.rocks.put(key, &value).unwrap());
+        db.rocks.flush().unwrap();
+        keys.step_by(32).for_each(|key| db.rocks.delete(key).unwrap());
+        db.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
+        let sweeps = |replicas, deleted_bytes| {
+            let collector =
+                Collector::new(db, &DiskSettings { replicas, ..DiskSettings::new(8 << 20) });
+            collector.sweep_after_deletions(deleted_bytes);
+            collector.steer_sweep(db).unwrap();
+            *collector.cutoff.lock() > 0.0
+        };
+        let bytes = 50 * MIN_BLOB_BYTES as u64;
+        assert_eq!(
+            [sweeps(1, bytes), sweeps(8, bytes / 2), sweeps(8, bytes)],
+            [false, false, true]
+        );
     }
 
     #[test]

@@ -23,6 +23,7 @@
 //! - [`deletions`]: how much space those take.
 //! - [`tight`]: getting it back when there is hardly any left.
 //! - [`garbage`]: getting back the space of very large values that were overwritten.
+//! - [`torn_blobs`]: deleting the files of such values that were never finished.
 //! - [`io_priority`]: who goes first on the disk.
 //! - [`memory`]: how much of its share RocksDB takes.
 //! - [`headroom`]: how much of the disk compactions may take.
@@ -71,7 +72,7 @@ mod write_limit;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use onetrip_protocol::ids::Index;
@@ -150,9 +151,7 @@ impl Store {
         options.add_event_listener(open_buffer.clone());
         let tables = Tables::install(&mut options, dir, settings);
         open_files::prepare(&mut options, dir, settings);
-        let torn = if must_exist && dir.is_dir() { torn_blobs::find(dir)? } else { Vec::new() };
         let (rocks, write_options) = (DB::open(&options, dir)?, tuning::write_options());
-        torn_blobs::delete(&rocks, torn)?;
         let compression = Compression::default();
         let db = Database {
             rocks,
@@ -166,6 +165,7 @@ impl Store {
             headroom,
             removals: Default::default(),
         };
+        torn_blobs::delete(&db)?;
         open_files::limit(&db, settings)?;
         let queues = (0..settings.store_threads).map(|_| Queue::default());
         let queues = Arc::new(Queues(queues.collect()));
@@ -260,7 +260,14 @@ impl Store {
         batch.delete([]);
         self.db.write(&batch)?;
         self.flusher.flush(&self.db)?;
+        // The last level keeps old values for a frozen copy. RocksDB rewrites those tables only
+        // when a snapshot is released, which never happens to one that a restart has ended.
+        drop(self.db.rocks.snapshot());
         limit_manifest("1073741824", "500")
+    }
+
+    pub fn sweep_older_than(&self, time: SystemTime) {
+        self.collector.sweep_older_than(&self.db, time);
     }
 
     /// For a caller that waits.

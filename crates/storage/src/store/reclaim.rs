@@ -18,10 +18,11 @@ use super::database::Database;
 use super::deletions::Range;
 use super::sets::Deleted;
 use super::tuning::MERGED_NEW_FILES;
-use super::{Store, garbage, tight};
+use super::{Store, garbage, tight, torn_blobs};
 use crate::{DiskSettings, StorageError};
 
 const RECHECK: Duration = Duration::from_secs(1);
+const LOOK_FOR_TORN_FILES_EVERY: Duration = Duration::from_secs(10);
 /// A range beyond these is noted again by its next walk.
 const MAX_SLOW_RANGES: usize = 64;
 /// Any client can cause those compactions, so each is followed by a pause of this many times its
@@ -89,7 +90,13 @@ impl Reclaimer {
     pub fn run(&self, store: &Store) -> Result<(), StorageError> {
         let Store { db, collector, deletions, .. } = store;
         let [mut slow_from, mut deleted_from, mut discarded_from] = [Instant::now(); 3];
+        let mut looked_at = Instant::now();
         loop {
+            if looked_at.elapsed() > LOOK_FOR_TORN_FILES_EVERY {
+                // After a failure, the next look tries again.
+                _ = torn_blobs::delete(db);
+                looked_at = Instant::now();
+            }
             let is_tight = db.space.is_within_reserve();
             let has_merged = is_tight
                 && db.property("rocksdb.num-files-at-level0") > MERGED_NEW_FILES
@@ -100,8 +107,11 @@ impl Reclaimer {
                     discarded_from = Instant::now() + RECHECK;
                 }
                 let began = Instant::now();
-                if deleted_from <= began && compact(db, &deletions.take_due(db)) {
-                    collector.sweep_after_deletions();
+                if deleted_from <= began
+                    && let (ranges, bytes) = deletions.take_due(db)
+                    && compact(db, &ranges)
+                {
+                    collector.sweep_after_deletions(bytes);
                     let pause = (began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE_FOR_DELETIONS);
                     deleted_from = Instant::now() + pause;
                 }

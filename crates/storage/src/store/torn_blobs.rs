@@ -1,4 +1,4 @@
-//! Deletes the blob files that a crash has left half written.
+//! Deletes the blob files that a crash or a failed compaction has left half written.
 //!
 //! RocksDB keeps a blob file that has no footer for ever. It would take room, and hold values that
 //! should have been erased.
@@ -8,49 +8,46 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rust_rocksdb::DB;
-
+use super::database::Database;
 use super::garbage::live_blob_files;
 use crate::StorageError;
 
 /// A footer begins with the same four bytes as its file.
 const FOOTER_BYTES: u64 = 32;
 
-/// Call it before the store is opened, since a file that is being written has no footer either.
-pub fn find(dir: &Path) -> Result<Vec<PathBuf>, StorageError> {
-    let list = || {
-        let mut torn = Vec::new();
-        for entry in fs::read_dir(dir)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|it| it == "blob") && !has_footer(&path)? {
-                torn.push(path);
-            }
-        }
-        Ok(torn)
-    };
-    list().map_err(|error| StorageError::io("listing the store's files", &error))
-}
-
-fn has_footer(path: &Path) -> io::Result<bool> {
-    let (file, mut first, mut last) = (File::open(path)?, [0; 4], [0; 4]);
-    let Some(footer_at) = file.metadata()?.len().checked_sub(FOOTER_BYTES) else {
-        return Ok(false);
-    };
-    file.read_exact_at(&mut first, 0)?;
-    file.read_exact_at(&mut last, footer_at)?;
-    Ok(footer_at > 0 && first == last)
-}
-
-/// A file that is in use stays. It is damaged, and its reads will say so.
-pub fn delete(rocks: &DB, mut torn: Vec<PathBuf>) -> Result<(), StorageError> {
-    if !torn.is_empty() {
-        let live = live_blob_files(rocks)?;
-        torn.retain(|path| live.iter().all(|it| it.path.file_name() != path.file_name()));
+/// A file that is in use stays. If it has no footer it is damaged, and its reads will say so.
+pub fn delete(db: &Database) -> Result<(), StorageError> {
+    let failed = |error| StorageError::io("deleting half-written blob files", &error);
+    let mut found = list(db.rocks.path()).map_err(failed)?;
+    if found.is_empty() {
+        return Ok(());
     }
-    torn.iter().try_for_each(|path| match fs::remove_file(path) {
-        Err(error) if error.kind() != ErrorKind::NotFound => {
-            Err(StorageError::io("deleting a half-written blob file", &error))
-        }
+    // A job that is running numbers its files from this on. The jobs of the others had ended by
+    // now, so whichever of them is ever to be in use is in the list that we then get.
+    let running_from = db.property("rocksdb.min-obsolete-sst-number-to-keep");
+    let live = live_blob_files(&db.rocks)?;
+    found.retain(|(number, _)| {
+        *number < running_from && live.binary_search_by_key(number, |it| it.number).is_err()
+    });
+    found.iter().try_for_each(|(_, path)| match delete_if_torn(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(failed(error)),
         _ => Ok(()),
     })
+}
+
+/// Each with its number.
+fn list(dir: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let number = |path: &Path| path.file_name()?.to_str()?.strip_suffix(".blob")?.parse().ok();
+    let paths = io::Result::<Vec<_>>::from_iter(fs::read_dir(dir)?.map(|it| Ok(it?.path())))?;
+    Ok(paths.into_iter().filter_map(|path| Some((number(&path)?, path))).collect())
+}
+
+/// A whole one may still have readers, and RocksDB deletes it after them.
+fn delete_if_torn(path: &Path) -> io::Result<()> {
+    let (file, mut first, mut last) = (File::open(path)?, [0; 4], [1; 4]);
+    if let footer_at @ 1.. = file.metadata()?.len().saturating_sub(FOOTER_BYTES) {
+        file.read_exact_at(&mut first, 0)?;
+        file.read_exact_at(&mut last, footer_at)?;
+    }
+    if first == last { Ok(()) } else { fs::remove_file(path) }
 }

@@ -23,7 +23,7 @@ fn open(machine: &Machine, log_bytes: u64) -> Arc<Disk> {
     Disk::open(machine.root(), settings, Arc::new(|error| panic!("{error}"))).unwrap()
 }
 
-fn wait_until(what: &str, is_done: impl Fn() -> bool) {
+pub fn wait_until(what: &str, is_done: impl Fn() -> bool) {
     let began = Instant::now();
     while !is_done() {
         assert!(began.elapsed() < Duration::from_secs(120), "timed out until {what}");

@@ -116,6 +116,10 @@ impl Snapshots {
         *self.lacked_room_at.lock() = Some(Instant::now());
     }
 
+    pub fn has_lacked_room_since(&self, time: Instant) -> bool {
+        *self.lacked_room_at.lock() > Some(time)
+    }
+
     /// Offers to this replica are accepted for as long as the result lives.
     pub fn register(&self, shard: ShardId, id: ReplicaId) -> Arc<Transfers> {
         let transfers = Arc::default();

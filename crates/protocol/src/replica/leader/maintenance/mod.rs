@@ -36,7 +36,7 @@ const LONGEST_WAIT_US: u64 = 500_000;
 
 /// The background jobs that have state of their own.
 pub struct Maintenance {
-    sweepers: [Sweeper; 2],
+    sweepers: [Sweeper; 3],
     sessions: SessionCleanup,
     idle_replies: IdleReplies,
     /// When to go on, if tags are left to check or the thread had no time.
@@ -49,7 +49,8 @@ impl Maintenance {
     /// The jobs of a leader that takes office now.
     pub fn new(core: &Core, now: Now) -> Maintenance {
         Maintenance {
-            sweepers: [Deadlines::Expiries, Deadlines::Timers].map(|it| Sweeper::new(it, now)),
+            sweepers: [Deadlines::Expiries, Deadlines::Timers, Deadlines::Strays]
+                .map(|it| Sweeper::new(it, now)),
             sessions: SessionCleanup::new(core, now),
             idle_replies: IdleReplies::default(),
             retry_at_us: None,
@@ -76,7 +77,8 @@ impl Maintenance {
             shard.has_tags_to_check(now) && may_run(core, now, phase, &shard.tail)
         };
         if self.retry_at_us.is_some()
-            || !(self.sweepers.iter().any(|sweeper| sweeper.is_due(now)) || has_tags(shard, core))
+            || !(self.sweepers.iter().any(|sweeper| sweeper.is_due(core, now))
+                || has_tags(shard, core))
         {
             return;
         }
@@ -91,8 +93,10 @@ impl Maintenance {
         if has_tags(shard, core) {
             shard.collect_empty_tags(core, cx, false);
         }
-        for sweeper in self.sweepers.iter_mut().filter(|sweeper| sweeper.is_due(now)) {
-            sweeper.step(core, cx, shard, may_run(core, now, phase, &shard.tail), false);
+        for sweeper in &mut self.sweepers {
+            if sweeper.is_due(core, now) {
+                sweeper.step(core, cx, shard, may_run(core, now, phase, &shard.tail), false);
+            }
         }
         cx.executor.end_background(step);
         self.overdue_at_us = None;

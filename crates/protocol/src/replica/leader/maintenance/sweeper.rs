@@ -2,6 +2,9 @@
 //!
 //! Deadlines are filed in the store in order of time. A sweeper walks one such index from its
 //! start, a few entries at each step, and remembers how far it has got.
+//!
+//! The one for [strays](Deadlines::Strays) walks only once in each round of erasure. It has to read
+//! every key with a time to live, so it goes slowly unless the next round finds it unfinished.
 
 use onetrip_commands::transaction::HORIZON_CELL;
 use onetrip_commands::{Cell, Deadlines, Spared};
@@ -28,6 +31,8 @@ pub struct Sweeper {
     is_busy: bool,
     /// The dry run that the next step waits for.
     warming: Option<WarmId>,
+    /// For strays: [`Core::unswept_rounds`] as the walk began.
+    rounds: u32,
 }
 
 impl Sweeper {
@@ -40,6 +45,7 @@ impl Sweeper {
             restart_at_us: now.mono_us,
             is_busy: false,
             warming: None,
+            rounds: 0,
         }
     }
 
@@ -49,8 +55,9 @@ impl Sweeper {
     }
 
     /// Whether it is time for the next step.
-    pub fn is_due(&self, now: Now) -> bool {
+    pub fn is_due(&self, core: &Core, now: Now) -> bool {
         now.mono_us >= self.step_at_us
+            && (self.deadlines != Deadlines::Strays || core.unswept_rounds > 0)
     }
 
     /// Whether it was waiting for this dry run. If so, it waits no longer.
@@ -73,7 +80,8 @@ impl Sweeper {
         if !may_run || shard.gate.is_incomplete() || !shard.has_room_for_empty_tags() {
             return;
         }
-        if now.mono_us >= self.restart_at_us && !is_warmed {
+        let is_for_strays = self.deadlines == Deadlines::Strays;
+        if now.mono_us >= self.restart_at_us && !is_warmed && !is_for_strays {
             (self.cursor, self.restart_at_us) = (Cell::new(), now.mono_us + RESTART_US);
         }
         // A short life may be over by the time its write gets here. A walk that is behind catches
@@ -87,7 +95,7 @@ impl Sweeper {
         }
         let (deadlines, limit) = (self.deadlines, core.settings.bounds.swept_per_step);
         let now_ms = match deadlines {
-            Deadlines::Expiries => now.wall_ms,
+            Deadlines::Expiries | Deadlines::Strays => now.wall_ms,
             Deadlines::Timers => shard.tail.age_ms(now),
         };
         cx.store.allow_disk_reads(is_warmed);
@@ -112,8 +120,14 @@ impl Sweeper {
         if broken(Break::NoAbortHorizon) {
             sweep.effects.retain(|(cell, _)| cell != HORIZON_CELL);
         }
+        if is_for_strays && self.cursor.is_empty() {
+            self.rounds = core.unswept_rounds;
+        }
+        if is_for_strays && !sweep.more {
+            core.unswept_rounds -= self.rounds;
+        }
         self.cursor = sweep.resume_from;
-        if sweep.more {
+        if sweep.more && (!is_for_strays || core.unswept_rounds > self.rounds) {
             (self.step_at_us, self.is_busy) = (now.mono_us + BUSY_GAP_US, true);
         }
         if deadlines == Deadlines::Expiries && !sweep.expired.is_empty() {

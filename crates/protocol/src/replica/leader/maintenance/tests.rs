@@ -32,6 +32,31 @@ fn an_expired_key_goes_unasked_and_later_its_tag() {
 }
 
 #[test]
+fn a_round_of_erasure_rids_the_expiry_index_of_deleted_keys_whose_lives_were_extended() {
+    let mut shard = Leading::serving();
+    let filed = |it: &Leading| {
+        let mut keys = Vec::new();
+        it.leader.shard.tail.over(&it.host.disk).scan_names(&[0x20], &[0x21], &mut |cell| {
+            keys.push(cell.ends_with(b"kept"));
+            true
+        });
+        [true, false].map(|is_kept| keys.iter().filter(|it| **it == is_kept).count())
+    };
+    for number in 0..100 {
+        let writes = ["SET {a}#kept v EX 900", "SET {a}# v EX 900", "EXPIRE {a}# 990", "DEL {a}#"];
+        for (seq, write) in (4 * number + 1..).zip(writes) {
+            shard.write(request(id(1, seq), &write.replace('#', &number.to_string())));
+            shard.commit();
+        }
+    }
+    maintain(&mut shard, 1_000_000);
+    assert_eq!(filed(&shard), [100, 100]);
+    shard.host.core.unswept_rounds += 1;
+    (2..20).for_each(|seconds| maintain(&mut shard, seconds * 1_000_000));
+    assert_eq!((filed(&shard), shard.host.core.unswept_rounds), ([100, 0], 0));
+}
+
+#[test]
 fn a_cold_tag_is_checked_in_a_paced_step_after_its_dry_run_and_not_in_a_tick() {
     let mut shard = Leading::serving();
     let has_home = |it: &Leading| it.leader.shard.tail.in_memory(&tag_cell(b"gold")) != Some(None);
