@@ -176,3 +176,12 @@ fn the_feed_deletes_no_consumer_of_a_group_that_one_block_makes_anew() {
     let kinds = shard.changes.iter().filter_map(|change| change.split(' ').nth(1));
     assert_eq!(Vec::from_iter(kinds), ["DestroyGroup", "SetGroup", "SetConsumer", "SetPending"]);
 }
+
+#[test]
+fn many_streams_with_a_large_entry_each_are_handed_out_in_parts() {
+    let mut shard = Shard { now_ms: 1, ..Shard::default() };
+    let keys = Vec::from_iter((0..200).map(|n| format!("{{q}}{n}")));
+    keys.iter().for_each(|key| backlog(&mut shard, key, 1, &["f", &"v".repeat(50_000)]));
+    let read = format!("XREADGROUP GROUP g ana STREAMS {}{}", keys.join(" "), " >".repeat(200));
+    assert_eq!([(); 3].map(|()| entries_in(shard.run(&read))), [84, 84, 32]);
+}

@@ -15,6 +15,9 @@ use crate::{Error, Refusal, Secret};
 
 /// Raised whenever nodes of two builds could misread each other.
 pub const WIRE_VERSION: u8 = wire_version(Version::NEWEST);
+/// That of release 0.6.0. It also speaks the version of 0.5.0, but it could finalize a cluster at
+/// forms that this program does not have.
+const NEVER_ADMITTED: u8 = 18;
 pub(crate) const ADMIN_LANE: u8 = 5;
 pub(crate) const SERVICES_LANE: u8 = 6;
 /// Nobody is trusted with more memory than this before saying who they are.
@@ -67,7 +70,7 @@ impl Preamble {
     /// Fails unless the dialer speaks some wire version from `required` up to ours.
     pub(crate) fn check_version(self, required: u8) -> Result<(), Refusal> {
         let offered = self.newest_version.max(self.version);
-        match self.version <= WIRE_VERSION && offered >= required {
+        match self.version <= WIRE_VERSION && offered >= required && offered != NEVER_ADMITTED {
             true => Ok(()),
             false => Err(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION }),
         }

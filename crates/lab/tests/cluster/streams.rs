@@ -136,6 +136,17 @@ fn a_repeat_of_a_read_with_a_dollar_and_an_id_gets_its_first_reply() {
 }
 
 #[test]
+fn what_a_dollar_stood_for_is_kept_for_as_long_as_its_token() {
+    let cluster = lost_waiters::start();
+    let read = "ONCE t PX 600000 XREAD BLOCK 2000 STREAMS {q}log $";
+    let first = cluster.insist(WEST, &words(read));
+    write(&cluster, WEST, "XADD {q}log 1-0 f v");
+    // The second token is made after a note that went by the cluster's setting has ended its life.
+    (0..2).for_each(|_| lost_waiters::outlive_tokens(&cluster, "q"));
+    assert_eq!(cluster.insist(WEST, &words(read)), first);
+}
+
+#[test]
 fn a_paused_read_takes_nothing_once_its_repeats_token_has_gone() {
     let cluster = lost_waiters::start();
     write(&cluster, WEST, "XGROUP CREATE {q}jobs g 0 MKSTREAM");

@@ -15,7 +15,7 @@ use crate::queues::{Caller, PopEvent, RETRY_AFTER, Waiters};
 use crate::sighting::Sighting;
 
 /// What `$` stood for is kept for a read's repeats for no longer than this beyond a token's life.
-const LONGEST_NOTE_MS: u64 = 3_600_000;
+const LONGEST_NOTE: Duration = Duration::from_secs(3_600);
 /// A wait that ends sooner need not read its shard's gate.
 const FIRST_LOOK_AFTER: Duration = Duration::from_secs(1);
 /// However short its token's life, a read is tried no more often than this without a signal.
@@ -118,7 +118,6 @@ impl Call {
     /// The reply of a try that is like the first send's, whichever send this is.
     async fn first_try(&mut self) -> Result<Reply, Reply> {
         let (token, sent) = (self.request.token.clone(), self.request.sent);
-        self.request.ids.get().inspect(|ids| self.request.read.set_ids(ids));
         if !self.request.read.needs_ids() {
             return self.attempt(token.as_ref(), true, sent).await;
         }
@@ -126,22 +125,35 @@ impl Call {
             let reply = self.attempt(None, true, sent).await?;
             return Ok(self.keep_ids(reply));
         };
-        // A repeat must not pass over the entries that have come since the first send.
-        let ReadRequest { read, client, .. } = &self.request;
-        let reply = submit(client, read.last_ids(moment())?, sent).await?;
-        if !still_waits(&reply) {
-            return Ok(reply);
-        }
-        let wait_ms = read.timeout.map_or(LONGEST_NOTE_MS, |it| it.as_millis() as u64);
-        let life_ms = client.longest_once_ttl_ms() + wait_ms.min(LONGEST_NOTE_MS);
-        let note =
-            blocking::note(&read.attempt(Some(&shared), true, moment())?, "ids", &reply, life_ms);
-        let first = submit(client, note, sent).await?;
-        let first = self.keep_ids(first);
-        if !still_waits(&first) {
-            return Ok(first);
+        let ids = match self.request.ids.get().cloned() {
+            // So long a wait may have outlived its note.
+            Some(ids) if self.request.batch_age >= Some(LONGEST_NOTE) => {
+                self.note_ids(&shared, &ids).await?
+            }
+            Some(ids) => ids,
+            None => {
+                let ReadRequest { read, client, .. } = &self.request;
+                let last_ids = submit(client, read.last_ids(moment())?, sent).await?;
+                if !still_waits(&last_ids) {
+                    return Ok(last_ids);
+                }
+                self.note_ids(&shared, &last_ids).await?
+            }
+        };
+        if !still_waits(&self.keep_ids(ids.clone())) {
+            return Ok(ids);
         }
         self.attempt(token.as_ref(), true, sent).await
+    }
+
+    /// Gives the ids that the first send has noted, since a repeat must not pass over the entries
+    /// that have come since.
+    async fn note_ids(&self, shared: &Once, ids: &Reply) -> Result<Reply, Reply> {
+        let ReadRequest { read, client, sent, .. } = &self.request;
+        let wait = read.timeout.unwrap_or(LONGEST_NOTE).min(LONGEST_NOTE);
+        let life_ms = client.longest_once_ttl_ms().max(shared.ttl_ms) + wait.as_millis() as u64;
+        let attempt = read.attempt(Some(shared), true, moment())?;
+        submit(client, blocking::note(&attempt, "ids", ids, life_ms), *sent).await
     }
 
     /// The token's life, also if another send has used it under a lower setting.

@@ -66,7 +66,8 @@ async fn refusal_of(node: &TestNode, version: u8, newest_version: u8) -> Option<
 async fn a_dialer_is_refused_unless_it_speaks_the_required_wire_version() {
     let node = TestNode::start(0, Security::default());
     let unknown = |offered| Some(Refusal::UnknownVersion { offered, speaks: WIRE_VERSION });
-    let previous = WIRE_VERSION - 1;
+    let [previous, of_0_6_0] = [17, 18];
+    assert_eq!(refusal_of(&node, previous, of_0_6_0).await, unknown(of_0_6_0));
     assert_eq!(refusal_of(&node, 99, 99).await, unknown(99));
     assert_eq!(refusal_of(&node, previous - 1, 0).await, unknown(previous - 1));
     assert_eq!(refusal_of(&node, previous, 0).await, None);

@@ -8,7 +8,7 @@ use crate::ops::{Answer, Scope};
 use crate::table::Verb;
 use crate::{Reply, limits, text};
 
-/// A group is given no further entries of a lone stream once its reply has this much. A greater
+/// A group is given no further entries once one reply has this much. A greater
 /// COUNT, or none, could otherwise be over a limit every time.
 const DELIVERED_BYTES: usize = limits::REPLY_BYTES / 2;
 /// Several streams have equal shares of this, since their cells may travel between shards.
@@ -152,15 +152,22 @@ fn open<'g, 'c, 'a>(
 struct Room {
     /// In the whole reply.
     entries: usize,
-    /// In one stream's part of it.
     bytes: usize,
+    /// In one stream's part of it.
+    share: usize,
 }
 
 impl Room {
+    fn most(&self) -> usize {
+        if self.bytes == 0 { 0 } else { self.entries }
+    }
+
     /// Says whether any is left.
     fn take(&mut self, reply: &Reply) -> bool {
-        (self.entries, self.bytes) = (self.entries - 1, self.bytes.saturating_sub(reply.size()));
-        self.bytes > 0
+        self.entries -= 1;
+        [self.bytes, self.share] =
+            [self.bytes, self.share].map(|it| it.saturating_sub(reply.size()));
+        self.bytes > 0 && self.share > 0
     }
 }
 
@@ -171,10 +178,10 @@ pub fn run(scope: &mut Scope, verb: Verb, args: &[&[u8]]) -> Answer {
         scope.meter.charge(args.len())?;
         starts.push(read.start(&mut scope.open_stream(verb, &args, args.len() - 2)?)?);
     }
-    let mut room = Room { entries: limits::ENTRIES_DELIVERED, bytes: 0 };
+    let mut room = Room { entries: limits::ENTRIES_DELIVERED, bytes: DELIVERED_BYTES, share: 0 };
     let mut found = Vec::new();
     for (key, start) in read.keys.iter().zip(starts) {
-        room.bytes = read.bytes_of_a_stream();
+        room.share = read.bytes_of_a_stream();
         // The call was noted above, so this one stands for no more than a look at the header.
         let mut call = scope.open_stream(Verb::XLen, std::slice::from_ref(key), 0)?;
         let entries = match (read.group, start) {
@@ -206,7 +213,7 @@ fn deliver(
     // Neighbours are read together, and a share must not bring far more cells than it has room for.
     let mut at_once = if read.streams == 1 { usize::MAX } else { 1 };
     while let Some(first) = next.take() {
-        let most = at_once.min(room.entries).min(read.most - ids.len());
+        let most = at_once.min(room.most()).min(read.most - ids.len());
         let end = ids.len() + most;
         call.stream.range(first..=Id::MAX, false, most, &mut |id, entry| {
             let Ok(reply) = entry_reply(id, Some(entry), meter) else { return false };
