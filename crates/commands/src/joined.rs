@@ -56,14 +56,14 @@ mod tests {
 
     fn joined(lines: &[&str]) -> Option<Command> {
         let single = |line| Command::single(&op(line), None, Moment::default()).unwrap();
-        join(Vec::from_iter(lines.iter().map(|line| single(line).under(Release::V0_6))).iter())
+        join(Vec::from_iter(lines.iter().map(|line| single(line).under(Release::V0_7))).iter())
     }
 
     #[test]
     fn joined_reads_are_the_block_that_multi_would_make() {
         let lines = ["MGET {a}y {a}x", "HGETALL {a}bag", "GET {a}x"];
         let block = Command::block(&lines.map(op), &[], None, Moment::default()).unwrap();
-        assert_eq!(joined(&lines), Some(block.under(Release::V0_6)));
+        assert_eq!(joined(&lines), Some(block.under(Release::V0_7)));
     }
 
     #[test]

@@ -70,7 +70,7 @@ pub fn run<'a>(
             if scope.deferral.was_too_large { large::with_sizes(error) } else { error }
         });
     let awaits_entries = program.awaits_entries && stream_reads::still_waits(&reply);
-    let reply = match program.release >= Release::V0_6 {
+    let reply = match program.release >= Release::V0_7 {
         true => reply.encode_as_outcome(),
         false => reply.encode(),
     };
@@ -120,7 +120,7 @@ fn run_calls(program: &Program, scope: &mut Scope, lua: &mut Interpreter) -> Ans
     }
     scope.know_only(&program.watches);
     scope.is_one_command = matches!(&program.calls[..], [Call::Run(spec, _)] if !spec.is_script());
-    scope.meter.allows_long_pages.set(scope.is_one_command && program.release >= Release::V0_6);
+    scope.meter.allows_long_pages.set(scope.is_one_command && program.release >= Release::V0_7);
     let mut reply_bytes = 0;
     let mut run_call = |(position, call): (usize, &Call)| {
         let published = scope.published.len();
@@ -235,7 +235,7 @@ fn eval<'a>(
             return Err(old_error.unwrap_or_else(|| unknown_in_script(words[0])));
         };
         let args = &words[1..];
-        let is_too_new = program.release < Release::V0_6 && called.had_fixed_arity(args.len());
+        let is_too_new = program.release < Release::V0_7 && called.had_fixed_arity(args.len());
         if !called.accepts(args.len()) || is_too_new {
             return Err(Reply::error("ERR Wrong number of args calling Redis command from script"));
         }

@@ -113,7 +113,7 @@ impl BlockingRead {
         moment: Moment,
     ) -> Result<Command, Reply> {
         let op = Form::Call { spec: self.spec, argv }.into();
-        let mut attempt = Command::single(&op, once, moment)?.under(Release::V0_6);
+        let mut attempt = Command::single(&op, once, moment)?.under(Release::V0_7);
         if waits {
             header::set_option(&mut attempt.program, option::AWAITS_ENTRIES);
         }

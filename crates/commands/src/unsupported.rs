@@ -34,17 +34,17 @@ const LACKED_BY_0_2: &[(Option<&str>, &str)] = &[(
     "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
 )];
 
-const LACKED_BY_0_5: &[(Option<&str>, &str)] = &[
-    (Some("functions; use EVAL"), "fcall fcall_ro function"),
-    (
-        Some("streams"),
-        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup \
+const LACKED_BY_0_5: &[(Option<&str>, &str)] =
+    &[(Some("functions; use EVAL"), "fcall fcall_ro function")];
+
+const LACKED_BY_0_6: &[(Option<&str>, &str)] = &[(
+    Some("streams"),
+    "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup \
          xrevrange xsetid xtrim",
-    ),
-];
+)];
 
 impl Spec {
-    /// Whether release 0.5.0 refused it with so many arguments, though they are accepted now.
+    /// Whether release 0.6.0 refused it with so many arguments, though they are accepted now.
     pub(crate) fn had_fixed_arity(&self, arguments: usize) -> bool {
         matches!(self.verb, Verb::ZRank | Verb::ZRevRank) && arguments > 2
     }
@@ -112,7 +112,8 @@ pub fn unknown_command(argv: &[impl AsRef<[u8]>]) -> Reply {
 pub fn unknown_to_its_release(program: &Program, name: &[u8]) -> Option<Reply> {
     let lacked = LACKED_BY_0_1.iter().filter(|_| program.release < Release::V0_2);
     let lacked = lacked.chain(LACKED_BY_0_2.iter().filter(|_| program.release < Release::V0_3));
-    let mut lacked = lacked.chain(LACKED_BY_0_5.iter().filter(|_| program.release < Release::V0_6));
+    let lacked = lacked.chain(LACKED_BY_0_5.iter().filter(|_| program.release < Release::V0_6));
+    let mut lacked = lacked.chain(LACKED_BY_0_6.iter().filter(|_| program.release < Release::V0_7));
     lacked.find(|(_, names)| is_among(names, name)).map(|&(feature, _)| unknown_call(name, feature))
 }
 

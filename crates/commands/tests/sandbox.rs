@@ -293,7 +293,7 @@ fn a_script_names_all_the_keys_that_it_builds_in_one_run() {
     let command = |count| {
         Command::parse(&["EVAL", script, "1", "{q}jobs", count], <_>::default())
             .unwrap()
-            .under(Release::V0_6)
+            .under(Release::V0_7)
     };
     assert_error(shard.submit(&command("10240")), "over the limit of 10240");
     let before = shard.seq;

@@ -102,11 +102,30 @@ fn later_options_answer_as_in_redis_8() {
         ("MGET k none", list(&[Reply::bulk("new"), Reply::Nil])),
     ] {
         let command = Command::parse(&Vec::from_iter(line.split(' ')), shard.moment()).unwrap();
-        assert_eq!(shard.submit(&command.under(Release::V0_6)), reply, "{line}");
+        assert_eq!(shard.submit(&command.under(Release::V0_7)), reply, "{line}");
     }
-    // A script of the release before must replay to the error that it had.
-    assert_error(shard.eval("redis.call('SET', KEYS[1], 1, 'IFEQ', 1)"), "syntax error");
-    assert_error(shard.eval("redis.call('ZRANK', KEYS[1], 1, 'WITHSCORE')"), "Wrong number");
+}
+
+#[test]
+fn what_earlier_releases_have_refused_is_replayed_with_their_errors() {
+    let mut shard = Shard::default();
+    shard.run("HSET h f v");
+    let call = |words: &'static str| format!("EVAL redis.call({words}) 1 k");
+    let builds = "EVAL for\tn=1,300\tdo\tredis.call('GET','{k}'..n)end 1 k";
+    for release in [Release::V0_5, Release::V0_6] {
+        for (line, error) in [
+            ("SET k 1 IFEQ 1".into(), "syntax error"),
+            ("HSCAN h 0 NOVALUES".into(), "syntax error"),
+            (call("'SET',KEYS[1],1,'IFEQ',1"), "syntax error"),
+            (call("'ZRANK',KEYS[1],1,'WITHSCORE'"), "Wrong number"),
+            (call("'XADD',KEYS[1],'*','f',1"), "streams"),
+            (builds.into(), "256"),
+        ] {
+            let words = Vec::from_iter(line.split(' '));
+            let command = Command::parse(&words, shard.moment()).unwrap();
+            assert_error(shard.submit(&command.under(release)), error);
+        }
+    }
 }
 
 #[test]

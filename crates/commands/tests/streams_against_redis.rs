@@ -164,7 +164,7 @@ impl Twins {
 
     fn submit(&mut self, command: Result<Command, Reply>) -> Reply {
         let Ok(command) = command else { return command.unwrap_err() };
-        let (command, seq) = (command.under(Release::V0_6), self.shard.seq as usize);
+        let (command, seq) = (command.under(Release::V0_7), self.shard.seq as usize);
         if !self.is_across {
             self.shard.job_step = seq.is_multiple_of(2).then_some(1 + seq % 199);
             return self.shard.submit(&command);

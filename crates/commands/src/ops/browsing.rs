@@ -37,7 +37,7 @@ pub fn hscan(call: Call) -> Answer {
         return Ok(scanning::page(0, Vec::new()));
     }
     let options =
-        scanning::Options::parse(&call.args[1..], call.meter.release.get() >= Release::V0_6)?;
+        scanning::Options::parse(&call.args[1..], call.meter.release.get() >= Release::V0_7)?;
     let wanted = if size <= SCANNED_AT_ONCE {
         size
     } else {

@@ -229,7 +229,7 @@ impl<'s, 'a> Scope<'s, 'a> {
     }
 
     fn most_keys(&self) -> usize {
-        if self.meter.release.get() >= Release::V0_6 {
+        if self.meter.release.get() >= Release::V0_7 {
             limits::REQUEST_KEYS
         } else {
             limits::KEYS_WITH_BUILT

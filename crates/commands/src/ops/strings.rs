@@ -22,7 +22,7 @@ impl<'a> Options<'a> {
         let clocks =
             [("EX", Clock::EX), ("PX", Clock::PX), ("EXAT", Clock::EXAT), ("PXAT", Clock::PXAT)];
         let for_set = call.spec.verb == Verb::Set;
-        let may_compare = for_set && call.meter.release.get() >= Release::V0_6;
+        let may_compare = for_set && call.meter.release.get() >= Release::V0_7;
         let mut options = Options::default();
         let mut words = words.iter();
         while let Some(word) = words.next() {
