@@ -131,7 +131,9 @@ fn pins_entries() {
     let Op::Token(TokenOp::Keep { id, .. }) = ops[1] else { unreachable!() };
     let keep = |header: &[u8]| Op::Token(TokenOp::Keep { id, header: header.into() });
     let ops = [keep(b"a life, one time: +OK"), keep(b"a life, two time: :12"), write(201, b":12")];
-    pins.bytes("tokens", "two", entry_of(&ops));
+    // Releases before 0.7.0 compared more of it, which their readers do not rely on.
+    pins.keep_released("bytes tokens two ");
+    pins.bytes("tokens", "two-by-their-times", entry_of(&ops));
     pins.reads("tokens", |data| entry::ops(data).eq(ops.clone()));
     pins.check();
 }

@@ -291,7 +291,7 @@ mod tests {
     #[test]
     fn a_newer_format_is_named() {
         let mut file = written();
-        file[MAGIC.len()] = 9;
-        assert!(read(&file).unwrap_err().to_string().contains("format 9"));
+        file[MAGIC.len()] = 10;
+        assert!(read(&file).unwrap_err().to_string().contains("format 10"));
     }
 }
