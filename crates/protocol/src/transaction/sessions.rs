@@ -30,7 +30,7 @@ pub enum Token<T> {
     /// The client's [`Coordinator`](super::Coordinator).
     Step(Ticket),
     /// The callers of several reads.
-    Joined(Box<Joined<T>>),
+    Joined(Joined),
 }
 
 /// Chooses the way of each of one client's commands to one shard.

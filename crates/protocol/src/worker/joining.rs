@@ -4,19 +4,19 @@
 //! could see a later state than its follower. A player's login would so write all of that player
 //! to the log of every region. One block sees one state, and needs no logging.
 //!
-//! A block can meet a limit that none of its reads would meet alone. They are then sent apart, but
-//! only if nothing has followed them meanwhile, since they might see its effects. Otherwise they
-//! are refused, and no reads are joined for a while, so that their repeat succeeds.
+//! A block can meet a limit that none of its reads would meet alone, and they are then sent apart.
+//! That must come before anything that follows them in their line, or they might see its effects.
+//! So they are also sent apart as soon as a follower comes, and the block's reply is then ignored.
 
 use std::vec::Drain;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use onetrip_commands::{Command, Key, joined, limits};
 
 use super::{Host, Order, Worker};
-use crate::client::{Completion, Failure, TOO_MANY_LONG_READS};
+use crate::client::{Completion, Failure};
 use crate::deadline::NEVER_US;
-use crate::ids::{Now, ShardId};
+use crate::ids::ShardId;
 use crate::line::Line;
 use crate::sabotage::{Break, broken};
 use crate::transaction::Token;
@@ -25,62 +25,79 @@ use crate::transaction::Token;
 const MOST_READS: usize = limits::REPLY_BYTES / limits::VALUE_BYTES - 1;
 /// How many of the orders behind some reads are searched for one that follows them.
 const LOOK_AHEAD: usize = 64;
-const PAUSE_AFTER_FAILURE_US: u64 = 60_000_000;
+/// A line's reads are joined in vain at most once in this time.
+const PAUSE_US: u64 = 1_000_000;
+
+/// Names a block of joined reads.
+pub struct Joined {
+    line: Line,
+    number: u64,
+}
 
 /// Reads of one line that are under way as one request.
-pub struct Joined<T> {
+pub(super) struct Reads<T> {
     number: u64,
     stream: u64,
-    line: Line,
-    reads: Vec<(Command, T)>,
+    all: Vec<(Command, T)>,
 }
 
 /// What one shard's sessions know of their joined reads.
-#[derive(Default)]
-pub(super) struct Joins {
+pub(super) struct Joins<T> {
     begun: u64,
-    /// The numbers of those that are still the last in their lines.
-    last: HashMap<Line, u64>,
+    /// Invariant: nothing has been submitted behind them in their lines.
+    under_way: HashMap<Line, Reads<T>>,
+    /// The lines whose reads have lately been sent apart.
+    paused: HashSet<Line>,
     paused_until_us: u64,
 }
 
-impl Joins {
-    /// Call for each command that is submitted.
-    pub(super) fn note_command(&mut self, stream: u64, command: &Command) {
-        if !self.last.is_empty() {
-            Line::all(stream, &command.keys).for_each(|line| _ = self.last.remove(&line));
+impl<T> Default for Joins<T> {
+    fn default() -> Joins<T> {
+        let (under_way, paused) = Default::default();
+        Joins { begun: 0, under_way, paused, paused_until_us: 0 }
+    }
+}
+
+impl<T> Joins<T> {
+    /// The reads that must be sent apart before this command is submitted.
+    pub(super) fn take_followed(&mut self, stream: u64, command: &Command) -> Vec<Reads<T>> {
+        if self.under_way.is_empty() || broken(Break::JoinedReadsPartBehindWrite) {
+            return Vec::new();
         }
+        let take = |line| self.under_way.remove(&line).inspect(|_| _ = self.paused.insert(line));
+        Line::all(stream, &command.keys).filter_map(take).collect()
+    }
+
+    fn may_join(&mut self, now_us: u64, line: Line) -> bool {
+        if now_us >= self.paused_until_us {
+            (self.paused, self.paused_until_us) = (HashSet::default(), now_us + PAUSE_US);
+        }
+        !self.under_way.contains_key(&line) && !self.paused.contains(&line)
     }
 
     /// Gives each read its outcome, or returns them all if they are to be sent apart.
-    pub(super) fn finish<T>(
+    pub(super) fn finish(
         &mut self,
-        now: Now,
-        joined: Box<Joined<T>>,
+        Joined { line, number }: Joined,
         result: Result<Completion, Failure>,
         mut finish: impl FnMut(T, Result<Completion, Failure>),
-    ) -> Option<Box<Joined<T>>> {
-        let is_last = self.last.get(&joined.line) == Some(&joined.number);
-        if is_last {
-            self.last.remove(&joined.line);
-        }
-        let failure = match result.map(|done| (joined::part(&done.reply), done.path)) {
-            Ok((Some(replies), path)) if replies.len() == joined.reads.len() => {
-                let answered = joined.reads.into_iter().zip(replies);
+    ) -> Option<Reads<T>> {
+        self.under_way.get(&line).filter(|reads| reads.number == number)?;
+        let reads = self.under_way.remove(&line)?;
+        match result.map(|done| (joined::part(&done.reply), done.path)) {
+            Ok((Some(replies), path)) if replies.len() == reads.all.len() => {
+                let answered = reads.all.into_iter().zip(replies);
                 answered
                     .for_each(|((_, token), reply)| finish(token, Ok(Completion { reply, path })));
-                return None;
             }
             Ok(_) => {
-                self.paused_until_us = now.mono_us + PAUSE_AFTER_FAILURE_US;
-                if is_last || broken(Break::JoinedReadsPartBehindWrite) {
-                    return Some(joined);
-                }
-                Failure::TryAgain(TOO_MANY_LONG_READS)
+                self.paused.insert(line);
+                return Some(reads);
             }
-            Err(failure) => failure,
-        };
-        joined.reads.into_iter().for_each(|(_, token)| finish(token, Err(failure)));
+            Err(failure) => {
+                reads.all.into_iter().for_each(|(_, token)| finish(token, Err(failure)))
+            }
+        }
         None
     }
 }
@@ -141,23 +158,23 @@ impl<T> Worker<T> {
         orders: &mut Drain<(ShardId, Order<T>)>,
     ) -> Option<Order<T>> {
         let joins = &mut self.clients.get_mut(shard)?.joins;
-        if self.time.now.mono_us < joins.paused_until_us {
+        let (stream, _) = submitted(orders.as_slice().first()?)?;
+        let line = Line::of(stream, &block.keys[0]);
+        if !joins.may_join(self.time.now.mono_us, line) {
             return None;
         }
-        let (stream, _) = submitted(orders.as_slice().first()?)?;
-        let reads = Vec::from_iter(orders.take(count).map(|(_, order)| match order {
+        let all = Vec::from_iter(orders.take(count).map(|(_, order)| match order {
             Order::Submit { command, token: Token::Caller(token), .. } => (command.0, token),
             _ => unreachable!("only callers' reads are joined"),
         }));
-        let line = Line::of(stream, &block.keys[0]);
         joins.begun += 1;
-        joins.last.insert(line, joins.begun);
-        let token = Token::Joined(Box::new(Joined { number: joins.begun, stream, line, reads }));
+        joins.under_way.insert(line, Reads { number: joins.begun, stream, all });
+        let token = Token::Joined(Joined { line, number: joins.begun });
         Some(Order::Submit { stream, command: (block, NEVER_US), token })
     }
 
-    pub(super) fn send_apart(&mut self, host: &mut impl Host<T>, shard: ShardId, it: Joined<T>) {
-        for (read, token) in it.reads {
+    pub(super) fn send_apart(&mut self, host: &mut impl Host<T>, shard: ShardId, it: Reads<T>) {
+        for (read, token) in it.all {
             let (command, token) = ((read, NEVER_US), Token::Caller(token));
             self.handle_order(host, shard, Order::Submit { stream: it.stream, command, token });
         }

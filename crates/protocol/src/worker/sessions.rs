@@ -28,7 +28,7 @@ pub struct Client<T> {
     /// The last [`News::Condition`].
     reported: (Option<NodeId>, usize),
     detour: Detour,
-    pub(super) joins: Joins,
+    pub(super) joins: Joins<T>,
 }
 
 impl<T> Worker<T> {
@@ -55,7 +55,9 @@ impl<T> Worker<T> {
                 if let Some(client) = self.clients.get_mut(shard)
                     && !matches!(token, Token::Joined(_))
                 {
-                    client.joins.note_command(stream, &command.0);
+                    for reads in client.joins.take_followed(stream, &command.0) {
+                        self.send_apart(host, shard, reads);
+                    }
                 }
                 self.step_sessions(host, shard, |sessions, now, out| {
                     sessions.submit(now, stream, command, token, out)
@@ -278,7 +280,7 @@ impl<T> Worker<T> {
         take_each(&mut out.done, |(token, result)| match token {
             Token::Joined(joined) => {
                 let finish = |token, result| host.finish(shard, token, result);
-                to_part.extend(client.joins.finish(now, joined, result, finish));
+                to_part.extend(client.joins.finish(joined, result, finish));
             }
             Token::Caller(token) => host.finish(shard, token, result),
             Token::Step(ticket) => host.report(shard, News::Step(ticket, result)),
@@ -289,7 +291,7 @@ impl<T> Worker<T> {
         if has_work && !std::mem::replace(&mut client.is_unfinished, true) {
             self.unfinished.push(shard);
         }
-        to_part.into_iter().for_each(|joined| self.send_apart(host, shard, *joined));
+        to_part.into_iter().for_each(|reads| self.send_apart(host, shard, reads));
     }
 }
 
