@@ -13,6 +13,7 @@
 //! Hidden keys are never flushed, so ONCE tokens, scripts and transactions' records stay.
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::count::Counter;
 use crate::functions::Edition;
@@ -24,7 +25,7 @@ use crate::pace::Stopwatch;
 use crate::panics::{self, Uncontained};
 use crate::program::kind;
 use crate::scan::Walk;
-use crate::transaction::{self, AttemptId, ShardLock};
+use crate::transaction::{self, AttemptId, AttemptName, ShardLock};
 use crate::{Cell, Cells, Command, Effects, Executor, Key, Outcome, Reply, Sweep};
 
 /// The cell that holds the shard's [`Flush`], for as long as one is under way.
@@ -40,7 +41,7 @@ const STEP_EFFECTS: usize = 2_048;
 /// A flush that has taken effect, and whose keys are not all deleted yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Flush {
-    /// Tells its marks from those of a flush that it has overtaken.
+    /// Tells its marks from those of a flush that it has overtaken, and names it in the feed.
     number: [u8; 8],
     /// The name of the first cell that has not been passed.
     cursor: Cell,
@@ -103,6 +104,21 @@ impl Flush {
     /// Whether its cursor has yet to move.
     pub fn is_new(&self) -> bool {
         self.cursor == [layout::TAGS]
+    }
+
+    /// Gives the flush that these effects begin a number that is unique to `name`, which is the
+    /// same in all its shards.
+    pub fn name_in(effects: &mut Effects, name: AttemptName) {
+        // Half of the numbers are left for those that count on from this one.
+        let number = (xxh3_64(&name) >> 1).to_be_bytes();
+        for (_, value) in effects.iter_mut().filter(|(cell, _)| cell == FLUSH_CELL) {
+            *value = value.as_ref().and_then(|it| Flush { number, ..Flush::decode(it) }.effect().1);
+        }
+    }
+
+    /// What its deletions have in common in the feed.
+    pub fn name(&self) -> AttemptName {
+        std::array::from_fn(|at| self.number[at % self.number.len()])
     }
 
     fn effect(&self) -> (Cell, Option<Bytes>) {

@@ -3,17 +3,30 @@
 //! An entry's effects are one list, so an [`Op::Cause`] marks where each request's begin. It counts
 //! from the entry's previous one, which keeps the usual mark to four bytes.
 
-use onetrip_commands::transaction::AttemptName;
+use onetrip_commands::Command;
+use onetrip_commands::transaction::{AttemptName, Step};
+use xxhash_rust::xxh3::xxh3_128;
 
+use crate::codec;
 use crate::entry::{self, Op};
+use crate::ids::RequestId;
 
 /// What made a run of effects.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Cause {
     /// The leader's date when it logged them.
     pub date_ms: u64,
-    /// Set if they are one shard's part of a transaction across shards.
+    /// Set if they are only a part of a transaction across shards, of a flush or of a job.
     pub attempt: Option<AttemptName>,
+}
+
+/// What the parts of a write have in common, if its effects come in several.
+pub fn name_of(id: RequestId, command: &Command) -> AttemptName {
+    Step::attempt_name(command).unwrap_or_else(|| {
+        // An id is unique only within its shard, which the keys stand for.
+        let hash = xxh3_128(&codec::encode(&(id, &command.keys))).to_be_bytes();
+        std::array::from_fn(|at| hash[at % hash.len()])
+    })
 }
 
 /// Makes the marks of one entry.

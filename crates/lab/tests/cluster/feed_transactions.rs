@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use onetrip_lab::UpOptions;
 use onetrip_lab::feed::Change;
 
 use crate::feed::text;
@@ -63,4 +64,39 @@ fn the_changes_of_one_request_and_no_others_share_a_transaction_in_every_region(
 
     let long = "*".repeat(257);
     assert!(client.call(&["FEED", "READ", &start, "MATCH", &long]).unwrap().is_error("ERR"));
+}
+
+#[test]
+fn the_steps_of_a_job_or_of_a_flush_share_its_transaction() {
+    for shards in [1, 4] {
+        let cluster = TestCluster::with(|options| UpOptions {
+            topology: Some("three-regions".into()),
+            ..options.set("shards", shards)
+        });
+        let call = |command: &[&str]| cluster.insist("eu-1", command);
+        let numbers = Vec::from_iter((0..2_000).map(|number| number.to_string()));
+        let numbers = Vec::from_iter(numbers.iter().map(String::as_str));
+        let mut seen = BTreeSet::new();
+        // Gives the kinds of its changes.
+        let mut in_one_transaction = |command: &[&str]| {
+            let start = text(&call(&["FEED", "NOW"]));
+            assert!(!call(command).is_error(""));
+            let changes = feed(&cluster, &["--from", &start]);
+            let ids = BTreeSet::from_iter(changes.iter().map(|it| it.transaction.clone()));
+            assert_eq!(ids.len(), 1, "{command:?}");
+            assert!(seen.insert(ids), "{command:?} shares the transaction of an earlier command");
+            BTreeSet::from_iter(changes.into_iter().map(|it| it.change))
+        };
+        for round in ["1", "2"] {
+            for part in 0..10 {
+                let members = Vec::from_iter(numbers.iter().map(|it| format!("{part}:{it}")));
+                let members = members.iter().map(String::as_str);
+                call(&Vec::from_iter(["SADD", "{a}set"].into_iter().chain(members)));
+            }
+            call(&[&["MSET"], &numbers[..]].concat());
+            let copy = ["ONCE", round, "COPY", "{a}set", "{a}copy"];
+            assert!(in_one_transaction(&copy).contains("switch"));
+            in_one_transaction(&["FLUSHDB"]);
+        }
+    }
 }

@@ -107,7 +107,7 @@ impl Pipeline<'_, '_> {
                         // The holder of a lock would change the key beneath the job.
                         return Err(match passable.pop() {
                             Some((key, _)) => Blocker::Lock(key),
-                            None => self.shard.begin_job(self.cx, job, writer),
+                            None => self.shard.begin_job(self.cx, job, writer, command),
                         });
                     }
                     if self.cx.executor.gave_late_span() {

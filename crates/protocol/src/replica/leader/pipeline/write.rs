@@ -14,6 +14,7 @@ use onetrip_commands::{Key, Reply, deletes_a_key, tag_of_cell, token};
 
 use super::deduplicate::Deduplicated;
 use super::{ExecutionMode, Pipeline, commit_rule};
+use crate::causes;
 use crate::deadline;
 use crate::entry::Op;
 use crate::ids::{Index, RequestId};
@@ -25,6 +26,7 @@ use crate::replica::leader::transactions::FollowUp;
 use crate::replica::references::Recorded;
 use crate::sabotage::{Break, broken};
 use crate::settings::WritePath;
+use crate::version::Version;
 
 /// A write that has run and is yet to be logged.
 struct Executed<'w> {
@@ -204,6 +206,7 @@ impl Pipeline<'_, '_> {
         let (request, index) = (&write.request, self.shard.tail.open_index(self.core));
         self.shard.show_run(self.cx, request, Some(commit_rule), &executed.output);
         let only_tidies = Step::only_tidies(&request.command, &executed.output.effects);
+        let name = self.shard.name_of_changes(request);
         let hot = self.note_keys(request, &executed, index);
         let was_at_home = executed.homes == HomeSet::default().with(Some(request.region));
         // A hot key has writers in several regions, and its home would only go back and forth.
@@ -215,12 +218,15 @@ impl Pipeline<'_, '_> {
 
         // A write that changed nothing is logged too. Otherwise a successor would find it in the
         // witnesses and replay it, perhaps with another result.
-        let (reply, output) = (executed.output.reply.clone(), executed.output);
+        let (reply, mut output) = (executed.output.reply.clone(), executed.output);
         let offset = self.shard.tail.effects_offset();
         let begins_flush = Flush::is_begun_by(&request.command, &output.effects);
+        if begins_flush && self.core.settings.version.has(Version::V0_7) {
+            Flush::name_in(&mut output.effects, causes::name_of(request.id, &request.command));
+        }
         if !(output.effects.is_empty() && broken(Break::SkipLoggingNoOps)) {
             let watermarks = self.phase.watermarks(request);
-            self.shard.log_write(self.core, self.cx, request, watermarks, output);
+            self.shard.log_write(self.core, self.cx, request, watermarks, output, name);
         }
         let is_global = Shard::is_read_everywhere(self.core, executed.keys);
         let is_at_home = was_at_home || came_home;

@@ -378,7 +378,7 @@ fn run_again(
             shard.tail.note_ended(cx.now, cx.executor.ended_by_ms());
             let output = Output { effects, ..Output::reply_only(reply) };
             shard.show_run(cx, request, None, &output);
-            shard.log_write(core, cx, request, watermarks, output);
+            shard.log_write(core, cx, request, watermarks, output, shard.name_of_changes(request));
             Replayed::Logged
         }
         // A scan can meet a lock on a key that it does not name, whose release would not resume it.

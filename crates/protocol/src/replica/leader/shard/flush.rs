@@ -159,7 +159,7 @@ impl Flusher {
         let sweep = flush.clear(keys, keys_per_step(core), &shard.tail.over(cx.store));
         shard.warming.check(cx)?;
         let is_done = !sweep.more;
-        log_deletions(core, cx, shard, sweep);
+        log_deletions(core, cx, shard, flush, sweep);
         Ok(is_done)
     }
 
@@ -202,7 +202,7 @@ impl Flusher {
             self.step_at_us = cx.now.mono_us + core.settings.hold_timeout_us;
             return;
         }
-        log_deletions(core, cx, shard, sweep);
+        log_deletions(core, cx, shard, flush, sweep);
         (self.under_way, self.warming) = (next, None);
         self.step_at_us = cx.now.mono_us + STEP_GAP_US;
     }
@@ -212,9 +212,9 @@ fn keys_per_step(core: &Core) -> usize {
     core.settings.bounds.swept_per_step * KEYS_PER_SWEPT_KEY
 }
 
-fn log_deletions(core: &mut Core, cx: &Context, shard: &mut Shard, sweep: Sweep) {
+fn log_deletions(core: &mut Core, cx: &Context, shard: &mut Shard, flush: &Flush, sweep: Sweep) {
     let keys = if broken(Break::FlushWithoutConflict) { &[] } else { &sweep.expired[..] };
     if !sweep.effects.is_empty() {
-        shard.log_removal(core, cx, keys, sweep.effects);
+        shard.log_part(core, cx, keys, sweep.effects, Some(flush.name()));
     }
 }

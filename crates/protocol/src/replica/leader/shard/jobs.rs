@@ -9,11 +9,14 @@
 
 use std::collections::VecDeque;
 
-use onetrip_commands::Key;
 use onetrip_commands::job::Job;
+use onetrip_commands::transaction::{AttemptName, Step};
+use onetrip_commands::{Command, Key};
 
 use super::Shard;
+use crate::causes;
 use crate::ids::{Index, RequestId};
+use crate::message::Request;
 use crate::replica::leader::parked::Blocker;
 use crate::replica::{Context, Core};
 use crate::sabotage::{Break, broken};
@@ -30,6 +33,8 @@ pub struct RunningJob {
     pub job: Job,
     /// The write that it is for.
     pub writer: RequestId,
+    /// That of the steps' changes in the feed, and of the write's.
+    name: AttemptName,
     pub step_at_us: u64,
     /// The entries of its steps that are not committed, each with the step's size in bytes.
     uncommitted: VecDeque<(Index, usize)>,
@@ -44,13 +49,29 @@ impl RunningJob {
 
 impl Shard {
     /// Begins `job` unless another is under way, and says what its write must wait for.
-    pub fn begin_job(&mut self, cx: &Context, job: Job, writer: RequestId) -> Blocker {
+    pub fn begin_job(
+        &mut self,
+        cx: &Context,
+        job: Job,
+        writer: RequestId,
+        command: &Command,
+    ) -> Blocker {
         if self.job.is_some() {
             return Blocker::OtherJob;
         }
         let (step_at_us, uncommitted) = (cx.now.mono_us, VecDeque::new());
-        self.job = Some(Box::new(RunningJob { job, writer, step_at_us, uncommitted }));
+        let name = causes::name_of(writer, command);
+        self.job = Some(Box::new(RunningJob { job, writer, name, step_at_us, uncommitted }));
         Blocker::OwnJob
+    }
+
+    /// The name that the write's changes share with others, if it has one. Ask before noting them,
+    /// since that ends its job.
+    pub fn name_of_changes(&self, request: &Request) -> Option<AttemptName> {
+        match self.job.as_ref().filter(|it| it.writer == request.id) {
+            Some(running) => Some(running.name),
+            None => Step::attempt_name(&request.command),
+        }
     }
 
     /// Drops the job, and lets all that waited for it run again.
@@ -113,7 +134,7 @@ impl Shard {
         let step = running.job.step(core.settings.bounds.job_step_cells, &self.tail.over(cx.store));
         if !step.effects.is_empty() {
             let (index, before) = (self.tail.open_index(core), self.tail.bytes(core));
-            self.log_removal(core, cx, step.rewritten.as_slice(), step.effects);
+            self.log_part(core, cx, step.rewritten.as_slice(), step.effects, Some(running.name));
             self.tail.close_by(core, now, 0);
             running.uncommitted.push_back((index, self.tail.bytes(core).saturating_sub(before)));
         }

@@ -184,6 +184,7 @@ impl Shard {
         request: &Request,
         watermarks: Watermarks,
         Output { reply, mut effects, told_time, .. }: Output,
+        name: Option<AttemptName>,
     ) {
         // An early decision may have been staged, which locks its own keys.
         if let Some(step) = Step::heading(&request.command)
@@ -205,7 +206,7 @@ impl Shard {
             }
         };
         replies::log(core, &mut self.tail, id, completed_below, reply);
-        self.log_effects(core, cx, effects, Step::attempt_name(&request.command));
+        self.log_effects(core, cx, effects, name);
         self.parked.wake(&Blocker::Write(request.id));
     }
 
@@ -249,15 +250,27 @@ impl Shard {
         Ok(())
     }
 
-    /// Logs the removal of keys that have expired or were flushed. No witness has a record of it,
+    /// Logs the removal of keys that have expired. No witness has a record of it,
     /// so it conflicts with the next request on those keys.
     pub fn log_removal(&mut self, core: &mut Core, cx: &Context, keys: &[Key], effects: Effects) {
+        self.log_part(core, cx, keys, effects, None);
+    }
+
+    /// The same for a step of the flush or the job with that `name`.
+    fn log_part(
+        &mut self,
+        core: &mut Core,
+        cx: &Context,
+        keys: &[Key],
+        effects: Effects,
+        name: Option<AttemptName>,
+    ) {
         if !broken(Break::ExpiryWithoutConflict) {
             keys.iter().for_each(|key| self.note_unwitnessed(core, key));
         }
         self.note_deletion(core, cx.now, keys);
         keys.iter().for_each(|key| self.note_change(key, false));
-        self.log_sessionless(core, cx, keys, effects, None);
+        self.log_sessionless(core, cx, keys, effects, name);
     }
 
     /// Logs a transaction's `release`, which another shard's leader has asked for. Like an
