@@ -20,6 +20,7 @@ pub fn newest_ms(disk: &Disk) -> u64 {
 pub async fn note(server: &Server, taken_ms: u64) -> Result<()> {
     // A write to the log would make a disk that is empty or old look less so.
     ensure!(server.node_state().phase == Phase::Running, "this node is still starting");
+    ensure!(server.node_state().health.can_work(server.id), "this node is stalled");
     let disk = Arc::clone(&server.disk);
     let save = move || disk.put(SAVED_AS, &taken_ms.max(newest_ms(&disk)).to_le_bytes());
     Ok(tokio::task::spawn_blocking(save).await??)

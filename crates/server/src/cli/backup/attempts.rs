@@ -15,6 +15,8 @@ const MOST_ATTEMPTS: usize = 4;
 const MOST_ASKING_MS: u64 = 1_000;
 /// For this long, a moment that cannot be dated is given up for another.
 const DATE_WITHIN: Duration = Duration::from_secs(60);
+/// A note goes to the disk of the node that is asked, and the next restore point waits for it.
+const NOTE_WITHIN: Duration = Duration::from_secs(3);
 
 /// Takes a new backup, or finishes an `earlier` one. Each attempt calls `write`, which must read
 /// what the backup lacks and store all of it.
@@ -93,9 +95,28 @@ pub fn release(target: &Target, backup: u64) {
 
 /// If this fails, the alert on the backup's age fires early, and that is all.
 pub fn note_taken(target: &Target, taken_ms: u64) {
-    _ = target.ask(|node| node.backup::<()>(&Request::NoteTaken { taken_ms }));
+    let request = Request::NoteTaken { taken_ms };
+    _ = target.ask(|node| node.backup_within::<()>(&request, NOTE_WITHIN).map_err(as_passing));
 }
 
 pub fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+#[test]
+fn a_note_that_is_never_answered_holds_up_no_restore_point() {
+    #[derive(clap::Parser)]
+    struct Program {
+        #[command(flatten)]
+        target: Target,
+    }
+    let hung = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let at = hung.local_addr().unwrap().to_string();
+    let Program { target } = clap::Parser::parse_from(["", "--at", &at]);
+    let (done, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        note_taken(&target, 1);
+        done.send(())
+    });
+    outcome.recv_timeout(Duration::from_secs(45)).expect("it waits as if for a change");
 }
