@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use onetrip_lab::check::health::Status;
 use onetrip_lab::resp::Value;
 use onetrip_lab::{Fault, UpOptions};
 
@@ -103,6 +104,27 @@ fn a_write_from_there_outlives_its_leader_and_they_make_no_majority() {
     cluster.apply(Fault::wipe(["far-1"]));
     cluster.apply(Fault::start(["a-1", "b-1", "far-1"]));
     assert_eq!(cluster.insist("far-1", &["GET", "gold"]), bulk("2"));
+}
+
+#[test]
+fn cursors_and_backups_go_round_a_cut_link_to_the_leaders() {
+    let cluster = start(1);
+    let tool = |node: &str, args: &str| {
+        succeeds(cluster.tool(&[node], &Vec::from_iter(args.split(' '))).output().unwrap())
+    };
+    tool("a-1", "config set leader_regions a");
+    let is_led_from_a = |status: &Status| status.leaders().iter().all(|it| it.name == "a-1");
+    cluster.wait_until("a leads", |status| status.is_whole() && is_led_from_a(status));
+    cluster.apply(Fault::CutLink { regions: vec!["far".into(), "a".into()] });
+    eventually("far misses a", || {
+        let status = cluster.status("far-1").ok()?;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        nodes.any(|node| node["name"] == "a-1" && node["up"] == false).then_some(())
+    });
+    assert!(cluster.insist("far-1", &["FEED", "NOW"]).bytes().is_some());
+    assert!(cluster.insist("far-1", &["ONCE", "t", "SET", "gold", "1"]).is_ok());
+    tool("far-1", "backup --to backup");
+    assert!(tool("far-1", "restore --from backup --check").contains("holds 1 keys"));
 }
 
 #[test]

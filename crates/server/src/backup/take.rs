@@ -16,7 +16,10 @@ use tokio::time::{Instant, sleep};
 use super::NOT_JOINED;
 use super::moments::Moments;
 use crate::feed::{Feed, Place};
-use crate::node::{Answer, NodeCall, Question, Server, ask_all, ask_each, redis_addresses};
+use crate::node::{
+    Answer, NodeCall, Question, Server, ask_all, ask_all_around_cuts, ask_each_around_cuts,
+    redis_addresses,
+};
 use crate::shards::{BackupAnswer, BackupQuestion, ConfirmedShard, Page, ReadPage, ReplicaStatus};
 
 /// Leaders move and logs stall, so a backup is begun again for this long.
@@ -97,7 +100,7 @@ pub async fn read(server: &Server, from: NodeId, page: ReadPage) -> Result<Bytes
 }
 
 pub async fn tell_all(server: &Server, question: BackupQuestion) {
-    ask_all(server, Question::Backup(question)).await;
+    ask_all_around_cuts(server, Question::Backup(question)).await;
 }
 
 /// Returns once every shard has a confirmed marker, and a node that keeps its cells as of that.
@@ -135,7 +138,7 @@ async fn try_begin(
     begins_cursor: bool,
 ) -> Result<(Plan, Uptime)> {
     let cluster = server.node_state().map.as_ref().context(NOT_JOINED)?.cluster;
-    let reports = ask_all(server, Question::Report).await.into_values();
+    let reports = ask_all_around_cuts(server, Question::Report).await.into_values();
     let replicas: Vec<ReplicaStatus> = reports
         .flat_map(
             |answer| if let Answer::Report(report) = answer { report.replicas } else { Vec::new() },
@@ -214,7 +217,7 @@ async fn ask(
     let questions = Vec::from_iter(
         shards_of.iter().map(|(&node, shards)| (node, Question::Backup(question(shards.clone())))),
     );
-    let answers = ask_each(server, questions).await;
+    let answers = ask_each_around_cuts(server, questions).await;
     let did = |node: &NodeId| matches!(answers.get(node), Some(Answer::Backup(BackupAnswer::Done)));
     shards_of.into_keys().filter(|node| !did(node)).collect()
 }

@@ -6,7 +6,7 @@
 
 mod plan;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ use onetrip_protocol::ids::{NodeId, Region, Regions, ShardId};
 use onetrip_protocol::node::{ClusterMap, MemberState};
 use onetrip_protocol::version::Version;
 
-use self::plan::{Layout, Move};
+use self::plan::{Layout, Move, Room};
 use crate::admin::{Asked, ClusterStatus, update_as_asked};
 use crate::config::ClusterConfig;
 use crate::node::{Answer, Question, Server, ask_each};
@@ -71,7 +71,8 @@ impl Balancer {
             return Ok(());
         }
         self.looks.drain(..self.looks.len() - (LOOKS + 1));
-        let moves = self.choose_moves(&map, &ClusterConfig::agreed_in(&map)?);
+        let Some(room) = measure_room(server, &map).await else { return Ok(()) };
+        let moves = self.choose_moves(&map, &ClusterConfig::agreed_in(&map)?, room);
         if moves.is_empty() {
             return Ok(());
         }
@@ -89,7 +90,12 @@ impl Balancer {
         Ok(())
     }
 
-    fn choose_moves(&mut self, map: &ClusterMap, config: &ClusterConfig) -> Vec<Move> {
+    fn choose_moves(
+        &mut self,
+        map: &ClusterMap,
+        config: &ClusterConfig,
+        mut room: Room,
+    ) -> Vec<Move> {
         self.resting_until.retain(|_, until| Instant::now() < *until);
         // The median leaves out bursts, and a sample that was slow for want of a core.
         let lasting = Vec::from_iter((0..usize::from(map.shards())).map(|shard| {
@@ -113,7 +119,8 @@ impl Balancer {
                 config.pinned.contains(&(shard, hosts[usize::from(shard)]))
                     || self.resting_until.contains_key(&(region, shard))
             };
-            let own = layout(&lasting).even_out(hosts.len().div_ceil(SHARDS_FOR_A_STEP), must_stay);
+            let steps = hosts.len().div_ceil(SHARDS_FOR_A_STEP);
+            let own = layout(&lasting).even_out(steps, &mut room, must_stay);
             if !own.is_empty() {
                 self.under_way = self.under_way.with(region);
                 moves.extend(own);
@@ -131,19 +138,41 @@ fn is_balancer(server: &Server, map: &ClusterMap) -> bool {
         && map.data_nodes().all(|node| node.state == MemberState::Active)
 }
 
-/// By shard, in threads. `None` unless every node with data answers.
+/// By shard, in threads.
 ///
 /// A shard's load counts for each of its replicas, wherever its leader is. Otherwise a node that
 /// had shed its leaders would look idle, and be given the busiest shards.
 async fn measure(server: &Server, map: &ClusterMap) -> Option<Vec<f64>> {
-    let nodes: BTreeSet<NodeId> = map.data_nodes().map(|node| node.id).collect();
-    let questions = nodes.iter().map(|&node| (node, Question::ShardLoads)).collect();
-    let (answers, mut loads) = (ask_each(server, questions).await, vec![0.0; map.shards().into()]);
-    for node in nodes {
-        let Answer::ShardLoads(own) = answers.get(&node)? else { return None };
+    let mut loads = vec![0.0; map.shards().into()];
+    for answer in ask_data_nodes(server, map, Question::ShardLoads).await?.into_values() {
+        let Answer::ShardLoads(own) = answer else { return None };
         for (shard, load) in own {
-            *loads.get_mut(usize::from(*shard))? += load.runs * REQUEST_SECONDS + load.seconds;
+            *loads.get_mut(usize::from(shard))? += load.runs * REQUEST_SECONDS + load.seconds;
         }
     }
     Some(loads)
+}
+
+/// A shard counts as its largest replica.
+async fn measure_room(server: &Server, map: &ClusterMap) -> Option<Room> {
+    let mut room = Room::default();
+    for (node, answer) in ask_data_nodes(server, map, Question::ShardSizes).await? {
+        let Answer::ShardSizes { bytes, spare_bytes } = answer else { return None };
+        room.spare_bytes.extend(spare_bytes.map(|spare| (node, spare)));
+        for (shard, bytes) in bytes {
+            let largest = room.shard_bytes.entry(shard.into()).or_default();
+            *largest = bytes.max(*largest);
+        }
+    }
+    Some(room)
+}
+
+/// `None` unless all of them answer.
+async fn ask_data_nodes(
+    server: &Server,
+    map: &ClusterMap,
+    question: Question,
+) -> Option<BTreeMap<NodeId, Answer>> {
+    let questions = map.data_nodes().map(|node| (node.id, question.clone())).collect();
+    Some(ask_each(server, questions).await).filter(|it| it.len() == map.data_nodes().count())
 }

@@ -4,6 +4,8 @@
 //! memory. Each step lowers the sum of the squares of the nodes' loads, and a shard's load does not
 //! depend on where it is. So under a steady load no steps can lead back to an earlier layout.
 
+use std::collections::BTreeMap;
+
 use onetrip_protocol::ids::{NodeId, ShardId};
 
 /// Shards begin to move if the busiest and the idlest node differ by this share of the mean.
@@ -25,8 +27,36 @@ pub struct Layout {
     loads: Vec<f64>,
 }
 
+/// What the disks can take. A node keeps a shard that it gives away until the copy is whole, so
+/// an exchange frees nothing in time.
+#[derive(Default)]
+pub struct Room {
+    /// By shard.
+    pub shard_bytes: BTreeMap<usize, u64>,
+    /// What each node has free before it is nearly full, if it knows.
+    pub spare_bytes: BTreeMap<NodeId, u64>,
+}
+
+impl Room {
+    /// A disk's reserve grows with its store, and the shard may grow while it is copied.
+    fn needed_bytes(&self, shard: usize) -> u64 {
+        2 * self.shard_bytes.get(&shard).unwrap_or(&0)
+    }
+
+    fn fits(&self, shard: usize, node: NodeId) -> bool {
+        self.spare_bytes.get(&node).is_none_or(|&spare| self.needed_bytes(shard) <= spare)
+    }
+
+    fn take(&mut self, shard: usize, node: NodeId) {
+        let needed_bytes = self.needed_bytes(shard);
+        self.spare_bytes.entry(node).and_modify(|spare| *spare -= needed_bytes);
+    }
+}
+
 /// A shard, and the node that it goes to.
 pub type Move = (ShardId, NodeId);
+/// Whether a shard may go to a node.
+type MayGo<'a> = &'a dyn Fn(usize, NodeId) -> bool;
 
 impl Layout {
     pub fn new(nodes: Vec<NodeId>, hosts: Vec<NodeId>, loads: Vec<f64>) -> Layout {
@@ -62,14 +92,23 @@ impl Layout {
     }
 
     /// Takes up to `steps` steps towards an even load, and returns their moves. No shard moves
-    /// twice, and none that `must_stay`.
-    pub fn even_out(&mut self, steps: usize, must_stay: impl Fn(ShardId) -> bool) -> Vec<Move> {
+    /// twice, none that `must_stay`, and none to a node that lacks the `room`.
+    pub fn even_out(
+        &mut self,
+        steps: usize,
+        room: &mut Room,
+        must_stay: impl Fn(ShardId) -> bool,
+    ) -> Vec<Move> {
         let mut is_free = Vec::from_iter((0..self.hosts.len()).map(|it| !must_stay(it as ShardId)));
         let mut moves = Vec::new();
         for _ in 0..steps {
-            let Some(step) = self.next_step(&is_free) else { break };
+            let Some(step) = self.next_step(&|shard, to| is_free[shard] && room.fits(shard, to))
+            else {
+                break;
+            };
             for &(shard, node) in &step {
                 (self.hosts[usize::from(shard)], is_free[usize::from(shard)]) = (node, false);
+                room.take(shard.into(), node);
             }
             moves.extend(step);
         }
@@ -77,7 +116,7 @@ impl Layout {
     }
 
     /// Helps the busiest node or the idlest. One that has a single hot shard may be beyond help.
-    fn next_step(&self, is_free: &[bool]) -> Option<Vec<Move>> {
+    fn next_step(&self, may_go: MayGo) -> Option<Vec<Move>> {
         let (ranking, mean) = (self.ranking(), self.mean());
         let (&idlest, &busiest) = (ranking.first()?, ranking.last()?);
         let from_busiest = ranking.iter().map(|&to| (busiest, to));
@@ -85,13 +124,13 @@ impl Layout {
         (from_busiest.chain(to_idlest))
             .map(|(from, to)| (from.0, to.0, from.1 - to.1))
             .filter(|&(.., gap)| gap >= EVEN_BELOW * mean)
-            .find_map(|(from, to, gap)| self.step_between(from, to, gap, is_free))
+            .find_map(|(from, to, gap)| self.step_between(from, to, gap, may_go))
     }
 
     /// The step that comes nearest to closing the `gap` between the two nodes' loads.
-    fn step_between(&self, from: NodeId, to: NodeId, gap: f64, free: &[bool]) -> Option<Vec<Move>> {
-        let free_of = |node| self.shards_of(node).filter(|&shard| free[shard]);
-        let mut returns = Vec::from_iter(free_of(to).map(Some));
+    fn step_between(&self, from: NodeId, to: NodeId, gap: f64, may_go: MayGo) -> Option<Vec<Move>> {
+        let movable = |from, to| self.shards_of(from).filter(move |&shard| may_go(shard, to));
+        let mut returns = Vec::from_iter(movable(to, from).map(Some));
         if self.shards_of(from).count() > self.shards_of(to).count() {
             returns.push(None);
         }
@@ -99,7 +138,8 @@ impl Layout {
             let shifted = self.loads[given] - back.map_or(0.0, |shard| self.loads[shard]);
             shifted.min(gap - shifted)
         };
-        let steps = free_of(from).flat_map(|given| returns.iter().map(move |&back| (given, back)));
+        let steps =
+            movable(from, to).flat_map(|given| returns.iter().map(move |&back| (given, back)));
         let best = steps.max_by(|a, b| gain(a).total_cmp(&gain(b)))?;
         // With very many shards, even the busiest is a small part of a node's load.
         let of_a_shard = self.mean() / self.shards_of(from).count() as f64;
@@ -130,7 +170,7 @@ mod tests {
             let load = |shard| rng.random_range(0.8..1.2) * if shard < own { 2.0 } else { others };
             let mut layout = layout(nodes, (0..shards).map(load).collect());
             assert!(layout.is_uneven());
-            let moves = layout.even_out(shards, |_| false);
+            let moves = layout.even_out(shards, &mut Room::default(), |_| false);
             assert!(!layout.is_uneven(), "{nodes} nodes, {shards} shards: {}", layout.spread());
             assert!(moves.len() <= 3 * own, "{} moves for {own} busy shards", moves.len());
             assert!((0..nodes).all(|node| layout.shards_of(node as NodeId).count() == own));
@@ -145,7 +185,7 @@ mod tests {
             let loads = (0..shards).map(|_| 1.0 / rng.random_range(0.01..1.0)).collect();
             let mut layout = layout(nodes, loads);
             let mut seen = vec![layout.hosts.clone()];
-            while !layout.even_out(1, |_| false).is_empty() {
+            while !layout.even_out(1, &mut Room::default(), |_| false).is_empty() {
                 assert!(!seen.contains(&layout.hosts) && seen.len() < 2 * shards);
                 seen.push(layout.hosts.clone());
             }
@@ -154,10 +194,26 @@ mod tests {
 
     #[test]
     fn nothing_moves_for_one_hot_shard_or_a_trickle_or_against_the_operator() {
-        assert_eq!(layout(2, vec![9.0, 0.1, 0.1, 0.1]).even_out(9, |_| false), []);
+        assert_eq!(
+            layout(2, vec![9.0, 0.1, 0.1, 0.1]).even_out(9, &mut Room::default(), |_| false),
+            []
+        );
         assert!(!layout(2, vec![0.002, 0.002, 0.0, 0.0]).is_uneven());
         let loads = vec![1.0, 1.0, 0.0, 0.0];
-        assert_eq!(layout(2, loads.clone()).even_out(9, |it| it == 1 || it == 3), [(0, 1), (2, 0)]);
-        assert_eq!(layout(2, loads).even_out(9, |shard| shard < 2), []);
+        assert_eq!(
+            layout(2, loads.clone()).even_out(9, &mut Room::default(), |it| it == 1 || it == 3),
+            [(0, 1), (2, 0)]
+        );
+        assert_eq!(layout(2, loads).even_out(9, &mut Room::default(), |shard| shard < 2), []);
+    }
+
+    #[test]
+    fn no_node_is_given_more_than_it_has_room_for() {
+        let moves = |spare_bytes: [u64; 2]| {
+            let shard_bytes = (0..8).map(|shard| (shard, 60)).collect();
+            let room = &mut Room { shard_bytes, spare_bytes: (0..).zip(spare_bytes).collect() };
+            layout(2, [[1.0; 4], [0.0; 4]].concat()).even_out(9, room, |_| false).len()
+        };
+        assert_eq!([[999, 999], [999, 130], [999, 30], [30, 999]].map(moves), [4, 2, 0, 0]);
     }
 }

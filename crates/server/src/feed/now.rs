@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::{Cursor, Feed, Place, beyond_the_log};
-use crate::node::{Answer, Question, Server, ask_all};
+use crate::node::{Answer, Question, Server, ask_all_around_cuts};
 
 /// Long enough for an election, and for the lock of a dead gateway to be released.
 const KEEP_TRYING: Duration = Duration::from_secs(10);
@@ -101,7 +101,7 @@ pub async fn fence_all(server: &Server, shards: &[ShardId]) -> Vec<Place> {
     let mut fences = BTreeMap::new();
     loop {
         let missing = shards.iter().copied().filter(|shard| !fences.contains_key(shard)).collect();
-        for answer in ask_all(server, Question::Fence(missing)).await.into_values() {
+        for answer in ask_all_around_cuts(server, Question::Fence(missing)).await.into_values() {
             let Answer::Fences(committed) = answer else { continue };
             fences.extend(committed);
         }

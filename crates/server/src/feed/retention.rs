@@ -25,7 +25,7 @@ use onetrip_storage::{Disk, Holds, StorageError};
 use parking_lot::Mutex;
 
 use crate::config::RetentionSettings;
-use crate::node::{Answer, NodeMessage, Question, Server, ask_all};
+use crate::node::{Answer, NodeMessage, Question, Server, ask_all_around_cuts};
 
 const SAVED_AS: &str = "feed-in-use-for-ms";
 const BYTES_SAVED_AS: &str = "feed-kept-bytes";
@@ -63,7 +63,7 @@ impl Retention {
             return true;
         }
         let time = time + time / SPARE_SHARE;
-        let answers = ask_all(server, Question::KeepLog(time)).await;
+        let answers = ask_all_around_cuts(server, Question::KeepLog(time)).await;
         let Some(map) = server.node_state().map.clone() else { return false };
         let mut keepers = vec![Regions::NONE; map.shards().into()];
         for (node, answer) in answers {

@@ -4,13 +4,15 @@
 //! Nothing is sent again. A node that does not answer in time is left out of the result, and the
 //! caller decides what that means.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use onetrip_gateway::{Lease, LibrariesCopies};
 use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::version::Version;
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::message::{Answer, NodeMessage, Question};
@@ -54,6 +56,18 @@ impl Question {
             Question::ShardLoads => {
                 let loads = (0..).zip(server.shards.activity().shard_loads());
                 Answer::ShardLoads(loads.filter(|(_, load)| load.runs >= 0.01).collect())
+            }
+            Question::ShardSizes => {
+                let (disk, replicas) = (server.disk.clone(), server.shards.statuses());
+                let measure = move || Answer::ShardSizes {
+                    bytes: Vec::from_iter(
+                        replicas.iter().map(|it| (it.shard, disk.approximate_bytes(it.cells))),
+                    ),
+                    spare_bytes: disk
+                        .free_bytes()
+                        .map(|free| free.saturating_sub(disk.least_free_bytes())),
+                };
+                spawn_blocking(measure).await.unwrap_or(Answer::Done)
             }
             Question::ClearSlowLog => {
                 server.shards.activity().clear_slow_log();
@@ -166,19 +180,57 @@ pub async fn ask_each(
     server: &Server,
     questions: Vec<(NodeId, Question)>,
 ) -> BTreeMap<NodeId, Answer> {
+    ask_through(server, questions, &BTreeMap::new()).await
+}
+
+/// As [`ask_all`], but it also asks the nodes to which only this node's link is down. Questions for
+/// leaders need that, since they do not move for the sake of a region with only gateways.
+pub async fn ask_all_around_cuts(server: &Server, question: Question) -> BTreeMap<NodeId, Answer> {
+    let relays = relays(server);
+    let nodes = BTreeSet::from_iter(server.node_state().up.iter().chain(relays.keys()).copied());
+    let questions = nodes.into_iter().map(|node| (node, question.clone())).collect();
+    ask_through(server, questions, &relays).await
+}
+
+/// The same for [`ask_each`].
+pub async fn ask_each_around_cuts(
+    server: &Server,
+    questions: Vec<(NodeId, Question)>,
+) -> BTreeMap<NodeId, Answer> {
+    ask_through(server, questions, &relays(server)).await
+}
+
+/// The best relay to each node that needs one and has one.
+fn relays(server: &Server) -> BTreeMap<NodeId, NodeId> {
+    let state = server.node_state();
+    let map = state.map.as_ref().filter(|_| server.version.has(Version::V0_7));
+    let with_relay = |node| Some((node, *state.relays_between(server.id, node).first()?));
+    map.iter().flat_map(|map| map.present()).filter_map(|node| with_relay(node.id)).collect()
+}
+
+async fn ask_through(
+    server: &Server,
+    questions: Vec<(NodeId, Question)>,
+    relays: &BTreeMap<NodeId, NodeId>,
+) -> BTreeMap<NodeId, Answer> {
     let asked = questions.len();
     let (id, (sender, mut receiver)) = (rand::random(), mpsc::channel(asked + 1));
     let _registration = server.polls.register(id, sender);
     let (own, others): (Vec<_>, Vec<_>) =
         questions.into_iter().partition(|&(node, _)| node == server.id);
     for (node, question) in others {
-        server.send(node, &NodeMessage::Ask(id, question));
+        match relays.get(&node) {
+            Some(&relay) => server.send(relay, &NodeMessage::AskFor(node, id, question)),
+            None => server.send(node, &NodeMessage::Ask(id, question)),
+        }
     }
     let mut answers = BTreeMap::new();
     for (node, question) in own {
         answers.insert(node, question.answer(server).await);
     }
-    let deadline = Instant::now() + server.node_state().longest_round_trip() + ANSWER_TIMEOUT;
+    let legs = if relays.is_empty() { 1 } else { 2 };
+    let deadline =
+        Instant::now() + legs * server.node_state().longest_round_trip() + ANSWER_TIMEOUT;
     while answers.len() < asked {
         let Ok(Some((node, answer))) = timeout_at(deadline, receiver.recv()).await else { break };
         answers.insert(node, answer);

@@ -38,6 +38,10 @@ pub enum NodeMessage {
     LossyLinks(Vec<LossyLink>),
     Pulse(Pulse),
     RefusalMark(RefusalMark),
+    /// As `Ask`, but to be passed on to a node that the sender cannot reach. It needs version 0.7.
+    AskFor(NodeId, u64, Question),
+    /// That node's answer.
+    AnswerOf(NodeId, u64, Answer),
 }
 
 /// What is asked on the admin lane, where a connection carries one call at a time.
@@ -117,6 +121,8 @@ pub enum Question {
     EndPops,
     /// What its leaders have been running, by shard alone. It needs version 0.6.
     ShardLoads,
+    /// How large its shards are, and what copies of others it has room for. It needs version 0.7.
+    ShardSizes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,6 +153,11 @@ pub enum Answer {
     HasPops(bool),
     /// Those that have had any.
     ShardLoads(Vec<(ShardId, Load)>),
+    ShardSizes {
+        bytes: Vec<(ShardId, u64)>,
+        /// What is free beyond the mark at which the disk is nearly full, if that is known.
+        spare_bytes: Option<u64>,
+    },
 }
 
 /// Asks one node for the changes in some of its shards.

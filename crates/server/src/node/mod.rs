@@ -29,7 +29,10 @@ mod server;
 mod state;
 mod usage;
 
-pub use ask::{ask_all, ask_each, find_cursor, may_use_libraries_older_than, redis_addresses};
+pub use ask::{
+    ask_all, ask_all_around_cuts, ask_each, ask_each_around_cuts, find_cursor,
+    may_use_libraries_older_than, redis_addresses,
+};
 pub use cluster_note::ClusterNote;
 pub use event::Event;
 pub use full_disks::FullDisks;

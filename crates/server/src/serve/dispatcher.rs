@@ -14,7 +14,7 @@ use onetrip_protocol::message::Lane;
 use onetrip_transport::{BoxFuture, Frame, Handler, Refusal, Stream};
 
 use crate::feed::{Feed, Form};
-use crate::node::{Event, NodeCall, NodeMessage, Server};
+use crate::node::{Event, NodeCall, NodeMessage, Server, ask_each};
 
 pub struct Dispatcher {
     pub server: Arc<Server>,
@@ -38,6 +38,16 @@ impl Handler for Dispatcher {
                 server.endpoint.pool().spawn(answer);
             }
             Ok(NodeMessage::Answer(id, answer)) => server.polls.deliver(id, from, answer),
+            Ok(NodeMessage::AskFor(node, id, question)) => {
+                let relay = server.clone();
+                let pass_on = async move {
+                    for (node, answer) in ask_each(&relay, vec![(node, question)]).await {
+                        relay.send(from, &NodeMessage::AnswerOf(node, id, answer));
+                    }
+                };
+                server.endpoint.pool().spawn(pass_on);
+            }
+            Ok(NodeMessage::AnswerOf(node, id, answer)) => server.polls.deliver(id, node, answer),
             Ok(NodeMessage::Serving(address)) => {
                 server.directory.announce(from, address, Instant::now())
             }
