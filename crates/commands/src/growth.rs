@@ -7,6 +7,8 @@ use crate::{Command, Effects, Spec};
 
 /// A reply may be this much longer than its request, and still count as nothing.
 const SHORT_REPLY_BYTES: usize = 256;
+/// FUNCTION FLUSH offers less than this.
+const SHORT_OFFER_BYTES: usize = 32;
 
 /// What is known of that before the command runs.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,6 +28,8 @@ pub fn of_request(command: &Command) -> Growth {
         Some(kind::BLOCK) if has_call(command, is_blocking_move) => Growth::Unbounded,
         Some(kind::SINGLE | kind::BLOCK) if !has_call(command, Spec::may_grow) => Growth::Slight,
         _ if Gate::is_restoring(command) => Growth::Restoring,
+        // Every shard stores all the libraries anew, even if one of them is being deleted.
+        Some(kind::OFFER) if command.program.len() <= SHORT_OFFER_BYTES => Growth::Slight,
         // Removals need these, and so does an operator who adds nodes.
         Some(
             kind::WATCH
@@ -34,7 +38,6 @@ pub fn of_request(command: &Command) -> Growth {
             | kind::PASS_OVER
             | kind::FOLD
             | kind::FLUSH
-            | kind::OFFER
             | kind::SWITCH
             | kind::COUNT
             | kind::STEP

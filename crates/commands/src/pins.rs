@@ -62,7 +62,7 @@ fn pins_calls() {
     pins.stored::<crate::functions::Callable>("Callable");
     pins.stored::<crate::missing_code::Sender>("Sender");
     pins.stored::<crate::missing_code::Refusals>("Refusals");
-    let change = Current::default().replacement(&Libraries::default(), 1, 258).unwrap();
+    let change = Current::default().replacement(&Libraries::default(), 1, 258);
     let forms = [
         ("offer", &change.offers[0].program[..]),
         ("switch", &change.switch.program),

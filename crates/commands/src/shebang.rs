@@ -15,7 +15,7 @@ pub fn as_lua(source: &[u8]) -> Cow<'_, [u8]> {
 
 /// The value of the line's one option, which is empty if it is not given. `None` if the source has
 /// no such line.
-pub fn option<'a>(source: &'a [u8], name: &str) -> Result<Option<&'a str>, Reply> {
+fn option(source: &[u8], is_known: fn(&str) -> bool) -> Result<Option<&str>, Reply> {
     let Some(rest) = source.strip_prefix(b"#!") else { return Ok(None) };
     let line = memchr::memchr(b'\n', rest).and_then(|end| str::from_utf8(&rest[..end]).ok());
     let line = line.filter(|line| line.len() <= 1024);
@@ -30,14 +30,23 @@ pub fn option<'a>(source: &'a [u8], name: &str) -> Result<Option<&'a str>, Reply
         }
     }
     words.try_fold(Some(""), |_, word| match word.split_once('=') {
-        Some((given, value)) if given == name => Ok(Some(value)),
+        Some((given, value)) if is_known(given) => Ok(Some(value)),
         _ => Err(Reply::error(format!("ERR Unknown lua shebang option: {word}"))),
     })
 }
 
+/// A library's name, which may be quoted. `None` if it has no such line.
+pub fn name(source: &[u8]) -> Result<Option<&str>, Reply> {
+    let name = option(source, |given| given.eq_ignore_ascii_case("name"))?;
+    Ok(name.map(|name| {
+        let within = |quote| name.strip_prefix(quote)?.strip_suffix(quote);
+        within('"').or_else(|| within('\'')).unwrap_or(name)
+    }))
+}
+
 /// Whether a script's flags let it write. `None` if it has no such line.
 pub fn may_write(source: &[u8]) -> Result<Option<bool>, Reply> {
-    let Some(flags) = option(source, "flags")? else { return Ok(None) };
+    let Some(flags) = option(source, |given| given == "flags")? else { return Ok(None) };
     match flags.split_terminator(',').find(|flag| !FLAGS.contains(flag)) {
         Some(flag) => Err(Reply::error(format!("ERR Unexpected flag in script shebang: {flag}"))),
         None => Ok(Some(!flags.split(',').any(|flag| flag == FLAGS[0]))),

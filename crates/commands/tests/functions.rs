@@ -4,6 +4,7 @@ mod common;
 
 use common::{Shard, assert_error, op};
 use onetrip_commands::functions::{Current, Function, Libraries, Library, Replacement};
+use onetrip_commands::growth::{self, Growth};
 use onetrip_commands::missing_code::{Sender, overtaking_mark};
 use onetrip_commands::restore::Survey;
 use onetrip_commands::token::{self, TokenId};
@@ -21,7 +22,7 @@ fn offer(shards: &mut [Shard], version: &str, sender: u64) -> Command {
     let (current, count) = (shards[0].submit(&Current::fetch()), shards.len() as u16);
     let change =
         Current::from_reply(current).unwrap().replacement(&libraries(version), count, sender);
-    let Replacement { offers, switch } = change.unwrap();
+    let Replacement { offers, switch } = change;
     for offer in offers {
         assert_eq!(shards[usize::from(offer.keys[0].shard(count))].submit(&offer), Reply::OK);
     }
@@ -66,6 +67,42 @@ fn restored(shards: &[Shard]) -> (Libraries, u64) {
     let plan = survey.settle().unwrap();
     assert!(plan.settled_cells.is_empty());
     (plan.libraries, plan.keys)
+}
+
+#[test]
+fn libraries_whose_functions_differ_only_in_case_all_move_into_the_shards() {
+    let library = |name: &str| {
+        let functions = vec![Function { name: name.into(), description: None, flags: Vec::new() }];
+        (name.to_owned(), Library { source: "".into(), functions })
+    };
+    let stored = Libraries(["grant", "GRANT"].map(library).into());
+    assert_eq!(Libraries::default().over(stored.clone()), stored);
+}
+
+#[test]
+fn only_a_flush_of_the_libraries_passes_on_full_disks() {
+    let growth = |next| growth::of_request(&Current::default().replacement(&next, 1, 1).offers[0]);
+    assert!(growth(Libraries::default()) == Growth::Slight);
+    assert!(growth(libraries("new")) == Growth::Unbounded);
+}
+
+#[test]
+fn a_load_takes_and_refuses_what_redis_does() {
+    let load = |first_line: &str, top: &str, more: &str| {
+        let source = format!(
+            "#!lua {first_line}\n{top} redis.register_function{{function_name = 'f', \
+             callback = function() end, {more}}}"
+        );
+        let (name, listing) = Library::inspect(source.as_bytes())?;
+        let library = Library::new(source.as_bytes(), Shard::default().submit(&listing))?;
+        Ok::<_, Reply>((name, library.functions[0].flags.clone()))
+    };
+    for first_line in ["name=\"shop\"", "name='shop'", "NAME=shop"] {
+        let loaded = load(first_line, "", "flags = {'NO-WRITES'}, description = 'sells'");
+        assert_eq!(loaded, Ok(("shop".into(), vec!["no-writes".into()])));
+    }
+    assert_error(load("name=a", "redis.call('TIME')", "").unwrap_err(), "while it is loaded");
+    assert_error(load("name=a", "", "flag = {'no-writes'}").unwrap_err(), "unknown argument");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 mod common;
 
 use common::Shard;
-use onetrip_commands::functions::pasted::Pasted;
+use onetrip_commands::functions::pasted::{Pasted, Stage};
 use onetrip_commands::functions::{Function, Libraries, Library};
 use onetrip_commands::restore::{ClosedTag, Gate, GateState, Survey};
 use onetrip_commands::{Command, GARBAGE_INDEX, Once, Reply, Scan, limits};
@@ -74,6 +74,33 @@ fn a_rollback_restores_its_libraries_and_keeps_those_that_do_not_clash() {
     roll_back(&mut shard, &shard_with(&[("shop", "buy")]));
     let mut expected = shard_with(&[("shop", "buy"), ("auction", "bid")]);
     assert_eq!(shard.submit(&Pasted::fetch()), expected.submit(&Pasted::fetch()));
+}
+
+#[test]
+fn a_rollback_reaches_the_libraries_that_have_yet_to_move_and_leaves_the_move_as_it_is() {
+    let libraries = |source: &'static str| {
+        Libraries([("shop".into(), Library { source: source.into(), functions: vec![] })].into())
+    };
+    let fetch = |shard: &mut Shard| Pasted::from_reply(shard.submit(&Pasted::fetch())).unwrap();
+    let restore = |shard: &mut Shard| {
+        let (gate, loading) = (Gate::new(0, 1), GateState::Loading { restore: 1, file: 2 });
+        let (cell, value) = Pasted::restored_cell(&libraries("saved"));
+        assert_eq!(shard.submit(&gate.change(GateState::Unused, loading)), Reply::OK);
+        assert_eq!(shard.submit(&gate.write(1, vec![(&cell, &value)])), Reply::OK);
+        fetch(shard)
+    };
+    assert!(restore(&mut Shard::default()).was_never_stored());
+    for stage in [Stage::Unmoved, Stage::Sealed, Stage::Copied, Stage::Moved] {
+        let shard = &mut Shard::default();
+        shard.submit(&Pasted::default().store(&libraries("undone")).unwrap());
+        if stage > Stage::Unmoved {
+            let advance = fetch(shard).advance_to(stage);
+            shard.submit(&advance);
+        }
+        let expected = if stage < Stage::Copied { libraries("saved") } else { Default::default() };
+        let found = restore(shard);
+        assert_eq!((found.libraries, found.stage), (expected, stage));
+    }
 }
 
 #[test]

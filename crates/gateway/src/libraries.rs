@@ -33,6 +33,7 @@ pub async fn change(
         if next == current.libraries {
             return Ok(());
         }
+        next.check_size_in_place_of(&current.libraries)?;
         // Only one change of an edition can win, and each would lock every shard. Those that have
         // waited read again side by side, since a fleet that starts loads the same library.
         let Ok(_turn) = shared.change_of_libraries.try_lock() else {
@@ -52,7 +53,7 @@ pub async fn replace(
     current: &Current,
     next: &Libraries,
 ) -> Result<bool, Reply> {
-    let change = current.replacement(next, client.map().shards(), rand::random())?;
+    let change = current.replacement(next, client.map().shards(), rand::random());
     // A shard that does not serve ends the change here, before it has locked any other.
     for offers in change.offers.chunks(OFFERED_BYTES.div_ceil(change.offers[0].program.len())) {
         for answer in

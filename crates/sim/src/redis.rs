@@ -147,7 +147,7 @@ pub fn change_of_functions(
     let (description, flags) = (Some(ledger.into()), vec!["no-writes".into()]);
     let functions = vec![Function { name: FUNCTION.into(), description, flags }];
     let next = Libraries([(FUNCTION.into(), Library { source: code.into(), functions })].into());
-    let change = current.replacement(&next, shards, operation as u64).expect("it is small");
+    let change = current.replacement(&next, shards, operation as u64);
     (Form::Switch { command: change.switch, position: before.len() / WIDTH }, change.offers)
 }
 

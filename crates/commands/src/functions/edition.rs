@@ -136,13 +136,8 @@ impl Current {
 
     /// What replaces these libraries with `next`. It needs version 0.6. No other change that is
     /// under way may have the same `sender`.
-    pub fn replacement(
-        &self,
-        next: &Libraries,
-        shards: u16,
-        sender: u64,
-    ) -> Result<Replacement, Reply> {
-        let encoded = next.encode_in_place_of(&self.libraries)?;
+    pub fn replacement(&self, next: &Libraries, shards: u16, sender: u64) -> Replacement {
+        let encoded = next.encode();
         let edition = self.edition.next(&encoded).encode();
         let keys = ShardLock::keys_for_libraries(shards, sender);
         let program = Bytes::from([&[kind::OFFER][..], &edition, &encoded].concat());
@@ -153,7 +148,7 @@ impl Current {
         };
         let offers = keys.iter().map(offer).collect();
         let program = [&[kind::SWITCH][..], &edition].concat().into();
-        Ok(Replacement { offers, switch: Command { keys, read_only: false, program } })
+        Replacement { offers, switch: Command { keys, read_only: false, program } }
     }
 
     /// The cells that a restore must write to every shard, to lay a backup's libraries over these.

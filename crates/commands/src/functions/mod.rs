@@ -24,7 +24,7 @@ pub(crate) use self::calling::{Callables, Functions, is_key, keys_called_by};
 pub(crate) use self::edition::run;
 pub use self::edition::{Current, EDITION_CELL, Edition, Replacement};
 use crate::op::Form;
-use crate::{Command, Op, Reply, limits, shebang};
+use crate::{Command, Op, Reply, is_option, limits, shebang};
 
 /// What all libraries may take together. Each shard stores them, and a change sends them to all.
 const ALL_BYTES: usize = 512 << 10;
@@ -36,7 +36,12 @@ pub(crate) const BEFORE: &str = "local registered = {} local redis = setmetatabl
     then error('redis.register_function needs a name and a function', 2) end if \
     registered[it.function_name] then error('Function already exists in the library', 2) end \
     registered[it.function_name] = it end}, {__index = redis}) local function library(registered) ";
-const THEN_LIST: &str = "\nend library() local all = {} for name, it in pairs(registered) do \
+/// Only a load runs this, so it has the checks that calls are spared.
+const THEN_LIST: &str = "\nend redis.call = function() error('a library cannot run commands while \
+    it is loaded', 2) end redis.pcall = redis.call library() local all, known = {}, \
+    {function_name = true, callback = true, description = true, flags = true} for name, it in \
+    pairs(registered) do for key in pairs(it) do if not known[key] then return \
+    redis.error_reply('ERR unknown argument given to redis.register_function') end end \
     all[#all + 1] = {name, it.description or false, it.flags or {}} end return all";
 const THEN_CALL: &str =
     "\nend library() return registered[table.remove(ARGV)].callback(KEYS, ARGV)";
@@ -76,7 +81,7 @@ fn script(source: &[u8], then: &str) -> Bytes {
 impl Library {
     /// Its name, and a read whose reply is for [`Library::new`].
     pub fn inspect(source: &[u8]) -> Result<(String, Command), Reply> {
-        let name = shebang::option(source, "name")?;
+        let name = shebang::name(source)?;
         let name = name.ok_or_else(|| Reply::error("ERR Missing library metadata"))?;
         let command = Command::parse(
             &[&b"EVAL_RO"[..], &script(source, THEN_LIST), b"0"],
@@ -115,7 +120,8 @@ impl Function {
             return Err(bad_flag());
         };
         let known = |flag: &Reply| {
-            shebang::FLAGS.into_iter().find(|it| Reply::bulk(it) == *flag).map(String::from)
+            let Reply::Bulk(flag) = flag else { return None };
+            shebang::FLAGS.into_iter().find(|it| is_option(flag, it)).map(String::from)
         };
         Ok(Function {
             name: checked_name("Function", name)?,
@@ -134,32 +140,33 @@ impl Libraries {
         postcard::to_stdvec(self).expect("writing to memory cannot fail")
     }
 
-    fn encode_in_place_of(&self, earlier: &Libraries) -> Result<Vec<u8>, Reply> {
-        let encoded = self.encode();
-        // A restore may have left too many, and it must be possible to delete them one by one.
-        if encoded.len() > earlier.encode().len() {
-            limits::check("the size in bytes of all libraries", encoded.len(), ALL_BYTES)?;
+    /// For a user's change. A restore may have left too many, and it must be possible to delete
+    /// them one by one.
+    pub fn check_size_in_place_of(&self, earlier: &Libraries) -> Result<(), Reply> {
+        let bytes = self.encode().len();
+        if bytes > earlier.encode().len() {
+            limits::check("the size in bytes of all libraries", bytes, ALL_BYTES)?;
         }
-        Ok(encoded)
+        Ok(())
     }
 
     /// These, and those of the `others` that share no name of a library or a function with them.
-    pub fn over(mut self, others: Libraries) -> Libraries {
-        for (name, library) in others.0 {
-            if !self.0.contains_key(&name) {
-                _ = self.add(&name, library, false);
-            }
-        }
+    pub fn over(mut self, mut others: Libraries) -> Libraries {
+        others.0.retain(|name, it| !self.0.contains_key(name) && self.taken_of(it).is_none());
+        self.0.append(&mut others.0);
         self
+    }
+
+    /// One of the library's functions whose name is in use here.
+    fn taken_of<'a>(&self, library: &'a Library) -> Option<&'a Function> {
+        library.functions.iter().find(|it| self.has_function(it.name.as_bytes()))
     }
 
     pub fn add(&mut self, name: &str, library: Library, may_replace: bool) -> Result<(), Reply> {
         if self.0.remove(name).is_some() && !may_replace {
             return Err(Reply::error(format!("ERR Library '{name}' already exists")));
         }
-        if let Some(taken) =
-            library.functions.iter().find(|it| self.find(it.name.as_bytes()).is_some())
-        {
+        if let Some(taken) = self.taken_of(&library) {
             return Err(taken.already_exists());
         }
         self.0.insert(name.into(), library);

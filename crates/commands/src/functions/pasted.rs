@@ -10,8 +10,9 @@ use bytes::Bytes;
 
 use super::{BEFORE, Callables, Libraries, THEN_CALL, not_found, script};
 use crate::command::script_key;
+use crate::keyspace::{Header, Value};
 use crate::program::{self, Call, Program, kind, malformed};
-use crate::{Command, Key, Op, Reply, shebang};
+use crate::{Cell, Command, Key, Op, Reply, header_cell, shebang};
 
 const KEY_NAME: &[u8] = b"functions";
 
@@ -74,26 +75,40 @@ impl Pasted {
     /// Stores `next`, unless the key has changed since it was fetched. It answers OK if it did.
     pub fn store(&self, next: &Libraries) -> Result<Command, Reply> {
         assert_eq!(self.stage, Stage::Unmoved);
-        Ok(self.swap(&next.encode_in_place_of(&self.libraries)?))
+        next.check_size_in_place_of(&self.libraries)?;
+        Ok(self.swap(&encode(next, self.stage)))
     }
 
     /// The same for going on to a later stage. It needs version 0.6.
     pub fn advance_to(&self, stage: Stage) -> Command {
         let none = Libraries::default();
         let libraries = if stage == Stage::Sealed { &self.libraries } else { &none };
-        self.swap(&[&libraries.encode()[..], &[stage as u8]].concat())
+        self.swap(&encode(libraries, stage))
     }
 
     fn swap(&self, value: &[u8]) -> Command {
         Command::swap(Pasted::key(), self.stored.as_deref(), value)
     }
 
-    /// A backup's libraries [over](Libraries::over) the cluster's. All are as they are stored.
-    /// `None` if they are malformed, or the cluster's have begun to move.
-    pub(crate) fn restore_over(restored: &[u8], kept: &[u8]) -> Option<Bytes> {
-        let restored: Libraries = postcard::from_bytes(restored).ok()?;
-        let kept = Pasted::decode(Bytes::copy_from_slice(kept))?;
-        (kept.stage == Stage::Unmoved).then(|| restored.over(kept.libraries).encode().into())
+    /// The cell for a restore that gives these libraries to the shards. If the move is unfinished,
+    /// calls still go by the key, which must then have them too.
+    pub fn restored_cell(libraries: &Libraries) -> (Cell, Bytes) {
+        let value = Value::String(encode(libraries, Stage::Moved).into());
+        let header = Header { value, ..Header::default() }.encode().expect("it has a value");
+        (header_cell(&Pasted::key()), header)
+    }
+
+    /// The value that a restore writes in place of the one that is `kept`, if it writes any. Its
+    /// libraries go [over](Libraries::over) the cluster's. `None` if either is malformed, or if
+    /// the move has begun and the restore does not write to the shards.
+    pub(crate) fn restore_over(restored: Bytes, kept: Option<Bytes>) -> Option<Option<Bytes>> {
+        let restored = Pasted::decode(restored)?;
+        let kept = kept.map_or(Some(Pasted::default()), Pasted::decode)?;
+        match restored.stage {
+            Stage::Moved if kept.was_never_stored() || kept.stage >= Stage::Copied => Some(None),
+            Stage::Unmoved if kept.stage > Stage::Unmoved => None,
+            _ => Some(Some(encode(&restored.libraries.over(kept.libraries), kept.stage).into())),
+        }
     }
 
     /// What to run for FCALL, or FCALL_RO, with these [checked](super::check_key_count) arguments.
@@ -113,6 +128,12 @@ impl Pasted {
         op.1.libraries = Some(in_use);
         Ok(op)
     }
+}
+
+fn encode(libraries: &Libraries, stage: Stage) -> Vec<u8> {
+    let mut encoded = libraries.encode();
+    encoded.extend((stage > Stage::Unmoved).then_some(stage as u8));
+    encoded
 }
 
 /// Holds the place and the keys of a call that [`Pasted::call`] has refused, and answers with that

@@ -184,7 +184,6 @@ impl Survey {
         Some(Plan {
             keys,
             transactions,
-            has_pasted_libraries: pasted.is_some(),
             libraries: latest.libraries(&contents)?.over(pasted.unwrap_or_default()),
             told_times: self
                 .told_times
@@ -206,8 +205,6 @@ pub struct Plan {
     pub transactions: u64,
     /// Every shard needs them, under version 0.6.
     pub libraries: Libraries,
-    /// They are among the cells to be copied, which only an earlier version takes them from.
-    pub has_pasted_libraries: bool,
     /// The cells that keep TIME from going back. Keys share them, so every shard needs them all.
     /// Only version 0.5 takes them.
     pub told_times: Vec<(Cell, [u8; 8])>,

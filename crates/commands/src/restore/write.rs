@@ -55,16 +55,16 @@ fn header(
     effects: &mut Effects,
 ) -> Option<Option<Bytes>> {
     let header = Header::decode(&value)?;
-    if key.space() == Some(Space::Script)
-        && let Header { value: Value::String(kept), expire_at_ms, .. } =
-            Slot::load(key, shard).header
-    {
+    if key.space() == Some(Space::Script) {
+        let Header { value, expire_at_ms, .. } = Slot::load(key, shard).header;
+        let kept = if let Value::String(kept) = value { Some(kept) } else { None };
         if let (true, Value::String(restored)) = (Pasted::is_key(key), &header.value) {
-            let value = Value::String(Pasted::restore_over(restored, &kept)?);
-            return Some(Header { value, ..header }.encode());
+            let merged = Pasted::restore_over(restored.clone(), kept)?.map(Value::String);
+            return Some(merged.and_then(|value| Header { value, ..header }.encode()));
         }
         // Gateways count on a script that is still here to last as long as they were told.
-        if expire_at_ms.unwrap_or(u64::MAX) > header.expire_at_ms.unwrap_or(u64::MAX) {
+        let end_ms = |expire_at_ms: Option<u64>| expire_at_ms.unwrap_or(u64::MAX);
+        if kept.is_some() && end_ms(expire_at_ms) > end_ms(header.expire_at_ms) {
             return Some(None);
         }
     }

@@ -88,6 +88,31 @@ fn a_restore_right_after_the_finalizing_brings_its_code_with_its_keys() {
     }
 }
 
+/// The rollback keeps both sets of libraries, which together are over the limit.
+#[test]
+fn more_libraries_than_a_load_allows_move_into_the_shards() {
+    let nodes = cluster_of_0_5();
+    let backup = format!("{}/saved/", nodes.dir().display());
+    let succeeds = |args: &[&str]| assert!(nodes.onetrip(args).status.success(), "{args:?}");
+    let change_to = |names: [&str; 2]| {
+        let mut session = nodes.session(0);
+        assert_eq!(session.call(&["FUNCTION", "FLUSH"]), "OK");
+        for name in names {
+            let (head, padding) = (format!("#!lua name={name}"), "-".repeat(150_000));
+            let library = format!("{head}\nredis.register_function('{name}', type) {padding}");
+            assert_eq!(session.call(&["FUNCTION", "LOAD", &library]), name);
+        }
+    };
+    change_to(["a", "b"]);
+    succeeds(&["backup", "--to", &backup]);
+    change_to(["c", "d"]);
+    succeeds(&["restore", "--replace", "--from", &backup]);
+    succeeds(&["upgrade", "--finalize"]);
+    let mut session = nodes.session(0);
+    assert_eq!(session.call(&["FUNCTION", "DELETE", "c"]), "OK");
+    assert_eq!(session.call(&["FUNCTION", "LIST"]).as_array().unwrap().len(), 3);
+}
+
 /// Nothing can hold back a dead node's data alone, so this goes by the time of the answer.
 #[test]
 fn before_finalizing_a_change_outlasts_the_calls_of_a_nodes_last_run() {

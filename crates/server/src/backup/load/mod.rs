@@ -27,12 +27,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use onetrip_commands::functions::Current;
-use onetrip_commands::functions::pasted::{Pasted, Stage};
 use onetrip_commands::restore::{Contents, Gate, GateState, Inspection};
 use onetrip_commands::{Command, Reply};
 use onetrip_driver::{Client, Sent};
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
 use super::NOT_JOINED;
@@ -75,33 +73,11 @@ pub enum Begun {
 pub async fn prepare(server: &Server) -> Result<Readiness> {
     let gates = Gates::of(server)?;
     let (first_gate, date_ms) = (gates.states().await?[0], gates.runner.date_ms());
-    if server.version.has(Version::V0_7) && !first_gate.is_shut() {
-        wait_until_libraries_have_moved(gates.runner).await?;
-    }
     let has_tokens = ask_all(server, Question::Report).await.into_values().any(|answer| {
         matches!(answer, Answer::Report(it) if it.replicas.iter().any(|it| it.status.has_tokens))
     });
     let request_timeout_ms = server.cluster_config().longest_request_timeout_ms(date_ms);
     Ok(Readiness { first_gate, has_tokens, request_timeout_ms })
-}
-
-/// Shut gates would hold the move up, and calls would then go by the libraries from before the
-/// restore until it had ended.
-async fn wait_until_libraries_have_moved(client: &Client) -> Result<()> {
-    let started = Instant::now();
-    loop {
-        let stored = client.run_all(vec![Pasted::fetch()]).await?.remove(0);
-        // It cannot be read if its shard's gate is shut, and then cannot be moved either.
-        let Ok(pasted) = Pasted::from_reply(stored) else { return Ok(()) };
-        if pasted.was_never_stored() || pasted.stage == Stage::Moved {
-            return Ok(());
-        }
-        ensure!(
-            started.elapsed() < KEEP_TRYING,
-            "the upgrade is still moving the libraries of functions; no key was changed. Try again"
-        );
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
 }
 
 /// Readies every shard for the backup whose checksum is `file`.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
 use onetrip_commands::restore::GateState;
+use onetrip_gateway::LibrariesCopies;
 use onetrip_protocol::version::Version;
 
 use self::matching::Matches;
@@ -122,18 +123,12 @@ pub fn run(args: Args) -> Result<()> {
             .and_then(|()| fitting::check_backup(&target, &backup))
             .context("no key was changed")?,
     };
-    load(&target, &ready, replace, backup.checksum ^ erased_hash, |restore| {
+    let quiet_time = quiet_time(&ready, replace, !backup.plan.libraries.0.is_empty());
+    let replaces = replace.then_some(ready.first_gate);
+    load(&target, replaces, backup.checksum ^ erased_hash, quiet_time, |restore| {
         needs.wait_for_room(&target);
         settings::follow_backup(&target, &backup.summary, &change)?;
-        let version = active_version(&target)?;
-        writing::write(&target, restore, &backup, version)?;
-        if version < Version::V0_7
-            && backup.plan.has_pasted_libraries
-            && ready.first_gate != GateState::Awaiting
-        {
-            std::thread::sleep(LIBRARIES_RENEWED_AFTER);
-        }
-        Ok(())
+        writing::write(&target, restore, &backup, active_version(&target)?)
     })?;
     let may_wait = for_up_to(READY_WITHIN);
     while may_wait() && target.status().is_ok_and(|status| status.restoring) {
@@ -173,13 +168,13 @@ fn begun_restore(target: &Target) -> Option<u64> {
 /// Shuts the gates, has the cells written, and opens the gates.
 fn load(
     target: &Target,
-    ready: &Readiness,
-    replace: bool,
+    replaces: Option<GateState>,
     file: u64,
+    quiet_time: Duration,
     write: impl FnOnce(u64) -> Result<()>,
 ) -> Result<()> {
     const AGAIN: &str = "run the restore again, without --replace";
-    let begin = Request::BeginRestore { file, replaces: replace.then_some(ready.first_gate) };
+    let begin = Request::BeginRestore { file, replaces };
     let mut notice = Notice::default();
     let restore = loop {
         let begun = target.keep_asking(for_up_to(KEEP_TRYING), |node| node.backup(&begin));
@@ -189,7 +184,7 @@ fn load(
         })? {
             Begun::NotYet => notice.show(&anyhow!("the old data is being cleared away")),
             Begun::Write { restore } => {
-                let open_at = Instant::now() + quiet_time(ready, replace);
+                let open_at = Instant::now() + quiet_time;
                 write(restore).with_context(|| {
                     format!("the restore broke off, and users are kept out until you {AGAIN}")
                 })?;
@@ -208,12 +203,17 @@ fn load(
 }
 
 /// How long the gates must stay shut. A send from before the restore may still be on its way, and
-/// would run on the restored data, even if a repeat under its token has run on the old.
-fn quiet_time(ready: &Readiness, replace: bool) -> Duration {
+/// would run on the restored data, even if a repeat under its token has run on the old. Until an
+/// upgrade has moved the libraries, gateways also call functions by copies of the earlier ones.
+fn quiet_time(ready: &Readiness, replace: bool, has_libraries: bool) -> Duration {
     let may_have_served = replace || ready.has_tokens || ready.first_gate.under_way().is_some();
-    match may_have_served && ready.first_gate != GateState::Awaiting {
-        true => Duration::from_millis(ready.request_timeout_ms),
-        false => Duration::ZERO,
+    let timeout = Duration::from_millis(ready.request_timeout_ms);
+    match (may_have_served, has_libraries) {
+        _ if ready.first_gate == GateState::Awaiting => Duration::ZERO,
+        (true, true) => timeout.max(LibrariesCopies::reach(timeout) + RETRY_AFTER),
+        (true, false) => timeout,
+        (false, true) => LIBRARIES_RENEWED_AFTER,
+        (false, false) => Duration::ZERO,
     }
 }
 
@@ -258,9 +258,7 @@ mod tests {
         let bulk = |it: &[u8]| [format!("${}\r\n", it.len()).as_bytes(), it, b"\r\n"].concat();
         let begun = codec::encode(&Begun::Finish { restore: 1 });
         let target = node_answering(answers(bulk(&begun), bulk(b"")));
-        let ready =
-            Readiness { first_gate: GateState::Unused, has_tokens: false, request_timeout_ms: 0 };
-        load(&target, &ready, false, 1, |_| panic!("all the cells are written"))
+        load(&target, None, 1, Duration::ZERO, |_| panic!("all the cells are written"))
     }
 
     #[test]

@@ -120,6 +120,10 @@ pub fn write(target: &Target, id: u64, backup: &Checked, version: Version) -> Re
         send(vec![chunk]).map(|()| true)
     })?;
     let mut requests = Requests::new(&nodes, &send);
+    if shards_have_libraries {
+        let (name, value) = Pasted::restored_cell(&backup.plan.libraries);
+        requests.add(&name, &value)?;
+    }
     backup.plan.settled_cells.iter().try_for_each(|(name, value)| requests.add(name, value))?;
     bar.finish_and_clear();
     requests.finish()
