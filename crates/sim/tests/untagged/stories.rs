@@ -207,3 +207,35 @@ fn chains_are_served_while_the_leaders_cannot_reach_each_other() {
         }
     });
 }
+
+#[test]
+fn an_entry_is_idle_only_from_when_it_is_delivered() {
+    for is_chain in [false, true] {
+        in_cluster(setup(), |cluster| {
+            cluster.prepare(&["XADD jobs 1 do this", "XGROUP CREATE jobs workers 0"]);
+            let lines = ["XREADGROUP GROUP workers ana STREAMS jobs >", "SET other 1"];
+            let replies = delayed(cluster, 1_500, |it| it.send(FAR, &lines, is_chain));
+            assert!(matches!(replies[0], Reply::Keyed(_)), "{replies:?}");
+            let claimed = cluster.prepare(&["XCLAIM jobs workers ben 1000 1 JUSTID"]);
+            assert_eq!(claimed, [Reply::Array(Vec::new())]);
+        });
+    }
+}
+
+#[test]
+fn later_pages_of_large_sets_share_an_attempt() {
+    in_cluster(setup(), |cluster| {
+        (0..3).for_each(|number| cluster.make_board(&format!("board{number}"), 9_000));
+        let pages = cluster.prepare(&for_each(3, &["ZSCAN board# 0"]));
+        let next = |(number, page): (usize, &Reply)| match page {
+            Reply::Array(page) if let Reply::Bulk(cursor) = &page[0] => {
+                format!("ZSCAN board{number} {}", cursor.escape_ascii())
+            }
+            _ => panic!("{page:?}"),
+        };
+        let (replies, round_trips) =
+            cluster.chain(&Vec::from_iter(pages.iter().enumerate().map(next)));
+        assert!(replies.iter().all(|it| matches!(it, Reply::Array(_))), "{replies:?}");
+        assert!(round_trips <= 2, "{round_trips}");
+    });
+}

@@ -185,6 +185,7 @@ fn page_at(
 
 /// SSCAN and ZSCAN.
 pub fn scan(call: Call) -> Answer {
+    let is_partial = call.slot.is_partial;
     let cursor = scanning::cursor(call.args[0])?;
     let mut collection = call.open()?;
     if collection.len() == 0 {
@@ -197,8 +198,8 @@ pub fn scan(call: Call) -> Answer {
         list_page(&mut collection, (order, ranks), &options, call.meter, &mut items)?;
         return Ok(scanning::page(0, items));
     }
-    // Whoever asks for a second page probably wants them all.
-    let is_long = cursor != 0 && call.meter.allows_long_pages.get();
+    // Whoever asks for a second page probably wants them all. Only a short one travels.
+    let is_long = cursor != 0 && call.meter.allows_long_pages.get() && !is_partial;
     let raised = if is_long { (collection.len() / PAGES).min(LONG_PAGE_MEMBERS) } else { 0 };
     let (mut left, mut next) = (options.count.max(raised), cursor);
     loop {

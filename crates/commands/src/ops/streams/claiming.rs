@@ -39,7 +39,13 @@ impl<'w> Claim<'w> {
     fn new(call: &Call<'w, '_>, least_idle_ms: i64) -> Claim<'w> {
         let (consumer, now_ms, least_idle_ms) =
             (call.args[1], call.now_ms(), least_idle_ms.max(0) as u64);
-        Claim { consumer, now_ms, least_idle_ms, delivered_ms: now_ms, ..Claim::default() }
+        Claim {
+            consumer,
+            now_ms,
+            least_idle_ms,
+            delivered_ms: call.delivery_ms(),
+            ..Claim::default()
+        }
     }
 
     fn take(&mut self, group: &mut Group, id: Id, meter: &Meter) -> Result<Claimed, Reply> {
@@ -88,9 +94,10 @@ pub(super) fn claim(mut call: Call) -> Answer {
         };
         let number = || syntax::integer(value, invalid(&format!("{name} option")));
         // A time that cannot be right counts as now.
-        let past = |ms: Option<u64>| ms.unwrap_or(u64::MAX).min(claim.now_ms);
+        let now_ms = call.delivery_ms();
+        let past = |ms: Option<u64>| ms.unwrap_or(u64::MAX).min(now_ms);
         match name {
-            "IDLE" => claim.delivered_ms = past(claim.now_ms.checked_sub_signed(number()?)),
+            "IDLE" => claim.delivered_ms = past(now_ms.checked_sub_signed(number()?)),
             "TIME" => claim.delivered_ms = past(u64::try_from(number()?).ok()),
             "RETRYCOUNT" => claim.deliveries = u64::try_from(number()?).ok(),
             _ => last_id = syntax::id(value)?,

@@ -52,10 +52,15 @@ impl<'a> Scope<'_, 'a> {
 }
 
 impl Call<'_, '_> {
-    /// The time for a write to store. A request that was long on its way, or comes from a machine
-    /// that was frozen, must not make an entry look as if it had been idle all that while.
+    /// The time for a write to go by. It is the same in a transaction's rehearsal and its decision.
     fn now_ms(&self) -> u64 {
         self.date.recent_ms(self.sent_ms)
+    }
+
+    /// From when an entry that is delivered now is idle. That is a span like a time to live: a
+    /// request that was long on its way must not make it look as if it had been idle all that while.
+    fn delivery_ms(&self) -> u64 {
+        self.date.start_of_span_ms(self.sent_ms, u64::MAX, false)
     }
 
     fn require_key(&self) -> Result<(), Reply> {

@@ -227,7 +227,7 @@ fn deliver(
     if found.is_empty() {
         return meter.running().map(|()| None);
     }
-    let (now_ms, summary, mut group) = (call.now_ms(), call.stream.summary, open(call, name)?);
+    let (now_ms, summary, mut group) = (call.delivery_ms(), call.stream.summary, open(call, name)?);
     let consumer = group.see(consumer, now_ms)?;
     for (delivered, id) in ids.into_iter().enumerate() {
         if delivered > 0 && must_stop(meter) {
@@ -251,7 +251,7 @@ fn history(
     most: usize,
     room: &mut Room,
 ) -> Answer {
-    let (meter, now_ms, mut group) = (call.meter, call.now_ms(), open(call, name)?);
+    let (meter, now_ms, mut group) = (call.meter, call.delivery_ms(), open(call, name)?);
     let (consumer, mut found) = (group.see(consumer, now_ms)?, Vec::new());
     let ids = after.next().unwrap_or(Id::MAX)..=Id::MAX;
     // An empty list would say that nothing is pending.
