@@ -10,7 +10,7 @@
 //! command if it can, and the rest wait for it.
 //!
 //! Chains that want each other's keys would cut one another into attempts of a few jobs each. So a
-//! chain waits until all its keys are free, and then takes along the others that wait for them.
+//! chain waits until all its keys are free, and then takes along the others that have waited.
 //!
 //! Sharing is only a shortcut, and fails no job. [`setbacks`] says what becomes of an attempt that
 //! does not run them all.
@@ -336,6 +336,8 @@ impl<T> Coordinator<T> {
         }
         self.next_serial += 1;
         let mut attempt = Attempt::new(id, batch.home, Wanted::default(), is_home_certain, cx.now);
+        // The chains that have waited with it would only take the next turns at some of its keys.
+        let was_held = self.chains.get(chain).held_since_us.is_some();
         self.take_along(cx, batch, &mut attempt, &jobs);
         let held = self.chains.by_first_job.iter().filter(|it| it.1.held_since_us.is_some());
         for other in Vec::from_iter(held.map(|(&other, _)| other)) {
@@ -344,7 +346,7 @@ impl<T> Coordinator<T> {
             let mut left = room;
             let jobs = self.plan(cx, first, &mut left);
             let is_ours = |key| self.queue.usage(key).lockers.contains(&serial);
-            if self.keys_of(&jobs).any(is_ours) && self.are_keys_free(&jobs, batch) {
+            if (was_held || self.keys_of(&jobs).any(is_ours)) && self.are_keys_free(&jobs, batch) {
                 self.take_along(cx, batch, &mut attempt, &jobs);
                 room = left;
             }
