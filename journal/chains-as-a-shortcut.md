@@ -43,6 +43,29 @@ These are single runs of the outside tests' programs, on a machine with a load o
 
 0.5.0, which kept no order, answers that sliding window in 0.12 s. What remains is the gateways' turns at the shared keys.
 
+### Turns at shared keys
+
+Fifty connections in three regions ran a rate limiter, a lock and a session store on 500 keys for 10 s each. The three versions ran side by side,
+on a machine with a load of over 100. These are the medians in ms, before the last change below.
+
+| Calls in a pipeline | 0.5.0 | Before | After |
+|---|---|---|---|
+| Limiter: 1, 4 and 20 | 107, 157, 203 | 107, 342, 2,346 | 107, 309, 1,898 |
+| Lock and unlock | 109, 164, 263 | 111, 265, 2,637 | 109, 268, 2,450 |
+| Session | 116, 119, 215 | 105, 253, 4,980, with 409 refused | 106, 265, 2,155 |
+
+In the simulator, pipelines of 20 took 1,550 ms on 500 keys but 590 ms on 100. A gateway merged only the chains that shared a key with the first, so
+with more keys it took more turns. We tried these rules there, with 50 connections, or 20 for the longest pipelines.
+
+| Median and 99th percentile, ms | 4 of 500 keys | 8 of 500 | 20 of 500 | 100 of 5,000 |
+|---|---|---|---|---|
+| Merge the waiting chains that share a key with the attempt | 150, 485 | 650, 1,945 | 1,550, 2,945 | 925, 1,525 |
+| **A chain that has waited merges all that have** | 150, 445 | 685, 1,470 | 1,065, 1,690 | 780, 1,315 |
+| Any chain merges all that have waited | 150, 465 | 775, 1,780 | 1,185, 1,795 | 780, 1,315 |
+| That, and a gateway has one attempt on contended keys at a time | 165, 620 | 750, 1,410 | 585, 1,515 | 585, 1,175 |
+
+The last is the quickest under heavy contention, but one stuck attempt would hold up chains that share nothing with it. So the second was chosen.
+
 ## The check
 
 `sim/tests/untagged/compared.rs` runs random pipelines as chains and command by command, among expiries, large hashes, jobs, waiters, closed tags,

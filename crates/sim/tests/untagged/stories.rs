@@ -2,6 +2,7 @@
 
 use onetrip_commands::{Command, Reply};
 use onetrip_protocol::transaction::Link;
+use onetrip_sim::setup::Setup;
 use onetrip_sim::world::{Filter, Hosts, Kind};
 
 use crate::{Cluster, FAR, for_each, in_cluster, refusal, setup};
@@ -65,12 +66,18 @@ fn open_sessions(cluster: &mut Cluster, stride: usize) -> Vec<usize> {
     lives_ms
 }
 
+/// Leaders on one node pass a lock's values on at once, so hardly a key would end meanwhile.
+fn with_slow_locks() -> Setup {
+    let mut setup = setup();
+    setup.client.leaders_assist = false;
+    setup
+}
+
 #[test]
 fn sessions_are_renewed_and_read_while_others_end() {
-    for (line, stride) in
-        ["EXPIRE session# 600", "HLEN session#"].into_iter().flat_map(|it| [(it, 1), (it, 919)])
-    {
-        in_cluster(setup(), |cluster| {
+    let lines = ["EXPIRE session# 600", "HLEN session#"];
+    for (line, stride) in lines.into_iter().flat_map(|it| [(it, 1), (it, 919)]) {
+        in_cluster(with_slow_locks(), |cluster| {
             let lives_ms = open_sessions(cluster, stride);
             let (replies, round_trips) = cluster.chain(&for_each(1000, &[line]));
             assert!(round_trips <= 6, "{line}: {round_trips}");
@@ -80,16 +87,15 @@ fn sessions_are_renewed_and_read_while_others_end() {
             cluster.wait(11_000);
             let found = cluster.prepare(&for_each(1000, &["HLEN session#"]));
             let is_renewed = |reply: &Reply| *reply == Reply::Int(1) && line.starts_with("EXPIRE");
-            assert!(
-                found.into_iter().eq(replies.iter().map(|it| Reply::Int(is_renewed(it).into())))
-            );
+            let renewed = replies.iter().map(|it| Reply::Int(is_renewed(it).into()));
+            assert!(found.into_iter().eq(renewed));
         });
     }
 }
 
 #[test]
 fn a_hash_that_ends_under_its_lock_leaves_no_field_to_the_next() {
-    in_cluster(setup(), |cluster| {
+    in_cluster(with_slow_locks(), |cluster| {
         open_sessions(cluster, 919);
         let (replies, _) =
             cluster.chain(&for_each(1000, &["HSET session# level 1", "PERSIST session#"]));
@@ -185,6 +191,8 @@ fn a_few_commands_go_alone_while_their_keys_stay_taken() {
         let mut names = for_each(20, &["key#"]);
         names.sort_by_key(|it| shard(it));
         names.dedup_by_key(|it| shard(it));
+        // The first key's shard decides, and the other is locked.
+        names.sort();
         let [stuck, taken, free, ..] = &names[..] else { panic!("{names:?}") };
         let filter = Filter::losing(&[Kind::Execute, Kind::Record], Hosts::ALL, Hosts::ALL);
         cluster.world.env.network.add_filter(Filter { only_shard: Some(shard(stuck)), ..filter });
