@@ -1,8 +1,11 @@
 //! What a command adds to the stored data, which matters once disks are nearly full.
 
+use bytes::Bytes;
+
 use crate::program::{self, Call, Program, kind};
 use crate::restore::Gate;
 use crate::table::Verb;
+use crate::transaction::{Step, StepReply};
 use crate::{Command, Effects, Spec};
 
 /// A reply may be this much longer than its request, and still count as nothing.
@@ -54,6 +57,17 @@ pub fn of_reply(command: &Command, reply: &[u8], effects: &Effects) -> usize {
         true => reply.len().saturating_sub(command.program.len() + SHORT_REPLY_BYTES),
         false => 0,
     }
+}
+
+/// Whether it is a chain's decision that has stored a long reply with one of its requests' tokens.
+pub fn stores_long_reply_in_chain(step: &Command, reply: &Bytes, effects: &Effects) -> bool {
+    if Step::heading(step).is_some_and(|it| !it.takes_locks && it.id.is_for_pipelines())
+        && let Some(Step::Decide { requests, .. } | Step::Stage { requests, .. }) = Step::of(step)
+        && let Some(StepReply::Committed(it) | StepReply::Staged(_, it)) = StepReply::decode(reply)
+    {
+        return requests.iter().zip(&it.replies).any(|(run, it)| of_reply(run, it, effects) > 0);
+    }
+    false
 }
 
 /// Whether its token may store a copy of values that stay where they are.

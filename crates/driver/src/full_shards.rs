@@ -48,9 +48,11 @@ impl FullShards {
         bytes <= FEW_BYTES || self.spender.lock().spend(now_us, bytes as u64, spare.bytes, 1)
     }
 
-    /// Whether its token may store a copy of values in a full shard.
+    /// Whether its token may store a copy of values in a full shard, though a chain's decision
+    /// might run in one that is not, and so not stop at a long reply.
     pub fn may_lack_room_for_reply(&self, command: &Command, shard_count: u16) -> bool {
         self.spare(command.keys.iter().map(|key| key.shard(shard_count))).is_some()
+            && self.shards.read().len() < shard_count.into()
             && growth::copies_values(command)
     }
 

@@ -49,6 +49,7 @@ impl Wanted {
         let mut wanted = Wanted { parts: Parts::Headers, ..Wanted::default() };
         if super::is_question(request) {
             wanted.parts = Parts::Values;
+            wanted.whole.extend(request.keys.iter().filter(|key| !key.is_token()).cloned());
         }
         let Some(program) = Program::decode(&request.program) else { return wanted };
         wanted.rehearsals = Rehearsal::guess(&program, &request.program);

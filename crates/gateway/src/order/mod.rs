@@ -117,6 +117,7 @@ impl<T: Planned> Planner<T> {
                     return Some(command);
                 }
             } else if traits.batch.is_none()
+                && command.is_ready()
                 && !(traits.is_ordered && traits.may_be_stale)
                 && self.common_tag.as_ref().is_some_and(|key| has_only_tag_of(key, &command))
             {

@@ -208,6 +208,14 @@ fn stale_reads_of_one_key_go_as_a_chain() {
 }
 
 #[test]
+fn a_command_that_is_not_ready_does_not_follow_its_key_at_once() {
+    let mut connection = Connection::default();
+    connection.send("a");
+    connection.run_at(0);
+    assert_eq!(connection.send_with("a", None, false), None);
+}
+
+#[test]
 fn a_command_that_goes_alone_parts_a_chain() {
     let mut connection = Connection::default();
     for (keys, goes_alone) in [("a b", false), ("c", true), ("d e", false)] {

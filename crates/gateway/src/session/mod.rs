@@ -25,6 +25,7 @@ mod info;
 mod inspecting;
 mod kept;
 mod last_chance;
+mod loads;
 mod long_replies;
 mod missing_code;
 mod ordering;

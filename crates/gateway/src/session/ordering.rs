@@ -8,6 +8,7 @@ use onetrip_protocol::version::Version;
 
 use super::admission::OUT_OF_TOUCH;
 use super::batch::BATCH_HAS_FAILED;
+use super::loads::Loads;
 use super::stale_reads::Tolerance;
 use super::state::Session;
 use crate::guards::Guards;
@@ -26,6 +27,8 @@ pub(super) struct Outgoing {
     pub tolerance: Option<Tolerance>,
     /// With its place in its batch, if it is a member of a group.
     guards: Option<(Arc<Guards>, usize)>,
+    /// Those that are right ahead of it.
+    loads: Loads,
 }
 
 impl Planned for Outgoing {
@@ -35,6 +38,7 @@ impl Planned for Outgoing {
 
     fn is_ready(&self) -> bool {
         self.guards.as_ref().is_none_or(|(guards, _)| guards.are_answered())
+            && self.loads.are_answered()
     }
 }
 
@@ -52,6 +56,7 @@ impl Outgoing {
             is_ordered: false,
             tolerance: None,
             guards: None,
+            loads: Loads::default(),
         }
     }
 
@@ -160,13 +165,15 @@ impl Session {
 
     pub(super) fn send_in_turn(&mut self, mut it: Outgoing) {
         let members = self.replies.members_at(it.ticket);
-        // Whatever must stay behind a group waits for all its parts. Nothing need stay behind a
-        // SCRIPT LOAD, since this node knows the script at once.
-        if it.command.keys.iter().all(Key::is_script)
-            || members.is_some_and(|members| members.is_divided)
-        {
+        // Whatever must stay behind a group waits for all its parts.
+        if it.command.keys.is_empty() || members.is_some_and(|members| members.is_divided) {
             return self.send_by_tag(it);
         }
+        if it.command.keys.iter().all(Key::is_script) {
+            it.recipient = self.loads.add(it.recipient);
+            return self.send_by_tag(it);
+        }
+        it.loads = std::mem::take(&mut self.loads);
         let places = members.map(|members| (members.waiting[0].0, members.waiting.back()));
         let span =
             places.and_then(|(first, last)| Some((last?.0 - first) as u64)).filter(|&it| it > 0);

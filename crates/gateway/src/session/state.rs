@@ -68,6 +68,8 @@ pub struct Session {
     pub(super) planner: Planner<Outgoing>,
     /// More commands are at hand, so those that the planner holds wait for them.
     pub(super) is_gathering: bool,
+    /// The SCRIPT LOADs since the last command on keys.
+    pub(super) loads: super::loads::Loads,
     /// Set by `CLIENT ORDER`, in place of its user's.
     pub(super) own_order: Option<Order>,
     /// `CLIENT ORDER` has answered `tag` for this user, and the client goes by that.
@@ -146,6 +148,7 @@ impl Session {
             replies: Replies::new(limiters.thread.clone()),
             planner: Planner::default(),
             is_gathering: false,
+            loads: Default::default(),
             own_order: None,
             told_tag_order: None,
             bulk: Bulk::default(),

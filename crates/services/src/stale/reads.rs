@@ -81,9 +81,19 @@ impl StaleReads {
         let (count, date_ms) = (commands.len(), self.node.client.date_ms());
         let commands = Vec::from_iter(commands.into_iter().map(|it| it.dated(date_ms)));
         let read = async {
-            let placement = commands[0].placement(self.shards.len() as u16);
+            let placement_of = |command: &Command| command.placement(self.shards.len() as u16);
+            let placement = placement_of(&commands[0]);
             let (1, Placement::Shard(shard)) = (count, placement) else {
-                return Box::pin(self.read_several(commands.clone(), max_age)).await;
+                let replies = Box::pin(self.read_several(commands.clone(), max_age)).await;
+                return match placement {
+                    _ if replies.as_ref().is_some_and(|it| it.len() == count) => replies,
+                    Placement::Shard(shard)
+                        if commands.iter().all(|it| placement_of(it) == placement) =>
+                    {
+                        Box::pin(self.read_in_place(shard, &commands, max_age)).await
+                    }
+                    _ => None,
+                };
             };
             let (through, command) = (self.mark(shard, max_age)?.index, commands[0].clone());
             let reply = self.ask(StaleRead { shard, through, unchanged_after: None, command });
@@ -120,6 +130,28 @@ impl StaleReads {
         }
     }
 
+    /// Runs one shard's commands one by one, since they are too much for one step. They show one
+    /// instant only if none of their keys has changed since.
+    async fn read_in_place(
+        self: &Arc<Self>,
+        shard: ShardId,
+        commands: &[Command],
+        max_age: Duration,
+    ) -> Option<Vec<Bytes>> {
+        let (through, mut asked) = (self.mark(shard, max_age)?.index, JoinSet::new());
+        for (place, command) in commands.iter().cloned().enumerate() {
+            let read = StaleRead { shard, through, unchanged_after: Some(through), command };
+            let reads = self.clone();
+            asked.spawn(async move { (place, reads.ask(read).await) });
+        }
+        let mut replies = vec![Bytes::new(); commands.len()];
+        while let Some(answer) = asked.join_next().await {
+            let (place, reply) = answer.ok()?;
+            replies[place] = reply?;
+        }
+        Some(replies)
+    }
+
     /// Peeks at each shard, and runs the commands on what was seen, as a leader would.
     async fn read_several(
         self: &Arc<Self>,
@@ -154,12 +186,15 @@ impl StaleReads {
     ) -> Option<Vec<Seen>> {
         let marks: Vec<_> = keys.keys().map(|&it| self.mark(it, max_age)).collect::<Option<_>>()?;
         let instant = marks.iter().map(|mark| mark.asked).min().filter(|_| !wanted.has_times())?;
+        // One peek shows one instant by itself.
+        let are_several = keys.len() > 1;
         let (mut peeks, mut room_bytes) = (JoinSet::new(), MAX_PEEKS_BYTES);
         for ((&shard, keys), Mark { index: through, .. }) in keys.iter().zip(marks) {
-            let committed = self.shards[usize::from(shard)].lock().committed_before(instant)?;
+            let committed = || self.shards[usize::from(shard)].lock().committed_before(instant);
+            let unchanged_after = if are_several { Some(committed()?) } else { None };
             let command = Step::Peek { wanted: wanted.of_keys(keys) }.on(keys.clone(), date_ms);
             room_bytes = room_bytes.checked_sub(command.program.len())?;
-            let read = StaleRead { shard, through, unchanged_after: Some(committed), command };
+            let read = StaleRead { shard, through, unchanged_after, command };
             let reads = self.clone();
             peeks.spawn(async move { reads.ask(read).await });
         }

@@ -247,3 +247,28 @@ fn later_pages_of_large_sets_share_an_attempt() {
         assert!(round_trips <= 2, "{round_trips}");
     });
 }
+
+#[test]
+fn a_command_that_goes_alone_does_not_slow_those_behind_it() {
+    let mut setup = setup();
+    setup.prefer_jobs();
+    in_cluster(setup, |cluster| {
+        cluster.make_board("{b}board", 5);
+        let mut lines = for_each(500, &["SET key# 1", "INCR a", "INCR b"]);
+        lines.insert(2, "ZUNIONSTORE {b}all 1 {b}board".into());
+        let (replies, round_trips) = cluster.chain(&lines);
+        assert_eq!(replies.last(), Some(&Reply::Int(500)));
+        assert!(round_trips <= 6, "{round_trips}");
+    });
+}
+
+#[test]
+fn sizes_of_hashes_are_told_in_one_attempt() {
+    in_cluster(setup(), |cluster| {
+        let fields = String::from_iter((0..200).map(|it| format!(" {it} {}", "x".repeat(100))));
+        cluster.prepare(&for_each(60, &[&format!("HSET player#{fields}")]));
+        let (replies, round_trips) = cluster.chain(&for_each(60, &["MEMORY USAGE player#"]));
+        assert!(replies.iter().all(|it| matches!(it, Reply::Int(20_000..))), "{replies:?}");
+        assert!(round_trips <= 3, "{round_trips}");
+    });
+}

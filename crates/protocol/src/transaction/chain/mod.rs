@@ -72,6 +72,8 @@ struct Chain {
     passed_on: Option<JobId>,
     /// How many of its jobs one step is expected to run.
     most_jobs: usize,
+    /// Its last step ran only some of its jobs, and did not say why.
+    has_stopped_short: bool,
     /// The same for as long as larger attempts come to nothing.
     window: usize,
     /// The jobs that are to fail as soon as they are in no attempt.
@@ -147,6 +149,7 @@ impl<T> Coordinator<T> {
             stream: self.queue[id].stream,
             passed_on: None,
             most_jobs: STEP_REQUESTS,
+            has_stopped_short: false,
             window: STEP_REQUESTS,
             stopped: BTreeMap::new(),
             stalled_since_us: None,
@@ -346,7 +349,9 @@ impl<T> Coordinator<T> {
             let mut left = room;
             let jobs = self.plan(cx, first, &mut left);
             let is_ours = |key| self.queue.usage(key).lockers.contains(&serial);
-            if (was_held || self.keys_of(&jobs).any(is_ours)) && self.are_keys_free(&jobs, batch) {
+            if self.keys_of(&jobs).any(|key| was_held || is_ours(key))
+                && self.are_keys_free(&jobs, batch)
+            {
                 self.take_along(cx, batch, &mut attempt, &jobs);
                 room = left;
             }

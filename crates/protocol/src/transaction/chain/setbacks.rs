@@ -38,11 +38,12 @@ impl<T> Coordinator<T> {
         let Some(job) = rest.first().and_then(|&id| self.queue.get_mut(id)) else { return };
         let Some(chained) = &mut job.chained else { return };
         let Some(missing) = missing.filter(|it| it.keys_built_by(0).is_empty()) else {
-            // It needs what only a plain command can do, or else the step had done enough.
+            // It needs what only a plain command can do, or else the step had done enough. The next
+            // attempt shows which, since it begins with that job.
             job.is_misfit |= ran == 0;
-            if ran > 0 && missing.is_none() {
-                let most_jobs = &mut self.chains.get(chained.chain).most_jobs;
-                *most_jobs = (ran - ran / 8).max(FEW_JOBS).min(*most_jobs);
+            let (chain, is_short) = (self.chains.get(chained.chain), ran > 0 && missing.is_none());
+            if std::mem::replace(&mut chain.has_stopped_short, is_short) && is_short {
+                chain.most_jobs = (ran - ran / 8).max(FEW_JOBS).min(chain.most_jobs);
             }
             return;
         };

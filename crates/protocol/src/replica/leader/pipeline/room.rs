@@ -2,6 +2,7 @@
 //!
 //! Gateways refuse the writes that add data. But only the leader knows how large a reply is.
 
+use onetrip_commands::transaction::StepReply;
 use onetrip_commands::{Reply, growth};
 
 use super::Pipeline;
@@ -13,6 +14,11 @@ impl Pipeline<'_, '_> {
     /// The write's `output`, or a refusal in its place.
     pub(super) fn within_room(&mut self, write: &Write, output: Output) -> Output {
         let Some(spare) = self.cx.surroundings.full_disks else { return output };
+        // The chain then has those commands go alone, so that their own leaders judge them.
+        if growth::stores_long_reply_in_chain(write.command(), &output.reply, &output.effects) {
+            let refusal = Output::reply_only(StepReply::TooLarge.encode());
+            return Output { depends_on_our_clock: true, ..refusal };
+        }
         let bytes = growth::of_reply(write.command(), &output.reply, &output.effects) as u64;
         let [reads, removals] = &mut self.throttles.spenders;
         let (spender, spare_bytes) = match bytes {
