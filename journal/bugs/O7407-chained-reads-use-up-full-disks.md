@@ -7,8 +7,11 @@
 **Cause.** The gateway charged such a reply only for a command across shards, and the leader only for a plain one.
 A chained command is neither.
 
-**Fix.** It joins no chain while one of its shards is nearly full, so its leader judges its reply.
+**Fix.** A nearly full shard refuses a chain's decision that would store a long reply. The chain shortens until those commands go alone, and their leaders
+judge them. While only some shards are nearly full, another might decide, so such a read in one of them joins no chain.
 
-**Test.** `a_command_that_goes_alone_parts_a_chain`.
+At first it never joined one. An outside test found that a cleanup of 150 tiny keys then timed out, and that `GETEX` was not covered.
 
-**Cost.** On nearly full disks each such read takes a round trip of its own.
+**Test.** `a_command_that_goes_alone_parts_a_chain`. The refusal of the decision was checked only with the outside tests' programs.
+
+**Cost.** On nearly full disks each long read under a token takes a round trip of its own. While only some shards are full, short ones there do too.

@@ -272,3 +272,15 @@ fn sizes_of_hashes_are_told_in_one_attempt() {
         assert!(round_trips <= 3, "{round_trips}");
     });
 }
+
+/// Known issue O7404.
+#[test]
+#[should_panic(expected = "it timed out")]
+fn sizes_of_large_sorted_sets_are_told_in_time() {
+    in_cluster(setup(), |cluster| {
+        (0..8).for_each(|number| cluster.make_board(&format!("board{number}"), 1_000));
+        let lines = Vec::from_iter((0..400).map(|at| format!("MEMORY USAGE board{}", at % 8)));
+        let (replies, _) = cluster.chain(&lines);
+        assert!(replies.iter().all(|it| matches!(it, Reply::Int(_))), "it timed out");
+    });
+}

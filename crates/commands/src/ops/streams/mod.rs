@@ -58,7 +58,7 @@ impl Call<'_, '_> {
     }
 
     /// From when an entry that is delivered now is idle. That is a span like a time to live: a
-    /// request that was long on its way must not make it look as if it had been idle all that while.
+    /// request that was long on its way must not make it look idle for all that while.
     fn delivery_ms(&self) -> u64 {
         self.date.start_of_span_ms(self.sent_ms, u64::MAX, false)
     }
