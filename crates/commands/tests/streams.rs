@@ -4,7 +4,7 @@
 mod common;
 
 use common::{Counted, Shard, assert_error, ops};
-use onetrip_commands::{Command, Moment, Op, Outcome, Release, Reply};
+use onetrip_commands::{Command, Executor, Moment, Op, Outcome, Release, Reply};
 
 fn add(shard: &mut Shard, entries: usize) {
     let block = Command::block(&ops(&["XADD k * f v"; 1_000]), &[], None, shard.moment()).unwrap();
@@ -203,4 +203,21 @@ fn many_streams_with_a_large_entry_each_are_handed_out_in_parts() {
     keys.iter().for_each(|key| backlog(&mut shard, key, 1, &["f", &"v".repeat(50_000)]));
     let read = format!("XREADGROUP GROUP g ana STREAMS {}{}", keys.join(" "), " >".repeat(200));
     assert_eq!([(); 3].map(|()| entries_in(shard.run(&read))), [84, 84, 32]);
+}
+
+#[test]
+fn an_entry_is_not_idle_for_the_time_that_its_delivery_was_on_its_way() {
+    for line in ["XREADGROUP GROUP g ana STREAMS k >", "XCLAIM k g ana 0 1-0 FORCE"] {
+        let mut shard = Shard { now_ms: 1, ..Shard::default() };
+        backlog(&mut shard, "k", 1, &["f", "v"]);
+        shard.now_ms = 5_000;
+        let sent = Moment { now_ms: 3_300, seed: 0 };
+        let late = Command::parse(&Vec::from_iter(line.split(' ')), sent).unwrap();
+        let run = |it: &mut Executor| it.execute(&late, Default::default(), 5_000, &shard.cells);
+        let Outcome::Done { effects, .. } = shard.executor.with_spans_from(5_000, run) else {
+            panic!("it has not run")
+        };
+        shard.apply(effects);
+        assert_eq!(shard.run("XPENDING k g IDLE 1 - + 9"), Reply::Array(Vec::new()), "{line}");
+    }
 }
