@@ -16,3 +16,4 @@ that part rests on reading RocksDB.
 
 **Cost.** About ten more idle threads. A store that is far behind merges its newest files on one thread in place of
 four, which can slow a bulk load.
+That was not measured.

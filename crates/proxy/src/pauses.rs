@@ -175,22 +175,27 @@ mod tests {
 
     use super::*;
 
-    /// The runtime hears of one socket at a look, and runs one task between two looks.
+    /// The runtime hears of one socket at a look.
     #[test]
     fn a_hold_outlasts_the_hang_ups_of_a_crowd_that_has_yet_to_be_accepted() {
         const CROWD: usize = 100;
         let mut builder = Builder::new_current_thread();
-        builder.enable_all().max_io_events_per_tick(1).event_interval(1);
+        builder.enable_all().max_io_events_per_tick(1);
         builder.build().unwrap().block_on(async {
             let pauses = Arc::new(Pauses::default());
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            (0..CROWD).for_each(|_| drop(TcpStream::connect(listener.local_addr().unwrap())));
-            assert!(pauses.holds(Instant::now() + LONG_PAUSE));
-
-            let (watched, mut tasks) = (pauses.clone(), JoinSet::new());
-            let mut reader = Reader::new(&pauses);
-            tokio::spawn(async move { watched.watch(Sentinel::new()?).await });
-            for _ in 0..CROWD {
+            let connect = |_| TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut clients = Vec::from_iter((0..CROWD).map(connect));
+            let (mut reader, mut tasks) = (Reader::new(&pauses), JoinSet::new());
+            for number in 0..CROWD {
+                if number == CROWD / 2 {
+                    // The others have yet to be accepted when all hang up during a pause.
+                    sleep(ROUND).await;
+                    clients.clear();
+                    assert!(pauses.holds(Instant::now() + LONG_PAUSE));
+                    let watched = pauses.clone();
+                    tokio::spawn(async move { watched.watch(Sentinel::new()?).await });
+                }
                 let (mut socket, _) = reader.run(listener.accept()).await.unwrap();
                 let (mut reader, pauses) = (Reader::new(&pauses), pauses.clone());
                 tasks.spawn(async move {

@@ -412,8 +412,6 @@ fn writes_that_were_held_back_do_not_start_once_their_password_is_revoked() {
         ..options.set("request_timeout_ms", 60_000)
     });
     succeeds(admin(&cluster, "us-east-1", "user add game --access read-write", "leaked"));
-    let mut watcher = cluster.client("eu-1");
-    let mut pending = || info_number(&mut watcher, "onetrip", "pending_commands");
     let mut client = log_in(&cluster, "eu-1", "leaked").unwrap();
     cluster.insist("eu-1", &["SET", "{a}", "0"]);
 
@@ -425,9 +423,10 @@ fn writes_that_were_held_back_do_not_start_once_their_password_is_revoked() {
     succeeds(admin(&cluster, "us-east-1", "user remove game", ""));
     cluster.apply(Fault::Heal);
     while client.receive().is_ok() {}
-    // A held write would be sent as the one before it ends, and so be ahead of the next of these.
-    for _ in 0..2 {
-        eventually("the node has nothing under way", || (pending() == 0).then_some(()));
-        assert_eq!(cluster.insist("eu-1", &["EXISTS", "b", "c"]), Value::Int(0));
-    }
+    // A connection counts until all its commands have ended.
+    let mut watcher = cluster.client("eu-1");
+    eventually("no other connection is left", || {
+        (info_number(&mut watcher, "clients", "connected_clients") == 1).then_some(())
+    });
+    assert_eq!(cluster.insist("eu-1", &["EXISTS", "b", "c"]), Value::Int(0));
 }

@@ -172,17 +172,27 @@ async fn a_link_goes_back_to_tcp_without_a_loss_when_udp_is_throttled() {
 #[tokio::test]
 async fn a_link_is_dialed_again_rather_than_let_a_burst_trickle_through_a_policer() {
     let mut linked = Linked::start([UseQuic::Always; 2], 0).await.finalized();
-    linked.exchange_by_udp(1 << 20).await;
+    for lane in [Lane::Recovery, Lane::Log] {
+        linked.lane = lane;
+        linked.exchange_by_udp(1 << 20).await;
+    }
+    let connections = linked.network.tcp_connections.load(Relaxed);
     linked.network.policed_us.store(10_000, Relaxed);
     let burst = raw(0, &Vec::from_iter(StdRng::seed_from_u64(1).random_iter().take(4 << 20)));
     assert!(linked.nodes[0].endpoint.send(1, Lane::Log, &burst));
-    while linked.network.tcp_connections.load(Relaxed) == 1 {
+    while linked.network.tcp_connections.load(Relaxed) == connections {
         assert!(linked.nodes[1].heard.is_empty(), "it waited for all of it");
         linked.send();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     let last = Heard::Peer(0, Lane::Log, 0, linked.send().into());
     while linked.nodes[1].next().await != last {}
+
+    // The path's other link need not find the jam for itself.
+    linked.lane = Lane::Recovery;
+    let first = Heard::Peer(0, Lane::Recovery, 0, linked.send().into());
+    assert!(linked.nodes[1].next().await == first);
+    assert!(linked.network.tcp_connections.load(Relaxed) >= connections + 2);
 }
 
 #[tokio::test]
