@@ -15,3 +15,9 @@ At first it never joined one. An outside test found that a cleanup of 150 tiny k
 **Test.** `a_command_that_goes_alone_parts_a_chain`. The refusal of the decision was checked only with the outside tests' programs.
 
 **Cost.** On nearly full disks each long read under a token takes a round trip of its own. While only some shards are full, short ones there do too.
+
+## What remains
+
+While only some shards are nearly full, a chain may be decided in another. A removal under a token, such as `GETDEL` or `LPOP`, then stores its reply in the
+full shard uncharged. This is from reading, and was not run. Having every write under a token go alone there would time a cleanup out, so the lock would have to
+tell the decision that its shard is full.
